@@ -1,0 +1,169 @@
+//! The sites, the servers and the placement of every log: how they begin, and how operators change them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+use crate::{LogId, MOST_IN_A_SITE, Member, Placement, REPLICAS, ServerId, Site, SiteId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    pub sites: BTreeMap<SiteId, Site>,
+    /// Removed servers stay listed, so that their ids are never used again.
+    pub members: BTreeMap<ServerId, Member>,
+    /// Servers that an operator has declared gone for good. The set only grows, so copies of it
+    /// merge without a quorum, which is just when a shard may be waiting to hear of one.
+    pub removed: BTreeSet<ServerId>,
+    pub control: Placement,
+    /// Indexed by shard.
+    pub shards: Vec<Placement>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum LayoutError {
+    #[error(
+        "the group would have only {usable} usable servers, counting at most {MOST_IN_A_SITE} a site, but keeping \
+         3 copies in 2 sites through failures takes {REPLICAS}; the smallest group is 5 servers in 3 sites, \
+         so add servers or sites"
+    )]
+    TooSmall { usable: usize },
+    #[error("there is no server {0}; `wrenfield status` lists them")]
+    UnknownServer(ServerId),
+    #[error("there is no site {0}; describe it when adding its first server")]
+    UnknownSite(SiteId),
+    #[error("server {0} already exists or once did, and ids are never reused; choose a new one")]
+    IdTaken(ServerId),
+    #[error(
+        "{log} has already lost two replicas, and removing server {server} too could lose acknowledged reports; \
+         bring it back, and wait until `wrenfield status` shows the repair done"
+    )]
+    WouldLoseData { server: ServerId, log: LogId },
+}
+
+impl Layout {
+    /// A new group with one shard for each server, which that server leads.
+    pub fn found(
+        sites: BTreeMap<SiteId, Site>,
+        members: BTreeMap<ServerId, Member>,
+    ) -> Result<Self, LayoutError> {
+        let mut by_site = BTreeMap::<SiteId, Vec<ServerId>>::new();
+        for (&id, member) in &members {
+            sites.get(&member.site).ok_or(LayoutError::UnknownSite(member.site))?;
+            by_site.entry(member.site).or_default().push(id);
+        }
+        check_size(members.values())?;
+
+        // A site's k-th server shares its shards with the k-th servers of the sites around it. Each
+        // server then replicates with only a few peers, and each frame carries several shards' entries.
+        let place = |home: SiteId, column: usize| {
+            let mut nearest: Vec<_> = by_site.iter().collect();
+            nearest.sort_by_key(|(site, _)| (**site != home, sites[&home].remoteness(&sites[site])));
+            let mut voters = (0..MOST_IN_A_SITE).flat_map(|round| {
+                let with_room = nearest.iter().filter(move |(_, servers)| servers.len() > round);
+                with_room.map(move |(_, servers)| servers[(column + round) % servers.len()])
+            });
+            Placement::found(home, std::array::from_fn(|_| voters.next().expect("the size was checked")))
+        };
+        let columns = by_site.iter().flat_map(|(&site, servers)| (0..servers.len()).map(move |k| (site, k)));
+        let shards = columns.map(|(site, column)| place(site, column)).collect();
+        let middle = *by_site.keys().nth(by_site.len() / 2).expect("the size was checked");
+        let control = place(middle, by_site[&middle].len() - 1);
+        Ok(Self { sites, members, removed: BTreeSet::new(), control, shards })
+    }
+
+    pub fn placement(&self, log: LogId) -> Option<&Placement> {
+        match log {
+            LogId::Control => Some(&self.control),
+            LogId::Shard(shard) => self.shards.get(usize::from(shard.0)),
+        }
+    }
+
+    pub fn placement_mut(&mut self, log: LogId) -> Option<&mut Placement> {
+        match log {
+            LogId::Control => Some(&mut self.control),
+            LogId::Shard(shard) => self.shards.get_mut(usize::from(shard.0)),
+        }
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
+    }
+
+    pub fn placements(&self) -> impl Iterator<Item = (LogId, &Placement)> {
+        let shards = self.shard_ids().map(LogId::Shard).zip(&self.shards);
+        [(LogId::Control, &self.control)].into_iter().chain(shards)
+    }
+
+    pub fn logs_held_by(&self, server: ServerId) -> impl Iterator<Item = LogId> {
+        self.placements()
+            .filter(move |(_, placement)| placement.holders.contains(&server))
+            .map(|(log, _)| log)
+    }
+
+    /// The members that have not been removed.
+    pub fn servers(&self) -> impl Iterator<Item = (ServerId, &Member)> {
+        self.members.iter().filter(|(id, _)| !self.removed.contains(id)).map(|(&id, member)| (id, member))
+    }
+
+    /// The shards whose home is nearest to `site`: where a vehicle based there is best enrolled.
+    pub fn shards_near(&self, site: SiteId) -> Vec<ShardId> {
+        let remoteness =
+            |placement: &Placement| (placement.home != site, self.remoteness(site, placement.home));
+        let least = self.shards.iter().map(remoteness).min();
+        let near =
+            self.shard_ids().zip(&self.shards).filter(|(_, placement)| Some(remoteness(placement)) == least);
+        near.map(|(shard, _)| shard).collect()
+    }
+
+    pub(crate) fn remoteness(&self, a: SiteId, b: SiteId) -> u64 {
+        self.sites.get(&a).zip(self.sites.get(&b)).map_or(u64::MAX, |(a, b)| a.remoteness(b))
+    }
+
+    /// Adds a server, and with `site` the site that it is the first in. Repeating it changes nothing.
+    pub fn add(&mut self, id: ServerId, member: Member, site: Option<Site>) -> Result<(), LayoutError> {
+        if self.removed.contains(&id) || self.members.get(&id).is_some_and(|known| *known != member) {
+            return Err(LayoutError::IdTaken(id));
+        }
+        if !self.sites.contains_key(&member.site) {
+            self.sites.insert(member.site, site.ok_or(LayoutError::UnknownSite(member.site))?);
+        }
+        self.members.insert(id, member);
+        Ok(())
+    }
+
+    pub fn drain(&mut self, id: ServerId) -> Result<(), LayoutError> {
+        let staying = self.servers().filter(|(other, member)| *other != id && !member.draining);
+        check_size(staying.map(|(_, member)| member))?;
+        self.members.get_mut(&id).ok_or(LayoutError::UnknownServer(id))?.draining = true;
+        Ok(())
+    }
+
+    /// Declares a server gone for good. Its copies count as lost, and a log can spare only two.
+    pub fn remove(&mut self, id: ServerId) -> Result<(), LayoutError> {
+        self.members.get(&id).ok_or(LayoutError::UnknownServer(id))?;
+        let at_risk = self.placements().find(|(_, placement)| {
+            placement.holders.contains(&id) && placement.holders.intersection(&self.removed).count() >= 2
+        });
+        match at_risk {
+            Some((log, _)) if !self.removed.contains(&id) => {
+                Err(LayoutError::WouldLoseData { server: id, log })
+            }
+            _ => {
+                self.removed.insert(id);
+                Ok(())
+            }
+        }
+    }
+}
+
+fn check_size<'a>(members: impl Iterator<Item = &'a Member>) -> Result<(), LayoutError> {
+    let mut in_site = BTreeMap::<SiteId, usize>::new();
+    for member in members {
+        *in_site.entry(member.site).or_default() += 1;
+    }
+    match in_site.values().map(|&count| count.min(MOST_IN_A_SITE)).sum() {
+        usable @ ..REPLICAS => Err(LayoutError::TooSmall { usable }),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,13 @@
+//! Who is in the group, and which servers hold which shard.
+//!
+//! The control group decides all of this, but every server keeps its own copy and passes it to any
+//! peer that has an older one, so no report ever waits on the control group.
+
+mod layout;
+mod member;
+mod placement;
+mod planner;
+
+pub use layout::{Layout, LayoutError};
+pub use member::{Addresses, Member, ServerId, Site, SiteId};
+pub use placement::{LogId, MOST_IN_A_SITE, Placement, REPLICAS};

@@ -1,0 +1,58 @@
+//! Servers and the sites that they stand in.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Numbered from 1, and never given to a second server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServerId(pub u16);
+
+/// Numbered from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SiteId(pub u16);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Site {
+    pub name: String,
+    /// A point on a map, in any unit. It decides only which sites count as near each other.
+    pub location: [f64; 2],
+}
+
+impl Site {
+    /// Grows with distance, and sorts.
+    pub(crate) fn remoteness(&self, other: &Site) -> u64 {
+        let [x, y] = [0, 1].map(|axis| self.location[axis] - other.location[axis]);
+        // Non-negative floats sort as their bits do. Unlike `hypot`, this is the same on every machine.
+        (x * x + y * y).to_bits()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub site: SiteId,
+    pub addresses: Addresses,
+    /// Its replicas are being moved elsewhere, so that it can be removed without losing a copy.
+    pub draining: bool,
+}
+
+/// Where others reach a server, each as `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    pub vehicles: String,
+    pub peers: String,
+    pub api: String,
+}
+
+impl fmt::Display for ServerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for SiteId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
