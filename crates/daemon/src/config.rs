@@ -1,0 +1,158 @@
+//! One server's configuration file. What the whole group must agree on is in the directory instead.
+
+use std::{
+    fs, io,
+    net::{IpAddr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Must be the id in the server's certificate.
+    pub id: u32,
+    /// Created if missing. Relative paths start from the folder of the configuration file.
+    pub data_dir: PathBuf,
+    /// Holds `root.pem`, `cert.pem`, `key.pem` and `group.secret`.
+    pub credentials_dir: PathBuf,
+    /// The directory to start from until a newer one is learnt.
+    pub founding_file: PathBuf,
+    /// The source address of connections to peers. Left out, the kernel picks one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dial_from: Option<IpAddr>,
+    pub listen: Listen,
+    /// Left out, vehicles reach this server directly, as they do on a real anycast address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub behind_router: Option<Routers>,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// Where to bind. Others reach this server at the addresses in the directory, which may differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    /// UDP.
+    pub vehicles: SocketAddr,
+    /// TCP, mutual TLS.
+    pub peers: SocketAddr,
+    /// TCP, HTTPS.
+    pub api: SocketAddr,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Routers {
+    /// A router vouches for each vehicle's address, so datagrams from anywhere else are dropped.
+    pub addresses: Vec<IpAddr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Tuning {
+    /// The least time between the starts of two turns. A longer turn batches more, so it costs less
+    /// CPU a report, but a report waits for one at every hop.
+    pub turn_ms: u64,
+    pub handshake_threads: usize,
+    /// The most that this server copies to rebuild replicas.
+    pub repair_mib_per_s: u64,
+    /// How long a server may stay away before its replicas are rebuilt elsewhere.
+    pub replace_after_s: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { turn_ms: 2, handshake_threads: 1, repair_mib_per_s: 64, replace_after_s: 300 }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {file}: {cause}; `wrenfield init` writes a configuration file for each server")]
+    Unreadable { file: PathBuf, cause: io::Error },
+    #[error("{file} is not a valid server configuration: {cause}")]
+    Malformed { file: PathBuf, cause: Box<toml::de::Error> },
+    #[error("{file}: {problem}")]
+    OutOfRange { file: PathBuf, problem: &'static str },
+}
+
+impl Config {
+    pub fn load(file: &Path) -> Result<Self, ConfigError> {
+        let text =
+            fs::read_to_string(file).map_err(|cause| ConfigError::Unreadable { file: file.into(), cause })?;
+        let mut config: Self = toml::from_str(&text)
+            .map_err(|cause| ConfigError::Malformed { file: file.into(), cause: Box::new(cause) })?;
+        config.check().map_err(|problem| ConfigError::OutOfRange { file: file.into(), problem })?;
+
+        let folder = file.parent().unwrap_or(Path::new(""));
+        for path in [&mut config.data_dir, &mut config.credentials_dir, &mut config.founding_file] {
+            *path = folder.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Fails only if a path is not UTF-8.
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
+    fn check(&self) -> Result<(), &'static str> {
+        let Tuning { turn_ms, handshake_threads, repair_mib_per_s, replace_after_s } = self.tuning;
+        let rules = [
+            (turn_ms <= 50, "set tuning.turn_ms to 50 or less; longer turns would delay heartbeats"),
+            ((1..=64).contains(&handshake_threads), "set tuning.handshake_threads between 1 and 64"),
+            (repair_mib_per_s > 0, "set tuning.repair_mib_per_s to 1 or more, or no replica is ever rebuilt"),
+            (replace_after_s > 0, "set tuning.replace_after_s to 1 or more"),
+            (
+                self.behind_router.as_ref().is_none_or(|routers| !routers.addresses.is_empty()),
+                "list the routers in behind_router.addresses, or delete that table to answer vehicles directly",
+            ),
+        ];
+        rules.into_iter().try_for_each(|(holds, problem)| if holds { Ok(()) } else { Err(problem) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHORTEST: &str = r#"
+        id = 7
+        data_dir = "data"
+        credentials_dir = "/etc/wrenfield"
+        founding_file = "../founding.json"
+        [listen]
+        vehicles = "0.0.0.0:7100"
+        peers = "0.0.0.0:7101"
+        api = "0.0.0.0:7102"
+    "#;
+
+    fn load(text: &str) -> Result<Config, ConfigError> {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("server.toml");
+        fs::write(&file, text).unwrap();
+        Config::load(&file)
+    }
+
+    #[test]
+    fn what_is_written_reads_back_the_same() {
+        let config = load(&format!("{SHORTEST}[behind_router]\naddresses = ['10.0.0.1']")).unwrap();
+        assert!(config.data_dir.is_absolute());
+        assert_eq!(config.credentials_dir, Path::new("/etc/wrenfield"));
+        assert_eq!(load(&config.to_toml().unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn a_mistake_is_refused_by_name() {
+        for (mistake, named) in [
+            ("[tuning]\nturn = 2", "unknown field `turn`"),
+            ("[tuning]\nhandshake_threads = 0", "tuning.handshake_threads"),
+            ("[behind_router]\naddresses = []", "behind_router.addresses"),
+        ] {
+            let message = load(&format!("{SHORTEST}{mistake}")).unwrap_err().to_string();
+            assert!(message.contains(named) && message.contains("server.toml"), "{message}");
+        }
+    }
+}
