@@ -1,0 +1,141 @@
+//! A non-blocking UDP socket that moves datagrams in batches.
+
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::{AsFd, AsRawFd, BorrowedFd},
+    time::Duration,
+};
+
+use mio::{Interest, Registry, Token, event::Source, unix::SourceFd};
+use socket2::{Domain, Type};
+
+use crate::{BATCH, Incoming, Outgoing, sys};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The kernel's buffer, each way. Without `CAP_NET_ADMIN` it is capped by `net.core.rmem_max` and
+    /// `wmem_max`. Memory is taken only as it fills.
+    pub buffer_bytes: usize,
+    /// Learn which address each datagram was sent to, so that its reply can leave from the same one.
+    pub packet_info: bool,
+    /// Hear only the loopback interface, even when bound to every address.
+    pub loopback_only: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        // The kernel doubles this, and charges about 1 KiB for a small datagram: 32,000 of them.
+        Self { buffer_bytes: 16 << 20, packet_info: false, loopback_only: false }
+    }
+}
+
+/// What became of a batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sent {
+    pub datagrams: usize,
+    /// Refused by the kernel: its buffer was full, or the destination had no route.
+    pub dropped: usize,
+}
+
+#[derive(Debug)]
+pub struct Socket {
+    inner: socket2::Socket,
+    address: SocketAddr,
+}
+
+impl Socket {
+    pub fn bind(address: SocketAddr, options: Options) -> io::Result<Self> {
+        Self::open(address, options, false)
+    }
+
+    /// Binds `count` sockets to one address. The kernel gives each sender's datagrams to one of them.
+    pub fn bind_shared(address: SocketAddr, options: Options, count: usize) -> io::Result<Vec<Self>> {
+        // A shared bind would quietly join another process's sockets; an exclusive one says so first.
+        let exclusive = Self::bind(address, options)?;
+        if count == 1 {
+            return Ok(vec![exclusive]);
+        }
+        let address = exclusive.address;
+        drop(exclusive);
+        (0..count).map(|_| Self::open(address, options, true)).collect()
+    }
+
+    fn open(address: SocketAddr, options: Options, shared: bool) -> io::Result<Self> {
+        let inner = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        inner.set_reuse_port(shared)?;
+        if sys::force_buffers(inner.as_fd(), options.buffer_bytes).is_err() {
+            inner.set_recv_buffer_size(options.buffer_bytes)?;
+            inner.set_send_buffer_size(options.buffer_bytes)?;
+        }
+        if options.packet_info {
+            sys::ask_for_packet_info(inner.as_fd(), address)?;
+        }
+        if options.loopback_only {
+            inner.bind_device(Some(b"lo"))?;
+        }
+        inner.bind(&address.into())?;
+        let address = inner.local_addr()?.as_socket().expect("an IP socket has an IP address");
+        Ok(Self { inner, address })
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Replaces the contents of `incoming` with up to [`BATCH`] waiting datagrams, and says how many.
+    pub fn receive(&self, incoming: &mut Incoming) -> io::Result<usize> {
+        incoming.arrivals.clear();
+        match sys::receive(self.as_fd(), incoming) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+            _ => Ok(incoming.arrivals.len()),
+        }
+    }
+
+    /// Sends and empties `outgoing`. What the kernel refuses is dropped, as the network might have
+    /// done, so one bad destination never holds up the others.
+    pub fn send(&self, outgoing: &mut Outgoing) -> Sent {
+        let mut sent = Sent::default();
+        let mut rest = &outgoing.departures[..];
+        while !rest.is_empty() {
+            match sys::send(self.as_fd(), &rest[..rest.len().min(BATCH)], &outgoing.bytes) {
+                Ok(count) => sent.datagrams += count,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => sent.dropped += rest.len(),
+                Err(_) => sent.dropped += 1,
+            }
+            rest = &outgoing.departures[sent.datagrams + sent.dropped..];
+        }
+        outgoing.departures.clear();
+        outgoing.bytes.clear();
+        sent
+    }
+
+    /// Sleeps until a datagram is waiting, a signal arrives or `timeout` has passed. To wait on
+    /// several sockets, register them with `mio`.
+    pub fn wait(&self, timeout: Duration) -> io::Result<()> {
+        match sys::wait(self.as_fd(), timeout) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.inner.as_fd()
+    }
+}
+
+impl Source for Socket {
+    fn register(&mut self, registry: &Registry, token: Token, interests: Interest) -> io::Result<()> {
+        SourceFd(&self.inner.as_raw_fd()).register(registry, token, interests)
+    }
+
+    fn reregister(&mut self, registry: &Registry, token: Token, interests: Interest) -> io::Result<()> {
+        SourceFd(&self.inner.as_raw_fd()).reregister(registry, token, interests)
+    }
+
+    fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        SourceFd(&self.inner.as_raw_fd()).deregister(registry)
+    }
+}
