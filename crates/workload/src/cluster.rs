@@ -1,0 +1,84 @@
+//! The `[cluster]` table: the group's shape, and the distances within it.
+
+use std::time::Duration;
+
+use crate::{
+    Error, ServerName,
+    keys::{Amount, Interval, Keys, Millis},
+};
+
+/// A site's number, from 1.
+pub type Site = u16;
+
+const MAX_SITES: Site = 60;
+const MAX_SERVERS: usize = 60 * 8;
+
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub sites: Site,
+    pub servers_per_site: u16,
+    /// The round trip between neighbouring sites, and between the first and the last.
+    pub site_rtt: [Duration; 2],
+    /// One for each site.
+    pub site_weights: Vec<f64>,
+    /// How late the router learns that a server came or went.
+    pub converge: Duration,
+    pub rekey_period: Duration,
+}
+
+impl Cluster {
+    pub(crate) fn parse(keys: &mut Keys) -> Result<Self, Error> {
+        let sites: Site = keys.required("sites")?;
+        let servers_per_site: u16 = keys.required("servers_per_site")?;
+        keys.ensure((1..=MAX_SITES).contains(&sites), format!("`sites` must be from 1 to {MAX_SITES}"))?;
+        keys.ensure(
+            (1..=MAX_SERVERS).contains(&(usize::from(sites) * usize::from(servers_per_site))),
+            format!("a group has from 1 to {MAX_SERVERS} servers"),
+        )?;
+
+        let site_rtt = match keys.optional::<Vec<Millis>>("site_rtt_ms")?.as_deref() {
+            None => [Duration::ZERO; 2],
+            Some(&[Millis(near), Millis(far)]) => [near, far],
+            Some(_) => return Err(keys.invalid("`site_rtt_ms` must be [near, far]")),
+        };
+        let weights = keys.optional("site_weights")?.unwrap_or(vec![Amount(1.0)]);
+        let site_weights: Vec<f64> =
+            weights.iter().map(|weight| weight.0).cycle().take(sites.into()).collect();
+        keys.ensure(
+            site_weights.iter().any(|&weight| weight > 0.0),
+            "`site_weights` leaves the vehicles no home",
+        )?;
+
+        Ok(Self {
+            sites,
+            servers_per_site,
+            site_rtt,
+            site_weights,
+            converge: keys.seconds("converge_s")?.unwrap_or(Duration::from_secs(1)),
+            rekey_period: keys
+                .optional("rekey_period_s")?
+                .map_or(Duration::from_secs(3600), |Interval(time)| time),
+        })
+    }
+
+    pub(crate) fn ensure_site(&self, keys: &Keys, site: Site) -> Result<(), Error> {
+        keys.ensure(
+            (1..=self.sites).contains(&site),
+            format!("there is no site {site}, only 1 to {}", self.sites),
+        )
+    }
+
+    /// The servers that the group is founded with, by site and then number.
+    pub fn servers(&self) -> impl Iterator<Item = ServerName> + use<> {
+        let numbers = 1..=self.servers_per_site;
+        (1..=self.sites).flat_map(move |site| numbers.clone().map(move |number| ServerName { site, number }))
+    }
+
+    pub fn rtt(&self, a: Site, b: Site) -> Duration {
+        let Some(sites_between) = a.abs_diff(b).checked_sub(1) else { return Duration::ZERO };
+        let [near, far] = self.site_rtt;
+        let along = u32::from(sites_between);
+        let whole = u32::from(self.sites.saturating_sub(2).max(1));
+        (near * whole.saturating_sub(along) + far * along) / whole
+    }
+}
