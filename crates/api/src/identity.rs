@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use directory::ServerId;
 use rustls::pki_types::CertificateDer;
 
 /// Written in a certificate as its DNS name: `7.server.wrenfield`, `ada.admin.wrenfield` or
@@ -9,7 +10,7 @@ use rustls::pki_types::CertificateDer;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Identity {
     /// May talk to other servers, and to nothing else.
-    Server(u32),
+    Server(ServerId),
     /// May call all of the API.
     Admin(String),
     /// May call the parts of the API that change nothing.
@@ -24,7 +25,7 @@ impl Identity {
 
     pub fn from_dns_name(dns_name: &str) -> Option<Self> {
         match dns_name.strip_suffix(".wrenfield")?.rsplit_once('.')? {
-            (id, "server") => id.parse().ok().map(Self::Server),
+            (id, "server") => id.parse().ok().map(|id| Self::Server(ServerId(id))),
             (name, "admin") => Some(Self::Admin(name.into())),
             (name, "reader") => Some(Self::Reader(name.into())),
             _ => None,

@@ -6,13 +6,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use directory::ServerId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Must be the id in the server's certificate.
-    pub id: u32,
+    pub id: ServerId,
     /// Created if missing. Relative paths start from the folder of the configuration file.
     pub data_dir: PathBuf,
     /// Holds `root.pem`, `cert.pem`, `key.pem` and `group.secret`.
