@@ -1,0 +1,25 @@
+//! Replication's share of a checkpoint.
+
+use std::collections::BTreeMap;
+
+use directory::ServerId;
+use serde::{Deserialize, Serialize};
+
+use crate::membership::Membership;
+use crate::{Incarnation, Index};
+
+/// All that a replica needs in place of the log up to `index`.
+///
+/// Two replicas' values for one index may differ, but either is good for any replica of the group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpointed {
+    pub index: Index,
+    /// The term of the entry at `index`.
+    pub(crate) entry_term: u64,
+    /// The term that the replica was in. Whoever starts from here takes it on, or a leader
+    /// deposed before `index` was committed could count that replica as holding its own entries.
+    pub(crate) replica_term: u64,
+    pub(crate) membership: Membership,
+    /// The incarnation that the log last vouched for, for each member.
+    pub(crate) vouched: BTreeMap<ServerId, Incarnation>,
+}
