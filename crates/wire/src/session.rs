@@ -2,6 +2,7 @@
 
 use std::{fmt, num::ParseIntError, str::FromStr};
 
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 /// One Raft group's share of the sessions.
@@ -22,6 +23,13 @@ impl SessionId {
     /// Only the low 48 bits of `within_shard` are used.
     pub fn new(shard: ShardId, within_shard: u64) -> Self {
         Self(u64::from(shard.0) << 48 | within_shard & ((1 << 48) - 1))
+    }
+
+    /// The session of the vehicle enrolled under `name`: the first 48 bits of the name's SHA-256.
+    pub fn of_name(shard: ShardId, name: &str) -> Self {
+        let hash = digest(&SHA256, name.as_bytes());
+        let first = hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes");
+        Self::new(shard, u64::from_be_bytes(*first) >> 16)
     }
 
     pub fn shard(self) -> ShardId {

@@ -1,0 +1,24 @@
+//! The cryptographic context that every server shares, with no message between them for any packet.
+//!
+//! | Part | Type | Shared how |
+//! |---|---|---|
+//! | Keys | [`Keyring`] | Derived from the [`GroupSecret`], the [`Seeds`] and the packet's own ticket |
+//! | Nonces | [`AckSealer`] | Each process seals from a [`NonceRange`] that is granted once, ever |
+//! | Replay state | [`Window`] | Not shared: it only sheds load, and the session's shard is the judge |
+//!
+//! The [`Responder`] answers handshakes. Nothing here touches a socket, a disk or a clock.
+
+mod keyring;
+mod nonces;
+mod responder;
+mod schedule;
+mod seeds;
+mod window;
+
+pub use keyring::{Keyring, Opened, Unopened};
+pub use nonces::{AckSealer, NonceRange, NoncesSpent};
+pub use responder::{Refusal, Responder};
+pub use schedule::{GroupTime, Schedule};
+pub use seeds::{GroupSecret, HandshakeSeed, Seeds};
+pub use window::{Sighting, Window};
+pub use wire::Greeted;

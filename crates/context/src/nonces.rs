@@ -1,0 +1,60 @@
+//! Server nonces: a range that is granted once, ever, and a counter within it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use wire::{Ack, AckNonce, Reply, Secret, ShardId};
+
+/// 2³² nonces. Each shard numbers its own grants in its log, so no two ranges are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NonceRange {
+    pub shard: ShardId,
+    pub grant: u32,
+}
+
+/// This process's share of the nonce space. Not `Clone`, and never written to disk.
+#[derive(Debug)]
+pub struct AckSealer {
+    range: NonceRange,
+    unused: Range<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this nonce range is used up; ask a shard for another")]
+pub struct NoncesSpent;
+
+impl AckSealer {
+    /// Ownership ends at a crash, so `range` must have been committed for a request that this very
+    /// process made, and must be given to no other sealer.
+    pub fn new(range: NonceRange) -> Self {
+        Self { range, unused: 0..u32::MAX }
+    }
+
+    /// A range lasts 44 hours at 27,000 acks a second. Ask for the next well before it ends.
+    pub fn remaining(&self) -> u32 {
+        self.unused.end - self.unused.start
+    }
+
+    pub fn seal(&mut self, ack_key: &Secret, ack: &Ack) -> Result<Reply, NoncesSpent> {
+        let counter = self.unused.next().ok_or(NoncesSpent)?;
+        Ok(ack.seal(ack_key, AckNonce { shard: self.range.shard, grant: self.range.grant, counter }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::Outcome;
+
+    use super::*;
+
+    #[test]
+    fn a_spent_range_seals_nothing_rather_than_wrap() {
+        let range = NonceRange { shard: ShardId(1), grant: 1 };
+        let mut sealer = AckSealer { range, unused: u32::MAX - 2..u32::MAX };
+        let ack = Ack { packet_number: 0, outcome: Outcome::Revoked, collect: false, grant: None };
+        let mut seal = || sealer.seal(&Secret::new([7; 32]), &ack);
+
+        assert_ne!(seal().unwrap(), seal().unwrap());
+        assert_eq!([seal(), seal()], [Err(NoncesSpent), Err(NoncesSpent)]);
+    }
+}

@@ -1,0 +1,109 @@
+//! Answers handshakes, keeping nothing between one datagram and the next.
+
+use std::{
+    cmp::Ordering,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
+
+use aws_lc_rs::constant_time;
+use wire::{Cookie, Greeted, Hello, Reply, RootPublic, Secret, SignedHandshakeKey, Unwelcome};
+
+use crate::{GroupSecret, GroupTime, Seeds};
+
+/// A cookie is good in its own minute of group time and those either side, whichever server made it.
+const COOKIE_MS: u64 = 60_000;
+
+/// The servers' side of the handshake, for one series. Cheap to clone for each worker thread.
+#[derive(Clone, Debug)]
+pub struct Responder(Arc<Keys>);
+
+#[derive(Debug)]
+struct Keys {
+    root: RootPublic,
+    private: Secret,
+    public: SignedHandshakeKey,
+    cookie: Secret,
+}
+
+/// Why a hello gets no welcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// The sender should get [`Responder::new_key`].
+    #[error("it is sealed to a handshake key that has been replaced")]
+    OlderSeries,
+    #[error("it is sealed to a handshake key that has not reached this server")]
+    NewerSeries,
+    #[error(transparent)]
+    Unwelcome(#[from] Unwelcome),
+}
+
+impl Refusal {
+    /// The name to count it under.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::OlderSeries => "older_series",
+            Self::NewerSeries => "newer_series",
+            Self::Unwelcome(Unwelcome::Forged) => "forged_hello",
+            Self::Unwelcome(Unwelcome::Stranger) => "stranger",
+        }
+    }
+}
+
+impl Responder {
+    pub fn new(secret: &GroupSecret, seeds: &Seeds, root: RootPublic) -> Self {
+        Self(Arc::new(Keys {
+            root,
+            private: secret.handshake_key(&seeds.handshake.seed),
+            public: *seeds.handshake_key(),
+            cookie: secret.derive("cookie", &seeds.handshake.seed, &[]),
+        }))
+    }
+
+    /// The refusals that cost nothing, and so need not wait for a worker.
+    pub fn check_series(&self, hello: &Hello) -> Result<(), Refusal> {
+        match hello.series.cmp(&self.0.public.series) {
+            Ordering::Less => Err(Refusal::OlderSeries),
+            Ordering::Equal => Ok(()),
+            Ordering::Greater => Err(Refusal::NewerSeries),
+        }
+    }
+
+    /// All the curve work of one handshake: keep it off the report path. `ephemeral` must be fresh
+    /// randomness each time.
+    pub fn greet(&self, hello: &Hello, ephemeral: Secret) -> Result<Greeted, Refusal> {
+        self.check_series(hello)?;
+        Ok(hello.greet(&self.0.private, &self.0.root, ephemeral)?)
+    }
+
+    /// The reply to a hello of an older series.
+    pub fn new_key(&self) -> Reply {
+        Reply::new_key(&self.0.public)
+    }
+
+    /// The reply, under load, to a hello without a valid cookie.
+    pub fn demand_cookie(&self, hello: &Hello, from: SocketAddr, now: GroupTime) -> Reply {
+        Reply::cookie(hello.tag(), self.cookie(from, now.0 / COOKIE_MS))
+    }
+
+    /// Whether the sender has shown that it receives at `from`.
+    pub fn has_cookie(&self, hello: &Hello, from: SocketAddr, now: GroupTime) -> bool {
+        let minute = now.0 / COOKIE_MS;
+        [minute, minute.wrapping_sub(1), minute + 1].into_iter().any(|minute| {
+            constant_time::verify_slices_are_equal(&self.cookie(from, minute).0, &hello.cookie.0).is_ok()
+        })
+    }
+
+    fn cookie(&self, from: SocketAddr, minute: u64) -> Cookie {
+        // One form for both families, since one server may see as mapped IPv6 what another sees as IPv4.
+        let ip = match from.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let mut cookie = Cookie::default();
+        let mut hasher = blake3::Hasher::new_keyed(self.0.cookie.expose());
+        hasher.update(&minute.to_be_bytes()).update(&ip.octets()).update(&from.port().to_be_bytes());
+        hasher.finalize_xof().fill(&mut cookie.0);
+        cookie
+    }
+}
