@@ -1,0 +1,294 @@
+//! The folder that holds one shard's segments.
+//!
+//! There is no manifest: the file names are the truth. Only committed cuts are ever written, so any
+//! intact segment is right whatever a crash left beside it, and one inside a larger one is redundant.
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard},
+};
+
+use bytes::Bytes;
+use wire::{SessionId, ShardId};
+
+use crate::{
+    CutRange, Error, NewFile, Pace, Report, Segment, WriteError, create_folder, merge::merge, segment::Writer,
+};
+
+const POISONED: &str = "a panic on any thread stops the server";
+
+/// One shard's history, to be shared between threads. It keeps no file open and caches nothing, so
+/// its age costs 24 bytes a segment.
+///
+/// Whatever finds a segment damaged sets it aside, after which its cuts are [`missing`](Self::missing).
+pub struct History {
+    folder: PathBuf,
+    shard: ShardId,
+    /// Disjoint ranges, and their files' lengths. No file is deleted while it is listed here.
+    segments: RwLock<BTreeMap<CutRange, u64>>,
+    /// Held while files are renamed or deleted, which is too slow to do under `segments`.
+    changing: Mutex<()>,
+}
+
+impl History {
+    /// Opens or creates the folder, reading only each segment's header.
+    pub fn open(folder: &Path, shard: ShardId) -> Result<Self, Error> {
+        create_folder(folder)?;
+        NewFile::sweep(folder)?;
+        let history = Self {
+            folder: folder.to_owned(),
+            shard,
+            segments: RwLock::default(),
+            changing: Mutex::default(),
+        };
+        for cuts in list(folder)? {
+            if history.has_segment_around(cuts) {
+                history.delete(cuts)?;
+                continue;
+            }
+            match history.open_segment(cuts) {
+                Ok(segment) => drop(history.segments_mut().insert(cuts, segment.description().bytes)),
+                Err(Error::Damaged { why, .. }) => history.move_aside(cuts, &why)?,
+                Err(other) => return Err(other),
+            }
+        }
+        Ok(history)
+    }
+
+    /// Durably writes a cut's reports, which come in log order. Repeating a cut does no harm.
+    pub fn write_cut<'a>(
+        &self,
+        cut: u64,
+        reports: impl IntoIterator<Item = Report<&'a [u8]>>,
+    ) -> Result<(), WriteError> {
+        let mut reports: Vec<_> = reports.into_iter().collect();
+        reports.sort_unstable_by_key(|report| u128::from(report.session.0) << 64 | u128::from(report.seq));
+        let mut writer = Writer::create(&self.folder)?;
+        for report in reports {
+            writer.push(report)?;
+        }
+        let cuts = CutRange::single(cut);
+        let (file, bytes) = writer.finish(self.shard, cuts)?;
+        self.add(cuts, file, bytes)
+    }
+
+    /// Exactly the reports `seqs` of `session`, in order, or an error. The newest segments are tried
+    /// first, so recent reports cost the same however long the history is.
+    pub fn read(&self, session: SessionId, seqs: Range<u64>) -> Result<Vec<Report<Bytes>>, Error> {
+        let mut newest_first = Vec::new();
+        let mut wanted = seqs;
+        let mut damage = Vec::new();
+        for &cuts in self.segments().keys().rev() {
+            if wanted.is_empty() {
+                break;
+            }
+            let found =
+                match self.open_segment(cuts).and_then(|segment| segment.find(session, wanted.clone())) {
+                    Ok(found) => found,
+                    Err(error @ Error::Damaged { .. }) => {
+                        damage.push(error);
+                        continue;
+                    }
+                    Err(other) => return Err(other),
+                };
+            let Some(first) = found.first().map(|report| report.seq) else { continue };
+            if found.len() as u64 != wanted.end - first {
+                break;
+            }
+            wanted.end = first;
+            newest_first.push(found);
+        }
+        for error in &damage {
+            self.note(error)?;
+        }
+        if !wanted.is_empty() {
+            return Err(Error::Incomplete(session));
+        }
+        Ok(newest_first.into_iter().rev().flatten().collect())
+    }
+
+    /// The segments that are ready to be merged into, oldest first: every block whose cuts are all here.
+    pub fn merges_due(&self) -> Vec<CutRange> {
+        let segments = self.segments();
+        let mut due: Vec<CutRange> = Vec::new();
+        for cuts in segments.keys() {
+            if !due.last().is_some_and(|block| block.contains(*cuts)) {
+                due.extend(cuts.enclosing().find(|block| gaps(&segments, block.cuts()).is_empty()));
+            }
+        }
+        due
+    }
+
+    /// Replaces the segments within `block` by one, unless some have gone since it fell due.
+    pub fn merge(&self, block: CutRange, pace: Pace<'_>) -> Result<(), Error> {
+        let inputs: Result<Vec<_>, _> = {
+            let segments = self.segments();
+            let inputs: Vec<_> = within(&segments, block).collect();
+            if inputs.len() < 2 || !gaps(&segments, block.cuts()).is_empty() {
+                return Ok(());
+            }
+            inputs.into_iter().map(|cuts| self.open_segment(cuts)).collect()
+        };
+        let mut writer = Writer::create(&self.folder)?;
+        self.noting(inputs.and_then(|inputs| merge(inputs, &mut writer, pace)))?;
+        let (file, bytes) = writer.finish(self.shard, block)?;
+        Ok(self.add(block, file, bytes)?)
+    }
+
+    /// Checks every byte of the segment of `cuts`, unless it has gone.
+    pub fn scrub(&self, cuts: CutRange, pace: Pace<'_>) -> Result<(), Error> {
+        self.pin(cuts)?.map_or(Ok(()), |segment| self.noting(segment.verify(pace)))
+    }
+
+    /// Opens the segment that holds `cuts`, which is a larger one if they have since been merged.
+    pub fn pin(&self, cuts: CutRange) -> Result<Option<Segment>, Error> {
+        let segments = self.segments();
+        let opened = around(&segments, cuts).map(|holder| self.open_segment(holder)).transpose();
+        drop(segments);
+        self.noting(opened)
+    }
+
+    /// Sets aside the segment that `error` says is damaged, if it does. This is for errors from a
+    /// pinned [`Segment`]; the methods here do it themselves.
+    pub fn note(&self, error: &Error) -> Result<(), WriteError> {
+        let Error::Damaged { cuts, why } = error else { return Ok(()) };
+        let _changing = self.changing.lock().expect(POISONED);
+        let was_listed = self.segments_mut().remove(cuts).is_some();
+        if was_listed { self.move_aside(*cuts, why) } else { Ok(()) }
+    }
+
+    /// The runs within `cuts` that no segment holds.
+    pub fn missing(&self, cuts: Range<u64>) -> Vec<Range<u64>> {
+        gaps(&self.segments(), cuts)
+    }
+
+    /// Every segment and its length in bytes, oldest first.
+    pub fn list(&self) -> Vec<(CutRange, u64)> {
+        self.segments().iter().map(|(cuts, bytes)| (*cuts, *bytes)).collect()
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub(crate) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// Commits a finished segment, and only then deletes those that it makes redundant.
+    pub(crate) fn add(&self, cuts: CutRange, file: NewFile, bytes: u64) -> Result<(), WriteError> {
+        let _changing = self.changing.lock().expect(POISONED);
+        if self.has_segment_around(cuts) {
+            file.discard();
+            return Ok(());
+        }
+        file.commit(&self.path(cuts))?;
+        let mut segments = self.segments_mut();
+        let redundant: Vec<_> = within(&segments, cuts).collect();
+        segments.retain(|other, _| !cuts.contains(*other));
+        segments.insert(cuts, bytes);
+        drop(segments);
+        redundant.into_iter().try_for_each(|cuts| self.delete(cuts))
+    }
+
+    fn noting<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
+        if let Err(error) = &result {
+            self.note(error)?;
+        }
+        result
+    }
+
+    fn move_aside(&self, cuts: CutRange, why: &str) -> Result<(), WriteError> {
+        let path = self.path(cuts);
+        let aside = path.with_extension("damaged");
+        tracing::error!(
+            shard = %self.shard, file = %aside.display(),
+            "the segment of cuts {cuts} is damaged ({why}); it is set aside, to be copied from a peer"
+        );
+        unless_gone(fs::rename(&path, &aside)).map_err(WriteError::at(&aside))
+    }
+
+    fn delete(&self, cuts: CutRange) -> Result<(), WriteError> {
+        let path = self.path(cuts);
+        unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))
+    }
+
+    fn has_segment_around(&self, cuts: CutRange) -> bool {
+        around(&self.segments(), cuts).is_some()
+    }
+
+    fn open_segment(&self, cuts: CutRange) -> Result<Segment, Error> {
+        Segment::open(&self.path(cuts), self.shard, cuts)
+    }
+
+    fn path(&self, cuts: CutRange) -> PathBuf {
+        self.folder.join(cuts.file_name())
+    }
+
+    fn segments(&self) -> RwLockReadGuard<'_, BTreeMap<CutRange, u64>> {
+        self.segments.read().expect(POISONED)
+    }
+
+    fn segments_mut(&self) -> RwLockWriteGuard<'_, BTreeMap<CutRange, u64>> {
+        self.segments.write().expect(POISONED)
+    }
+}
+
+/// Shows `visit` every report in a folder that no server is using, oldest segment first, changing
+/// nothing. Returns the segments' total length in bytes.
+pub fn scan(folder: &Path, shard: ShardId, mut visit: impl FnMut(Report<&[u8]>)) -> Result<u64, Error> {
+    let mut segments = list(folder)?;
+    segments.dedup_by(|next, kept| kept.contains(*next));
+    let mut bytes = 0;
+    for cuts in segments {
+        let segment = Segment::open(&folder.join(cuts.file_name()), shard, cuts)?;
+        bytes += segment.description().bytes;
+        let mut pages = segment.into_pages()?;
+        while let Some(page) = pages.next_page()? {
+            page.reports().for_each(&mut visit);
+        }
+    }
+    Ok(bytes)
+}
+
+/// The segments named in `folder`, oldest first, each ahead of any that it contains.
+fn list(folder: &Path) -> Result<Vec<CutRange>, Error> {
+    let failed = |source| Error::Read { path: folder.to_owned(), source };
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder).map_err(failed)? {
+        found.extend(entry.map_err(failed)?.file_name().to_str().and_then(CutRange::from_file_name));
+    }
+    found.sort_unstable_by_key(|cuts| (cuts.first(), Reverse(cuts.cuts().end)));
+    Ok(found)
+}
+
+fn around(segments: &BTreeMap<CutRange, u64>, cuts: CutRange) -> Option<CutRange> {
+    cuts.enclosing().chain([cuts]).find(|holder| segments.contains_key(holder))
+}
+
+fn within(segments: &BTreeMap<CutRange, u64>, block: CutRange) -> impl Iterator<Item = CutRange> {
+    let from_first = segments.range(CutRange::single(block.first())..).map(|(cuts, _)| *cuts);
+    from_first.take_while(move |cuts| block.contains(*cuts))
+}
+
+fn gaps(segments: &BTreeMap<CutRange, u64>, wanted: Range<u64>) -> Vec<Range<u64>> {
+    let first = CutRange::single(wanted.start);
+    let held = segments.range(around(segments, first).unwrap_or(first)..).map(|(cuts, _)| cuts.cuts());
+    let mut gaps = Vec::new();
+    let mut next = wanted.start;
+    for held in held.take_while(|held| held.start < wanted.end) {
+        gaps.push(next..held.start);
+        next = held.end;
+    }
+    gaps.push(next..wanted.end);
+    gaps.retain(|gap| !gap.is_empty());
+    gaps
+}
+
+fn unless_gone(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,139 @@
+//! Files that appear whole or not at all, written without getting in the way of the log's syncs.
+
+use std::{
+    fs::{self, File},
+    io::{self, Seek, SeekFrom, Write},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use crate::WriteError;
+
+/// Left to itself the kernel saves a big file up for the final sync, and every sync of the log then
+/// queues behind all of it. This is the most that we let wait.
+const WRITE_BACK_BYTES: usize = 1 << 20;
+
+const TEMPORARY: &str = "tmp";
+
+/// A file under a temporary name, until [`commit`](Self::commit).
+pub struct NewFile {
+    file: File,
+    temporary: PathBuf,
+    delete_on_drop: bool,
+    waiting_bytes: usize,
+}
+
+impl NewFile {
+    /// An empty file in `folder`, which is deleted unless it is committed.
+    pub fn create(folder: &Path) -> Result<Self, WriteError> {
+        static CREATED: AtomicU64 = AtomicU64::new(0);
+        let temporary = folder.join(format!("{}.{TEMPORARY}", CREATED.fetch_add(1, Ordering::Relaxed)));
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary);
+        let file = file.map_err(WriteError::at(&temporary))?;
+        Ok(Self { file, temporary, delete_on_drop: true, waiting_bytes: 0 })
+    }
+
+    /// Appends to whatever an earlier attempt left at `temporary`, and leaves it for the next. Also
+    /// returns how many bytes were there.
+    pub(crate) fn resume(temporary: PathBuf) -> Result<(Self, u64), WriteError> {
+        let file = File::options().write(true).create(true).truncate(false).open(&temporary);
+        let mut file = file.map_err(WriteError::at(&temporary))?;
+        let bytes = file.seek(SeekFrom::End(0)).map_err(WriteError::at(&temporary))?;
+        Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0 }, bytes))
+    }
+
+    /// Deletes the files that a crash left uncommitted in `folder`.
+    pub fn sweep(folder: &Path) -> Result<(), WriteError> {
+        for entry in fs::read_dir(folder).map_err(WriteError::at(folder))? {
+            let path = entry.map_err(WriteError::at(folder))?.path();
+            if path.extension().is_some_and(|extension| extension == TEMPORARY) {
+                fs::remove_file(&path).map_err(WriteError::at(&path))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Once this returns, the file is at `path` and will survive a power cut.
+    pub fn commit(mut self, path: &Path) -> Result<(), WriteError> {
+        self.delete_on_drop = true;
+        self.file.sync_data().map_err(WriteError::at(path))?;
+        fs::rename(&self.temporary, path).map_err(WriteError::at(path))?;
+        self.delete_on_drop = false;
+        sync_folder(parent(path))
+    }
+
+    pub(crate) fn discard(mut self) {
+        self.delete_on_drop = true;
+    }
+
+    pub(crate) fn file(&self) -> &File {
+        &self.file
+    }
+
+    pub(crate) fn temporary_path(&self) -> &Path {
+        &self.temporary
+    }
+}
+
+impl Write for NewFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.file.write(&bytes[..bytes.len().min(WRITE_BACK_BYTES)])?;
+        self.waiting_bytes += written;
+        if self.waiting_bytes >= WRITE_BACK_BYTES {
+            self.waiting_bytes = 0;
+            write_back(&self.file)?;
+        }
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Drop for NewFile {
+    fn drop(&mut self) {
+        if self.delete_on_drop {
+            // If this fails, the next start sweeps it up.
+            let _ = fs::remove_file(&self.temporary);
+        }
+    }
+}
+
+/// Waits for the last batch of pages to reach the disk, and starts on the next.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn write_back(file: &File) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+    // SAFETY: the call takes no pointers, and the borrow of `file` keeps the descriptor open.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn write_back(file: &File) -> io::Result<()> {
+    file.sync_data()
+}
+
+/// Creates `folder` and any missing parents, so that they survive a power cut.
+pub fn create_folder(folder: &Path) -> Result<(), WriteError> {
+    if folder.is_dir() {
+        return Ok(());
+    }
+    create_folder(parent(folder))?;
+    fs::create_dir_all(folder).map_err(WriteError::at(folder))?;
+    sync_folder(parent(folder))
+}
+
+/// Makes the creations, renames and deletions in `folder` survive a power cut.
+pub fn sync_folder(folder: &Path) -> Result<(), WriteError> {
+    File::open(folder).and_then(|folder| folder.sync_all()).map_err(WriteError::at(folder))
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

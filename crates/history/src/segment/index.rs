@@ -1,0 +1,86 @@
+//! The header and the two levels of index. The indexes are `postcard` lists of the entries below.
+
+use serde::{Deserialize, Serialize};
+use wire::{SessionId, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::columns::COLUMNS;
+use crate::CutRange;
+
+pub const VERSION: u32 = 1;
+pub const MAGIC: &[u8; 4] = b"PAR1";
+
+/// The magic, then the version, the fields padded with zeros, and a checksum of all those. Every
+/// version keeps this frame, so that a newer format can be told from a flipped bit.
+pub const HEADER_BYTES: usize = 160;
+
+pub type Key = (SessionId, u64);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub shard: ShardId,
+    pub cuts: CutRange,
+    pub root: Extent,
+    pub footer: Extent,
+}
+
+/// A run of the file's bytes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub len: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RowGroupEntry {
+    pub first: Key,
+    pub index: Extent,
+}
+
+/// All columns break their pages at the same rows.
+#[derive(Serialize, Deserialize)]
+pub struct PageEntry {
+    pub first: Key,
+    pub rows: u16,
+    pub columns: [Extent; COLUMNS],
+}
+
+pub enum BadHeader {
+    Damaged,
+    Version(u32),
+}
+
+impl Header {
+    pub fn encode(&self) -> Vec<u8> {
+        let frame = [*MAGIC, VERSION.to_le_bytes()].concat();
+        let mut bytes = postcard::to_extend(self, frame).expect("a Vec takes any length");
+        bytes.resize(HEADER_BYTES - size_of::<u64>(), 0);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8; HEADER_BYTES]) -> Result<Self, BadHeader> {
+        let (checked, checksum) = bytes.split_last_chunk().ok_or(BadHeader::Damaged)?;
+        if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
+            return Err(BadHeader::Damaged);
+        }
+        let (version, fields) = checked[MAGIC.len()..].split_first_chunk().ok_or(BadHeader::Damaged)?;
+        match u32::from_le_bytes(*version) {
+            VERSION => postcard::from_bytes(fields).map_err(|_| BadHeader::Damaged),
+            unknown => Err(BadHeader::Version(unknown)),
+        }
+    }
+}
+
+impl Extent {
+    pub fn of(bytes: &[u8], offset: u64) -> Self {
+        let len = bytes.len().try_into().expect("pages, indexes and footers are a few megabytes at most");
+        Self { offset, len, checksum: xxh3_64(bytes) }
+    }
+
+    pub fn end(self) -> u64 {
+        self.offset.saturating_add(self.len.into())
+    }
+}

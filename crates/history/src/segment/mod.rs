@@ -1,0 +1,23 @@
+//! One segment: a Parquet file sorted by (session, seq), with a checksummed index of our own.
+//!
+//! Parquet's own page index grows with the file and must be parsed whole, and the `parquet` crate
+//! writes no checksums. But Parquet readers go only where the footer points, so the gaps between row
+//! groups are ours to use:
+//!
+//! ```text
+//! PAR1 header | row group | its index | row group | its index | ... | root index | Parquet footer
+//! ```
+//!
+//! The header names the root index and the footer, the root names each row group's index, and that
+//! names each page, always with a checksum. So a lookup is seven small reads whatever the file's size,
+//! and every byte is under exactly one checksum.
+
+mod columns;
+mod index;
+mod reader;
+mod writer;
+
+pub(crate) use columns::Page;
+pub(crate) use reader::Pages;
+pub use reader::{Description, Segment};
+pub(crate) use writer::Writer;
