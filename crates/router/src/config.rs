@@ -1,0 +1,103 @@
+//! The router's configuration file.
+
+use std::{
+    fmt, fs, io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The one address that vehicles send to.
+    pub listen: SocketAddr,
+    /// Where commands are taken, over TCP.
+    pub control: SocketAddr,
+    /// Commands carry no credential, so `control` must be a loopback address unless this is set.
+    #[serde(default)]
+    pub allow_remote_control: bool,
+    /// Forwarding threads. Allow one for every 100,000 reports a second.
+    #[serde(default = "default_threads")]
+    pub threads: usize,
+    /// How late the routes follow a server's coming or going.
+    #[serde(default = "default_converge_ms")]
+    pub converge_ms: u64,
+    #[serde(default, rename = "server")]
+    pub servers: Vec<Server>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Server {
+    pub name: String,
+    pub site: Site,
+    /// Where it takes vehicles' datagrams.
+    pub address: SocketAddr,
+}
+
+/// To the router a site is only a number, and sites with close numbers are close together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Site(pub u16);
+
+impl fmt::Display for Site {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {path}: {cause}; `wrenfield init` writes a router's configuration")]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("{path} is not a router's configuration: {cause}")]
+    Malformed { path: PathBuf, cause: Box<toml::de::Error> },
+    #[error(
+        "anyone who reaches the control address {0} could steer the whole fleet; \
+         use a loopback address, or set `allow_remote_control = true` on a network that you trust"
+    )]
+    OpenControl(SocketAddr),
+    #[error("`threads` is {0}; set it between 1 and {MAX_THREADS}")]
+    Threads(usize),
+}
+
+const MAX_THREADS: usize = 256;
+
+impl Config {
+    pub fn new(listen: SocketAddr, control: SocketAddr, servers: Vec<Server>) -> Self {
+        let (threads, converge_ms) = (default_threads(), default_converge_ms());
+        Self { listen, control, allow_remote_control: false, threads, converge_ms, servers }
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text =
+            fs::read_to_string(path).map_err(|cause| ConfigError::Unreadable { path: path.into(), cause })?;
+        let config: Self = toml::from_str(&text)
+            .map_err(|cause| ConfigError::Malformed { path: path.into(), cause: cause.into() })?;
+        config.check()?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML form")
+    }
+
+    pub(crate) fn check(&self) -> Result<(), ConfigError> {
+        if !self.control.ip().is_loopback() && !self.allow_remote_control {
+            return Err(ConfigError::OpenControl(self.control));
+        }
+        if !(1..=MAX_THREADS).contains(&self.threads) {
+            return Err(ConfigError::Threads(self.threads));
+        }
+        Ok(())
+    }
+}
+
+fn default_threads() -> usize {
+    1
+}
+
+fn default_converge_ms() -> u64 {
+    1000
+}

@@ -1,0 +1,167 @@
+//! One forwarding thread. It has a share of the vehicles' address, and a port of its own towards
+//! the servers, so a reply comes back to the thread that carried the request.
+
+use std::{
+    collections::BTreeMap,
+    io, mem,
+    net::{IpAddr, SocketAddr},
+    sync::atomic::Ordering,
+    thread,
+    time::Duration,
+};
+
+use mio::{Events, Interest, Poll, Token};
+use rand::{SeedableRng, rngs::SmallRng};
+use udp::{
+    BATCH, Datagram, Incoming, Outgoing, Socket,
+    proxy::{self, Header, Message},
+};
+
+use crate::{Counters, router::Shared, table::Table};
+
+/// Anything that an ordinary network would carry. Whether it is too long is for a server to say.
+const MAX_DATAGRAM_BYTES: usize = 1500 + proxy::MAX_HEADER_BYTES;
+/// Over half a second of a thread's 100,000 datagrams each way.
+const MAX_DETOURED: usize = 1 << 17;
+/// Under load, a nap this long turns a wake-up for each datagram into one for each batch.
+const GATHER: Duration = Duration::from_micros(250);
+/// How soon an idle thread notices that the router is stopping.
+const LONGEST_SLEEP: Duration = Duration::from_millis(200);
+
+pub struct Forwarder {
+    vehicles: Socket,
+    servers: Socket,
+    poll: Poll,
+    incoming: Incoming,
+    switch: Switch,
+}
+
+/// Decides where each datagram goes, and when.
+struct Switch {
+    listen: SocketAddr,
+    to_servers: Outgoing,
+    to_vehicles: Outgoing,
+    /// By when each is due, then by order of arrival.
+    detoured: BTreeMap<(Duration, u64), (Hop, Vec<u8>)>,
+    detours_taken: u64,
+    rng: SmallRng,
+    counters: Counters,
+}
+
+#[derive(Clone, Copy)]
+enum Hop {
+    Server(SocketAddr),
+    Vehicle { address: SocketAddr, from: Option<IpAddr> },
+}
+
+impl Forwarder {
+    pub fn new(mut vehicles: Socket, mut servers: Socket) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        poll.registry().register(&mut vehicles, Token(0), Interest::READABLE)?;
+        poll.registry().register(&mut servers, Token(1), Interest::READABLE)?;
+        let switch = Switch {
+            listen: vehicles.local_addr(),
+            to_servers: Outgoing::default(),
+            to_vehicles: Outgoing::default(),
+            detoured: BTreeMap::new(),
+            detours_taken: 0,
+            rng: SmallRng::from_os_rng(),
+            counters: Counters::default(),
+        };
+        Ok(Self { vehicles, servers, poll, incoming: Incoming::new(MAX_DATAGRAM_BYTES), switch })
+    }
+
+    pub fn run(mut self, shared: &Shared) -> io::Result<()> {
+        let mut events = Events::with_capacity(2);
+        while !shared.is_stopping() {
+            match self.turn(shared)? {
+                BATCH => {}
+                2.. => thread::sleep(GATHER),
+                _ => {
+                    let next_due = self.switch.detoured.first_key_value().map(|((due, _), _)| *due);
+                    let sleep = next_due.map_or(LONGEST_SLEEP, |due| due.saturating_sub(shared.now()));
+                    match self.poll.poll(&mut events, Some(sleep.min(LONGEST_SLEEP))) {
+                        Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+                        _ => {}
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves one batch each way, and returns the size of the larger.
+    fn turn(&mut self, shared: &Shared) -> io::Result<usize> {
+        let Self { vehicles, servers, incoming, switch, .. } = self;
+        let (table, now) = (shared.table(), shared.now());
+        let requests = vehicles.receive(incoming)?;
+        incoming.iter().for_each(|datagram| switch.on_request(datagram, &table, now));
+        let replies = servers.receive(incoming)?;
+        incoming.iter().for_each(|datagram| switch.on_reply(datagram, &table, now));
+        drop(table);
+        switch.release_detoured(now);
+
+        let (inward, outward) =
+            (servers.send(&mut switch.to_servers), vehicles.send(&mut switch.to_vehicles));
+        switch.counters.to_servers += inward.datagrams as u64;
+        switch.counters.to_vehicles += outward.datagrams as u64;
+        switch.counters.congested += (inward.dropped + outward.dropped) as u64;
+        *shared.counters() += mem::take(&mut switch.counters);
+        Ok(requests.max(replies))
+    }
+}
+
+impl Switch {
+    fn on_request(&mut self, datagram: Datagram<'_>, table: &Table, now: Duration) {
+        if datagram.truncated {
+            self.counters.oversized += 1;
+            return;
+        }
+        let Some(entry) = table.route(datagram.from, now, &mut self.rng) else {
+            self.counters.no_route += 1;
+            return;
+        };
+        entry.forwarded.fetch_add(1, Ordering::Relaxed);
+        let destination = SocketAddr::new(datagram.to.unwrap_or(self.listen.ip()), self.listen.port());
+        let header = Header { source: datagram.from, destination }.encode();
+        let detour = table.detour(datagram.from.ip(), entry.server.site);
+        self.forward(Hop::Server(entry.server.address), &[&header, datagram.bytes], detour, now);
+    }
+
+    fn on_reply(&mut self, datagram: Datagram<'_>, table: &Table, now: Duration) {
+        match (table.site_of_server(datagram.from), proxy::parse(datagram.bytes)) {
+            _ if datagram.truncated => self.counters.oversized += 1,
+            (Some(site), Ok(Message::Relayed { header, payload })) => {
+                let from = self.listen.ip().is_unspecified().then_some(header.source.ip());
+                let detour = table.detour(header.destination.ip(), site);
+                self.forward(Hop::Vehicle { address: header.destination, from }, &[payload], detour, now);
+            }
+            _ => self.counters.stray += 1,
+        }
+    }
+
+    fn forward(&mut self, hop: Hop, parts: &[&[u8]], detour: Duration, now: Duration) {
+        if detour.is_zero() {
+            self.push(hop, parts);
+        } else if self.detoured.len() < MAX_DETOURED {
+            self.detours_taken += 1;
+            self.detoured.insert((now.saturating_add(detour), self.detours_taken), (hop, parts.concat()));
+        } else {
+            self.counters.congested += 1;
+        }
+    }
+
+    fn release_detoured(&mut self, now: Duration) {
+        while let Some(first) = self.detoured.first_entry().filter(|first| first.key().0 <= now) {
+            let (hop, bytes) = first.remove();
+            self.push(hop, &[&bytes]);
+        }
+    }
+
+    fn push(&mut self, hop: Hop, parts: &[&[u8]]) {
+        match hop {
+            Hop::Server(address) => self.to_servers.push(address, None, parts),
+            Hop::Vehicle { address, from } => self.to_vehicles.push(address, from, parts),
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Binds the router's sockets and starts its threads.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream},
+    sync::{
+        Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use udp::{Options, Socket};
+
+use crate::{
+    Config, ConfigError, Counters, Server, control,
+    forwarder::Forwarder,
+    liveness::Timing,
+    prober,
+    table::{Refusal, Table},
+};
+
+/// Runs a router until the process ends, or one of its sockets fails.
+pub fn run(config: Config) -> Result<Infallible, StartError> {
+    let router = Router::start(config)?;
+    tracing::info!(address = %router.address(), control = %router.control_address(), "routing");
+    Err(router.failures.recv().expect("the router holds a sender").into())
+}
+
+/// A running router. Dropping it stops it.
+pub struct Router {
+    shared: Arc<Shared>,
+    control_address: SocketAddr,
+    threads: Vec<JoinHandle<()>>,
+    failed: mpsc::Sender<io::Error>,
+    failures: mpsc::Receiver<io::Error>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("the router's list of servers is wrong: {0}")]
+    Servers(String),
+    #[error("cannot listen on {address}: {cause}; stop whatever is using it, or change the router's `{key}`")]
+    Bind { key: &'static str, address: SocketAddr, cause: io::Error },
+    #[error("the router failed: {0}")]
+    System(#[from] io::Error),
+}
+
+impl Router {
+    pub fn start(config: Config) -> Result<Self, StartError> {
+        config.check()?;
+        let options = Options { packet_info: config.listen.ip().is_unspecified(), ..Options::default() };
+        let vehicle_sockets = Socket::bind_shared(config.listen, options, config.threads)
+            .map_err(|cause| StartError::Bind { key: "listen", address: config.listen, cause })?;
+        let listener = TcpListener::bind(config.control).map_err(|cause| StartError::Bind {
+            key: "control",
+            address: config.control,
+            cause,
+        })?;
+
+        let shared = Arc::new(Shared {
+            address: vehicle_sockets[0].local_addr(),
+            servers_use_ipv4: config.servers.first().map_or(config.listen, |server| server.address).is_ipv4(),
+            started: Instant::now(),
+            table: RwLock::default(),
+            counters: Mutex::default(),
+            stopping: false.into(),
+        });
+        for server in config.servers {
+            shared.add_server(server).map_err(|refusal| StartError::Servers(refusal.to_string()))?;
+        }
+
+        let (failed, failures) = mpsc::channel();
+        let control_address = listener.local_addr()?;
+        let mut router = Self { shared, control_address, threads: Vec::new(), failed, failures };
+        for socket in vehicle_sockets {
+            let forwarder = Forwarder::new(socket, router.shared.socket_towards_servers()?)?;
+            router.spawn("forward", move |shared| forwarder.run(shared))?;
+        }
+        let socket = router.shared.socket_towards_servers()?;
+        let timing = Timing { converge: Duration::from_millis(config.converge_ms) };
+        router.spawn("probe", move |shared| prober::run(&socket, timing, shared))?;
+        router.spawn("control", move |shared| control::serve(&listener, shared))?;
+        Ok(router)
+    }
+
+    /// Where vehicles send.
+    pub fn address(&self) -> SocketAddr {
+        self.shared.address
+    }
+
+    pub fn control_address(&self) -> SocketAddr {
+        self.control_address
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        work: impl FnOnce(&Arc<Shared>) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let (shared, failed) = (self.shared.clone(), self.failed.clone());
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+            if let Err(error) = work(&shared) {
+                failed.send(error).ok();
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Router {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+        // Wakes the control thread from `accept`.
+        TcpStream::connect(self.control_address).ok();
+        for thread in self.threads.drain(..) {
+            thread.join().ok();
+        }
+    }
+}
+
+/// What the threads have in common. Forwarders take each lock once a batch.
+pub struct Shared {
+    pub address: SocketAddr,
+    servers_use_ipv4: bool,
+    started: Instant,
+    table: RwLock<Table>,
+    counters: Mutex<Counters>,
+    stopping: AtomicBool,
+}
+
+const NOT_POISONED: &str = "no thread of the router has panicked";
+
+impl Shared {
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn table(&self) -> RwLockReadGuard<'_, Table> {
+        self.table.read().expect(NOT_POISONED)
+    }
+
+    pub fn table_mut(&self) -> RwLockWriteGuard<'_, Table> {
+        self.table.write().expect(NOT_POISONED)
+    }
+
+    pub fn counters(&self) -> MutexGuard<'_, Counters> {
+        self.counters.lock().expect(NOT_POISONED)
+    }
+
+    pub fn add_server(&self, server: Server) -> Result<(), Refusal> {
+        if server.address.is_ipv4() != self.servers_use_ipv4 {
+            return Err(Refusal::WrongIpVersion(server.address));
+        }
+        self.table_mut().add_server(server)
+    }
+
+    fn socket_towards_servers(&self) -> io::Result<Socket> {
+        let any: IpAddr =
+            if self.servers_use_ipv4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        Socket::bind((any, 0).into(), Options::default())
+    }
+}
