@@ -1,0 +1,21 @@
+//! The record of a run: observations, never conclusions, so that it can be judged again by a better checker.
+//!
+//! A record is a directory that holds `workload.toml`, and two files for each thread that wrote to it:
+//! `NAME.stream` for what happens by the million, and `NAME.notes`, in JSON lines, for what is rare.
+
+mod note;
+mod observation;
+mod stream;
+mod time;
+mod writer;
+
+pub use note::{Note, Usage};
+pub use observation::{
+    Ack, Asked, Attack, AttackKind, Datagram, Key, Nonce, Outcome, Packet, Query, Reply, Returned, Seen,
+};
+pub use time::Time;
+pub use writer::Writer;
+
+const WORKLOAD_FILE: &str = "workload.toml";
+const STREAM_EXTENSION: &str = "stream";
+const NOTES_EXTENSION: &str = "notes";

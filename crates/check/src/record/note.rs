@@ -1,0 +1,69 @@
+//! What a driver sees seldom. These are JSON lines, so that whoever injects faults on other machines can
+//! write their own.
+
+use serde::{Deserialize, Serialize};
+use workload::ServerName;
+
+use super::Time;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "note", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Note {
+    /// The group was founded for this run, so every session starts empty.
+    Founded,
+    /// The workload's time 0.
+    Began {
+        at: Time,
+    },
+    /// This driver's drain ended: all its reports were acknowledged, or the time ran out.
+    Drained {
+        at: Time,
+    },
+    /// A run of the timeline really changed something: a server stopped, came back or joined, a
+    /// partition began or healed. Without these, runs are taken to have kept to the file's times.
+    Changed {
+        at: Time,
+        run: usize,
+        what: String,
+    },
+    /// `issued` is when the attempt that succeeded was begun. A rekey that never did is `Unfinished`.
+    Rekeyed {
+        issued: Time,
+        succeeded: Time,
+    },
+    /// A command had not succeeded when the drain ended.
+    Unfinished {
+        command: String,
+    },
+    /// A server exited without being told to.
+    Exited {
+        at: Time,
+        server: ServerName,
+        how: String,
+    },
+    Usage(Usage),
+    /// Disks were read while their servers were stopped; [`Writer::disk`](super::Writer::disk) has what
+    /// they held. None of them had stopped before `at`. `unread` are the other members, which may hold
+    /// anything.
+    Survey {
+        survey: u32,
+        at: Time,
+        unread: Vec<ServerName>,
+    },
+}
+
+/// What one server used, over all its restarts, from time 0 to the end of the drain.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Usage {
+    pub server: ServerName,
+    /// User and system.
+    pub cpu_us: u64,
+    pub peak_rss_bytes: u64,
+    /// Sent to other servers.
+    pub peer_messages: u64,
+    pub peer_bytes: u64,
+    /// Its history segments at the end, and how many reports they hold.
+    pub history_bytes: u64,
+    pub history_reports: u64,
+}
