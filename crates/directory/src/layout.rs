@@ -1,6 +1,6 @@
 //! The sites, the servers and the placement of every log: how they begin, and how operators change them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
@@ -125,8 +125,8 @@ impl Layout {
         if self.removed.contains(&id) || self.members.get(&id).is_some_and(|known| *known != member) {
             return Err(LayoutError::IdTaken(id));
         }
-        if !self.sites.contains_key(&member.site) {
-            self.sites.insert(member.site, site.ok_or(LayoutError::UnknownSite(member.site))?);
+        if let Entry::Vacant(new) = self.sites.entry(member.site) {
+            new.insert(site.ok_or(LayoutError::UnknownSite(member.site))?);
         }
         self.members.insert(id, member);
         Ok(())

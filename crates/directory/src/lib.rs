@@ -3,11 +3,13 @@
 //! The control group decides all of this, but every server keeps its own copy and passes it to any
 //! peer that has an older one, so no report ever waits on the control group.
 
+mod directory;
 mod layout;
 mod member;
 mod placement;
 mod planner;
 
+pub use directory::Directory;
 pub use layout::{Layout, LayoutError};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, MOST_IN_A_SITE, Placement, REPLICAS};
