@@ -1,0 +1,107 @@
+//! A blocking UDP client: a socket and a clock around a [`Vehicle`].
+
+use std::{
+    io::{self, ErrorKind},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    time::{Duration, Instant},
+};
+
+use wire::{Credentials, MAX_DATAGRAM_BYTES};
+
+use crate::{Event, Outbox, PushError, Vehicle};
+
+/// Sends a vehicle's reports to the group's address. It has no thread: it works only while one of
+/// [`step`](Self::step), [`run_for`](Self::run_for) and [`flush`](Self::flush) is running.
+pub struct Client<O> {
+    vehicle: Vehicle<O>,
+    socket: UdpSocket,
+    group: SocketAddr,
+    started: Instant,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("this vehicle has been revoked; its operator must enrol it again under a new name")]
+    Revoked,
+    #[error(
+        "{unacknowledged} reports are still unacknowledged, as {group} has saved none for {patience:?}; \
+         check that the group is running there, and that these credentials are from that group"
+    )]
+    Stalled { group: SocketAddr, unacknowledged: usize, patience: Duration },
+    #[error("the UDP socket failed: {0}")]
+    Socket(io::Error),
+    #[error("the outbox failed: {0}")]
+    Outbox(io::Error),
+}
+
+impl<O: Outbox> Client<O> {
+    pub fn new(group: SocketAddr, credentials: Credentials, outbox: O) -> Result<Self, ClientError> {
+        let any = if group.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        // Not connected, so that it follows the vehicle from one network to the next.
+        let socket = UdpSocket::bind(SocketAddr::new(any, 0)).map_err(ClientError::Socket)?;
+        Ok(Self { vehicle: Vehicle::new(credentials, outbox), socket, group, started: Instant::now() })
+    }
+
+    pub fn vehicle(&self) -> &Vehicle<O> {
+        &self.vehicle
+    }
+
+    /// Puts a report in the outbox. Reports pushed together share packets.
+    pub fn push(&mut self, report: &[u8]) -> Result<(), PushError> {
+        self.vehicle.push(report)
+    }
+
+    /// Works until every report is acknowledged, or none has been for `patience`.
+    pub fn flush(&mut self, patience: Duration) -> Result<(), ClientError> {
+        let mut progressed = Instant::now();
+        while !self.vehicle.outbox().is_empty() {
+            let Some(left) = patience.checked_sub(progressed.elapsed()) else {
+                let unacknowledged = self.vehicle.outbox().len();
+                return Err(ClientError::Stalled { group: self.group, unacknowledged, patience });
+            };
+            if matches!(self.step(left)?, Some(Event::Acked(acked)) if !acked.released.is_empty()) {
+                progressed = Instant::now();
+            }
+        }
+        Ok(())
+    }
+
+    /// Works for `span`: call it in place of sleeping between reports.
+    pub fn run_for(&mut self, span: Duration) -> Result<(), ClientError> {
+        let began = Instant::now();
+        while let Some(left) = span.checked_sub(began.elapsed()) {
+            self.step(left)?;
+        }
+        Ok(())
+    }
+
+    /// Sends what is due, then waits at most `wait` for one datagram, and says what that meant.
+    pub fn step(&mut self, wait: Duration) -> Result<Option<Event>, ClientError> {
+        if self.vehicle.is_revoked() {
+            return Err(ClientError::Revoked);
+        }
+        let (rng, mut buffer) = (&mut rand::rng(), [0; MAX_DATAGRAM_BYTES]);
+        while let Some(transmit) = self.vehicle.poll_transmit(self.started.elapsed(), rng, &mut buffer) {
+            // No route is what being out of coverage looks like. It is a loss, and is retried as one.
+            let _ = self.socket.send_to(&buffer[..transmit.len], self.group);
+        }
+
+        let until_due = self.vehicle.next_deadline().map(|at| at.saturating_sub(self.started.elapsed()));
+        // A timeout of zero is an error to the socket.
+        let wait = until_due.map_or(wait, |due| due.min(wait)).max(Duration::from_micros(1));
+        self.socket.set_read_timeout(Some(wait)).map_err(ClientError::Socket)?;
+        match self.socket.recv(&mut buffer) {
+            Ok(len) => {
+                let event = self.vehicle.handle_datagram(self.started.elapsed(), rng, &buffer[..len]);
+                event.map(Some).map_err(ClientError::Outbox)
+            }
+            Err(error) if is_passing(&error) => Ok(None),
+            Err(error) => Err(ClientError::Socket(error)),
+        }
+    }
+}
+
+fn is_passing(error: &io::Error) -> bool {
+    use ErrorKind::{ConnectionRefused, ConnectionReset, Interrupted, TimedOut, WouldBlock};
+    matches!(error.kind(), WouldBlock | TimedOut | Interrupted | ConnectionRefused | ConnectionReset)
+}
