@@ -104,10 +104,18 @@ impl Keys {
 
     /// Returns the ack, and the header of the packet that it answers.
     pub fn open(&self, sealed: &SealedAck<'_>) -> Option<(Ack, Header)> {
-        let mut keys = [Some(&self.current), self.previous.as_deref()].into_iter().flatten();
-        let (ack, key) = keys.find_map(|key| Some((sealed.open(&key.ack_key).ok()?, key)))?;
+        let (ack, key) = self.used().find_map(|key| Some((sealed.open(&key.ack_key).ok()?, key)))?;
         let header = key.header(ack.packet_number);
         Some((ack, header))
+    }
+
+    pub fn ack_key(&self, header: &Header) -> Option<&Secret> {
+        self.used().find(|key| key.ticket == header.ticket).map(|key| &key.ack_key)
+    }
+
+    /// The keys that packets have been sent under, newest first.
+    fn used(&self) -> impl Iterator<Item = &Key> {
+        [Some(&self.current), self.previous.as_deref()].into_iter().flatten()
     }
 
     pub fn is_current(&self, header: &Header) -> bool {

@@ -4,8 +4,8 @@ use std::{io, ops::Range, time::Duration};
 
 use rand::CryptoRng;
 use wire::{
-    Buffer, Credentials, Datagram, MAX_REPORT_BYTES, Outcome, PacketWriter, Position, SealedAck,
-    SealedWelcome, SessionId, SignedHandshakeKey, Span, Tag, Welcome,
+    Buffer, Credentials, Datagram, Header, MAX_REPORT_BYTES, Outcome, PacketWriter, Position, SealedAck,
+    SealedWelcome, Secret, SessionId, SignedHandshakeKey, Span, Tag, Welcome,
 };
 
 use crate::{
@@ -101,6 +101,12 @@ impl<O: Outbox> Vehicle<O> {
 
     pub fn is_revoked(&self) -> bool {
         self.stage == Stage::Revoked
+    }
+
+    /// The key that opens the acks for a packet lately sent. It is for test rigs that replay the
+    /// packet from elsewhere and judge the replies; a vehicle has no need of it.
+    pub fn ack_key(&self, packet: &Header) -> Option<&Secret> {
+        self.keys.as_ref()?.ack_key(packet)
     }
 
     /// When `poll_transmit` may next have something. `None` while there is nothing to do.
