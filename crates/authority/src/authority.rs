@@ -1,0 +1,246 @@
+//! The holder of the root key: founding a group, and changing who belongs to it.
+
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use api::{Identity, credentials::GROUP_SECRET_FILE};
+use context::{GroupTime, HandshakeSeed, Schedule, Seeds};
+use directory::{Directory, Layout, LayoutError, Member, ServerId, Site, SiteId};
+use rand::Rng;
+use serde::Serialize;
+use wire::{Credentials, PublicKey, RootPublic, Secret, SessionId, SignedHandshakeKey, VehicleCertificate};
+use zeroize::Zeroizing;
+
+use crate::{
+    Enroller, Error, Name, Paths, Plan, ServerPlan, files, ledger::Ledger, paths::FOUNDING_FILE, root::Root,
+};
+
+pub struct Authority {
+    paths: Paths,
+    root: Root,
+    founding: Directory,
+    plan: Plan,
+    /// The newest that the group is known to use.
+    handshake_key: SignedHandshakeKey,
+}
+
+/// [`Credentials`] for a vehicle that made its own key: it adds `private_key` to this itself.
+#[derive(Serialize)]
+struct PublicCredentials {
+    certificate: VehicleCertificate,
+    root: RootPublic,
+    handshake_key: SignedHandshakeKey,
+}
+
+impl Authority {
+    /// Makes a root key, and writes into `dir` all that the planned group needs to start.
+    pub fn found(dir: impl Into<PathBuf>, plan: &Plan) -> Result<Self, Error> {
+        let paths = Paths::new(dir);
+        plan.check()?;
+        let sites = plan.numbered_sites().map(|(id, site)| (id, site.clone())).collect();
+        let layout = Layout::found(sites, plan.members()?)?;
+
+        fs::create_dir_all(paths.dir()).map_err(Error::io("create", paths.dir()))?;
+        match fs::create_dir(paths.authority()) {
+            Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {
+                return Err(Error::io("create", &paths.authority())(cause));
+            }
+            Ok(()) if !paths.founding_file().exists() => {}
+            _ => return Err(Error::AlreadyFounded(paths.dir().into())),
+        }
+        let root = Root::create(&paths.authority())?;
+        let founding = first_directory(&root, layout, plan.rekey_period_s);
+        let handshake_key = *founding.seeds.handshake_key();
+        let mut authority = Self { paths, root, founding, plan: plan.clone(), handshake_key };
+
+        for (id, server) in plan.in_service() {
+            authority.write_server(id, server)?;
+        }
+        authority.root.issue(&Identity::Admin("operator".into()), &authority.paths.admin())?;
+        authority.root.issue(&Identity::Reader("analyst".into()), &authority.paths.reader())?;
+        authority.save_plan(plan.clone())?;
+        authority.adopt_handshake_key(handshake_key)?;
+        files::write_secret_json(&authority.paths.founding_file(), &authority.founding)?;
+        Ok(authority)
+    }
+
+    pub fn open(dir: impl Into<PathBuf>) -> Result<Self, Error> {
+        let paths = Paths::new(dir);
+        let founding = paths.read_founding_file()?;
+        if !paths.authority().exists() {
+            return Err(Error::Offline(paths.authority()));
+        }
+        Ok(Self {
+            root: Root::load(&paths.authority())?,
+            founding,
+            plan: paths.read_plan()?,
+            handshake_key: files::read_json(&paths.handshake_key())?,
+            paths,
+        })
+    }
+
+    pub fn paths(&self) -> &Paths {
+        &self.paths
+    }
+
+    /// Version 0.
+    pub fn directory(&self) -> &Directory {
+        &self.founding
+    }
+
+    /// As it stands now, with the servers added and retired since the founding.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// Writes the folder of one more server. `new_site` describes its site if it is the first there.
+    /// The group admits the server only once it has been added through the API.
+    pub fn provision(
+        &mut self,
+        server: ServerPlan,
+        new_site: Option<Site>,
+    ) -> Result<(ServerId, Member), Error> {
+        let (_lock, mut plan) = self.lock_plan()?;
+        plan.sites.extend(new_site);
+        plan.servers.push(server.clone());
+        plan.check()?;
+        let (id, member) = plan.members()?.pop_last().expect("one was just added");
+        self.write_server(id, &server)?;
+        self.save_plan(plan)?;
+        Ok((id, member))
+    }
+
+    /// Notes that the group has removed a server, so that nothing starts it or routes to it again.
+    pub fn retire(&mut self, id: ServerId) -> Result<(), Error> {
+        let (_lock, mut plan) = self.lock_plan()?;
+        let server = usize::from(id.0).checked_sub(1).and_then(|index| plan.servers.get_mut(index));
+        server.ok_or(LayoutError::UnknownServer(id))?.retired = true;
+        self.save_plan(plan)
+    }
+
+    /// What `rekey --fresh` sends. It is the same each time for one series, so an interrupted
+    /// command can be run again.
+    pub fn fresh_handshake_key(&self, series: u8) -> HandshakeSeed {
+        self.root.handshake_seed(series)
+    }
+
+    /// Call this once the group uses `key`. Vehicles enrolled from then on never trust an older one.
+    pub fn adopt_handshake_key(&mut self, key: SignedHandshakeKey) -> Result<(), Error> {
+        self.handshake_key = key;
+        files::write_secret_json(&self.paths.handshake_key(), &key)
+    }
+
+    pub fn enroller(&self) -> Enroller {
+        // Shards keep their homes for life, so only the sites can be newer than the founding file.
+        let sites = self.plan.numbered_sites().map(|(id, site)| (id, site.clone())).collect();
+        Enroller::new(&self.root, self.handshake_key, &Layout { sites, ..self.founding.layout.clone() })
+    }
+
+    /// Enrols a vehicle, and writes [`Paths::vehicle_credentials`]. Given its public key, that file
+    /// holds no private one; otherwise a new key is made for it.
+    pub fn enroll(&self, name: &Name, home: SiteId, public: Option<PublicKey>) -> Result<SessionId, Error> {
+        self.plan.numbered_sites().find(|(id, _)| *id == home).ok_or(LayoutError::UnknownSite(home))?;
+        let enroller = self.enroller();
+        let session = enroller.session(name.as_str(), home);
+        let mut ledger = Ledger::lock(&self.paths.ledger())?;
+        ledger.record(name, session)?;
+        ledger.commit()?;
+
+        let file = self.paths.vehicle_credentials(name);
+        match public {
+            None => files::write_secret_json(
+                &file,
+                &enroller.credentials(session, Secret::random(&mut rand::rng())),
+            ),
+            Some(public) => {
+                let certificate = self.root.for_handshakes().certify_vehicle(session, public);
+                let (root, handshake_key) = (self.founding.root, self.handshake_key);
+                files::write_secret_json(&file, &PublicCredentials { certificate, root, handshake_key })
+            }
+        }?;
+        Ok(session)
+    }
+
+    /// Like [`Enroller::derive`], but the names go into the ledger, so that they can be looked up.
+    /// A name that was simulated before keeps its session.
+    pub fn enroll_simulated(&self, vehicles: &[(Name, SiteId)]) -> Result<Vec<Credentials>, Error> {
+        let enroller = self.enroller();
+        let mut ledger = Ledger::lock(&self.paths.ledger())?;
+        let enroll = |(name, home): &(Name, SiteId)| match ledger.session(name) {
+            Some(session) if !self.paths.vehicle_folder(name).exists() => Ok(enroller.derive_for(session)),
+            _ => {
+                let credentials = enroller.derive(name.as_str(), *home);
+                ledger.record(name, credentials.session()).map(|()| credentials)
+            }
+        };
+        let enrolled = vehicles.iter().map(enroll).collect::<Result<_, _>>()?;
+        ledger.commit()?;
+        Ok(enrolled)
+    }
+
+    /// Reads the plan anew under a lock, so that two commands at once cannot give out one id.
+    fn lock_plan(&self) -> Result<(File, Plan), Error> {
+        let folder = self.paths.authority();
+        let lock = File::open(&folder).and_then(|lock| lock.lock().map(|()| lock));
+        Ok((lock.map_err(Error::io("lock", &folder))?, self.paths.read_plan()?))
+    }
+
+    /// Brings the router's list of servers into line too, and keeps its other settings.
+    fn save_plan(&mut self, plan: Plan) -> Result<(), Error> {
+        if let Some(router) = &plan.router {
+            let file = self.paths.router_config();
+            let kept = router::Config::load(&file);
+            let config = kept.unwrap_or_else(|_| router::Config::new(router.listen, router.control, vec![]));
+            files::write_public(
+                &file,
+                &router::Config { servers: plan.routed_servers()?, ..config }.to_toml(),
+            )?;
+        }
+        write_toml(&self.paths.plan(), toml::to_string(&plan))?;
+        self.plan = plan;
+        Ok(())
+    }
+
+    fn write_server(&self, id: ServerId, server: &ServerPlan) -> Result<(), Error> {
+        let folder = self.paths.server_folder(id);
+        self.root.issue(&Identity::Server(id), &folder)?;
+        let secret = Zeroizing::new(hex::encode(self.root.group_secret().0.expose()) + "\n");
+        files::write_secret(&folder.join(GROUP_SECRET_FILE), &secret)?;
+        files::write_secret_json(&folder.join(FOUNDING_FILE), &self.founding)?;
+
+        let config = daemon::Config {
+            id,
+            data_dir: server.data_dir.clone().unwrap_or_else(|| Paths::new("../..").data_dir(id)),
+            credentials_dir: ".".into(),
+            founding_file: FOUNDING_FILE.into(),
+            dial_from: server.dial_from,
+            listen: server.listen,
+            behind_router: self.plan.router.as_ref().map(|at| daemon::Routers { addresses: at.sources() }),
+            tuning: daemon::Tuning::default(),
+        };
+        write_toml(&self.paths.server_config(id), config.to_toml())
+    }
+}
+
+fn first_directory(root: &Root, layout: Layout, rekey_period_s: u32) -> Directory {
+    let mut rng = rand::rng();
+    let now = GroupTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let schedule = Schedule { founded: now, period_ms: u64::from(rekey_period_s) * 1000 };
+    Directory {
+        format: Directory::FORMAT,
+        group: rng.random(),
+        root: root.for_handshakes().public(),
+        version: 0,
+        layout,
+        schedule,
+        seeds: Seeds::new(root.handshake_seed(0), &schedule, now, &mut rng),
+    }
+}
+
+fn write_toml(file: &Path, text: Result<String, toml::ser::Error>) -> Result<(), Error> {
+    files::write_public(file, &text.map_err(|problem| Error::invalid(file, problem))?)
+}

@@ -1,0 +1,52 @@
+//! Makes vehicles' credentials in memory, with no state, so that any number of threads can share it.
+
+use std::collections::BTreeMap;
+
+use directory::{Layout, SiteId};
+use wire::{Credentials, RootKey, Secret, SessionId, ShardId, SignedHandshakeKey};
+
+use crate::root::Root;
+
+pub struct Enroller {
+    root: RootKey,
+    handshake_key: SignedHandshakeKey,
+    shards_near: BTreeMap<SiteId, Vec<ShardId>>,
+    /// What simulated vehicles' private keys are derived from.
+    simulation_secret: Secret,
+}
+
+impl Enroller {
+    pub(crate) fn new(root: &Root, handshake_key: SignedHandshakeKey, layout: &Layout) -> Self {
+        Self {
+            root: root.for_handshakes(),
+            handshake_key,
+            shards_near: layout.sites.keys().map(|&site| (site, layout.shards_near(site))).collect(),
+            simulation_secret: root.derive("wrenfield 1 simulated vehicles"),
+        }
+    }
+
+    /// The session that `name` gets, in one of the shards homed nearest to `home`.
+    ///
+    /// # Panics
+    /// If `home` is not one of the group's sites.
+    pub fn session(&self, name: &str, home: SiteId) -> SessionId {
+        let near = self.shards_near.get(&home).unwrap_or_else(|| panic!("the group has no site {home}"));
+        let within_shard = SessionId::of_name(ShardId(0), name).0;
+        SessionId::new(near[(within_shard % near.len() as u64) as usize], within_shard)
+    }
+
+    /// Credentials for a simulated vehicle. They are the same each time, wherever the root key is, so
+    /// 2 million of them need no storage. No ledger is asked: the caller keeps its names apart.
+    pub fn derive(&self, name: &str, home: SiteId) -> Credentials {
+        self.derive_for(self.session(name, home))
+    }
+
+    pub(crate) fn derive_for(&self, session: SessionId) -> Credentials {
+        let private_key = blake3::keyed_hash(self.simulation_secret.expose(), &session.0.to_be_bytes());
+        self.credentials(session, Secret::new(private_key.into()))
+    }
+
+    pub(crate) fn credentials(&self, session: SessionId, private_key: Secret) -> Credentials {
+        self.root.enroll(session, private_key, self.handshake_key)
+    }
+}

@@ -1,0 +1,56 @@
+//! What an operator can get wrong, and what to do about it.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use directory::LayoutError;
+use wire::SessionId;
+
+use crate::{Name, PlanError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "there is no group in {0}; create one with `wrenfield up` or `wrenfield init`, \
+         or point --dir or WRENFIELD_DIR at it"
+    )]
+    NoGroup(PathBuf),
+    #[error("{0} already holds a group, or the start of one; choose another directory, or delete that one")]
+    AlreadyFounded(PathBuf),
+    #[error("{0} is missing; this command needs the root key, so run it where that folder is kept")]
+    Offline(PathBuf),
+    #[error("{0} is already enrolled, and a name has one session for life; choose another name")]
+    NameTaken(Name),
+    #[error("{0} would share session {1} with another vehicle; choose another name")]
+    SessionTaken(Name, SessionId),
+    #[error("no vehicle named {0} is enrolled here; run `wrenfield enroll {0}` first")]
+    NotEnrolled(Name),
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error("cannot {action} {file}: {cause}")]
+    Io { action: &'static str, file: PathBuf, cause: io::Error },
+    #[error("{file} is not valid: {problem}")]
+    Invalid { file: PathBuf, problem: String },
+    #[error("cannot make a certificate: {0}")]
+    Certificate(rcgen::Error),
+}
+
+impl Error {
+    pub(crate) fn io(action: &'static str, file: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Io { action, file: file.into(), cause }
+    }
+
+    pub(crate) fn invalid(file: &Path, problem: impl ToString) -> Self {
+        Self::Invalid { file: file.into(), problem: problem.to_string().trim_end().into() }
+    }
+}
+
+impl From<rcgen::Error> for Error {
+    fn from(cause: rcgen::Error) -> Self {
+        Self::Certificate(cause)
+    }
+}

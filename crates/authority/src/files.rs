@@ -1,0 +1,47 @@
+//! Reading and writing the authority's small files, with the path in every error.
+//!
+//! A file appears whole or not at all, and is synced: a server id or a name that was handed out and
+//! then forgotten in a power cut would be given to someone else.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use serde::{Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
+
+use crate::Error;
+
+pub(crate) fn write_public(path: &Path, contents: &str) -> Result<(), Error> {
+    replace(path, contents, 0o644).map_err(Error::io("write", path))
+}
+
+pub(crate) fn write_secret(path: &Path, contents: &str) -> Result<(), Error> {
+    replace(path, contents, 0o600).map_err(Error::io("write", path))
+}
+
+pub(crate) fn write_secret_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
+    let json = serde_json::to_string_pretty(value).expect("every field has a JSON form");
+    write_secret(path, &Zeroizing::new(json + "\n"))
+}
+
+fn replace(path: &Path, contents: &str, mode: u32) -> io::Result<()> {
+    let folder = path.parent().expect("every file of the tree is in a folder");
+    fs::create_dir_all(folder)?;
+    let mut draft = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder)?;
+    draft.write_all(contents.as_bytes())?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    File::open(folder)?.sync_all()
+}
+
+pub(crate) fn read(path: &Path) -> Result<Zeroizing<String>, Error> {
+    fs::read_to_string(path).map(Zeroizing::new).map_err(Error::io("read", path))
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    serde_json::from_str(&read(path)?).map_err(|problem| Error::invalid(path, problem))
+}

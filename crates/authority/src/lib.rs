@@ -1,0 +1,21 @@
+//! The offline root key: it founds a group, and certifies its servers, operators and vehicles.
+//!
+//! Everything here works on files alone, in the tree that [`Paths`] describes. Telling a running
+//! group about a new server or handshake key is the API's job.
+
+mod authority;
+mod enroller;
+mod error;
+mod files;
+mod ledger;
+mod name;
+mod paths;
+mod plan;
+mod root;
+
+pub use authority::Authority;
+pub use enroller::Enroller;
+pub use error::Error;
+pub use name::{BadName, Name};
+pub use paths::Paths;
+pub use plan::{Plan, PlanError, RouterPlan, ServerPlan, routed};

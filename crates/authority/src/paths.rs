@@ -1,0 +1,119 @@
+//! Where each part of a group lives in the tree that founding writes, and reading those parts back.
+//!
+//! ```text
+//! authority/      the root key and its records: keep this offline
+//! founding.json   version 0 of the directory
+//! servers/<id>/   all that one server needs: copy it to that machine
+//! data/<id>/      that server's data, unless the plan puts it elsewhere
+//! router.toml
+//! admin/ reader/  credentials for the API
+//! vehicles/<name>/
+//! ```
+
+use std::path::{Path, PathBuf};
+
+use directory::{Directory, ServerId};
+use wire::{Credentials, SessionId};
+
+use crate::{Error, Name, Plan, files, ledger::Ledger};
+
+pub(crate) const FOUNDING_FILE: &str = "founding.json";
+
+#[derive(Clone, Debug)]
+pub struct Paths {
+    dir: PathBuf,
+}
+
+impl Paths {
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self { dir: dir.into() }
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Written last, so a group exists if and only if this file does.
+    pub fn founding_file(&self) -> PathBuf {
+        self.dir.join(FOUNDING_FILE)
+    }
+
+    pub fn server_folder(&self, id: ServerId) -> PathBuf {
+        self.dir.join("servers").join(id.to_string())
+    }
+
+    pub fn server_config(&self, id: ServerId) -> PathBuf {
+        self.server_folder(id).join("server.toml")
+    }
+
+    /// Where a server keeps its data unless its plan says otherwise.
+    pub fn data_dir(&self, id: ServerId) -> PathBuf {
+        self.dir.join("data").join(id.to_string())
+    }
+
+    pub fn router_config(&self) -> PathBuf {
+        self.dir.join("router.toml")
+    }
+
+    pub fn admin(&self) -> PathBuf {
+        self.dir.join("admin")
+    }
+
+    pub fn reader(&self) -> PathBuf {
+        self.dir.join("reader")
+    }
+
+    pub fn vehicle_folder(&self, name: &Name) -> PathBuf {
+        self.dir.join("vehicles").join(name.as_str())
+    }
+
+    pub fn vehicle_credentials(&self, name: &Name) -> PathBuf {
+        self.vehicle_folder(name).join("credentials.json")
+    }
+
+    pub fn read_founding_file(&self) -> Result<Directory, Error> {
+        let file = self.founding_file();
+        if !file.exists() {
+            return Err(Error::NoGroup(self.dir.clone()));
+        }
+        match files::read_json::<serde_json::Value>(&file)?["format"].as_u64() {
+            Some(format) if format == u64::from(Directory::FORMAT) => files::read_json(&file),
+            _ => Err(Error::invalid(&file, "its format is not one that this version of wrenfield knows")),
+        }
+    }
+
+    pub fn read_plan(&self) -> Result<Plan, Error> {
+        Plan::load(&self.plan())
+    }
+
+    pub fn read_vehicle_credentials(&self, name: &Name) -> Result<Credentials, Error> {
+        let file = self.vehicle_credentials(name);
+        if file.exists() { files::read_json(&file) } else { Err(Error::NotEnrolled(name.clone())) }
+    }
+
+    /// The session that `name` was enrolled with.
+    pub fn look_up(&self, name: &Name) -> Result<SessionId, Error> {
+        let in_ledger =
+            || Ledger::lock(&self.ledger())?.session(name).ok_or(Error::NotEnrolled(name.clone()));
+        match self.read_vehicle_credentials(name) {
+            Err(_) if self.ledger().exists() => in_ledger(),
+            own => own.map(|credentials| credentials.session()),
+        }
+    }
+
+    pub(crate) fn handshake_key(&self) -> PathBuf {
+        self.authority().join("handshake-key.json")
+    }
+
+    pub(crate) fn authority(&self) -> PathBuf {
+        self.dir.join("authority")
+    }
+
+    pub(crate) fn plan(&self) -> PathBuf {
+        self.authority().join("plan.toml")
+    }
+
+    pub(crate) fn ledger(&self) -> PathBuf {
+        self.authority().join("vehicles.csv")
+    }
+}

@@ -1,0 +1,197 @@
+//! What an operator says that the group should be. The authority keeps its own copy up to date as
+//! servers come and go, and numbers sites and servers from 1 in the order listed.
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use daemon::Listen;
+use directory::{Addresses, Member, ServerId, Site, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, files};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    #[serde(default = "Plan::hourly")]
+    pub rekey_period_s: u32,
+    /// Left out, servers answer vehicles directly, as they do on a real anycast address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub router: Option<RouterPlan>,
+    #[serde(rename = "site")]
+    pub sites: Vec<Site>,
+    #[serde(rename = "server")]
+    pub servers: Vec<ServerPlan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RouterPlan {
+    /// The one address that vehicles send to.
+    pub listen: SocketAddr,
+    pub control: SocketAddr,
+    /// Where servers will see routers' datagrams come from, if not only from `listen`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_from: Vec<IpAddr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerPlan {
+    /// The name of its site.
+    pub site: String,
+    pub listen: Listen,
+    /// Where others reach it, if not where it listens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advertise: Option<Addresses>,
+    /// The source address of its connections to peers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dial_from: Option<IpAddr>,
+    /// A relative path starts from the server's folder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_dir: Option<PathBuf>,
+    /// It was removed. It stays listed so that later servers keep their numbers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    #[error("two sites are named {0:?}; rename one")]
+    RepeatedSite(String),
+    #[error("site {0:?} has a location that is not a number; give two finite ones")]
+    Nowhere(String),
+    #[error("there is no site named {0:?}; check the spelling, or describe the site and its location")]
+    UnknownSite(String),
+    #[error(
+        "others cannot reach server {0} at {1}; listen on one address and port, or say what to `advertise`"
+    )]
+    Unreachable(ServerId, String),
+    #[error("servers {0} and {1} would both be at {2}; give each its own address")]
+    SharedAddress(ServerId, ServerId, String),
+    #[error("the router cannot reach server {0} at {1}; give it one IP address and port for vehicles")]
+    Unroutable(String, String),
+    #[error("servers would not know the router by {0}; list its real addresses in `router.also_from`")]
+    AnonymousRouter(IpAddr),
+    #[error("the rekey period is 0; make it a second or more")]
+    NoRekeyPeriod,
+    #[error("a group has at most {} servers and as many sites", u16::MAX)]
+    TooLarge,
+}
+
+impl Plan {
+    fn hourly() -> u32 {
+        3600
+    }
+
+    pub fn load(file: &Path) -> Result<Self, Error> {
+        toml::from_str(&files::read(file)?).map_err(|problem| Error::invalid(file, problem))
+    }
+
+    pub fn site_id(&self, name: &str) -> Result<SiteId, PlanError> {
+        let site = self.numbered_sites().find(|(_, site)| site.name == name);
+        site.map(|(id, _)| id).ok_or_else(|| PlanError::UnknownSite(name.into()))
+    }
+
+    pub fn numbered_sites(&self) -> impl Iterator<Item = (SiteId, &Site)> {
+        (1..=u16::MAX).map(SiteId).zip(&self.sites)
+    }
+
+    fn numbered_servers(&self) -> impl Iterator<Item = (ServerId, &ServerPlan)> {
+        (1..=u16::MAX).map(ServerId).zip(&self.servers)
+    }
+
+    pub fn in_service(&self) -> impl Iterator<Item = (ServerId, &ServerPlan)> {
+        self.numbered_servers().filter(|(_, server)| !server.retired)
+    }
+
+    /// Every server as the directory lists it. The third in site `north` is named `north.3`.
+    pub fn members(&self) -> Result<BTreeMap<ServerId, Member>, PlanError> {
+        let mut in_site = BTreeMap::<SiteId, usize>::new();
+        let member = |(id, server): (ServerId, &ServerPlan)| {
+            let site = self.site_id(&server.site)?;
+            let number = in_site.entry(site).and_modify(|count| *count += 1).or_insert(1);
+            let name = format!("{}.{number}", server.site);
+            Ok((id, Member { name, site, addresses: server.addresses(), draining: false }))
+        };
+        self.numbered_servers().map(member).collect()
+    }
+
+    pub(crate) fn routed_servers(&self) -> Result<Vec<router::Server>, PlanError> {
+        let members = self.members()?;
+        self.in_service().map(|(id, _)| routed(&members[&id])).collect()
+    }
+
+    pub(crate) fn check(&self) -> Result<(), PlanError> {
+        if self.servers.len().max(self.sites.len()) > usize::from(u16::MAX) {
+            return Err(PlanError::TooLarge);
+        }
+        if self.rekey_period_s == 0 {
+            return Err(PlanError::NoRekeyPeriod);
+        }
+        for (id, site) in self.numbered_sites() {
+            if self.site_id(&site.name)? != id {
+                return Err(PlanError::RepeatedSite(site.name.clone()));
+            }
+            if !site.location.iter().all(|axis| axis.is_finite()) {
+                return Err(PlanError::Nowhere(site.name.clone()));
+            }
+        }
+        if let Some(router) = &self.router {
+            router.sources().first().ok_or(PlanError::AnonymousRouter(router.listen.ip()))?;
+            self.routed_servers()?;
+        }
+        self.check_addresses()
+    }
+
+    /// Vehicle addresses are left alone: on real anycast every server has the same one.
+    fn check_addresses(&self) -> Result<(), PlanError> {
+        let mut owners = BTreeMap::new();
+        for (id, server) in self.in_service() {
+            let Addresses { peers, api, .. } = server.addresses();
+            for address in [peers, api] {
+                if address.parse().is_ok_and(is_wildcard) {
+                    return Err(PlanError::Unreachable(id, address));
+                }
+                if let Some(owner) = owners.insert(address.clone(), id) {
+                    return Err(PlanError::SharedAddress(owner, id, address));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A member as the router knows it.
+pub fn routed(member: &Member) -> Result<router::Server, PlanError> {
+    let Member { name, site, addresses: Addresses { vehicles, .. }, .. } = member;
+    let address = vehicles.parse().ok().filter(|address| !is_wildcard(*address));
+    let address = address.ok_or_else(|| PlanError::Unroutable(name.clone(), vehicles.clone()))?;
+    Ok(router::Server { name: name.clone(), site: router::Site(site.0), address })
+}
+
+fn is_wildcard(address: SocketAddr) -> bool {
+    address.ip().is_unspecified() || address.port() == 0
+}
+
+impl RouterPlan {
+    pub(crate) fn sources(&self) -> Vec<IpAddr> {
+        let listed = [self.listen.ip()].into_iter().chain(self.also_from.iter().copied());
+        listed.filter(|source| !source.is_unspecified()).collect()
+    }
+}
+
+impl ServerPlan {
+    pub fn new(site: impl Into<String>, listen: Listen) -> Self {
+        Self { site: site.into(), listen, advertise: None, dial_from: None, data_dir: None, retired: false }
+    }
+
+    pub fn addresses(&self) -> Addresses {
+        let Listen { vehicles, peers, api } = self.listen;
+        let [vehicles, peers, api] = [vehicles, peers, api].map(|address| address.to_string());
+        self.advertise.clone().unwrap_or(Addresses { vehicles, peers, api })
+    }
+}
