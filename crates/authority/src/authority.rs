@@ -16,7 +16,10 @@ use wire::{Credentials, PublicKey, RootPublic, Secret, SessionId, SignedHandshak
 use zeroize::Zeroizing;
 
 use crate::{
-    Enroller, Error, Name, Paths, Plan, ServerPlan, files, ledger::Ledger, paths::FOUNDING_FILE, root::Root,
+    Enroller, Error, Name, Paths, Plan, ServerPlan, files,
+    ledger::Ledger,
+    paths::{DATA_DIR, FOUNDING_FILE},
+    root::Root,
 };
 
 pub struct Authority {
@@ -214,7 +217,7 @@ impl Authority {
 
         let config = daemon::Config {
             id,
-            data_dir: server.data_dir.clone().unwrap_or_else(|| Paths::new("../..").data_dir(id)),
+            data_dir: server.data_dir.clone().unwrap_or_else(|| DATA_DIR.into()),
             credentials_dir: ".".into(),
             founding_file: FOUNDING_FILE.into(),
             dial_from: server.dial_from,

@@ -4,7 +4,7 @@
 //! authority/      the root key and its records: keep this offline
 //! founding.json   version 0 of the directory
 //! servers/<id>/   all that one server needs: copy it to that machine
-//! data/<id>/      that server's data, unless the plan puts it elsewhere
+//!   data/         made when it first runs, unless the plan puts it elsewhere
 //! router.toml
 //! admin/ reader/  credentials for the API
 //! vehicles/<name>/
@@ -18,6 +18,7 @@ use wire::{Credentials, SessionId};
 use crate::{Error, Name, Plan, files, ledger::Ledger};
 
 pub(crate) const FOUNDING_FILE: &str = "founding.json";
+pub(crate) const DATA_DIR: &str = "data";
 
 #[derive(Clone, Debug)]
 pub struct Paths {
@@ -48,7 +49,7 @@ impl Paths {
 
     /// Where a server keeps its data unless its plan says otherwise.
     pub fn data_dir(&self, id: ServerId) -> PathBuf {
-        self.dir.join("data").join(id.to_string())
+        self.server_folder(id).join(DATA_DIR)
     }
 
     pub fn router_config(&self) -> PathBuf {

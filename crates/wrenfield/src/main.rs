@@ -1,0 +1,41 @@
+//! The command line: every part of Wrenfield Ingest in one binary.
+
+mod commands;
+mod logging;
+
+use std::{io, path::PathBuf, process::ExitCode};
+
+use authority::Paths;
+use clap::Parser;
+
+/// Saves and acknowledges a fleet's reports, at whichever server of an anycast group they reach.
+#[derive(Parser)]
+#[command(name = "wrenfield", version, after_help = "New here? Run `wrenfield up`.", max_term_width = 110)]
+struct Arguments {
+    /// The group's directory, as `up` or `init` wrote it
+    #[arg(
+        long,
+        global = true,
+        env = "WRENFIELD_DIR",
+        default_value = "wrenfield-group",
+        display_order = 100
+    )]
+    dir: PathBuf,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let Arguments { dir, command } = Arguments::parse();
+    match command.run(&Paths::new(dir)) {
+        Ok(code) => code,
+        // As in `wrenfield query van | head`: the reader has all that it wanted.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
