@@ -1,17 +1,46 @@
 //! One replica of one Raft group, safe against restarts on old or empty disks.
+//!
+//! Consensus itself is the `raft` crate's, unmodified. Raft assumes that a disk remembers, but a
+//! server cannot tell whether its own has been rolled back or replaced. So every [`Replica`] starts
+//! *doubtful*, and becomes *trusted* once it has applied and saved an entry that names its
+//! [`Incarnation`]. **A quorum is three trusted replicas, or all five.** That takes five things:
+//!
+//! 1. A message meant for another incarnation is dropped, and a leader forgets what a follower held
+//!    when that follower's incarnation changes (`replica/peers.rs`).
+//! 2. Votes reach `raft` only once they make such a quorum (`replica/election.rs`).
+//! 3. A doubtful ack counts only as far as such a quorum has got (`replica/leadership.rs`).
+//! 4. Only such a quorum confirms a read or a lease (`replica/rounds.rs`).
+//! 5. A server that an operator has removed is not waited for, and no timeout does the same
+//!    (`quorum.rs`).
+//!
+//! Nothing is lost while at most two of a group's servers are removed or have lost what they synced
+//! and are not yet trusted again. Time, randomness and the disk are inputs, so a seed replays a run.
 
 mod checkpoint;
+mod command;
 mod disk;
 mod membership;
+mod memory_log;
+mod message;
+mod quorum;
+mod replica;
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 pub use checkpoint::Checkpointed;
 pub use disk::{Discard, Entry, HardState, LogWrite, SavedLog};
+pub use message::{Malformed, Message};
+pub use replica::{Event, FollowerStatus, Output, Replica, Setup, Status};
+
+/// How often [`Replica::tick`] must be called. A leader sends a heartbeat on each.
+pub const TICK: Duration = Duration::from_millis(100);
 
 /// A position in a group's log. The first entry is at 1.
 pub type Index = u64;
 
-/// Names one run of one server's process. Random, and never read back from a disk.
+/// Names one life of one [`Replica`]. Random, and never read back from a disk or used again: a
+/// replica that is deleted and made anew within one process needs a new one too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);

@@ -1,0 +1,74 @@
+//! Committed entries, in order: the application's are handed out, and ours take effect here.
+
+use bytes::Bytes;
+
+use super::Replica;
+use crate::command::Command;
+use crate::membership::Membership;
+use crate::{Checkpointed, Index};
+
+impl Replica {
+    /// The application's next committed entry. Call it every turn until it gives `None`, because
+    /// trust and membership also advance only here.
+    ///
+    /// It does not wait for our own disk: three others may have the entry first.
+    pub fn next_committed(&mut self) -> Option<(Index, Bytes)> {
+        while self.applied.index < self.commit() {
+            let entry =
+                self.log().get(self.applied.index + 1).expect("unapplied entries are never forgotten");
+            let command = Command::parse(entry).expect("entries are checked on their way into the log");
+            (self.applied.index, self.applied.entry_term) = (entry.index, entry.term);
+            self.raft.raft_log.applied = self.applied.index;
+            match command {
+                Command::Nothing => {}
+                Command::Application(data) => return Some((self.applied.index, data)),
+                Command::Vouch(server, incarnation) => {
+                    self.applied.vouched.insert(server, incarnation);
+                    self.notice_vouch();
+                    self.count_acks();
+                }
+                Command::Reconfigure(membership) => self.reconfigure(membership),
+            }
+        }
+        None
+    }
+
+    pub fn applied(&self) -> Index {
+        self.applied.index
+    }
+
+    /// Our state at [`Self::applied`]. Straight after [`Self::next_committed`], that is the entry
+    /// that it returned.
+    pub fn checkpoint(&self) -> Checkpointed {
+        Checkpointed { replica_term: self.raft.term, ..self.applied.clone() }
+    }
+
+    /// Trust waits for the disk too. Until then one more crash would undo the repair, and an
+    /// operator who saw us trusted might already have replaced the next disk.
+    pub(super) fn is_trusted(&self) -> bool {
+        self.vouched_at.is_some_and(|index| index <= self.persisted())
+    }
+
+    pub(super) fn notice_vouch(&mut self) {
+        if self.applied.vouched.get(&self.setup.me) == Some(&self.setup.incarnation) {
+            self.vouched_at.get_or_insert(self.applied.index);
+        }
+    }
+
+    fn reconfigure(&mut self, next: Membership) {
+        for change in self.applied.membership.changes_to(&next) {
+            self.raft.apply_conf_change(&change).expect("a leader proposes only the next step");
+        }
+        self.applied.vouched.retain(|&server, _| next.has_member(server));
+        self.applied.membership = next;
+        self.collect();
+        if let Some(leadership) = &mut self.leadership {
+            leadership.followers.retain(|&server, _| self.applied.membership.has_member(server));
+            if self.applied.membership.has_voter(self.setup.me) {
+                self.count_acks();
+            } else {
+                self.stand_down();
+            }
+        }
+    }
+}

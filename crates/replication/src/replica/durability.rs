@@ -1,0 +1,174 @@
+//! What has reached the disk, and the replies that must wait for it.
+//!
+//! A reply waits only for what it asserts. Every reply asserts our term, and an ack asserts entries
+//! too. So a follower with a slow disk still answers heartbeats at once.
+
+use std::collections::VecDeque;
+use std::mem::{self, discriminant};
+
+use directory::ServerId;
+
+use super::Replica;
+use crate::memory_log::MemoryLog;
+use crate::message::{Body, Header};
+use crate::{Discard, HardState, Index, LogWrite, Message};
+
+pub(super) struct Durability {
+    /// The disk has been handed our log up to here.
+    pub written: Index,
+    /// For the next writes.
+    pub discard: Option<Discard>,
+    /// As last handed to the disk by this process.
+    hard_state: HardState,
+    synced_term: u64,
+    /// One for each write that we wait for, so bounded by the limits on unsynced bytes.
+    unsynced: VecDeque<Unsynced>,
+    /// Waiting for our term to be synced. Only the newest of each kind to each peer.
+    held: Vec<(ServerId, Header)>,
+    owed: Option<OwedAck>,
+}
+
+struct Unsynced {
+    batch: u64,
+    term: u64,
+    last: Index,
+}
+
+/// All the acks that the leader is due, as one: each covers those before it.
+struct OwedAck {
+    to: ServerId,
+    header: Header,
+    matched: Index,
+    /// An ack of no more than this, and of less than `matched`, would tell the leader nothing.
+    told: Index,
+}
+
+impl Durability {
+    pub fn new(log: &MemoryLog) -> Self {
+        Self {
+            written: log.last(),
+            discard: Some(if log.last() > log.base() { Discard::Through(log.base()) } else { Discard::All }),
+            hard_state: HardState::default(),
+            synced_term: 0,
+            unsynced: VecDeque::new(),
+            held: Vec::new(),
+            owed: None,
+        }
+    }
+
+    pub fn drop_held_replies(&mut self) {
+        self.held.clear();
+        self.owed = None;
+    }
+
+    /// Our log beyond `index` is being replaced, so writes already made say nothing about it.
+    pub fn rewind_to(&mut self, index: Index) {
+        if index < self.written {
+            self.written = index;
+            self.unsynced.iter_mut().for_each(|write| write.last = write.last.min(index));
+        }
+    }
+}
+
+impl Replica {
+    /// Every batch up to and including this one will survive a power cut.
+    pub fn synced(&mut self, batch: u64) {
+        let mut newest = None;
+        while let Some(write) = self.durability.unsynced.pop_front_if(|write| write.batch <= batch) {
+            newest = Some(write);
+        }
+        let Some(write) = newest else { return };
+        self.raft.raft_log.persisted = self.persisted().max(write.last);
+        if mem::replace(&mut self.durability.synced_term, write.term) < write.term {
+            self.on_term_synced();
+        }
+        self.count_grants();
+        self.count_acks();
+    }
+
+    /// The size of the entries that our disk has yet to sync.
+    pub fn unsynced_bytes(&self) -> usize {
+        self.log().bytes_after(self.persisted())
+    }
+
+    /// Our disk is sure to hold everything up to here, as entries or under a checkpoint.
+    pub(super) fn persisted(&self) -> Index {
+        self.raft.raft_log.persisted
+    }
+
+    pub(super) fn term_is_synced(&self) -> bool {
+        self.durability.synced_term == self.raft.term
+    }
+
+    /// Moves the entries that `raft` has just appended into the log.
+    pub(super) fn collect_entries(&mut self) {
+        let log = &mut self.raft.raft_log;
+        let Some(first) = log.unstable.entries.first() else { return };
+        self.durability.rewind_to(first.index - 1);
+        log.unstable.entries.drain(..).for_each(|entry| log.store.push(entry));
+        log.unstable.entries_size = 0;
+        log.unstable.offset = log.store.last() + 1;
+    }
+
+    pub(super) fn take_write(&mut self, batch: u64) -> Option<LogWrite> {
+        let hard_state = HardState { term: self.raft.term, commit: self.commit() };
+        let (log, disk) = (self.raft.store(), &mut self.durability);
+        let new_term = hard_state.term != disk.hard_state.term;
+        if !new_term && disk.written == log.last() && disk.discard.is_none() {
+            return None;
+        }
+        let write = LogWrite {
+            // A discard comes first in its write, so it must not cover that write's own entries.
+            discard: disk.discard.take_if(|it| !matches!(*it, Discard::Through(at) if at > disk.written)),
+            entries: log.entries_after(disk.written).cloned().collect(),
+            // The commit index is worth no write of its own, but must go with entries: a log that
+            // holds a membership change must also show that the change before it was committed.
+            hard_state: Some(hard_state),
+            new_term,
+        };
+        (disk.written, disk.hard_state) = (log.last(), hard_state);
+        if write.must_sync() {
+            disk.unsynced.push_back(Unsynced { batch, term: hard_state.term, last: disk.written });
+        }
+        Some(write)
+    }
+
+    /// Keeps back a message that asserts more than our disk yet holds, and says whether it did.
+    pub(super) fn hold_for_disk(&mut self, to: ServerId, header: Header) -> bool {
+        match header.body {
+            // A candidate's sync overlaps its voters'. It takes no office until that is done.
+            Body::Hello | Body::VoteRequest { .. } => false,
+            // An ack of nothing is how `raft` tells a deposed leader our term. Others are to ours.
+            Body::Appended { through } if through > 0 => {
+                let earlier = self.durability.owed.take();
+                let (matched, told) = earlier.map_or((0, self.persisted()), |it| (it.matched, it.told));
+                self.durability.owed = Some(OwedAck { to, header, matched: matched.max(through), told });
+                true
+            }
+            _ if self.term_is_synced() => false,
+            body => {
+                let held = &mut self.durability.held;
+                held.retain(|(peer, it)| *peer != to || discriminant(&it.body) != discriminant(&body));
+                held.push((to, header));
+                true
+            }
+        }
+    }
+
+    pub(super) fn release_durable_replies(&mut self) {
+        if !self.term_is_synced() {
+            return;
+        }
+        let persisted = self.persisted();
+        let mut release = |to, header| self.messages.push((to, Message { header, entries: Vec::new() }));
+        self.durability.held.drain(..).for_each(|(to, header)| release(to, header));
+
+        let Some(owed) = &mut self.durability.owed else { return };
+        let through = owed.matched.min(persisted);
+        if through == owed.matched || through > owed.told {
+            release(owed.to, Header { body: Body::Appended { through }, ..owed.header });
+            owed.told = through;
+        }
+        self.durability.owed.take_if(|owed| owed.matched == through);
+    }
+}

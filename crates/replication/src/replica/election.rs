@@ -1,0 +1,171 @@
+//! When to campaign, whom to vote for, and which votes count.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use directory::ServerId;
+use raft::StateRole;
+use raft::eraftpb::{Message as RaftMessage, MessageType};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::Replica;
+use crate::membership::{raft_id, server_id};
+use crate::memory_log::EntryId;
+use crate::message::{Ballot, Body, Header};
+use crate::quorum::{self, Claim};
+
+/// A voter ignores candidates for this long after it has heard from its leader.
+pub(super) const LOYAL_TICKS: usize = 5;
+/// The first tick may come at once, so this is 600 to 1,000 ms: always beyond others' loyalty.
+const TIMEOUT_TICKS: RangeInclusive<usize> = 7..=10;
+/// A doubtful replica waits longer, because its own vote is worth less.
+const DOUBTFUL_EXTRA_TICKS: usize = 4;
+/// The first founder keeps asking, so that the group starts as soon as its last server is up.
+const FOUNDING_TICKS: usize = 2;
+/// Terms that elect nobody stretch the timeout up to this factor, which outlasts a 2 s sync.
+const MAX_PATIENCE: usize = 4;
+
+/// A vote for no server, which stops `raft` from granting another in that term.
+///
+/// We cast it in any term where we may have voted for a process that has since died. A candidate
+/// back on an old disk can stand twice in one term, and `raft` would gladly elect it twice.
+pub(super) const NOBODY: u64 = u64::MAX;
+
+pub(super) struct Election {
+    rng: ChaCha8Rng,
+    timeout_ticks: usize,
+    term: u64,
+    terms_without_leader: usize,
+    /// Who has granted our current request, and whether they were trusted.
+    grants: BTreeMap<ServerId, bool>,
+}
+
+impl Election {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let timeout_ticks = rng.random_range(TIMEOUT_TICKS);
+        Self { rng, timeout_ticks, term: 0, terms_without_leader: 0, grants: BTreeMap::new() }
+    }
+
+    /// Says whether `term` is new.
+    pub fn notice_term(&mut self, term: u64) -> bool {
+        let is_new = term != self.term;
+        if is_new {
+            self.terms_without_leader += usize::from(self.term > 0);
+            self.term = term;
+            self.start_over();
+        }
+        is_new
+    }
+
+    fn start_over(&mut self) {
+        self.grants.clear();
+        self.timeout_ticks = self.rng.random_range(TIMEOUT_TICKS);
+    }
+}
+
+impl Replica {
+    /// Ourselves if we lead, or else a leader that we have heard from within an election timeout.
+    pub fn leader(&self) -> Option<ServerId> {
+        let is_recent = self.raft.election_elapsed < *TIMEOUT_TICKS.start();
+        (is_recent && self.raft.leader_id != raft::INVALID_ID).then(|| server_id(self.raft.leader_id))
+    }
+
+    pub(super) fn tick_election(&mut self) {
+        if self.leader().is_some() {
+            self.election.terms_without_leader = 0;
+        }
+        self.raft.election_elapsed += 1;
+        if self.raft.election_elapsed >= self.timeout_ticks() && self.may_campaign() {
+            self.raft.election_elapsed = 0;
+            self.election.start_over();
+            let hup = RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() };
+            self.raft.step(hup).expect("raft refuses only proposals");
+            self.collect();
+        }
+    }
+
+    fn timeout_ticks(&self) -> usize {
+        if self.log().last() == 0 && self.raft.state != StateRole::Candidate {
+            return FOUNDING_TICKS;
+        }
+        let ticks = self.election.timeout_ticks + if self.is_trusted() { 0 } else { DOUBTFUL_EXTRA_TICKS };
+        // Patience is for votes that wait on a disk. Asking for pre-votes again spoils nothing.
+        match self.raft.state {
+            StateRole::PreCandidate => ticks,
+            _ => ticks * self.election.terms_without_leader.clamp(1, MAX_PATIENCE),
+        }
+    }
+
+    fn may_campaign(&self) -> bool {
+        let me = self.setup.me;
+        let first_founder = self.setup.founders.into_iter().find(|founder| !self.removed.contains(founder));
+        let has_standing = self.log().last() > 0 || (self.setup.may_found && first_founder == Some(me));
+        has_standing && self.term_is_synced() && self.raft.promotable() && !self.removed.contains(&me)
+    }
+
+    /// An election's time starts when our own part in it is on disk.
+    pub(super) fn on_term_synced(&mut self) {
+        if self.raft.leader_id == raft::INVALID_ID {
+            self.raft.election_elapsed = 0;
+        }
+    }
+
+    pub(super) fn on_vote_request(&mut self, from: ServerId, header: &Header, ballot: Ballot, last: EntryId) {
+        if last.index == 0 && !self.setup.may_found {
+            return;
+        }
+        // Two replicas that time out together would both pass the pre-vote, and then split the
+        // four votes that a dead leader leaves. So the one with the weaker claim gives way.
+        if ballot == Ballot::PreVote && self.raft.state == StateRole::PreCandidate {
+            let ours = (self.raft.raft_log.last_term(), self.log().last(), Reverse(self.setup.me));
+            if header.term > self.raft.term && (last.term, last.index, Reverse(from)) > ours {
+                self.stand_down();
+            }
+        }
+        self.step_raft(from, header.term, header.body, Vec::new());
+    }
+
+    pub(super) fn on_grant(&mut self, from: ServerId, header: &Header, pre_vote: bool) {
+        if self.asking_for() == Some((pre_vote, header.term)) {
+            self.election.grants.insert(from, header.trusted);
+            self.count_grants();
+        }
+    }
+
+    /// Shows `raft` the grants only once they make a quorum, since it would settle for any three.
+    pub(super) fn count_grants(&mut self) {
+        let Some((pre_vote, term)) = self.asking_for() else { return };
+        let claim_of = |voter| match self.election.grants.get(&voter) {
+            Some(&trusted) => Claim { reached: 1, trusted },
+            None if voter == self.setup.me => Claim { reached: 1, trusted: self.is_trusted() },
+            None => Claim::default(),
+        };
+        let is_on_disk = self.term_is_synced() && self.persisted() == self.log().last();
+        if (pre_vote || is_on_disk) && quorum::reached(&self.applied.membership, &self.removed, claim_of) > 0
+        {
+            let grant = Body::VoteReply { pre_vote, granted: true, commit: EntryId::default() };
+            for voter in std::mem::take(&mut self.election.grants).into_keys() {
+                self.step_raft(voter, term, grant, Vec::new());
+            }
+        }
+    }
+
+    /// Whether it is a pre-vote that we are standing in, and for which term.
+    fn asking_for(&self) -> Option<(bool, u64)> {
+        match self.raft.state {
+            StateRole::PreCandidate => Some((true, self.raft.term + 1)),
+            StateRole::Candidate => Some((false, self.raft.term)),
+            StateRole::Follower | StateRole::Leader => None,
+        }
+    }
+
+    pub(super) fn forget_voter(&mut self, server: ServerId) {
+        self.election.grants.remove(&server);
+        if self.raft.vote == raft_id(server) {
+            self.raft.vote = NOBODY;
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! The replica: what goes in and what comes out. Each file beside this one adds one of its duties.
+//!
+//! We drive `raft::Raft` itself and not `RawNode`, whose `Ready` will not apply an entry before the
+//! local disk has it, and holds every follower's message until its newest write is synced.
+
+mod applying;
+mod compaction;
+mod durability;
+mod election;
+mod leadership;
+mod peers;
+mod rounds;
+mod status;
+mod steering;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use directory::ServerId;
+use raft::{Raft, StateRole};
+
+use self::durability::Durability;
+use self::election::Election;
+use self::leadership::Leadership;
+use self::peers::Peer;
+pub use self::status::{FollowerStatus, Status};
+use crate::command::Command;
+use crate::membership::{Membership, raft_id, server_id};
+use crate::memory_log::MemoryLog;
+use crate::message::Body;
+use crate::{Checkpointed, Entry, HardState, Incarnation, Index, LogWrite, Message, SavedLog};
+
+/// A follower whose disk is this far behind drops appends. The leader sends them again.
+const MAX_UNSYNCED_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    pub me: ServerId,
+    pub incarnation: Incarnation,
+    /// The group's membership before its first entry: the same on every replica, for ever.
+    pub founders: [ServerId; 5],
+    /// Whether the group may never have run. If not, an empty log is a lost one, and cannot lead.
+    pub may_found: bool,
+    pub seed: u64,
+}
+
+/// What [`Replica::drain`] adds to. The messages may be sent before the write is made.
+#[derive(Debug, Default)]
+pub struct Output {
+    pub messages: Vec<(ServerId, Message)>,
+    /// Must be taken before the next drain.
+    pub write: Option<LogWrite>,
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Whatever was committed when `token` or a lower one was asked about is at or below `index`.
+    Confirmed { token: u64, index: Index },
+    /// The leader no longer has the entries that we need. Repeats until [`Replica::install`].
+    NeedsCheckpoint { from: ServerId },
+}
+
+pub struct Replica {
+    setup: Setup,
+    raft: Raft<MemoryLog>,
+    /// Our share of the state machine, as of the last applied entry.
+    applied: Checkpointed,
+    /// Where we applied an entry that vouches for this incarnation.
+    vouched_at: Option<Index>,
+    /// The newest checkpoint on our disk.
+    checkpointed: Index,
+    durability: Durability,
+    election: Election,
+    /// Present exactly while `raft` is the leader.
+    leadership: Option<Leadership>,
+    peers: BTreeMap<ServerId, Peer>,
+    removed: BTreeSet<ServerId>,
+    /// The heartbeat round that we are sending or answering.
+    round: u64,
+    messages: Vec<(ServerId, Message)>,
+    events: Vec<Event>,
+}
+
+impl Replica {
+    /// Starts from whatever the disk holds. A log that does not fit the checkpoint is discarded,
+    /// which is safe for the same reason that an old disk is.
+    pub fn new(setup: Setup, checkpoint: Option<&Checkpointed>, log: SavedLog, _now: Duration) -> Self {
+        let blank = || Checkpointed { membership: Membership::of(setup.founders), ..Checkpointed::default() };
+        let applied = checkpoint.cloned().unwrap_or_else(blank);
+        let readable = log.entries.into_iter().take_while(|entry| Command::parse(entry).is_some());
+        let mut memory_log = MemoryLog::after(&applied, readable);
+        if log.hard_state.commit > memory_log.last() {
+            // Writes are missing, so what is left may be entries that they replaced.
+            memory_log = MemoryLog::after(&applied, []);
+        }
+        let mut replica = Self {
+            setup,
+            durability: Durability::new(&memory_log),
+            raft: start_raft(setup.me, memory_log, &applied, log.hard_state),
+            checkpointed: applied.index,
+            applied,
+            vouched_at: None,
+            election: Election::new(setup.seed),
+            leadership: None,
+            peers: BTreeMap::new(),
+            removed: BTreeSet::new(),
+            round: 0,
+            messages: Vec::new(),
+            events: Vec::new(),
+        };
+        replica.collect();
+        replica
+    }
+
+    pub fn step(&mut self, from: ServerId, message: Message, now: Duration) {
+        let Message { header, entries } = message;
+        if !self.admit(from, &header, now) {
+            return;
+        }
+        match header.body {
+            Body::VoteRequest { ballot, last, .. } => self.on_vote_request(from, &header, ballot, last),
+            Body::VoteReply { granted: true, pre_vote, .. } => self.on_grant(from, &header, pre_vote),
+            Body::Appended { .. } | Body::HeartbeatReply { .. } if header.term <= self.raft.term => {
+                self.on_follower_reply(from, &header)
+            }
+            Body::Append { .. } if self.unsynced_bytes() > MAX_UNSYNCED_BYTES => {}
+            Body::Offer { base } => {
+                self.step_raft(from, header.term, header.body, entries);
+                if header.term == self.raft.term && self.commit() < base.index {
+                    self.events.push(Event::NeedsCheckpoint { from });
+                }
+            }
+            Body::Heartbeat { round, .. } => {
+                self.round = round;
+                self.step_raft(from, header.term, header.body, entries);
+            }
+            body => self.step_raft(from, header.term, body, entries),
+        }
+    }
+
+    /// Call every [`TICK`](crate::TICK). After a pause call it once, not once per missed tick.
+    pub fn tick(&mut self, now: Duration) {
+        if self.leadership.is_some() {
+            self.tick_leadership(now);
+        } else {
+            self.tick_election();
+        }
+        self.forget_entries();
+    }
+
+    /// Call at the end of every turn. `batch` numbers the log write that will hold `out.write`.
+    pub fn drain(&mut self, now: Duration, batch: u64, out: &mut Output) {
+        self.send_proposals();
+        self.send_round_for_reads(now);
+        self.release_durable_replies();
+        if let Some(write) = self.take_write(batch) {
+            assert!(out.write.replace(write).is_none(), "the last drain's write was not taken");
+        }
+        out.messages.append(&mut self.messages);
+        out.events.append(&mut self.events);
+    }
+
+    fn step_raft(&mut self, from: ServerId, term: u64, body: Body, entries: Vec<Entry>) {
+        // To `raft`, term 0 marks a local order, which is obeyed in any term.
+        let Some(mut message) = body.to_raft().filter(|_| term > 0) else { return };
+        (message.from, message.term, message.entries) = (raft_id(from), term, entries.into());
+        self.raft.step(message).expect("raft refuses only proposals");
+        self.collect();
+    }
+
+    /// Takes up what `raft` has just done. Called after every call into it, so that each message
+    /// is stamped with the incarnations and the trust that held when it was made.
+    fn collect(&mut self) {
+        self.collect_entries();
+        if self.election.notice_term(self.raft.term) {
+            self.durability.drop_held_replies();
+        }
+        match (self.raft.state == StateRole::Leader, self.leadership.is_some()) {
+            (true, false) => self.leadership = Some(Leadership::new(self.log().last())),
+            (false, true) => self.leadership = None,
+            _ => {}
+        }
+        let mut sent = mem::take(&mut self.raft.msgs);
+        for mut message in sent.drain(..) {
+            let body = Body::from_raft(&message, self.round);
+            self.send(server_id(message.to), message.term, body, message.take_entries().into());
+        }
+        self.raft.msgs = sent;
+    }
+
+    /// Gives up leading or campaigning.
+    fn stand_down(&mut self) {
+        let term = self.raft.term;
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.collect();
+    }
+
+    fn log(&self) -> &MemoryLog {
+        self.raft.store()
+    }
+
+    fn commit(&self) -> Index {
+        self.raft.raft_log.committed
+    }
+}
+
+/// Builds `raft` as a follower that has applied `checkpoint`, which `log` follows.
+fn start_raft(me: ServerId, log: MemoryLog, checkpoint: &Checkpointed, saved: HardState) -> Raft<MemoryLog> {
+    let config = raft::Config {
+        id: raft_id(me),
+        heartbeat_tick: 1,
+        // We run every timer ourselves. To `raft` this is only how long a voter stays loyal.
+        election_tick: election::LOYAL_TICKS,
+        check_quorum: true,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: leadership::MAX_APPEND_BYTES as u64,
+        max_inflight_msgs: leadership::MAX_APPENDS_IN_FLIGHT,
+        ..raft::Config::default()
+    };
+    let commit = if saved.commit > log.last() { 0 } else { saved.commit };
+    let mut raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("the settings are fixed, and the membership is one that raft has accepted before");
+    raft.term = saved.term.max(checkpoint.replica_term).max(raft.raft_log.last_term());
+    raft.vote = election::NOBODY;
+    raft.raft_log.commit_to(commit);
+    // What was read back may have come from the page cache, so it counts only after our first sync.
+    raft.raft_log.persisted = checkpoint.index;
+    raft
+}

@@ -1,0 +1,78 @@
+//! Which process each peer is. Whatever we knew of a server is void once it restarts, since it may
+//! have come back on any disk.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use directory::ServerId;
+
+use super::Replica;
+use crate::message::{Body, Header};
+use crate::{Entry, Incarnation, Message};
+
+pub(super) struct Peer {
+    pub incarnation: Incarnation,
+    pub heard_at: Duration,
+}
+
+impl Replica {
+    /// Names the servers that an operator has removed. They are no longer heard or waited for, but
+    /// a quorum still takes three others. Cheap when nothing has changed.
+    pub fn set_removed(&mut self, removed: &BTreeSet<ServerId>) {
+        if self.removed == *removed {
+            return;
+        }
+        self.removed.clone_from(removed);
+        if removed.contains(&self.setup.me) {
+            self.stand_down();
+        }
+        for &server in removed {
+            self.forget_follower(server);
+        }
+        self.count_grants();
+        self.count_acks();
+    }
+
+    /// Notes who sent a message, and says whether to act on it.
+    pub(super) fn admit(&mut self, from: ServerId, header: &Header, now: Duration) -> bool {
+        if from == self.setup.me || self.removed.contains(&from) {
+            return false;
+        }
+        // Incarnations have no order, so a late message can switch us back to a dead one. That
+        // costs a round trip: the live one answers our next message with a hello.
+        let known = self.peers.insert(from, Peer { incarnation: header.from, heard_at: now });
+        if known.is_none_or(|known| known.incarnation != header.from) {
+            self.forget_voter(from);
+            self.forget_follower(from);
+        }
+        match header.body {
+            Body::Hello => false,
+            // It assumes nothing about us. Followers do not talk to each other, so to insist on the
+            // right incarnation here would add a round trip to most elections.
+            Body::VoteRequest { .. } => true,
+            _ if header.to == Some(self.setup.incarnation) => true,
+            // It was made for what another process held. A heartbeat, for one, would commit
+            // whatever our disk happens to have at that index.
+            _ => {
+                self.send(from, 0, Body::Hello, Vec::new());
+                false
+            }
+        }
+    }
+
+    pub(super) fn send(&mut self, to: ServerId, term: u64, body: Body, entries: Vec<Entry>) {
+        if self.removed.contains(&to) {
+            return;
+        }
+        let header = Header {
+            from: self.setup.incarnation,
+            to: self.peers.get(&to).map(|peer| peer.incarnation),
+            trusted: self.is_trusted(),
+            term,
+            body,
+        };
+        if !self.hold_for_disk(to, header) {
+            self.messages.push((to, Message { header, entries }));
+        }
+    }
+}

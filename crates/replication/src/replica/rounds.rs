@@ -1,0 +1,101 @@
+//! Proof that we still lead. Heartbeats go out in numbered rounds, and a round that a quorum
+//! answers shows that no later leader had been elected when it was sent. That one fact confirms
+//! reads, dates the lease, and by its absence makes a leader stand down.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{Event, Replica};
+use crate::Index;
+use crate::quorum::{self, Claim};
+
+/// A leader that no quorum answers for this long stands down, which frees its loyal followers.
+const UNANSWERED_TICKS: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    sent: u64,
+    /// At most one a turn, and a leader whose rounds go unanswered soon stands down.
+    unanswered: VecDeque<Round>,
+    /// The newest read that waits for a round to be sent.
+    next_read: Option<Read>,
+    confirmed_at: Option<Duration>,
+    unanswered_ticks: u32,
+}
+
+struct Round {
+    number: u64,
+    sent_at: Duration,
+    read: Option<Read>,
+}
+
+struct Read {
+    token: u64,
+    index: Index,
+}
+
+impl Replica {
+    /// Asks for an [`Event::Confirmed`] with this token or a later one. Tokens must rise. None comes
+    /// if we are not [`Self::leading`], or stop leading first.
+    pub fn confirm(&mut self, token: u64) {
+        let read = self.leading().map(|_| Read { token, index: self.commit() });
+        if let Some(leadership) = &mut self.leadership {
+            leadership.rounds.next_read = read;
+        }
+    }
+
+    /// The latest moment at which we are sure that no later leader had been elected. It is when the
+    /// heartbeats were sent, so replies that waited out a pause cannot make it look recent.
+    pub fn confirmed_at(&self) -> Option<Duration> {
+        self.leadership.as_ref()?.rounds.confirmed_at
+    }
+
+    pub(super) fn tick_rounds(&mut self, now: Duration) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.rounds.unanswered_ticks += 1;
+        if leadership.rounds.unanswered_ticks > UNANSWERED_TICKS {
+            self.stand_down();
+        } else {
+            self.send_round(now);
+        }
+    }
+
+    pub(super) fn send_round_for_reads(&mut self, now: Duration) {
+        if self.leadership.as_ref().is_some_and(|leadership| leadership.rounds.next_read.is_some()) {
+            self.send_round(now);
+        }
+    }
+
+    fn send_round(&mut self, now: Duration) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let rounds = &mut leadership.rounds;
+        rounds.sent += 1;
+        rounds.unanswered.push_back(Round {
+            number: rounds.sent,
+            sent_at: now,
+            read: rounds.next_read.take(),
+        });
+        self.round = rounds.sent;
+        self.raft.ping();
+        self.collect();
+    }
+
+    /// A doubtful replica may have forgotten electing our successor, so its answer is not enough.
+    pub(super) fn count_rounds(&mut self) {
+        let trusted = self.is_trusted();
+        let Some(leadership) = &mut self.leadership else { return };
+        let rounds = &mut leadership.rounds;
+        let answered = quorum::reached(&self.applied.membership, &self.removed, |server| {
+            match leadership.followers.get(&server) {
+                Some(follower) => Claim { reached: follower.answered_round, trusted: follower.trusted },
+                None if server == self.setup.me => Claim { reached: rounds.sent, trusted },
+                None => Claim::default(),
+            }
+        });
+        while let Some(round) = rounds.unanswered.pop_front_if(|round| round.number <= answered) {
+            rounds.confirmed_at = Some(round.sent_at);
+            rounds.unanswered_ticks = 0;
+            self.events.extend(round.read.map(|Read { token, index }| Event::Confirmed { token, index }));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! What an operator is shown.
+
+use std::time::Duration;
+
+use directory::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::Index;
+
+/// Without a leader every voter campaigns, and so is heard, well within this long.
+const ABSENT_AFTER: Duration = Duration::from_secs(3);
+/// A working leader's lease is never older than a tick and a round trip.
+const STUCK_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub trusted: bool,
+    pub term: u64,
+    pub leader: Option<ServerId>,
+    pub commit: Index,
+    pub applied: Index,
+    pub voters: Vec<ServerId>,
+    /// The previous voters, while a change of membership needs a quorum of them too.
+    pub outgoing: Vec<ServerId>,
+    pub learners: Vec<ServerId>,
+    /// Every other member. Only a leader knows this, so elsewhere it is empty.
+    pub followers: Vec<FollowerStatus>,
+    /// The voters that have gone silent, if the group is stuck. They must come back or be removed.
+    pub waiting_for: Vec<ServerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerStatus {
+    pub server: ServerId,
+    pub live: bool,
+    pub trusted: bool,
+    pub caught_up: bool,
+    pub acked: Index,
+}
+
+impl Replica {
+    pub fn status(&self, now: Duration) -> Status {
+        let membership = &self.applied.membership;
+        let others = || membership.members().filter(|&member| member != self.setup.me);
+        let is_stuck = match &self.leadership {
+            Some(_) => self.confirmed_at().is_none_or(|at| now.saturating_sub(at) > STUCK_AFTER),
+            None => self.leader().is_none(),
+        };
+        let is_awaited = |&server: &ServerId| {
+            let peer = self.peers.get(&server);
+            let is_absent = peer.is_none_or(|peer| now.saturating_sub(peer.heard_at) > ABSENT_AFTER);
+            is_stuck && is_absent && membership.has_voter(server) && !self.removed.contains(&server)
+        };
+        Status {
+            trusted: self.is_trusted(),
+            term: self.raft.term,
+            leader: self.leader(),
+            commit: self.commit(),
+            applied: self.applied.index,
+            voters: membership.voters.iter().copied().collect(),
+            outgoing: membership.outgoing.iter().copied().collect(),
+            learners: membership.learners.iter().copied().collect(),
+            followers: others().filter_map(|server| self.follower_status(server)).collect(),
+            waiting_for: others().filter(is_awaited).collect(),
+        }
+    }
+
+    fn follower_status(&self, server: ServerId) -> Option<FollowerStatus> {
+        let leadership = self.leadership.as_ref()?;
+        let follower = leadership.followers.get(&server);
+        Some(FollowerStatus {
+            server,
+            live: follower.is_some_and(|it| it.is_live()),
+            trusted: follower.is_some_and(|it| it.trusted),
+            caught_up: follower.is_some_and(|it| leadership.is_caught_up(it)),
+            acked: follower.map_or(0, |it| it.acked),
+        })
+    }
+}
