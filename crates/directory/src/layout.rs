@@ -116,6 +116,12 @@ impl Layout {
         near.map(|(shard, _)| shard).collect()
     }
 
+    /// Whether any three of `servers` are in at least two sites.
+    pub fn is_spread(&self, servers: &[ServerId; REPLICAS]) -> bool {
+        let sites = servers.map(|id| self.members.get(&id).map(|member| member.site));
+        sites.iter().all(|site| site.is_some() && sites.iter().filter(|&other| other == site).count() <= MOST_IN_A_SITE)
+    }
+
     pub(crate) fn remoteness(&self, a: SiteId, b: SiteId) -> u64 {
         self.sites.get(&a).zip(self.sites.get(&b)).map_or(u64::MAX, |(a, b)| a.remoteness(b))
     }
