@@ -241,6 +241,7 @@ fn first_directory(root: &Root, layout: Layout, rekey_period_s: u32) -> Director
         layout,
         schedule,
         seeds: Seeds::new(root.handshake_seed(0), &schedule, now, &mut rng),
+        cut_bytes: Directory::USUAL_CUT_BYTES,
     }
 }
 

@@ -19,10 +19,15 @@ pub struct Directory {
     pub layout: Layout,
     pub schedule: Schedule,
     pub seeds: Seeds,
+    /// A shard cuts a segment after about this much log. It never changes, since all of a shard's
+    /// replicas must cut at the same entries.
+    pub cut_bytes: usize,
 }
 
 impl Directory {
     pub const FORMAT: u32 = 1;
+    /// A server holds about this much in memory for each of its replicas.
+    pub const USUAL_CUT_BYTES: usize = 32 << 20;
 
     /// What is known from both: the later version, and every removal that either has heard of.
     #[must_use]
