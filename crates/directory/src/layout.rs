@@ -119,7 +119,9 @@ impl Layout {
     /// Whether any three of `servers` are in at least two sites.
     pub fn is_spread(&self, servers: &[ServerId; REPLICAS]) -> bool {
         let sites = servers.map(|id| self.members.get(&id).map(|member| member.site));
-        sites.iter().all(|site| site.is_some() && sites.iter().filter(|&other| other == site).count() <= MOST_IN_A_SITE)
+        sites.iter().all(|site| {
+            site.is_some() && sites.iter().filter(|&other| other == site).count() <= MOST_IN_A_SITE
+        })
     }
 
     pub(crate) fn remoteness(&self, a: SiteId, b: SiteId) -> u64 {

@@ -1,0 +1,131 @@
+//! Group time: what decides when a key's life is over.
+//!
+//! It runs on monotonic clocks, so stepping a wall clock does nothing to it. A starting server
+//! learns it from any peer that has it, and from then on moves up to any peer that is ahead. It can
+//! therefore run a little fast, which only shortens a key's life, but never slow and never back.
+//!
+//! Wall clocks are read only when nobody has kept time: at the founding, and after a blackout. That
+//! starts a new *era*. Nobody can say for sure how long the gap was, so on seeing a new era each
+//! shard moves to a new key.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use context::GroupTime;
+use directory::{Layout, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// An answer that took longer may have sat out a pause, and would set this clock behind.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// How long a majority with no time waits for the rest, one of which may have kept it.
+const WAIT_FOR_STRAGGLERS: Duration = Duration::from_secs(1);
+/// Enough that a few wrong wall clocks are outvoted, and few enough that 480 servers can all ask them.
+const MOST_TIMEKEEPERS: usize = 15;
+
+/// Named by the time at which it began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Era(u64);
+
+/// A reading of the clock. It has nanoseconds so that rounding cannot ratchet the group forward.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub era: Era,
+    since_1970_ns: u64,
+}
+
+impl Stamp {
+    pub fn time(self) -> GroupTime {
+        GroupTime(self.since_1970_ns / 1_000_000)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Clock {
+    /// The era, once known.
+    era: Option<Era>,
+    /// The latest time known to have been reached, and when we knew it.
+    reached_ns: u64,
+    reached_at: Duration,
+    /// The latest time heard of this turn. It counts from the turn's end, the one moment that is
+    /// surely after it was sent.
+    heard_ns: u64,
+    /// Wall clocks of peers that have no time either, and when each was read.
+    walls: BTreeMap<ServerId, (Duration, Duration)>,
+    majority_since: Option<Duration>,
+}
+
+impl Clock {
+    pub fn read(&self, now: Duration) -> Option<Stamp> {
+        self.era.map(|era| Stamp { era, since_1970_ns: self.nanos(now) })
+    }
+
+    fn nanos(&self, now: Duration) -> u64 {
+        self.reached_ns.saturating_add(now.saturating_sub(self.reached_at).as_nanos() as u64)
+    }
+
+    /// A peer's frame, of any age.
+    pub fn hear(&mut self, stamp: Stamp) {
+        self.heard_ns = self.heard_ns.max(stamp.since_1970_ns);
+        self.era = self.era.map(|era| era.max(stamp.era));
+    }
+
+    /// A time found in a log.
+    pub fn recall(&mut self, time: GroupTime) {
+        self.heard_ns = self.heard_ns.max(time.0.saturating_mul(1_000_000));
+    }
+
+    /// A peer's answer to a question that this process sent at `asked_at`.
+    pub fn answered(
+        &mut self,
+        by: ServerId,
+        asked_at: Duration,
+        stamp: Option<Stamp>,
+        wall: Duration,
+        now: Duration,
+    ) {
+        if self.era.is_some() || now.saturating_sub(asked_at) > LONGEST_ROUND_TRIP {
+            return;
+        }
+        match stamp {
+            Some(stamp) => {
+                self.era = Some(stamp.era);
+                self.hear(stamp);
+                self.end_turn(now);
+            }
+            None => {
+                self.walls.insert(by, (wall, now));
+            }
+        }
+    }
+
+    pub fn end_turn(&mut self, now: Duration) {
+        self.reached_ns = self.nanos(now).max(self.heard_ns);
+        self.reached_at = now;
+    }
+
+    /// Starts an era if most `timekeepers` have lately said that they have no time.
+    pub fn try_to_found(&mut self, timekeepers: &[ServerId], now: Duration) {
+        self.walls.retain(|_, (_, read_at)| now < *read_at + WAIT_FOR_STRAGGLERS);
+        let readings = timekeepers.iter().filter_map(|id| self.walls.get(id));
+        let mut walls: Vec<_> = readings.map(|&(wall, read_at)| wall.saturating_add(now - read_at)).collect();
+        let majority = timekeepers.len() / 2 + 1;
+        if walls.len() < majority {
+            self.majority_since = None;
+        } else if walls.len() == timekeepers.len()
+            || now >= *self.majority_since.get_or_insert(now) + WAIT_FOR_STRAGGLERS
+        {
+            // The latest time that a majority of all timekeepers has reached. One of them is right,
+            // so wrong clocks cannot push the group into a future that it could never come back from.
+            walls.sort_unstable();
+            self.heard_ns = self.heard_ns.max(walls[walls.len() - majority].as_nanos() as u64);
+            self.end_turn(now);
+            self.era = Some(Era(self.reached_ns + 1));
+        }
+    }
+}
+
+/// The servers whose wall clocks count, spread evenly over the group.
+pub(crate) fn timekeepers(layout: &Layout) -> Vec<ServerId> {
+    let servers: Vec<_> = layout.servers().map(|(id, _)| id).collect();
+    let count = servers.len().min(MOST_TIMEKEEPERS);
+    (0..count).map(|nth| servers[nth * servers.len() / count]).collect()
+}

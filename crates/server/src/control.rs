@@ -1,0 +1,209 @@
+//! The control group: a Raft group whose every entry is the whole of the next directory.
+//!
+//! Its leader edits a draft. It mints keys ahead, notices servers that stay away, plans moves, and
+//! takes operators' changes. No report waits on any of this.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use context::Seeds;
+use directory::{Directory, LogId, ServerId};
+use replication::{Index, Replica};
+
+use crate::{
+    Answer, Checkpoint, Health, Job, Outbox, Refusal, ServerStatus, encoding,
+    local::Local,
+    peers::{Asked, Asker, Call, Change, Reply},
+};
+
+pub(crate) const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
+/// A server that has checked in this recently can be given replicas.
+const PRESENT_WITHIN: Duration = Duration::from_secs(4);
+const PLAN_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Control {
+    /// `None` until the log's first entry.
+    committed: Option<Directory>,
+    leader: Option<Leader>,
+    replace_after: Duration,
+}
+
+struct Leader {
+    term: u64,
+    since: Duration,
+    draft: Directory,
+    /// The next entry is proposed only once this one has been applied.
+    proposed: Index,
+    check_ins: BTreeMap<ServerId, (Duration, ServerStatus)>,
+    next_plan: Duration,
+}
+
+impl Control {
+    pub fn new(checkpoint: Option<&Checkpoint>, replace_after: Duration, local: &mut Local) -> Self {
+        let mut control = Self { committed: None, leader: None, replace_after };
+        if let Some(checkpoint) = checkpoint {
+            control.learn(checkpoint.state.clone(), local);
+        }
+        control
+    }
+
+    fn learn(&mut self, mut encoded: Bytes, local: &mut Local) {
+        let directory =
+            encoding::take::<Directory>(&mut encoded).filter(|read| read.format == Directory::FORMAT);
+        let directory = directory.expect("the directory is of an unknown format; upgrade this server");
+        local.gossip.learn(&directory);
+        self.committed = Some(directory);
+    }
+
+    /// Each entry is checkpointed at once, so that the log lets go of seeds that have been erased.
+    pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        self.learn(entry.clone(), local);
+        let checkpoint = Checkpoint { at: replica.checkpoint(), cuts: 0, state: entry.clone() };
+        out.jobs.push(Job::Cut { log: LogId::Control, entries: Vec::new(), checkpoint });
+    }
+
+    pub fn follow_role(&mut self, replica: &Replica, local: &Local) {
+        let term = replica.leading();
+        if self.leader.as_ref().map(|leader| leader.term) != term {
+            self.leader = term.map(|term| Leader {
+                term,
+                since: local.now,
+                draft: Directory::clone(local.directory()),
+                proposed: 0,
+                check_ins: BTreeMap::new(),
+                // Time for everyone to check in, so that a replacement is chosen from all of them.
+                next_plan: local.now + 2 * CHECK_IN_EVERY,
+            });
+        }
+    }
+
+    /// Gives the question back if this replica cannot answer it.
+    pub fn on_ask(
+        &mut self,
+        asker: Asker,
+        asked: Asked,
+        replica: &Replica,
+        local: &mut Local,
+    ) -> Result<(), Asked> {
+        let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else { return Err(asked) };
+        if !local.holds_lease(replica) {
+            return Err(asked);
+        }
+        let Asked::Call { id, call } = asked else { return Ok(()) };
+        let reply = match call {
+            Call::CheckIn(status) => {
+                leader.check_ins.insert(asker.origin.server, (local.now, status));
+                Reply::CheckedIn { directory_version: committed.version }
+            }
+            Call::Settled { shard, revision } => {
+                if let Some(placement) = leader.draft.layout.placement_mut(LogId::Shard(shard)) {
+                    placement.settle(revision);
+                }
+                Reply::Done
+            }
+            Call::Change(change) => {
+                let made = leader.change(&change, local);
+                Reply::Answer(made.map(|()| Answer::WaitingFor(outstanding(&change, committed))))
+            }
+            _ => return Ok(()),
+        };
+        local.reply(LogId::Control, asker, id, reply);
+        Ok(())
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, local: &mut Local) {
+        let Some(leader) = self.leader.as_mut().filter(|_| local.holds_lease(replica)) else { return };
+        let draft = &mut leader.draft;
+        draft.layout.removed.extend(&local.layout().removed);
+        if let Some(stamp) = local.stamp() {
+            draft.seeds.mint_ahead(&draft.schedule, stamp.time(), &mut local.rng);
+            draft.seeds.erase_ended(&draft.schedule, stamp.time());
+        }
+        if local.now >= leader.next_plan {
+            leader.next_plan = local.now + PLAN_EVERY;
+            leader.plan(self.replace_after, local.now);
+        }
+        if replica.applied() >= leader.proposed && self.committed.as_ref() != Some(&leader.draft) {
+            let next = Directory { version: leader.draft.version + 1, ..leader.draft.clone() };
+            if let Some(index) = replica.propose(encoding::to_bytes(&next)) {
+                (leader.draft, leader.proposed) = (next, index);
+            }
+        }
+    }
+
+    /// Moves the control group's own membership towards the committed target, as a shard does.
+    pub fn steer(&mut self, replica: &mut Replica) {
+        let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else { return };
+        let (aim, drafted) = (&committed.layout.control, &mut leader.draft.layout.control);
+        if aim.revision != drafted.revision {
+        } else if replica.settled_on(aim.target) {
+            drafted.settle(aim.revision);
+        } else {
+            replica.steer(aim.target);
+        }
+    }
+
+    /// The servers that have checked in lately, if this replica leads.
+    pub fn servers(&self, now: Duration) -> Option<Vec<(ServerId, ServerStatus)>> {
+        Some(self.leader.as_ref()?.present(now).map(|(id, status)| (id, status.clone())).collect())
+    }
+}
+
+impl Leader {
+    fn present(&self, now: Duration) -> impl Iterator<Item = (ServerId, &ServerStatus)> {
+        let lately = self.check_ins.iter().filter(move |(_, (at, _))| now < *at + PRESENT_WITHIN);
+        lately.map(|(&id, (_, status))| (id, status))
+    }
+
+    fn plan(&mut self, replace_after: Duration, now: Duration) {
+        let staying = self.present(now).filter(|(_, status)| status.health != Health::Stopping);
+        let present: BTreeSet<_> = staying.map(|(id, _)| id).collect();
+        let last_heard = |id: &ServerId| self.check_ins.get(id).map_or(self.since, |(at, _)| *at);
+        let servers = || self.draft.layout.servers().map(|(id, _)| id);
+        let mut away: BTreeSet<_> = servers().filter(|id| now >= last_heard(id) + replace_after).collect();
+        // If most servers seem to be away, it is more likely we who are, and their shards are fine.
+        if away.len() * 2 > servers().count() {
+            away.clear();
+        }
+        self.draft.layout.plan(&present, &away);
+    }
+
+    /// Every change can be made twice.
+    fn change(&mut self, change: &Change, local: &mut Local) -> Result<(), Refusal> {
+        let draft = &mut self.draft;
+        match change {
+            Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
+            Change::Drain(id) => draft.layout.drain(*id)?,
+            Change::Remove(id) => draft.layout.remove(*id)?,
+            Change::FreshRekey(handshake) if draft.seeds.handshake_key() == handshake.handshake_key() => {}
+            Change::FreshRekey(handshake) => {
+                let expected = u16::from(draft.seeds.series()) + 1;
+                if u16::from(handshake.series()) != expected
+                    || handshake.handshake_key().verify(&draft.root).is_err()
+                {
+                    return Err(Refusal::WrongHandshakeKey { expected });
+                }
+                let time = local.stamp().ok_or(Refusal::Unavailable(LogId::Control))?.time();
+                draft.seeds = Seeds::new(handshake.clone(), &draft.schedule, time, &mut local.rng);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The logs that have yet to carry out `change`.
+fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> {
+    let layout = &committed.layout;
+    match change {
+        Change::Add { id, .. } if layout.members.contains_key(id) => Vec::new(),
+        Change::Drain(id) if layout.members.get(id).is_some_and(|member| member.draining) => {
+            layout.logs_held_by(*id).collect()
+        }
+        Change::Remove(id) if layout.removed.contains(id) => layout.logs_held_by(*id).collect(),
+        // A fresh rekey is the shards' business once the asker's own directory has the new seeds.
+        _ => vec![LogId::Control],
+    }
+}

@@ -1,0 +1,253 @@
+//! One replica on this server: a Raft log, and the state machine that it drives.
+//!
+//! Shards and the control group differ in what they decide. They are elected, checkpointed, copied
+//! and moved in the same way, and that part is here.
+
+use std::time::Duration;
+
+use directory::{LogId, Placement, ServerId};
+use rand::Rng;
+use replication::{Checkpointed, Event, Incarnation, Output, Replica, Setup};
+
+use crate::{
+    Checkpoint, Job, LogChange, LogStatus, Outbox, Report, SavedReplica,
+    control::Control,
+    local::Local,
+    peers::{Asked, Asker, Call, Reply, Told},
+    shard::Shard,
+};
+
+/// A leader waits this long before it hands back to the preferred one, which may be on its way out.
+const HAND_BACK_AFTER: Duration = Duration::from_secs(4);
+/// The wait doubles each time, up to this, in case the preferred server cannot hold on to the lead.
+const LONGEST_HAND_BACK: Duration = Duration::from_secs(256);
+
+pub(crate) struct Hosted {
+    log: LogId,
+    pub replica: Replica,
+    machine: Machine,
+    replace_after: Duration,
+    pub fetching: bool,
+    cuts_on_disk_queue: usize,
+    known_leader: Option<ServerId>,
+    hand_back_after: Duration,
+    /// When the leader last changed, or we last tried to change it.
+    steady_since: Duration,
+}
+
+enum Machine {
+    Shard(Box<Shard>),
+    Control(Box<Control>),
+}
+
+impl Machine {
+    fn new(log: LogId, checkpoint: Option<&Checkpoint>, replace_after: Duration, local: &mut Local) -> Self {
+        match log {
+            LogId::Shard(shard) => Self::Shard(Box::new(Shard::new(shard, checkpoint, local))),
+            LogId::Control => Self::Control(Box::new(Control::new(checkpoint, replace_after, local))),
+        }
+    }
+}
+
+impl Hosted {
+    pub fn new(
+        log: LogId,
+        placement: &Placement,
+        saved: SavedReplica,
+        replace_after: Duration,
+        local: &mut Local,
+    ) -> Self {
+        let setup = Setup {
+            me: local.me,
+            // One for each replica, not each process: a replica that moves away and back has forgotten all.
+            incarnation: Incarnation(local.rng.random()),
+            founders: placement.founders,
+            may_found: placement.revision == 0,
+            seed: local.rng.random(),
+        };
+        let checkpoint = saved.checkpoint.as_ref();
+        let mut replica =
+            Replica::new(setup, checkpoint.map(|checkpoint| &checkpoint.at), saved.log, local.now);
+        replica.set_removed(&local.layout().removed);
+        Self {
+            log,
+            replica,
+            machine: Machine::new(log, checkpoint, replace_after, local),
+            replace_after,
+            fetching: false,
+            cuts_on_disk_queue: 0,
+            known_leader: None,
+            hand_back_after: HAND_BACK_AFTER,
+            steady_since: local.now,
+        }
+    }
+
+    pub fn step(&mut self, from: ServerId, message: replication::Message, now: Duration) {
+        let swamped = matches!(&self.machine, Machine::Shard(shard) if shard.is_swamped());
+        if !swamped || self.replica.leading().is_some() {
+            self.replica.step(from, message, now);
+        }
+    }
+
+    /// Applies all that has committed, and takes up or lays down leadership.
+    fn catch_up(&mut self, local: &mut Local, out: &mut Outbox) {
+        let jobs = out.jobs.len();
+        while let Some((_, entry)) = self.replica.next_committed() {
+            match &mut self.machine {
+                Machine::Shard(shard) => shard.apply(&entry, &self.replica, local, out),
+                Machine::Control(control) => control.apply(&entry, &self.replica, local, out),
+            }
+        }
+        self.cuts_on_disk_queue += out.jobs.len() - jobs;
+        match &mut self.machine {
+            Machine::Shard(shard) => shard.follow_role(&self.replica, local),
+            Machine::Control(control) => control.follow_role(&self.replica, local),
+        }
+        let leader = self.replica.leader();
+        if leader != self.known_leader {
+            (self.known_leader, self.steady_since) = (leader, local.now);
+            leader.into_iter().for_each(|leader| local.leaders.elected(self.log, leader));
+        }
+    }
+
+    /// Gives the question back if it is for another replica, or none can answer it now.
+    pub fn on_ask(
+        &mut self,
+        asker: Asker,
+        asked: Asked,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) -> Result<(), Asked> {
+        self.catch_up(local, out);
+        if let (Asked::Call { id, call: Call::Status }, None) = (&asked, self.other_leader(local)) {
+            self.tell_status(asker, *id, local);
+            return Ok(());
+        }
+        match &mut self.machine {
+            Machine::Shard(shard) => shard.on_ask(asker, asked, &mut self.replica, local),
+            Machine::Control(control) => control.on_ask(asker, asked, &self.replica, local),
+        }
+    }
+
+    pub fn other_leader(&self, local: &Local) -> Option<ServerId> {
+        self.replica.leader().filter(|leader| *leader != local.me)
+    }
+
+    fn tell_status(&self, asker: Asker, id: u64, local: &mut Local) {
+        let replica = self.replica.status(local.now);
+        let mut log = LogStatus { seen_by: local.me, replica, epoch: None, sessions: 0, reports: 0 };
+        let mut servers = None;
+        match &self.machine {
+            Machine::Shard(shard) => shard.describe(&mut log, local),
+            Machine::Control(control) => servers = control.servers(local.now),
+        }
+        // This says nothing of whether the log can take a report, so it must not count as an answer.
+        local.tell_leaderless(self.log, asker, Told::Reply { id, reply: Reply::Status { log, servers } });
+    }
+
+    pub fn tick(&mut self, stopping: bool, local: &mut Local, out: &mut Outbox) {
+        self.replica.tick(local.now);
+        self.catch_up(local, out);
+        match &mut self.machine {
+            Machine::Shard(shard) => {
+                shard.tick(&self.replica, local);
+                // A hand-over refuses proposals, so what has been accepted goes first.
+                shard.propose(&mut self.replica, local);
+                shard.steer(&mut self.replica, local);
+            }
+            Machine::Control(control) => {
+                control.tick(&mut self.replica, local);
+                control.steer(&mut self.replica);
+            }
+        }
+        if self.replica.leading().is_some() {
+            if stopping {
+                self.replica.hand_over(None);
+            } else {
+                self.hand_back(local);
+            }
+        }
+    }
+
+    /// Returns the lead to the server nearest the vehicles, which also spreads leaders evenly.
+    fn hand_back(&mut self, local: &Local) {
+        let Some(placement) = local.layout().placement(self.log) else { return };
+        let (preferred, steady_for) = (placement.target[0], local.now - self.steady_since);
+        if steady_for > 2 * LONGEST_HAND_BACK {
+            self.hand_back_after = HAND_BACK_AFTER;
+        }
+        if preferred != local.me
+            && steady_for >= self.hand_back_after
+            && self.replica.hand_over(Some(preferred))
+        {
+            self.steady_since = local.now;
+            self.hand_back_after = LONGEST_HAND_BACK.min(self.hand_back_after * 2);
+        }
+    }
+
+    /// Proposes, sends and answers all that the turn has made ready. Returns what to write in `batch`.
+    pub fn end_turn(
+        &mut self,
+        batch: u64,
+        output: &mut Output,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) -> Option<LogChange> {
+        self.catch_up(local, out);
+        if let Machine::Shard(shard) = &mut self.machine {
+            shard.propose(&mut self.replica, local);
+        }
+        self.replica.drain(local.now, batch, output);
+        for (to, message) in output.messages.drain(..) {
+            local.post.send_raft(to, self.log, &message);
+        }
+        for event in output.events.drain(..) {
+            match (event, &mut self.machine) {
+                (Event::Confirmed { token, index }, Machine::Shard(shard)) => {
+                    shard.reads.confirmed(token, index)
+                }
+                (Event::NeedsCheckpoint { from }, _) if !self.fetching => {
+                    self.fetching = true;
+                    out.jobs.push(Job::Fetch { log: self.log, from });
+                }
+                _ => {}
+            }
+        }
+        self.catch_up(local, out);
+        if let Machine::Shard(shard) = &mut self.machine {
+            shard.release(&self.replica, local, out);
+        }
+        output.write.take().map(LogChange::Write)
+    }
+
+    pub fn cut_written(&mut self, at: &Checkpointed, cuts: u64) {
+        self.cuts_on_disk_queue -= 1;
+        let is_current = match &mut self.machine {
+            Machine::Shard(shard) => shard.cut_written(cuts),
+            Machine::Control(_) => true,
+        };
+        if is_current {
+            self.replica.compact(at);
+        }
+    }
+
+    pub fn fetched(&mut self, checkpoint: Option<Checkpoint>, local: &mut Local) {
+        self.fetching = false;
+        if let Some(checkpoint) =
+            checkpoint.filter(|checkpoint| self.replica.install(&checkpoint.at, local.now))
+        {
+            self.machine = Machine::new(self.log, Some(&checkpoint), self.replace_after, local);
+        }
+    }
+
+    pub fn read_from_disk(&mut self, id: u64, reports: Option<Vec<Report>>, local: &mut Local) {
+        if let Machine::Shard(shard) = &mut self.machine {
+            shard.reads.read_from_disk(id, reports, local);
+        }
+    }
+
+    /// The disk owes it no answer that a successor in this process could take for its own.
+    pub fn is_at_rest(&self) -> bool {
+        !self.fetching && self.cuts_on_disk_queue == 0
+    }
+}

@@ -1,0 +1,64 @@
+//! What a server has done since it started. Bad input is counted here, and never logged.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Datagrams of any kind from vehicles, or from anyone else.
+    pub datagrams: u64,
+    /// Acks that said "saved", now or already.
+    pub acks: u64,
+    /// Reports that those acks said were saved now.
+    pub reports_saved: u64,
+    /// Welcomes that carried a key.
+    pub handshakes: u64,
+    pub frames_sent: u64,
+    pub frame_bytes_sent: u64,
+    /// Entries that shards led from here have proposed. Replays must not add to it.
+    pub entries_proposed: u64,
+    /// Input that saved nothing, by reason.
+    pub dropped: BTreeMap<Dropped, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dropped {
+    /// Not a datagram of our protocol.
+    Malformed,
+    Oversized,
+    /// Its tag did not verify.
+    Forged,
+    /// Its key's time is over. It was answered with a hint.
+    Expired,
+    /// Under a key that this server does not have yet.
+    UnknownKey,
+    /// A late copy of a packet that this server has already handled.
+    Replayed,
+    /// Under the key of a handshake that another has replaced.
+    Superseded,
+    Revoked,
+    /// Ahead of a report that never came.
+    Gap,
+    /// Refused with a time to retry.
+    Busy,
+    /// Its shard gave no verdict in time.
+    Unanswered,
+    /// This server has no time or no nonces yet.
+    NotReady,
+    /// A hello that this group's root did not certify.
+    Stranger,
+    /// A hello that came under load, and was answered with a cookie.
+    NeedsCookie,
+    /// A hello for a handshake key that has been replaced. It was told the new one.
+    OldHandshakeKey,
+    /// A frame from a peer that could not be read, or from a removed one.
+    BadFrame,
+}
+
+impl Counters {
+    pub(crate) fn count(&mut self, reason: Dropped) {
+        *self.dropped.entry(reason).or_default() += 1;
+    }
+}

@@ -1,0 +1,75 @@
+//! What a server asks of its disk. The disk answers like any other peer: later, or never.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use directory::{Directory, LogId, ServerId};
+use replication::{Checkpointed, LogWrite, SavedLog};
+use serde::{Deserialize, Serialize};
+use wire::{SessionId, ShardId};
+
+use crate::Report;
+
+/// What a starting server found on its disk. Any part may be old or missing.
+#[derive(Default)]
+pub struct Saved {
+    pub directory: Option<Directory>,
+    pub replicas: BTreeMap<LogId, SavedReplica>,
+}
+
+#[derive(Default)]
+pub struct SavedReplica {
+    pub checkpoint: Option<Checkpoint>,
+    pub log: SavedLog,
+}
+
+/// Stands in for a log up to some index, together with the segments of cuts `0..cuts`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub at: Checkpointed,
+    /// Always 0 for the control group, which has no history.
+    pub cuts: u64,
+    /// The state machine, encoded: about 40 bytes a session.
+    pub state: Bytes,
+}
+
+/// One turn's changes to the write-ahead log. Batches are written in order.
+pub struct LogBatch {
+    /// Rises from 1. Reported back in [`Done::Synced`].
+    pub number: u64,
+    pub changes: Vec<(LogId, LogChange)>,
+}
+
+pub enum LogChange {
+    Write(LogWrite),
+    /// The replica has moved away: forget its entries and hard state.
+    Discard,
+}
+
+/// Slow work for the disk. `Cut`, `Fetch` and `Discard` of one log are done in the order given, and
+/// a log's checkpoint is only ever replaced by one with a higher index.
+pub enum Job {
+    /// For a shard, saves the reports in `entries` (see [`reports_in`](crate::reports_in)) as the
+    /// segment of cut `checkpoint.cuts - 1`, unless it is already held. Then saves the checkpoint.
+    Cut { log: LogId, entries: Vec<Bytes>, checkpoint: Checkpoint },
+    /// Copies a peer's newest checkpoint and the segments under it, trying `from` first.
+    Fetch { log: LogId, from: ServerId },
+    /// Deletes a log's checkpoint and segments.
+    Discard { log: LogId },
+    /// Reads reports from segments, starting at `seqs.start`. Having read `most_bytes` it may stop.
+    Read { id: u64, shard: ShardId, session: SessionId, seqs: Range<u64>, most_bytes: usize },
+    /// Replaces the saved directory. If several wait, only the last matters.
+    SaveDirectory(Arc<Directory>),
+}
+
+pub enum Done {
+    /// Every batch up to and including this one will survive a power cut.
+    Synced(u64),
+    /// The segment and the checkpoint are durable, and `Read` sees the segment.
+    Cut { log: LogId, at: Checkpointed, cuts: u64 },
+    /// The checkpoint and its segments are durable here. `None` if no peer could be copied from this
+    /// time; the server asks again if it still needs one, and what was copied is kept for then.
+    Fetched { log: LogId, checkpoint: Option<Checkpoint> },
+    /// Consecutive reports from the first asked for. `None` if a segment is damaged or missing.
+    Read { id: u64, reports: Option<Vec<Report>> },
+}

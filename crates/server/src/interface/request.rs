@@ -1,0 +1,114 @@
+//! What operators and readers can ask of any server. The API checks their credentials first.
+
+use bytes::Bytes;
+use context::GroupTime;
+use directory::{LayoutError, LogId, Member, ServerId, Site};
+use serde::{Deserialize, Serialize};
+use wire::{Epoch, SessionId};
+
+use crate::GroupStatus;
+
+/// Chosen by the caller, to match an answer to its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// The commands, from `Rekey` on, are answered with [`Answer::WaitingFor`], and are safe to repeat
+/// until it is empty.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// One page of a session's reports, of at most `limit` and about 256 KiB. Linearizable.
+    Reports {
+        session: SessionId,
+        start: Start,
+        limit: u32,
+    },
+    Summary {
+        session: SessionId,
+    },
+    Status,
+    /// Moves every shard to a new key, once for each `id`.
+    Rekey {
+        id: u64,
+    },
+    /// Replaces every secret, and the handshake key with this one, whose series must be the next.
+    FreshRekey {
+        handshake: context::HandshakeSeed,
+    },
+    Revoke {
+        session: SessionId,
+    },
+    /// Moves all reports saved so far from the log into segments.
+    Cut,
+    /// `site` describes the member's site if it is a new one.
+    Add {
+        id: ServerId,
+        member: Member,
+        site: Option<Site>,
+    },
+    /// Moves a server's replicas elsewhere.
+    Drain {
+        id: ServerId,
+    },
+    /// Declares a server gone for good. It takes effect without a quorum; the wait is for repair.
+    Remove {
+        id: ServerId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// At this sequence number.
+    From(u64),
+    /// This many before the end.
+    Last(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Reports(Page),
+    /// `None` if the session has never connected, nor been revoked.
+    Summary(Option<Summary>),
+    Status(Box<GroupStatus>),
+    /// The logs that have yet to carry out a command. Empty means done.
+    WaitingFor(Vec<LogId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// In sequence order, with no gaps. Empty only if nothing is saved from the start onwards.
+    pub reports: Vec<Report>,
+    /// How many reports the session had saved. There is another page if this one stops short of it.
+    pub end: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub seq: u64,
+    pub received: GroupTime,
+    pub payload: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub reports: u64,
+    /// When its last saved packet came, and to which server.
+    pub last_heard: Option<(GroupTime, ServerId)>,
+    /// Of the newest key that it has used.
+    pub epoch: Epoch,
+    pub revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The only one that is worth retrying as it is.
+    #[error("{0} did not answer in time; try again, and see `wrenfield status` if this lasts")]
+    Unavailable(LogId),
+    #[error("session {0} names a shard that this group does not have; was it enrolled in another group?")]
+    NoSuchShard(SessionId),
+    #[error("this period has had too many forced rekeys; wait for the next scheduled one")]
+    TooManyRekeys,
+    #[error("the handshake key is not signed by this group's root for series {expected}; make a new one")]
+    WrongHandshakeKey { expected: u16 },
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+}

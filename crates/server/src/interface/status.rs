@@ -1,0 +1,55 @@
+//! How a server and its group are doing.
+
+use std::collections::BTreeMap;
+
+use context::GroupTime;
+use directory::{Layout, LogId, ServerId};
+use serde::{Deserialize, Serialize};
+use wire::Epoch;
+
+/// Whether routes should lead to a server, and if not, why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Healthy,
+    /// It has yet to learn the time from its peers.
+    NoTime,
+    NoKeys,
+    /// No shard has granted it a range of nonces yet.
+    NoNonces,
+    /// It cannot reach most of the shards around it.
+    CutOff,
+    Stopping,
+    Removed,
+}
+
+/// What one server could find out within about a second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub time: Option<GroupTime>,
+    /// When the last key that this server holds runs out.
+    pub keys_until: Option<GroupTime>,
+    pub layout: Layout,
+    /// The servers that have checked in with the control group lately. `None` if it did not answer.
+    pub servers: Option<BTreeMap<ServerId, ServerStatus>>,
+    /// Every log; `None` where no replica answered.
+    pub logs: Vec<(LogId, Option<LogStatus>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub health: Health,
+    /// The logs that it is copying from peers.
+    pub fetching: Vec<LogId>,
+}
+
+/// A log as its leader sees it or, while it has none, as one of its replicas does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogStatus {
+    pub seen_by: ServerId,
+    pub replica: replication::Status,
+    /// The epoch that its sessions are given. `None` for the control group.
+    pub epoch: Option<Epoch>,
+    pub sessions: u64,
+    pub reports: u64,
+}

@@ -1,0 +1,27 @@
+//! All that a server decides, with no socket, disk or clock. The daemon and the simulation both
+//! drive this same code, through [`Server`].
+//!
+//! ```text
+//! vehicle ──▶ receiver: open ──ask──▶ shard's leader: next in sequence? ──▶ fsync on 3 of 5
+//! vehicle ◀── receiver: seal ◀─tell── verdict ◀─────────────────────────────────┘
+//! ```
+//!
+//! To follow a report, read `receiver`, then `shard::leader`, then `hosted`.
+
+mod clock;
+mod control;
+mod encoding;
+mod hosted;
+mod interface;
+mod local;
+mod peers;
+mod receiver;
+mod requests;
+mod server;
+mod shard;
+mod vitals;
+
+pub use interface::*;
+pub use receiver::{Handshake, WorkedHandshake};
+pub use server::{Server, Setup};
+pub use shard::{LoggedReport, reports_in};

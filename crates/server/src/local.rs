@@ -1,0 +1,90 @@
+//! What every part of a server shares: who it is, what it knows of the group, and its post.
+
+use std::{sync::Arc, time::Duration};
+
+use directory::{Directory, Layout, LogId, ServerId};
+use rand_chacha::ChaCha12Rng;
+use replication::Replica;
+
+use crate::{
+    Counters,
+    clock::{Clock, Stamp},
+    peers::{Ask, Asked, Asker, Call, Gossip, Leaders, Message, Origin, Post, Reply, Tell, Told},
+};
+
+/// A leader decides from its own memory only if a quorum has answered heartbeats sent this recently.
+/// Nothing relies on there being no other leader meanwhile: a deposed one's verdicts rest on committed
+/// entries, which stay true. The lease only bounds how late it can be to hear of a rekey or a revoke.
+const LEASE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Local {
+    pub me: ServerId,
+    /// Random for each process.
+    pub run: u64,
+    /// Monotonic time, as of the input being handled.
+    pub now: Duration,
+    pub clock: Clock,
+    pub gossip: Gossip,
+    pub leaders: Leaders,
+    pub post: Post,
+    pub counters: Counters,
+    pub rng: ChaCha12Rng,
+}
+
+impl Local {
+    pub fn stamp(&self) -> Option<Stamp> {
+        self.clock.read(self.now)
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        self.gossip.directory()
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.directory().layout
+    }
+
+    pub fn holds_lease(&self, replica: &Replica) -> bool {
+        replica.leading().is_some() && replica.confirmed_at().is_some_and(|sent| self.now < sent + LEASE)
+    }
+
+    pub fn origin(&self) -> Origin {
+        Origin { server: self.me, run: self.run }
+    }
+
+    pub fn ask(&mut self, log: LogId, asked: Asked) {
+        let Some(placement) = self.gossip.directory().layout.placement(log) else { return };
+        let to = self.leaders.route(log, placement, self.now);
+        self.post.send(to, Message::Ask(Ask { log, origin: self.origin(), asked }));
+    }
+
+    pub fn call(&mut self, log: LogId, id: u64, call: Call) {
+        self.ask(log, Asked::Call { id, call });
+    }
+
+    /// Makes a call whose reply, if any, says all by itself.
+    pub fn notify(&mut self, log: LogId, call: Call) {
+        self.call(log, 0, call);
+    }
+
+    /// Answers as `log`'s leader.
+    pub fn tell(&mut self, log: LogId, to: Asker, told: Told) {
+        self.post
+            .send(to.through, Message::Tell(Tell { log, origin: to.origin, leader: Some(self.me), told }));
+    }
+
+    pub fn reply(&mut self, log: LogId, to: Asker, id: u64, reply: Reply) {
+        self.tell(log, to, Told::Reply { id, reply });
+    }
+
+    /// Answers in a way that tells the asker to look elsewhere for a leader.
+    pub fn tell_leaderless(&mut self, log: LogId, to: Asker, told: Told) {
+        self.post.send(to.through, Message::Tell(Tell { log, origin: to.origin, leader: None, told }));
+    }
+
+    /// Brings the header of the frames yet to be begun up to date.
+    pub fn refresh_header(&mut self) {
+        self.post.header.stamp = self.stamp();
+        self.gossip.describe(&mut self.post.header);
+    }
+}

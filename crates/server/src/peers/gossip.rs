@@ -1,0 +1,66 @@
+//! Keeps this server's directory up to date, from whichever peer turns out to know more.
+
+use std::{sync::Arc, time::Duration};
+
+use directory::Directory;
+
+use super::Header;
+
+/// Many peers learn of a change at once. One copy is enough, and 480 servers make a large one.
+const ASK_EVERY: Duration = Duration::from_millis(200);
+
+pub(crate) struct Gossip {
+    directory: Arc<Directory>,
+    removed_digest: u32,
+    next_ask: Duration,
+    changed: bool,
+}
+
+impl Gossip {
+    pub fn new(directory: Directory) -> Self {
+        let removed_digest = digest(&directory);
+        Self { directory: Arc::new(directory), removed_digest, next_ask: Duration::ZERO, changed: true }
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    pub fn describe(&self, header: &mut Header) {
+        header.directory_version = self.directory.version;
+        header.removed_digest = self.removed_digest;
+    }
+
+    /// Whether to ask the sender of `header` for its directory.
+    pub fn should_ask(&mut self, header: &Header, now: Duration) -> bool {
+        let differs =
+            header.directory_version > self.directory.version || header.removed_digest != self.removed_digest;
+        let ask = differs && now >= self.next_ask;
+        if ask {
+            self.next_ask = now + ASK_EVERY;
+        }
+        ask
+    }
+
+    pub fn learn(&mut self, other: &Directory) {
+        let ours = &self.directory;
+        let is_news = other.version > ours.version || !other.layout.removed.is_subset(&ours.layout.removed);
+        if is_news && other.group == ours.group && other.format == ours.format {
+            *self = Self { next_ask: self.next_ask, ..Self::new(ours.merged(other)) };
+        }
+    }
+
+    /// The directory, if it has changed since this was last called.
+    pub fn take_change(&mut self) -> Option<Arc<Directory>> {
+        std::mem::take(&mut self.changed).then(|| self.directory.clone())
+    }
+}
+
+/// FNV-1a over the removed servers, in order.
+fn digest(directory: &Directory) -> u32 {
+    directory
+        .layout
+        .removed
+        .iter()
+        .fold(0x811c_9dc5, |hash, id| (hash ^ u32::from(id.0)).wrapping_mul(0x0100_0193))
+}

@@ -1,0 +1,165 @@
+//! What one server can say to another, Raft aside.
+//!
+//! Nearly all of it is an [`Ask`] to the leader of some log and the [`Tell`] that answers it. A
+//! replica that does not lead passes an ask on, once, and the tell comes back the same way. So a
+//! server need not know who leads, or even be able to reach them.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use context::HandshakeSeed;
+use directory::{Directory, LogId, Member, ServerId, Site};
+use serde::{Deserialize, Serialize};
+use wire::{Epoch, SessionId, ShardId};
+
+use crate::{Answer, LogStatus, Refusal, ServerStatus, Start, shard::Verdict};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message {
+    Ask(Ask),
+    Tell(Tell),
+    /// The answer's frame carries the group time, if the peer has it.
+    WhatTime {
+        run: u64,
+        asked_at: Duration,
+    },
+    Time {
+        run: u64,
+        asked_at: Duration,
+        wall: Duration,
+    },
+    WantDirectory,
+    Directory(Arc<Directory>),
+}
+
+/// The process that asked. A later process of the same server must not take the answer for its own.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub server: ServerId,
+    /// Random for each process.
+    pub run: u64,
+}
+
+/// The way back to an origin.
+#[derive(Clone, Copy)]
+pub(crate) struct Asker {
+    pub origin: Origin,
+    /// The origin's own server, or the one that passed its ask on.
+    pub through: ServerId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub log: LogId,
+    pub origin: Origin,
+    pub asked: Asked,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Asked {
+    /// One turn's [`Forwarded`](crate::shard::Forwarded) packets and hellos, end to end.
+    Verdicts(Bytes),
+    Call {
+        id: u64,
+        call: Call,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tell {
+    pub log: LogId,
+    pub origin: Origin,
+    /// Who answered, if it was a leader fit to.
+    pub leader: Option<ServerId>,
+    pub told: Told,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Told {
+    /// `epoch` is the one that the shard's sessions should be on.
+    Verdicts {
+        epoch: Epoch,
+        verdicts: Vec<(u64, Verdict)>,
+    },
+    Reply {
+        id: u64,
+        reply: Reply,
+    },
+}
+
+/// Any call may arrive twice, or not at all.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Call {
+    Status,
+
+    // To a shard.
+    Ping,
+    GrantNonces,
+    Reports {
+        session: SessionId,
+        start: Start,
+        limit: u32,
+    },
+    Summary {
+        session: SessionId,
+    },
+    Rekey {
+        id: u64,
+    },
+    /// Answered once the shard has left all earlier series behind.
+    ReachSeries(u8),
+    Revoke {
+        session: SessionId,
+    },
+    Cut,
+
+    // To the control group.
+    CheckIn(ServerStatus),
+    Settled {
+        shard: ShardId,
+        revision: u32,
+    },
+    Change(Box<Change>),
+}
+
+/// An operator's change to the directory.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Add { id: ServerId, member: Member, site: Option<Site> },
+    Drain(ServerId),
+    Remove(ServerId),
+    FreshRekey(HandshakeSeed),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// The call has been carried out, and is committed.
+    Done,
+    Nonces {
+        grant: u32,
+    },
+    Answer(Result<Answer, Refusal>),
+    /// `servers` comes only from the control group's leader.
+    Status {
+        log: LogStatus,
+        servers: Option<Vec<(ServerId, ServerStatus)>>,
+    },
+    CheckedIn {
+        directory_version: u64,
+    },
+}
+
+impl Told {
+    /// Asks the vehicles behind these forwarded packets to try again shortly.
+    pub fn no_leader(ids: impl Iterator<Item = u64>) -> Self {
+        Self::Verdicts { epoch: Epoch::default(), verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect() }
+    }
+
+    /// How many questions it answers.
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Verdicts { verdicts, .. } => verdicts.len(),
+            Self::Reply { .. } => 1,
+        }
+    }
+}

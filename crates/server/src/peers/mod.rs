@@ -1,0 +1,11 @@
+//! How servers talk to each other.
+
+mod frame;
+mod gossip;
+mod leaders;
+mod message;
+
+pub(crate) use frame::{Frame, Header, Post};
+pub(crate) use gossip::Gossip;
+pub(crate) use leaders::Leaders;
+pub(crate) use message::{Ask, Asked, Asker, Call, Change, Message, Origin, Reply, Tell, Told};

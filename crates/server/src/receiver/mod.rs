@@ -1,0 +1,202 @@
+//! The part of a server that vehicles talk to: open a packet, put it to its shard, seal the verdict.
+//!
+//! It knows nothing about any session, so it makes no difference which server a route leads to.
+
+mod answers;
+mod greeter;
+mod nonces;
+mod pending;
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use context::{GroupSecret, Keyring, Responder, Sighting, Unopened, Window};
+use directory::{Directory, LogId};
+use greeter::Greeter;
+pub use greeter::{Handshake, WorkedHandshake};
+use nonces::Nonces;
+use pending::{About, Pending, SHARE_FOR, Slot, ToAnswer};
+use wire::{Buffer, Datagram, Epoch, Malformed, Reply, SealedPacket, ShardId};
+
+use crate::{
+    Dropped, Outbox, ReturnPath, encoding,
+    local::Local,
+    peers::Asked,
+    shard::{Forwarded, KeyName, Packet, Run, Verdict},
+};
+
+/// The window only saves shards some work, so it is kept small enough to stay in the cache.
+const WINDOW_PACKETS: usize = 28_000;
+const WINDOW_SPAN: Duration = Duration::from_secs(5);
+/// Copies that wait for their original's verdict. Beyond this they are dropped.
+const MOST_COPIES: usize = 16_384;
+
+pub(crate) struct Receiver {
+    secret: GroupSecret,
+    keyring: Keyring,
+    responder: Responder,
+    pub nonces: Nonces,
+    window: Window,
+    greeter: Greeter,
+    pending: Pending,
+    /// By the id of the original, then in order of arrival.
+    copies: BTreeMap<(u64, u64), ReturnPath>,
+    /// This turn's questions for each shard.
+    forwards: BTreeMap<ShardId, Vec<u8>>,
+    plaintext: Box<Buffer>,
+    run: Vec<u8>,
+}
+
+impl Receiver {
+    pub fn new(secret: GroupSecret, directory: &Directory) -> Self {
+        Self {
+            keyring: Keyring::new(&secret, &directory.seeds),
+            responder: Responder::new(&secret, &directory.seeds, directory.root),
+            secret,
+            nonces: Nonces::default(),
+            window: Window::new(WINDOW_PACKETS, WINDOW_SPAN),
+            greeter: Greeter::default(),
+            pending: Pending::default(),
+            copies: BTreeMap::new(),
+            forwards: BTreeMap::new(),
+            plaintext: Box::new([0; _]),
+            run: Vec::new(),
+        }
+    }
+
+    pub fn use_keys_of(&mut self, directory: &Directory) {
+        self.keyring = Keyring::new(&self.secret, &directory.seeds);
+        self.responder = Responder::new(&self.secret, &directory.seeds, directory.root);
+    }
+
+    pub fn on_datagram(
+        &mut self,
+        path: ReturnPath,
+        bytes: &[u8],
+        local: &mut Local,
+        out: &mut Outbox,
+    ) -> Result<(), Dropped> {
+        match Datagram::parse(bytes) {
+            Ok(Datagram::Packet(packet)) => self.on_packet(path, &packet, local, out),
+            Ok(Datagram::Hello(hello)) => self.greeter.on_hello(hello, path, &self.responder, local, out),
+            Err(Malformed::Oversized) => Err(Dropped::Oversized),
+            Ok(_) | Err(_) => Err(Dropped::Malformed),
+        }
+    }
+
+    fn on_packet(
+        &mut self,
+        path: ReturnPath,
+        sealed: &SealedPacket<'_>,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) -> Result<(), Dropped> {
+        let opened = self.keyring.open(sealed, &mut self.plaintext).map_err(|unopened| match unopened {
+            Unopened::Expired => {
+                out.replies.push(path, &Reply::expired(sealed.tag));
+                Dropped::Expired
+            }
+            Unopened::NotYetKnown => Dropped::UnknownKey,
+            Unopened::Forged => Dropped::Forged,
+            Unopened::Malformed(_) => Dropped::Malformed,
+        })?;
+        if self.nonces.sealer.is_none() {
+            return Err(Dropped::NotReady);
+        }
+        let id = self.pending.next_id();
+        if let Sighting::CopyOf(original) = self.window.sight(sealed.tag, id, local.now) {
+            return self.on_copy(original, path, local, out);
+        }
+
+        let (session, body) = (opened.session, opened.body);
+        let key = KeyName { generation: opened.generation, epoch: sealed.header.epoch };
+        let packet =
+            Packet { session, key, first_seq: body.first, reports: Run::pack(body.reports, &mut self.run) };
+        encoding::put(&Forwarded::Packet { id, packet }, self.forwards.entry(session.shard()).or_default());
+
+        let (packet_number, tag, wants_grant) = (sealed.header.packet_number, sealed.tag, body.wants_grant);
+        let packet = ToAnswer { session, key, ack_key: opened.ack_key, packet_number, tag, wants_grant };
+        self.pending.push(Slot { arrived: local.now, path, about: About::Packet { packet, verdict: None } });
+        Ok(())
+    }
+
+    fn on_copy(
+        &mut self,
+        original: u64,
+        path: ReturnPath,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) -> Result<(), Dropped> {
+        let slot = self.pending.get_mut(original).filter(|slot| local.now < slot.arrived + SHARE_FOR);
+        match slot.map(|slot| &slot.about) {
+            Some(About::Packet { packet, verdict: Some(verdict) }) => {
+                let sealer = self.nonces.sealer.as_mut();
+                out.replies
+                    .push_any(path, answers::to_packet(packet, *verdict, &mut self.keyring, sealer, local));
+            }
+            Some(About::Packet { .. }) if self.copies.len() < MOST_COPIES => {
+                self.copies.insert((original, local.counters.datagrams), path);
+            }
+            _ => return Err(Dropped::Replayed),
+        }
+        Ok(())
+    }
+
+    pub fn on_handshake(&mut self, worked: WorkedHandshake, local: &Local) -> Result<(), Dropped> {
+        let (greeted, path) = self.greeter.on_worked(worked)?;
+        let (id, session) = (self.pending.next_id(), greeted.session());
+        encoding::put(&Forwarded::Hello { id, session }, self.forwards.entry(session.shard()).or_default());
+        self.pending.push(Slot { arrived: local.now, path, about: About::Hello(Some(greeted)) });
+        Ok(())
+    }
+
+    pub fn on_verdict(
+        &mut self,
+        id: u64,
+        verdict: Verdict,
+        current: Epoch,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let Some(slot) = self.pending.get_mut(id) else { return };
+        match &mut slot.about {
+            About::Packet { packet, verdict: kept @ None } => {
+                let mut answer = |path, verdict| {
+                    let sealer = self.nonces.sealer.as_mut();
+                    out.replies.push_any(
+                        path,
+                        answers::to_packet(packet, verdict, &mut self.keyring, sealer, local),
+                    );
+                };
+                answer(slot.path, (verdict, current));
+                // Only one datagram ever says "saved now".
+                let for_copies = *kept.insert(match verdict {
+                    Verdict::Saved { position, .. } => (Verdict::Saved { position, now: 0 }, current),
+                    other => (other, current),
+                });
+                if !self.copies.is_empty() {
+                    let copies = self.copies.extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
+                    copies.for_each(|(_, path)| answer(path, for_copies));
+                }
+            }
+            About::Packet { .. } => {}
+            About::Hello(greeted) => {
+                let answer = |greeted: Box<_>| {
+                    answers::to_hello(*greeted, (verdict, current), &mut self.keyring, local)
+                };
+                out.replies.push_any(slot.path, greeted.take().and_then(answer));
+            }
+        }
+    }
+
+    /// Puts this turn's datagrams to their shards, one ask for each.
+    pub fn end_turn(&mut self, local: &mut Local) {
+        for (shard, batch) in mem::take(&mut self.forwards) {
+            local.ask(LogId::Shard(shard), Asked::Verdicts(batch.into()));
+        }
+        let unanswered = self.pending.expire(local.now);
+        if unanswered > 0 {
+            *local.counters.dropped.entry(Dropped::Unanswered).or_default() += unanswered;
+            self.copies = self.copies.split_off(&(self.pending.first_id, 0));
+        }
+    }
+}

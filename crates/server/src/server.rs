@@ -1,0 +1,343 @@
+//! A whole server, as a state machine: inputs in, an [`Outbox`] out.
+//!
+//! It works in *turns*. The caller feeds it everything that has arrived, and then ends the turn,
+//! which makes at most one entry for each shard, one write to the log, and one frame for each peer.
+//! Wake-ups, sends and syncs cost far more than cryptography, and a turn shares them out.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use context::{GroupSecret, NonceRange};
+use directory::{Directory, LogId, ServerId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use replication::TICK;
+
+use crate::{
+    Counters, Done, Dropped, Health, Job, LogBatch, LogChange, Outbox, Request, RequestId, ReturnPath, Saved,
+    SavedReplica, ServerStatus, WorkedHandshake,
+    clock::{self, Clock, Stamp},
+    hosted::Hosted,
+    local::Local,
+    peers::{Ask, Asked, Asker, Frame, Gossip, Leaders, Message, Post, Reply, Tell, Told},
+    receiver::Receiver,
+    requests::Requests,
+    shard::{Forwarded, Reads},
+    vitals::Vitals,
+};
+
+/// A stopping server goes on answering for this long, so that routes leave it before it goes.
+const LINGER: Duration = Duration::from_millis(1500);
+
+pub struct Setup {
+    pub me: ServerId,
+    pub secret: GroupSecret,
+    /// Used until the disk or a peer supplies a later directory.
+    pub founding: Directory,
+    /// Fresh randomness. Two processes must never have the same.
+    pub seed: [u8; 32],
+    /// How long a server may stay away before its replicas are rebuilt elsewhere.
+    pub replace_after: Duration,
+}
+
+/// Every `now` is monotonic, counts through pauses, and is read after the input that it comes with.
+pub struct Server {
+    local: Local,
+    receiver: Receiver,
+    hosted: BTreeMap<LogId, Hosted>,
+    requests: Requests,
+    vitals: Vitals,
+    replace_after: Duration,
+    /// The wall clock as of the last turn, and when that was.
+    wall: Option<(Duration, Duration)>,
+    next_tick: Duration,
+    last_batch: u64,
+    stopping_since: Option<Duration>,
+    output: replication::Output,
+}
+
+impl Server {
+    pub fn start(setup: Setup, saved: Saved, now: Duration) -> Self {
+        let Setup { me, secret, founding, seed, replace_after } = setup;
+        let mut gossip = Gossip::new(founding);
+        saved.directory.iter().for_each(|directory| gossip.learn(directory));
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let (clock, leaders, post, counters) =
+            (Clock::default(), Leaders::default(), Post::new(me), Counters::default());
+        let local = Local { me, run: rng.random(), now, clock, gossip, leaders, post, counters, rng };
+        let mut server = Self {
+            receiver: Receiver::new(secret, local.directory()),
+            local,
+            hosted: BTreeMap::new(),
+            requests: Requests::default(),
+            vitals: Vitals::new(now),
+            replace_after,
+            wall: None,
+            next_tick: now,
+            last_batch: 0,
+            stopping_since: None,
+            output: replication::Output::default(),
+        };
+        for (log, replica) in saved.replicas {
+            server.host(log, replica);
+        }
+        server.local.refresh_header();
+        server
+    }
+
+    pub fn on_datagram(&mut self, now: Duration, path: ReturnPath, datagram: &[u8], out: &mut Outbox) {
+        self.local.now = now;
+        self.local.counters.datagrams += 1;
+        if let Err(reason) = self.receiver.on_datagram(path, datagram, &mut self.local, out) {
+            self.local.counters.count(reason);
+        }
+    }
+
+    pub fn on_handshake(&mut self, now: Duration, worked: WorkedHandshake) {
+        self.local.now = now;
+        if let Err(reason) = self.receiver.on_handshake(worked, &self.local) {
+            self.local.counters.count(reason);
+        }
+    }
+
+    pub fn on_request(&mut self, now: Duration, id: RequestId, request: Request, out: &mut Outbox) {
+        self.local.now = now;
+        self.requests.begin(id, request, &mut self.local, out);
+    }
+
+    /// `from` has been authenticated.
+    pub fn on_frame(&mut self, now: Duration, from: ServerId, frame: Bytes, out: &mut Outbox) {
+        let local = &mut self.local;
+        local.now = now;
+        let Some(frame) = Frame::decode(frame).filter(|_| !local.layout().removed.contains(&from)) else {
+            return local.counters.count(Dropped::BadFrame);
+        };
+        if let Some(stamp) = frame.header.stamp {
+            local.clock.hear(stamp);
+            self.vitals.has_time = Some(from);
+        }
+        if local.gossip.should_ask(&frame.header, now) {
+            local.post.send(from, Message::WantDirectory);
+        }
+        for (log, message) in frame.raft {
+            if let Some(hosted) = self.hosted.get_mut(&log) {
+                hosted.step(from, message, now);
+            }
+        }
+        for message in frame.messages {
+            self.on_message(from, frame.header.stamp, message, out);
+        }
+    }
+
+    pub fn on_done(&mut self, now: Duration, done: Done) {
+        self.local.now = now;
+        let log = match &done {
+            Done::Synced(batch) => {
+                return self.hosted.values_mut().for_each(|hosted| hosted.replica.synced(*batch));
+            }
+            Done::Cut { log, .. } | Done::Fetched { log, .. } => *log,
+            Done::Read { id, .. } => LogId::Shard(Reads::shard_of(*id)),
+        };
+        match (self.hosted.get_mut(&log), done) {
+            (Some(hosted), Done::Cut { at, cuts, .. }) => hosted.cut_written(&at, cuts),
+            (Some(hosted), Done::Fetched { checkpoint, .. }) => hosted.fetched(checkpoint, &mut self.local),
+            (Some(hosted), Done::Read { id, reports }) => hosted.read_from_disk(id, reports, &mut self.local),
+            _ => {}
+        }
+    }
+
+    /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
+    /// time since 1970, which matters only if the whole group has lost the time.
+    pub fn end_turn(&mut self, now: Duration, wall: Duration, out: &mut Outbox) -> Duration {
+        self.local.now = now;
+        self.wall = Some((wall, now));
+        self.local.clock.end_turn(now);
+        self.follow_directory(out);
+        self.local.refresh_header();
+
+        let mut changes = Vec::new();
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick(&mut changes, out);
+        }
+        self.receiver.end_turn(&mut self.local);
+        self.read_own_post(out);
+        let number = self.last_batch + 1;
+        for (&log, hosted) in &mut self.hosted {
+            changes.extend(
+                hosted.end_turn(number, &mut self.output, &mut self.local, out).map(|change| (log, change)),
+            );
+        }
+        // Verdicts for our own receiver go out in this turn. Anything else would need another.
+        let asks_itself = self.local.post.to_self.iter().any(|message| !matches!(message, Message::Tell(_)));
+        self.read_own_post(out);
+
+        if !changes.is_empty() {
+            self.last_batch = number;
+            out.log = Some(LogBatch { number, changes });
+        }
+        let Local { post, gossip, counters, .. } = &mut self.local;
+        for (to, frame) in
+            post.take_frames().filter(|(to, _)| !gossip.directory().layout.removed.contains(to))
+        {
+            counters.frames_sent += 1;
+            counters.frame_bytes_sent += frame.len() as u64;
+            out.frames.push((to, frame));
+        }
+        if asks_itself { now } else { self.next_tick }
+    }
+
+    pub fn health(&self) -> Health {
+        self.status().health
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.local.counters
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        self.local.directory()
+    }
+
+    /// Begins a graceful stop: declares itself unhealthy, and hands over what it leads.
+    pub fn stop(&mut self) {
+        self.stopping_since.get_or_insert(self.local.now);
+    }
+
+    /// Nobody would notice if the process ended now.
+    pub fn has_stopped(&self) -> bool {
+        self.stopping_since.is_some_and(|since| self.local.now >= since + LINGER)
+            && self.hosted.values().all(|hosted| hosted.replica.leading().is_none())
+    }
+
+    fn status(&self) -> ServerStatus {
+        let health = match self.stopping_since {
+            Some(_) => Health::Stopping,
+            None => self.vitals.health(self.receiver.nonces.sealer.is_some(), &self.local),
+        };
+        let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.fetching).map(|(&log, _)| log);
+        ServerStatus { health, fetching: fetching.collect() }
+    }
+
+    fn tick(&mut self, changes: &mut Vec<(LogId, LogChange)>, out: &mut Outbox) {
+        let status = self.status();
+        let local = &mut self.local;
+        if local.stamp().is_none() {
+            local.clock.try_to_found(&clock::timekeepers(&local.gossip.directory().layout), local.now);
+        }
+        self.vitals.tick(status, local);
+        self.receiver.nonces.tick(&self.vitals.nearby, local);
+        self.requests.tick(local, out);
+        for hosted in self.hosted.values_mut() {
+            hosted.tick(self.stopping_since.is_some(), local, out);
+        }
+
+        if self.vitals.directory_is_current(local) {
+            let is_held = |log| {
+                local.layout().placement(log).is_some_and(|placement| placement.holders.contains(&local.me))
+            };
+            for (log, _) in self.hosted.extract_if(.., |&log, hosted| !is_held(log) && hosted.is_at_rest()) {
+                changes.push((log, LogChange::Discard));
+                out.jobs.push(Job::Discard { log });
+            }
+        }
+    }
+
+    fn follow_directory(&mut self, out: &mut Outbox) {
+        let Some(directory) = self.local.gossip.take_change() else { return };
+        out.jobs.push(Job::SaveDirectory(directory.clone()));
+        self.receiver.use_keys_of(&directory);
+        self.vitals.watch(self.local.me, &directory.layout);
+        for hosted in self.hosted.values_mut() {
+            hosted.replica.set_removed(&directory.layout.removed);
+        }
+        for log in directory.layout.logs_held_by(self.local.me) {
+            self.host(log, SavedReplica::default());
+        }
+        out.directory = Some(directory);
+    }
+
+    fn host(&mut self, log: LogId, saved: SavedReplica) {
+        let directory = self.local.directory().clone();
+        if let Some(placement) = directory.layout.placement(log) {
+            let start = || Hosted::new(log, placement, saved, self.replace_after, &mut self.local);
+            self.hosted.entry(log).or_insert_with(start);
+        }
+    }
+
+    fn read_own_post(&mut self, out: &mut Outbox) {
+        while let Some(message) = self.local.post.to_self.pop_front() {
+            self.on_message(self.local.me, None, message, out);
+        }
+    }
+
+    /// `stamp` is from the frame that the message came in.
+    fn on_message(&mut self, from: ServerId, stamp: Option<Stamp>, message: Message, out: &mut Outbox) {
+        let local = &mut self.local;
+        match message {
+            Message::Ask(ask) => self.on_ask(from, ask, out),
+            Message::Tell(tell) if tell.origin == local.origin() => self.on_tell(from, tell, out),
+            Message::Tell(tell) if tell.origin.server != local.me => {
+                local.post.send(tell.origin.server, Message::Tell(tell))
+            }
+            Message::WhatTime { run, asked_at } => {
+                if let Some((wall, read_at)) = self.wall {
+                    local
+                        .post
+                        .send(from, Message::Time { run, asked_at, wall: wall + (local.now - read_at) });
+                }
+            }
+            Message::Time { run, asked_at, wall } if run == local.run => {
+                local.clock.answered(from, asked_at, stamp, wall, local.now);
+            }
+            Message::WantDirectory => local.post.send(from, Message::Directory(local.directory().clone())),
+            Message::Directory(directory) => local.gossip.learn(&directory),
+            // For an earlier process of this server.
+            Message::Tell(_) | Message::Time { .. } => {}
+        }
+    }
+
+    fn on_ask(&mut self, from: ServerId, Ask { log, origin, asked }: Ask, out: &mut Outbox) {
+        let (local, asker) = (&mut self.local, Asker { origin, through: from });
+        let (asked, leader) = match self.hosted.get_mut(&log) {
+            Some(hosted) => match hosted.on_ask(asker, asked, local, out) {
+                Ok(()) => return,
+                Err(asked) => (asked, hosted.other_leader(local)),
+            },
+            None => (asked, None),
+        };
+        match (leader.filter(|_| from == origin.server), asked) {
+            (Some(leader), asked) => local.post.send(leader, Message::Ask(Ask { log, origin, asked })),
+            (None, Asked::Verdicts(batch)) => {
+                local.tell_leaderless(
+                    log,
+                    asker,
+                    Told::no_leader(Forwarded::all_in(&batch).map(|item| item.id())),
+                );
+            }
+            // Whoever called will call again.
+            (None, Asked::Call { .. }) => {}
+        }
+    }
+
+    fn on_tell(&mut self, from: ServerId, Tell { log, leader, told, .. }: Tell, out: &mut Outbox) {
+        let local = &mut self.local;
+        if let Some(leader) = leader {
+            local.leaders.answered(log, leader, from, local.now);
+        }
+        match (told, log) {
+            (Told::Verdicts { epoch, verdicts }, _) => {
+                verdicts
+                    .into_iter()
+                    .for_each(|(id, verdict)| self.receiver.on_verdict(id, verdict, epoch, local, out));
+            }
+            (Told::Reply { id, reply: Reply::Nonces { grant } }, LogId::Shard(shard)) => {
+                self.receiver.nonces.granted(id, NonceRange { shard, grant });
+            }
+            (Told::Reply { reply: Reply::CheckedIn { directory_version }, .. }, _) => {
+                self.vitals.current_version = Some(directory_version);
+            }
+            (Told::Reply { id, reply }, _) => self.requests.on_reply(log, id, reply, local, out),
+        }
+    }
+}

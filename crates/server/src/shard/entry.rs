@@ -1,0 +1,212 @@
+//! A shard's log entry: all that its leader accepted in one turn.
+//!
+//! Every replica reads every entry twice, to apply it and to cut it, so the layout is fixed-width
+//! and written by hand. It is a version byte and the group time, and then records to the end.
+
+use bytes::{Buf, BufMut, Bytes};
+use context::GroupTime;
+use directory::ServerId;
+use serde::{Deserialize, Serialize};
+use wire::{Epoch, Generation, SessionId};
+
+use super::{Command, KeyName};
+use crate::encoding;
+
+const VERSION: u8 = 1;
+const HEADER_BYTES: usize = 9;
+
+const REPORTS: u8 = 0;
+const KEY: u8 = 1;
+const REVOKE: u8 = 2;
+const COMMAND: u8 = 3;
+
+pub(crate) enum Record<'a> {
+    /// A session's next reports, and the server that received them.
+    Reports {
+        session: SessionId,
+        first_seq: u64,
+        via: ServerId,
+        reports: Run<'a>,
+    },
+    /// A session has moved to a newer key, which fences all its older ones.
+    Key {
+        session: SessionId,
+        key: KeyName,
+    },
+    Revoke {
+        session: SessionId,
+    },
+    Command(Command),
+}
+
+/// Consecutive reports, each after a two-byte length.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Run<'a>(#[serde(serialize_with = "as_bytes")] pub &'a [u8]);
+
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl<'a> Run<'a> {
+    pub fn pack<'r>(reports: impl Iterator<Item = &'r [u8]>, buffer: &'a mut Vec<u8>) -> Self {
+        buffer.clear();
+        for report in reports {
+            buffer.put_u16_le(report.len() as u16);
+            buffer.extend_from_slice(report);
+        }
+        Self(buffer)
+    }
+}
+
+impl<'a> Iterator for Run<'a> {
+    type Item = &'a [u8];
+
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let mut rest = self.0;
+        let report = take_sized(&mut rest)?;
+        self.0 = rest;
+        Some(report)
+    }
+}
+
+fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = bytes.try_get_u16_le().ok()?;
+    bytes.split_off(..usize::from(length))
+}
+
+/// The entry that a leader is filling.
+#[derive(Default)]
+pub(crate) struct Draft(Vec<u8>);
+
+impl Draft {
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn push(&mut self, record: &Record<'_>, time: GroupTime) {
+        let out = &mut self.0;
+        if out.is_empty() {
+            out.put_u8(VERSION);
+            out.put_u64_le(time.0);
+        }
+        match record {
+            Record::Reports { session, first_seq, via, reports } => {
+                out.put_u8(REPORTS);
+                out.put_u64_le(session.0);
+                // A sequence number has 40 bits on the wire, so the server's id fits above it.
+                out.put_u64_le(first_seq | u64::from(via.0) << 48);
+                out.put_u16_le(reports.0.len() as u16);
+                out.extend_from_slice(reports.0);
+            }
+            Record::Key { session, key } => {
+                out.put_u8(KEY);
+                out.put_u64_le(session.0);
+                out.put_u64_le(key.generation.0);
+                out.extend_from_slice(&key.epoch.to_bytes());
+            }
+            Record::Revoke { session } => {
+                out.put_u8(REVOKE);
+                out.put_u64_le(session.0);
+            }
+            Record::Command(command) => {
+                out.put_u8(COMMAND);
+                encoding::put(command, out);
+            }
+        }
+    }
+
+    /// A copy with no spare capacity, since entries stay in memory until the next cut.
+    pub fn to_entry(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.0)
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+/// Reads an entry's records in order. It stops early at anything that it cannot read.
+pub(crate) struct Records<'a> {
+    pub time: GroupTime,
+    entry_bytes: usize,
+    rest: &'a [u8],
+}
+
+impl<'a> Records<'a> {
+    pub fn of(entry: &'a [u8]) -> Option<Self> {
+        Self::starting_at(entry, HEADER_BYTES)
+    }
+
+    /// Resumes at an earlier [`offset`](Self::offset).
+    pub fn starting_at(entry: &'a [u8], offset: usize) -> Option<Self> {
+        let mut header = entry.strip_prefix(&[VERSION])?;
+        let time = GroupTime(header.try_get_u64_le().ok()?);
+        Some(Self { time, entry_bytes: entry.len(), rest: entry.get(offset..)? })
+    }
+
+    /// Where the next record starts.
+    pub fn offset(&self) -> usize {
+        self.entry_bytes - self.rest.len()
+    }
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = Record<'a>;
+
+    fn next(&mut self) -> Option<Record<'a>> {
+        let mut rest = self.rest;
+        let session = |rest: &mut &[u8]| rest.try_get_u64_le().ok().map(SessionId);
+        let record = match rest.try_get_u8().ok()? {
+            REPORTS => {
+                let (session, packed) = (session(&mut rest)?, rest.try_get_u64_le().ok()?);
+                let (first_seq, via) = (packed & ((1 << 48) - 1), ServerId((packed >> 48) as u16));
+                Record::Reports { session, first_seq, via, reports: Run(take_sized(&mut rest)?) }
+            }
+            KEY => {
+                let (session, generation) = (session(&mut rest)?, Generation(rest.try_get_u64_le().ok()?));
+                let epoch = Epoch::from_bytes(rest.split_off(..Epoch::BYTES)?.try_into().ok()?);
+                Record::Key { session, key: KeyName { generation, epoch } }
+            }
+            REVOKE => Record::Revoke { session: session(&mut rest)? },
+            COMMAND => {
+                let command;
+                (command, rest) = postcard::take_from_bytes(rest).ok()?;
+                Record::Command(command)
+            }
+            _ => return None,
+        };
+        self.rest = rest;
+        Some(record)
+    }
+}
+
+/// A report as a shard's log holds it.
+pub struct LoggedReport<'a> {
+    pub session: SessionId,
+    pub seq: u64,
+    pub received: GroupTime,
+    pub payload: &'a [u8],
+}
+
+/// The reports in one of a shard's log entries, in the order that they were accepted.
+pub fn reports_in(entry: &[u8]) -> impl Iterator<Item = LoggedReport<'_>> {
+    Records::of(entry).into_iter().flat_map(|records| {
+        let received = records.time;
+        let runs = records.filter_map(|record| match record {
+            Record::Reports { session, first_seq, reports, .. } => Some((session, first_seq, reports)),
+            _ => None,
+        });
+        runs.flat_map(move |(session, first_seq, reports)| {
+            (first_seq..).zip(reports).map(move |(seq, payload)| LoggedReport {
+                session,
+                seq,
+                received,
+                payload,
+            })
+        })
+    })
+}

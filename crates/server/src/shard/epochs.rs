@@ -1,0 +1,75 @@
+//! Which keys a shard accepts: where the promise of at most 10 seconds is kept.
+//!
+//! A scheduled key can be accepted for longest. Beyond its period it gets
+//!
+//! | | |
+//! |---|---|
+//! | [`EARLY_MS`] | 1.0 s |
+//! | [`GRACE`] | 7.0 s |
+//! | a new leader's clock, behind by one answer's delay | 0.5 s |
+//! | a copy that shares a verdict at the receiver | 0.5 s |
+//!
+//! which leaves a second to spare. A leader that has been deposed without knowing it stops within
+//! its lease, which is well inside the grace that it might have missed the start of.
+
+use std::{collections::VecDeque, time::Duration};
+
+use context::{GroupTime, Schedule};
+use wire::Epoch;
+
+/// A vehicle's clock that is 200 parts in a million fast gains 0.7 s in an hour.
+const EARLY_MS: u64 = 1_000;
+/// More than the 5 s between a van's reports, so that it hears of a forced rekey in time.
+const GRACE: Duration = Duration::from_secs(7);
+/// Operators may use this many of a period's 255 steps. The rest are kept for blackouts.
+pub(crate) const MOST_FORCED_STEPS: u8 = 200;
+
+/// The epochs of one shard at one moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Epochs {
+    pub oldest: Epoch,
+    /// The one to hand out.
+    pub current: Epoch,
+    pub newest: Epoch,
+}
+
+impl Epochs {
+    /// `lowest` is the floor, or what grace lowers it to.
+    pub fn new(floor: Epoch, lowest: Epoch, schedule: &Schedule, time: GroupTime) -> Self {
+        let scheduled =
+            |ms| Epoch { series: floor.series, period: schedule.period_at(GroupTime(ms)), step: 0 };
+        Self {
+            oldest: lowest.max(scheduled(time.0.saturating_sub(GRACE.as_millis() as u64))),
+            current: floor.max(scheduled(time.0)),
+            newest: floor.max(scheduled(time.0 + EARLY_MS)),
+        }
+    }
+
+    pub fn accepts(&self, epoch: Epoch) -> bool {
+        (self.oldest..=self.newest).contains(&epoch)
+    }
+
+    /// The first epoch that no vehicle can have used yet.
+    pub fn unused(&self) -> Epoch {
+        match self.newest.step.checked_add(1) {
+            Some(step) => Epoch { step, ..self.newest },
+            None => Epoch { period: self.newest.period + 1, step: 0, ..self.newest },
+        }
+    }
+}
+
+/// Floors that forced rekeys have replaced, each with the end of its grace. It lives only in a
+/// leader's memory, so neither a failover nor a replayed log can start a grace again.
+#[derive(Default)]
+pub(crate) struct Grace(VecDeque<(Epoch, Duration)>);
+
+impl Grace {
+    pub fn begin(&mut self, old_floor: Epoch, now: Duration) {
+        self.0.retain(|&(_, until)| now < until);
+        self.0.push_back((old_floor, now + GRACE));
+    }
+
+    pub fn lowest(&self, floor: Epoch, now: Duration) -> Epoch {
+        self.0.iter().find(|&&(_, until)| now < until).map_or(floor, |&(old_floor, _)| old_floor)
+    }
+}

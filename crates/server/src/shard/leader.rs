@@ -1,0 +1,327 @@
+//! The judge of a shard's packets: where "at most once" and "no gaps" are decided.
+//!
+//! A leader begins only once it has applied all that its predecessors left, and nobody else writes
+//! while its term lasts. So it knows exactly what the state will be when its own entries commit, and
+//! judges against that. A replay therefore never reaches the log.
+//!
+//! One rule makes that safe: **nothing is told to anyone until everything accepted before it has
+//! committed**, that is, until it is on three servers in two sites.
+
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    mem,
+};
+
+use context::GroupTime;
+use directory::LogId;
+use replication::{Index, Replica};
+use wire::{Epoch, SessionId};
+
+use super::{
+    Command, Forwarded, Ledger, Packet, Verdict,
+    entry::{Draft, Record},
+    epochs::{Epochs, Grace, MOST_FORCED_STEPS},
+    reorder::{Held, Reorder},
+    state::{BySession, Session, State},
+};
+use crate::{
+    Refusal,
+    clock::Stamp,
+    local::Local,
+    peers::{Asker, Call, Reply, Told},
+};
+
+/// Beyond this, more would only wait longer: it is over a second of the busiest shard's traffic.
+const MOST_UNCOMMITTED_BYTES: usize = 8 << 20;
+/// Packets that carry a backlog are refused sooner, so that quiet vehicles' fresh reports go first.
+const MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS: usize = MOST_UNCOMMITTED_BYTES / 4;
+/// A retry may have picked up one more report. A packet with more than that carries a backlog.
+const FRESH_REPORTS: usize = 2;
+/// Replays add no bytes to the log, so what waits for a commit needs a bound of its own.
+const MOST_WITHHELD: usize = 200_000;
+const FULL_ENTRY_BYTES: usize = 1 << 20;
+
+pub(crate) struct Leader {
+    pub term: u64,
+    /// As it will be once all that has been accepted commits.
+    pub ledger: Ledger,
+    /// Likewise, for the sessions that are about to change, each with the last draft to change it.
+    sessions: BySession<(Session, u64)>,
+    grace: Grace,
+    reorder: Reorder,
+    draft: Draft,
+    /// What waits for the draft, and for each entry before it that has yet to commit.
+    drafted: Withheld,
+    proposed: VecDeque<(Index, Withheld)>,
+    withheld_count: usize,
+}
+
+#[derive(Default)]
+struct Withheld {
+    draft: u64,
+    sessions: Vec<SessionId>,
+    tells: Vec<(Asker, Told)>,
+}
+
+/// What a judgement depends on, besides the packet.
+pub(crate) struct Bench<'a> {
+    pub state: &'a State,
+    pub time: GroupTime,
+    pub epochs: Epochs,
+    /// `usize::MAX` if the shard can take no more for some other reason.
+    pub uncommitted_bytes: usize,
+}
+
+impl Leader {
+    pub fn new(term: u64, state: &State) -> Self {
+        Self {
+            term,
+            ledger: state.ledger.clone(),
+            sessions: BySession::default(),
+            grace: Grace::default(),
+            reorder: Reorder::default(),
+            draft: Draft::default(),
+            drafted: Withheld::default(),
+            proposed: VecDeque::new(),
+            withheld_count: 0,
+        }
+    }
+
+    pub fn epochs(&self, time: GroupTime, local: &Local) -> Epochs {
+        let floor = self.ledger.floor;
+        Epochs::new(floor, self.grace.lowest(floor, local.now), &local.directory().schedule, time)
+    }
+
+    /// Gives up every key in use, at once, if their age is unknown or their secrets were replaced.
+    pub fn drop_unsound_keys(&mut self, stamp: Stamp, local: &Local) {
+        let series = local.directory().seeds.series();
+        let epochs = self.epochs(stamp.time(), local);
+        let floor = if series > self.ledger.floor.series {
+            Epoch { series, period: epochs.current.period, step: 0 }
+        } else if stamp.era != self.ledger.era {
+            epochs.unused()
+        } else {
+            return;
+        };
+        self.grace = Grace::default();
+        self.command(Command::RaiseFloor { floor, era: stamp.era, rekey: None }, stamp.time());
+    }
+
+    /// Drafts what a call asks for. The reply, if there is to be one, must be withheld.
+    pub fn carry_out(&mut self, call: &Call, bench: &Bench<'_>, local: &Local) -> Option<Reply> {
+        match *call {
+            Call::GrantNonces => {
+                let grant = self.ledger.grants;
+                self.command(Command::GrantNonces, bench.time);
+                return Some(Reply::Nonces { grant });
+            }
+            Call::Rekey { id } if self.ledger.rekeys.contains(&id) => {}
+            Call::Rekey { .. } if bench.epochs.newest.step >= MOST_FORCED_STEPS => {
+                return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
+            }
+            Call::Rekey { id } => self.rekey(id, bench, local),
+            Call::ReachSeries(series) if self.ledger.floor.series >= series => {}
+            Call::Revoke { session } => self.revoke(session, bench),
+            Call::Cut => self.command(Command::Cut, bench.time),
+            _ => return None,
+        }
+        Some(Reply::Done)
+    }
+
+    fn rekey(&mut self, id: u64, bench: &Bench<'_>, local: &Local) {
+        self.grace.begin(self.ledger.floor, local.now);
+        let (floor, era) = (bench.epochs.unused(), self.ledger.era);
+        self.command(Command::RaiseFloor { floor, era, rekey: Some(id) }, bench.time);
+    }
+
+    pub fn command(&mut self, command: Command, time: GroupTime) {
+        self.ledger.apply(command);
+        self.draft.push(&Record::Command(command), time);
+    }
+
+    fn revoke(&mut self, id: SessionId, bench: &Bench<'_>) {
+        let mut session = self.session(id, bench.state);
+        if !mem::replace(&mut session.revoked, true) {
+            self.draft.push(&Record::Revoke { session: id }, bench.time);
+            self.change(id, session);
+        }
+    }
+
+    /// Judges one receiver's batch of packets and hellos.
+    pub fn judge(&mut self, asker: Asker, batch: &[u8], bench: &Bench<'_>, log: LogId, local: &mut Local) {
+        let (mut verdicts, mut refusals) = (Vec::new(), Vec::new());
+        for forwarded in Forwarded::all_in(batch) {
+            match forwarded {
+                _ if !self.has_room(&forwarded, bench) => {
+                    refusals.push((forwarded.id(), Verdict::OVERLOADED))
+                }
+                Forwarded::Hello { id, session } => verdicts.push((id, self.greet(session, bench))),
+                Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, bench) {
+                    Verdict::Gap { .. } if self.reorder.hold(asker, id, packet, local.now) => {}
+                    verdict => {
+                        verdicts.push((id, verdict));
+                        self.judge_followers(packet.session, verdict, bench);
+                    }
+                },
+            }
+        }
+        let epoch = bench.epochs.current;
+        if !verdicts.is_empty() {
+            self.withhold(asker, Told::Verdicts { epoch, verdicts });
+        }
+        // "Not now" promises nothing, so it alone need not wait.
+        if !refusals.is_empty() {
+            local.tell(log, asker, Told::Verdicts { epoch, verdicts: refusals });
+        }
+    }
+
+    fn has_room(&self, forwarded: &Forwarded<'_>, bench: &Bench<'_>) -> bool {
+        let uncommitted = bench.uncommitted_bytes.saturating_add(self.draft.bytes());
+        let is_backlog = || match forwarded {
+            Forwarded::Packet { packet, .. } => packet.reports.count() > FRESH_REPORTS,
+            Forwarded::Hello { .. } => false,
+        };
+        self.withheld_count < MOST_WITHHELD
+            && uncommitted < MOST_UNCOMMITTED_BYTES
+            && (uncommitted < MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS || !is_backlog())
+    }
+
+    /// A hello only reads, so a replayed one changes nothing.
+    fn greet(&self, id: SessionId, bench: &Bench<'_>) -> Verdict {
+        match self.session(id, bench.state) {
+            Session { revoked: true, .. } => Verdict::Revoked,
+            Session { key, .. } => Verdict::Known { generation: key.generation },
+        }
+    }
+
+    fn judge_packet(&mut self, asker: Asker, packet: Packet<'_>, bench: &Bench<'_>) -> Verdict {
+        let Packet { session: id, key, first_seq, mut reports } = packet;
+        let mut session = self.session(id, bench.state);
+        let (had_key, had_position) = (session.key, session.position);
+
+        let same_generation = key.generation == had_key.generation;
+        if !bench.epochs.accepts(key.epoch) || same_generation && key.epoch < had_key.epoch {
+            return Verdict::Expired;
+        } else if session.revoked {
+            return Verdict::Revoked;
+        } else if !same_generation && !key.generation.succeeds(had_key.generation) {
+            return Verdict::Superseded;
+        }
+        if key != had_key {
+            session.key = key;
+            self.draft.push(&Record::Key { session: id, key }, bench.time);
+        }
+
+        let next = had_position.next;
+        let leaves_gap = first_seq > next && !reports.0.is_empty();
+        if !leaves_gap {
+            let already_saved = next.saturating_sub(first_seq) as usize;
+            reports.by_ref().take(already_saved).for_each(drop);
+            session.position = reports.fold(had_position, wire::Position::after);
+        }
+        let position = session.position;
+        if position != had_position {
+            let via = asker.origin.server;
+            self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports }, bench.time);
+        }
+        if key != had_key || position != had_position {
+            self.change(id, session);
+        }
+        if leaves_gap {
+            Verdict::Gap { position }
+        } else {
+            Verdict::Saved { position, now: (position.next - next) as u8 }
+        }
+    }
+
+    /// Judges the held packets that were waiting for the one that got `verdict`.
+    fn judge_followers(&mut self, session: SessionId, verdict: Verdict, bench: &Bench<'_>) {
+        let Verdict::Saved { position, now: 1.. } = verdict else { return };
+        let mut next = position.next;
+        while let Some(held) = self.reorder.take_ready(session, next) {
+            if let Verdict::Saved { position, .. } = self.judge_held(&held, bench) {
+                next = position.next;
+            }
+        }
+    }
+
+    /// Answers the held packets whose predecessors have not come.
+    pub fn judge_overdue(&mut self, bench: &Bench<'_>, local: &Local) {
+        while let Some(held) = self.reorder.take_overdue(local.now) {
+            self.judge_held(&held, bench);
+        }
+    }
+
+    fn judge_held(&mut self, held: &Held, bench: &Bench<'_>) -> Verdict {
+        let verdict = self.judge_packet(held.asker, held.packet(), bench);
+        self.withhold(
+            held.asker,
+            Told::Verdicts { epoch: bench.epochs.current, verdicts: vec![(held.id, verdict)] },
+        );
+        verdict
+    }
+
+    fn session(&self, id: SessionId, state: &State) -> Session {
+        let changing = self.sessions.get(&id).map(|(session, _)| session);
+        changing.or_else(|| state.sessions.get(&id)).copied().unwrap_or_default()
+    }
+
+    fn change(&mut self, id: SessionId, session: Session) {
+        self.sessions.insert(id, (session, self.drafted.draft));
+        self.drafted.sessions.push(id);
+    }
+
+    /// Tells `asker` once all that has been accepted so far has committed.
+    pub fn withhold(&mut self, asker: Asker, told: Told) {
+        self.withheld_count += told.count();
+        self.drafted.tells.push((asker, told));
+    }
+
+    pub fn has_full_draft(&self) -> bool {
+        self.draft.bytes() >= FULL_ENTRY_BYTES
+    }
+
+    /// Proposes the draft. If the replica cannot take it just now, it stays for the next turn.
+    pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
+        let index = if !self.draft.is_empty() {
+            let Some(index) = replica.propose(self.draft.to_entry()) else { return };
+            local.counters.entries_proposed += 1;
+            self.draft.clear();
+            index
+        } else if !self.drafted.tells.is_empty() {
+            // They wait only for what is queued ahead of them.
+            0
+        } else {
+            return;
+        };
+        let next = Withheld { draft: self.drafted.draft + 1, ..Withheld::default() };
+        self.proposed.push_back((index, mem::replace(&mut self.drafted, next)));
+    }
+
+    /// Tells all that was waiting for entries up to `applied`. While our term lasts, they are ours.
+    pub fn release(&mut self, applied: Index, log: LogId, local: &mut Local) {
+        while let Some((_, withheld)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
+            for id in withheld.sessions {
+                if let Entry::Occupied(changing) = self.sessions.entry(id)
+                    && changing.get().1 == withheld.draft
+                {
+                    changing.remove();
+                }
+            }
+            for (asker, told) in withheld.tells {
+                self.withheld_count -= told.count();
+                local.tell(log, asker, told);
+            }
+        }
+    }
+
+    /// Our entries may or may not commit now. Either way the vehicles' retries will find out.
+    pub fn resign(self, log: LogId, local: &mut Local) {
+        let withheld = self.proposed.into_iter().map(|(_, withheld)| withheld).chain([self.drafted]);
+        for (asker, told) in withheld.flat_map(|withheld| withheld.tells) {
+            if let Told::Verdicts { verdicts, .. } = told {
+                local.tell_leaderless(log, asker, Told::no_leader(verdicts.into_iter().map(|(id, _)| id)));
+            }
+        }
+    }
+}

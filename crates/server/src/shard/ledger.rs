@@ -1,0 +1,63 @@
+//! What a shard remembers apart from its sessions.
+
+use std::collections::VecDeque;
+
+use directory::{REPLICAS, ServerId};
+use serde::{Deserialize, Serialize};
+use wire::Epoch;
+
+use crate::clock::Era;
+
+/// A rekey that is retried after this many others is carried out again, which does no harm.
+const REKEYS_REMEMBERED: usize = 16;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    /// No older key is accepted, but for the grace that only a leader's memory holds.
+    pub floor: Epoch,
+    /// The era of group time in which keys at or above the floor were handed out.
+    pub era: Era,
+    pub rekeys: VecDeque<u64>,
+    /// How many ranges of nonces this shard has granted.
+    pub grants: u32,
+    /// The placement that the shard is moving to. Because it is in the log, a new leader with an
+    /// older directory cannot move it back onto a server that has since deleted its replica.
+    pub aim: Option<Aim>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Aim {
+    pub revision: u32,
+    pub target: [ServerId; REPLICAS],
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// `rekey` names the operator's command that asked for it, if one did.
+    RaiseFloor {
+        floor: Epoch,
+        era: Era,
+        rekey: Option<u64>,
+    },
+    GrantNonces,
+    Aim(Aim),
+    /// Ends the present cut with this entry.
+    Cut,
+}
+
+impl Ledger {
+    pub fn apply(&mut self, command: Command) {
+        match command {
+            Command::RaiseFloor { floor, era, rekey } => {
+                (self.floor, self.era) = (floor, era);
+                self.rekeys.extend(rekey);
+                if self.rekeys.len() > REKEYS_REMEMBERED {
+                    self.rekeys.pop_front();
+                }
+            }
+            Command::GrantNonces => self.grants += 1,
+            Command::Aim(aim) => self.aim = Some(aim),
+            Command::Cut => {}
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! One replica of a shard: its sessions, its recent reports and, while it leads, its judgements.
+
+mod entry;
+mod epochs;
+mod leader;
+mod ledger;
+mod reads;
+mod recent;
+mod reorder;
+mod state;
+mod verdict;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use directory::LogId;
+pub(crate) use entry::Run;
+pub use entry::{LoggedReport, reports_in};
+use leader::{Bench, Leader};
+use ledger::{Aim, Command, Ledger};
+use reads::Read;
+pub(crate) use reads::Reads;
+use recent::Recent;
+use replication::Replica;
+use state::State;
+pub(crate) use verdict::{Forwarded, KeyName, Packet, Verdict};
+use wire::ShardId;
+
+use crate::{
+    Checkpoint, Job, LogStatus, Outbox,
+    local::Local,
+    peers::{Asked, Asker, Call, Reply, Told},
+};
+
+/// With this many cuts unwritten a leader accepts no more, which bounds its memory.
+const MOST_CUTS_UNWRITTEN: usize = 3;
+/// How often to tell the control group that a move is complete, until the directory shows it.
+const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Shard {
+    id: ShardId,
+    state: State,
+    recent: Recent,
+    leader: Option<Leader>,
+    pub reads: Reads,
+    next_settled_report: Duration,
+}
+
+impl Shard {
+    pub fn new(id: ShardId, checkpoint: Option<&Checkpoint>, local: &mut Local) -> Self {
+        let decode = |checkpoint: &Checkpoint| {
+            State::decode(checkpoint.state.clone())
+                .expect("a checkpoint is of an unknown version; upgrade this server")
+        };
+        let state = checkpoint.map(decode).unwrap_or_default();
+        local.clock.recall(state.time);
+        let recent =
+            Recent::new(id, local.directory().cut_bytes, checkpoint.map_or(0, |checkpoint| checkpoint.cuts));
+        Self { id, state, recent, leader: None, reads: Reads::new(id), next_settled_report: Duration::ZERO }
+    }
+
+    fn log(&self) -> LogId {
+        LogId::Shard(self.id)
+    }
+
+    pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        let asked_to_cut = self.state.apply(entry, &mut self.recent);
+        local.clock.recall(self.state.time);
+        if asked_to_cut && self.recent.has_uncut_reports() || self.recent.is_due_for_a_cut(self.state.time) {
+            let entries = self.recent.cut();
+            let checkpoint =
+                Checkpoint { at: replica.checkpoint(), cuts: self.recent.cuts, state: self.state.encode() };
+            out.jobs.push(Job::Cut { log: self.log(), entries, checkpoint });
+        }
+    }
+
+    /// Returns whether those cuts were made from the present state, not from one since replaced.
+    pub fn cut_written(&mut self, cuts: u64) -> bool {
+        self.recent.release(cuts)
+    }
+
+    /// The disk is so far behind with segments that this replica should take no more entries.
+    pub fn is_swamped(&self) -> bool {
+        self.recent.cuts_unwritten() > MOST_CUTS_UNWRITTEN
+    }
+
+    /// Takes up or lays down leadership as the replica has. Everything committed must have been applied.
+    pub fn follow_role(&mut self, replica: &Replica, local: &mut Local) {
+        let term = replica.leading();
+        if self.leader.as_ref().map(|leader| leader.term) != term {
+            if let Some(leader) = self.leader.take() {
+                leader.resign(self.log(), local);
+            }
+            self.reads.abandon();
+            self.leader = term.map(|term| Leader::new(term, &self.state));
+        }
+    }
+
+    /// The leader and what it judges by, if this replica is fit to judge anything now.
+    fn preside(&mut self, replica: &Replica, local: &Local) -> Option<(&mut Leader, Bench<'_>)> {
+        let leader = self.leader.as_mut().filter(|_| local.holds_lease(replica) && replica.can_propose())?;
+        let stamp = local.stamp()?;
+        leader.drop_unsound_keys(stamp, local);
+        let is_full = self.recent.cuts_unwritten() >= MOST_CUTS_UNWRITTEN;
+        let uncommitted_bytes = if is_full { usize::MAX } else { replica.uncommitted_bytes() };
+        let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
+        Some((leader, Bench { state: &self.state, time, epochs, uncommitted_bytes }))
+    }
+
+    /// Gives the question back if this replica cannot answer it.
+    pub fn on_ask(
+        &mut self,
+        asker: Asker,
+        asked: Asked,
+        replica: &mut Replica,
+        local: &mut Local,
+    ) -> Result<(), Asked> {
+        let log = self.log();
+        let Some((leader, bench)) = self.preside(replica, local) else { return Err(asked) };
+        let (id, call) = match asked {
+            Asked::Call { id, call } => (id, call),
+            Asked::Verdicts(batch) => {
+                leader.judge(asker, &batch, &bench, log, local);
+                if leader.has_full_draft() {
+                    leader.propose(replica, local);
+                }
+                return Ok(());
+            }
+        };
+        let read = |session, page| Read { asker, call: id, session, page };
+        match call {
+            Call::Ping => local.reply(log, asker, id, Reply::Done),
+            Call::Reports { session, start, limit } => self.reads.push(read(session, Some((start, limit)))),
+            Call::Summary { session } => self.reads.push(read(session, None)),
+            call => {
+                if let Some(reply) = leader.carry_out(&call, &bench, local) {
+                    leader.withhold(asker, Told::Reply { id, reply });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, replica: &Replica, local: &mut Local) {
+        let log = self.log();
+        let Some((leader, bench)) = self.preside(replica, local) else { return };
+        leader.judge_overdue(&bench, local);
+        let Some(placement) = local.layout().placement(log) else { return };
+        let (revision, target) = (placement.revision, placement.target);
+        if revision > leader.ledger.aim.map_or(0, |aim| aim.revision) {
+            assert!(
+                local.layout().is_spread(&target),
+                "{log} was aimed at servers whose majority may be in one site"
+            );
+            leader.command(Command::Aim(Aim { revision, target }), bench.time);
+        }
+    }
+
+    /// Moves the membership towards the committed aim. Not while another aim is on its way, or a
+    /// change made for the old one could land after the new one had been reported reached.
+    pub fn steer(&mut self, replica: &mut Replica, local: &mut Local) {
+        let is_latest =
+            |aim: &Aim| self.leader.as_ref().is_some_and(|leader| leader.ledger.aim == Some(*aim));
+        let Some(Aim { revision, target }) = self.state.ledger.aim.filter(is_latest) else { return };
+        let looks_moving =
+            local.layout().placement(self.log()).is_some_and(|placement| placement.is_moving());
+        if !replica.settled_on(target) {
+            replica.steer(target);
+        } else if looks_moving && local.now >= self.next_settled_report {
+            self.next_settled_report = local.now + REPORT_SETTLED_EVERY;
+            local.notify(LogId::Control, Call::Settled { shard: self.id, revision });
+        }
+    }
+
+    /// Hands the replica all that this turn has accepted, as one entry.
+    pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
+        if let Some(leader) = &mut self.leader {
+            leader.propose(replica, local);
+            self.reads.ask_to_confirm(replica);
+        }
+    }
+
+    /// Gives the answers that were waiting for a commit or a confirmation.
+    pub fn release(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        let log = self.log();
+        if let Some(leader) = &mut self.leader {
+            leader.release(replica.applied(), log, local);
+            self.reads.serve(replica.applied(), &self.state, &self.recent, local, out);
+        }
+    }
+
+    pub fn describe(&self, status: &mut LogStatus, local: &Local) {
+        let (floor, schedule) = (self.state.ledger.floor, &local.directory().schedule);
+        status.epoch =
+            local.stamp().map(|stamp| epochs::Epochs::new(floor, floor, schedule, stamp.time()).current);
+        status.sessions = self.state.sessions.len() as u64;
+        status.reports = self.state.reports;
+    }
+}

@@ -1,0 +1,82 @@
+//! What a receiver asks a shard about each datagram, and what the shard decides.
+
+use serde::{Deserialize, Serialize};
+use wire::{Epoch, Generation, Position, SessionId};
+
+use super::Run;
+
+/// `id` is the receiver's, and comes back with the verdict.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Forwarded<'a> {
+    Packet {
+        id: u64,
+        #[serde(borrow)]
+        packet: Packet<'a>,
+    },
+    Hello {
+        id: u64,
+        session: SessionId,
+    },
+}
+
+/// A packet whose tag has verified.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Packet<'a> {
+    pub session: SessionId,
+    pub key: KeyName,
+    pub first_seq: u64,
+    #[serde(borrow)]
+    pub reports: Run<'a>,
+}
+
+/// Which of a session's keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyName {
+    pub generation: Generation,
+    pub epoch: Epoch,
+}
+
+impl<'a> Forwarded<'a> {
+    pub fn all_in(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let forwarded;
+            (forwarded, bytes) = postcard::take_from_bytes(bytes).ok()?;
+            Some(forwarded)
+        })
+    }
+
+    pub fn id(&self) -> u64 {
+        let (Self::Packet { id, .. } | Self::Hello { id, .. }) = self;
+        *id
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    /// All up to `position` is committed. The packet's last `now` reports were new.
+    Saved {
+        position: Position,
+        now: u8,
+    },
+    /// Reports between `position` and the packet's are missing.
+    Gap {
+        position: Position,
+    },
+    /// For a hello: the session's present generation.
+    Known {
+        generation: Generation,
+    },
+    Busy {
+        retry_ms: u16,
+    },
+    Expired,
+    Superseded,
+    Revoked,
+}
+
+impl Verdict {
+    /// An election takes about a second, and is under way by the time that anyone is refused.
+    pub const NO_LEADER: Self = Self::Busy { retry_ms: 150 };
+    /// Long enough for the vehicle's next report to join the retry, more often than not under load.
+    pub const OVERLOADED: Self = Self::Busy { retry_ms: 500 };
+}

@@ -1,0 +1,101 @@
+//! A server's periodic questions to the group, and what it concludes about itself from the answers.
+
+use std::time::Duration;
+
+use directory::{Layout, LogId, ServerId};
+use wire::ShardId;
+
+use crate::{
+    Health, ServerStatus, clock,
+    control::CHECK_IN_EVERY,
+    local::Local,
+    peers::{Call, Message},
+};
+
+const ASK_TIME_EVERY: Duration = Duration::from_millis(200);
+/// A shard that our own traffic has not had an answer from for this long is pinged.
+const PING_EVERY: Duration = Duration::from_millis(600);
+/// Outlasts a failover, so that a dead leader does not move its neighbours' routes too.
+const UNREACHABLE_AFTER: Duration = Duration::from_millis(2500);
+const MOST_SHARDS_WATCHED: usize = 8;
+/// By then no deposed control leader can still be vouching for a directory older than our disk.
+const SETTLE_AFTER_START: Duration = Duration::from_secs(10);
+
+pub(crate) struct Vitals {
+    started: Duration,
+    /// The shards that this site's vehicles are enrolled in.
+    pub nearby: Vec<ShardId>,
+    next_ping: Duration,
+    next_check_in: Duration,
+    next_time_ask: Duration,
+    /// The last peer whose frames showed that it has the time.
+    pub has_time: Option<ServerId>,
+    /// The version that the control group last told this process was current.
+    pub current_version: Option<u64>,
+}
+
+impl Vitals {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            started: now,
+            nearby: Vec::new(),
+            next_ping: now,
+            next_check_in: now,
+            next_time_ask: now,
+            has_time: None,
+            current_version: None,
+        }
+    }
+
+    pub fn watch(&mut self, me: ServerId, layout: &Layout) {
+        self.nearby = layout.members.get(&me).map_or_else(Vec::new, |member| layout.shards_near(member.site));
+        self.nearby.truncate(MOST_SHARDS_WATCHED);
+    }
+
+    pub fn tick(&mut self, status: ServerStatus, local: &mut Local) {
+        let now = local.now;
+        let is_due = |next: &mut Duration, every| (now >= *next).then(|| *next = now + every).is_some();
+        if local.stamp().is_none() && is_due(&mut self.next_time_ask, ASK_TIME_EVERY) {
+            let timekeepers = clock::timekeepers(local.layout());
+            for &peer in timekeepers.iter().chain(&self.has_time) {
+                local.post.send(peer, Message::WhatTime { run: local.run, asked_at: now });
+            }
+        }
+        if is_due(&mut self.next_ping, PING_EVERY) {
+            for log in self.nearby.iter().copied().map(LogId::Shard) {
+                if !local.leaders.answered_within(log, PING_EVERY / 2, now) {
+                    local.notify(log, Call::Ping);
+                }
+            }
+        }
+        if is_due(&mut self.next_check_in, CHECK_IN_EVERY) {
+            local.notify(LogId::Control, Call::CheckIn(status));
+        }
+    }
+
+    pub fn health(&self, has_nonces: bool, local: &Local) -> Health {
+        let directory = local.directory();
+        let is_reachable = |shard: &&ShardId| {
+            local.leaders.answered_within(LogId::Shard(**shard), UNREACHABLE_AFTER, local.now)
+        };
+        match local.stamp() {
+            _ if directory.layout.removed.contains(&local.me) => Health::Removed,
+            None => Health::NoTime,
+            Some(stamp) if !directory.seeds.covers(directory.schedule.period_at(stamp.time())) => {
+                Health::NoKeys
+            }
+            _ if !has_nonces => Health::NoNonces,
+            _ if self.nearby.iter().filter(is_reachable).count() * 2 < self.nearby.len().max(1) => {
+                Health::CutOff
+            }
+            _ => Health::Healthy,
+        }
+    }
+
+    /// Whether our directory is known to be at least as new as any that this server has ever acted
+    /// on. An older one, off an old disk, might not list a replica that is in fact a voter.
+    pub fn directory_is_current(&self, local: &Local) -> bool {
+        local.now >= self.started + SETTLE_AFTER_START
+            && self.current_version.is_some_and(|version| version <= local.directory().version)
+    }
+}
