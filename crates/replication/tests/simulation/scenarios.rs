@@ -1,0 +1,193 @@
+//! One promise at a time, on the same simulated world. Every time here is simulated time.
+
+use std::time::Duration;
+
+use directory::ServerId;
+
+use crate::disk::Contents;
+use crate::server::SLOW_SYNC_MS;
+use crate::world::{FOUNDERS, SERVERS, World, ms, secs};
+
+const MIB: usize = 1 << 20;
+
+/// A working group of five trusted replicas, led by `LEADER`.
+fn founded(seed: u64) -> World {
+    let mut world = World::new(seed);
+    world.expect_recovery(secs(2));
+    world.run_for(secs(1));
+    world
+}
+
+const LEADER: ServerId = FOUNDERS[0];
+const FOLLOWERS: [ServerId; 4] = [FOUNDERS[1], FOUNDERS[2], FOUNDERS[3], FOUNDERS[4]];
+
+#[track_caller]
+fn wait_for_new_leader(world: &mut World, limit: Duration) -> Duration {
+    world.run_until("a new leader", limit, |world| world.leader().is_some_and(|leader| leader != LEADER))
+}
+
+fn print_spread(what: &str, mut times: Vec<Duration>) -> Duration {
+    times.sort_unstable();
+    let [median, p99, most] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+    println!("{what}: median {median:?}, p99 {p99:?}, most {most:?}");
+    median
+}
+
+#[test]
+fn the_first_founder_leads_a_new_group_within_a_second() {
+    for seed in 0..100 {
+        let mut world = World::new(seed);
+        world.run_for(secs(1));
+        assert_eq!(world.leader(), Some(FOUNDERS[0]), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_group_that_has_run_is_not_founded_again_on_empty_disks() {
+    let mut world = founded(0);
+    for id in FOUNDERS {
+        world.replace_disk(id, Contents::default());
+        world.start(id);
+    }
+    world.run_for(secs(20));
+    assert_eq!(world.leader(), None);
+}
+
+#[test]
+fn a_dead_leader_is_replaced_in_about_a_second() {
+    let failovers = (0..500).map(|seed| {
+        let mut world = founded(seed);
+        world.kill_for_good(LEADER);
+        wait_for_new_leader(&mut world, secs(5))
+    });
+    assert!(print_spread("failover", failovers.collect()) <= secs(1));
+}
+
+#[test]
+fn a_group_recovers_from_a_blackout_with_two_empty_disks() {
+    let recoveries = (0..100).map(|seed| {
+        let mut world = founded(seed);
+        FOUNDERS.into_iter().for_each(|id| world.restart(id, 100));
+        FOUNDERS[..2].iter().for_each(|&id| world.replace_disk(id, Contents::default()));
+        world.expect_recovery(secs(10))
+    });
+    print_spread("blackout", recoveries.collect());
+}
+
+#[test]
+fn elections_finish_when_syncs_take_seconds() {
+    let failovers = (0..200).map(|seed| {
+        let mut world = founded(seed);
+        // Worst of all is one fast disk, whose owner runs out of patience first.
+        FOLLOWERS[seed as usize % 2..].iter().for_each(|&id| world.server(id).sync_ms = SLOW_SYNC_MS);
+        world.kill_for_good(LEADER);
+        wait_for_new_leader(&mut world, secs(30))
+    });
+    print_spread("failover on slow disks", failovers.collect());
+}
+
+#[test]
+fn two_stuck_disks_delay_no_commit_even_if_one_is_the_leaders() {
+    let mut world = founded(0);
+    FOUNDERS[..2].iter().for_each(|&id| world.server(id).sync_ms = 60_000..60_001);
+    for _ in 0..20 {
+        world.propose(LEADER);
+        let proposal = world.proposals_made;
+        world.run_for(ms(200));
+        assert!(world.process(LEADER).last_proposal >= proposal);
+    }
+}
+
+#[test]
+fn a_lease_is_renewed_while_every_disk_is_stuck() {
+    let mut world = founded(0);
+    FOUNDERS.into_iter().for_each(|id| world.server(id).sync_ms = 60_000..60_001);
+    world.run_for(secs(10));
+    assert!(world.now - world.process(LEADER).replica.confirmed_at().unwrap() < ms(200));
+}
+
+#[test]
+fn a_dead_server_and_two_restarts_wait_for_the_operator_who_is_told_for_whom() {
+    let mut world = founded(0);
+    let [dead, restarted @ .., witness] = FOLLOWERS;
+    world.kill_for_good(dead);
+    restarted.into_iter().for_each(|id| world.restart(id, 100));
+    world.run_for(secs(1));
+    let applied = world.checker.applied;
+
+    world.run_for(secs(600));
+    assert_eq!(world.checker.applied, applied);
+    assert_eq!(world.status(witness).unwrap().waiting_for, [dead]);
+
+    world.remove(dead);
+    world.aim_at(FOUNDERS.map(|id| if id == dead { ServerId(6) } else { id }));
+    world.expect_recovery(secs(15));
+}
+
+#[test]
+fn an_idle_group_sends_only_heartbeats_and_writes_nothing() {
+    let mut world = founded(0);
+    world.workload.chance = 0.0;
+    world.run_for(secs(1));
+    let writes = |world: &World| SERVERS.map(|id| world.servers[&id].writes);
+    let (messages_before, writes_before) = (world.network.messages_sent, writes(&world));
+
+    world.run_for(secs(10));
+    assert!((792..=808).contains(&(world.network.messages_sent - messages_before)));
+    assert_eq!(writes(&world), writes_before);
+}
+
+#[test]
+fn a_follower_with_a_stuck_disk_is_sent_a_bounded_amount_and_later_catches_up() {
+    let mut world = founded(0);
+    world.workload.proposal_bytes = MIB;
+    world.workload.proposals_per_checkpoint = u64::MAX;
+    let slow = FOLLOWERS[0];
+    world.server(slow).sync_ms = 8000..8001;
+
+    world.run_for(secs(7));
+    assert!(world.process(LEADER).replica.uncommitted_bytes() < 3 * MIB);
+    assert!((15 * MIB..18 * MIB).contains(&world.process(slow).replica.unsynced_bytes()));
+
+    world.end_faults();
+    world.expect_recovery(secs(3));
+}
+
+#[test]
+fn a_live_follower_that_is_behind_a_checkpoint_catches_up_without_fetching() {
+    let mut world = founded(0);
+    world.workload.proposals_per_checkpoint = 3;
+    // Each of these appends travels alone, so only a few seconds' worth can be in flight.
+    world.workload.proposal_bytes = MIB;
+    world.server(FOLLOWERS[0]).sync_ms = 6000..6001;
+    world.run_for(secs(5));
+    world.end_faults();
+    world.expect_recovery(secs(5));
+    assert_eq!(world.checker.seen.get("install"), None);
+}
+
+#[test]
+fn a_group_moves_off_its_leader_and_two_others_while_it_commits() {
+    for seed in 0..50 {
+        let mut world = founded(seed);
+        world.aim_at([4, 5, 6, 7, 8].map(ServerId));
+        world.expect_recovery(secs(8));
+        assert_eq!(world.checker.seen["election"], 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_hand_over_that_fails_stops_proposals_for_only_half_a_second() {
+    let mut world = founded(0);
+    world.kill_for_good(FOLLOWERS[0]);
+    assert!(world.process(LEADER).replica.hand_over(Some(FOLLOWERS[0])));
+    assert!(!world.process(LEADER).replica.can_propose());
+
+    world.run_for(ms(500));
+    assert!(world.process(LEADER).replica.can_propose());
+    world.run_for(secs(5));
+    assert!(!world.process(LEADER).replica.hand_over(Some(FOLLOWERS[0])));
+
+    assert!(world.process(LEADER).replica.hand_over(None));
+    wait_for_new_leader(&mut world, ms(500));
+}

@@ -1,0 +1,276 @@
+//! What a server does around its replica: turns, log writes, checkpoints and fetches.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use directory::ServerId;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use wrenfield_replication::{Event, Incarnation, Index, Message, Output, Replica, Setup, TICK};
+
+use crate::disk::{Checkpoint, Contents, Disk};
+use crate::world::{FOUNDERS, Happening, SERVERS, World};
+
+pub const FAST_SYNC_MS: Range<u64> = 1..10;
+pub const SLOW_SYNC_MS: Range<u64> = 1000..2000;
+
+pub struct Server {
+    pub process: Option<Process>,
+    pub disk: Disk,
+    pub sync_ms: Range<u64>,
+    pub paused_until: Duration,
+    /// False until it is given a replica, and again once that is deleted.
+    pub has_replica: bool,
+    /// The operator has removed it, or is about to.
+    pub is_written_off: bool,
+    /// Never starts again.
+    pub is_dead: bool,
+    /// It has lost what it synced, and is not yet trusted again.
+    pub has_forgotten: bool,
+    /// What its disk held just before each such loss. An ack from then was honest.
+    pub lost: Vec<Contents>,
+    pub writes: u64,
+}
+
+pub struct Process {
+    pub replica: Replica,
+    pub incarnation: Incarnation,
+    pub last_proposal: u64,
+    /// For each read's token, the furthest that anyone had applied when it began.
+    reads: VecDeque<(u64, Index)>,
+    tokens: u64,
+    is_turn_due: bool,
+    is_syncing: bool,
+    is_fetching: bool,
+}
+
+pub enum Input {
+    Tick,
+    EndOfTurn,
+    Message { from: ServerId, bytes: Bytes },
+    Synced(u64),
+    Checkpointed(Checkpoint),
+    Fetched { from: ServerId },
+    Install(Checkpoint),
+}
+
+impl Server {
+    pub fn new(has_replica: bool) -> Self {
+        Self {
+            process: None,
+            disk: Disk::default(),
+            sync_ms: FAST_SYNC_MS,
+            paused_until: Duration::ZERO,
+            has_replica,
+            is_written_off: false,
+            is_dead: false,
+            has_forgotten: false,
+            lost: Vec::new(),
+            writes: 0,
+        }
+    }
+}
+
+impl World {
+    pub fn start(&mut self, me: ServerId) {
+        let server = &self.servers[&me];
+        if server.process.is_some() || server.is_dead || !server.has_replica {
+            return;
+        }
+        // A server on an old disk may well believe that the group has never run.
+        let may_found = FOUNDERS.contains(&me) && (self.checker.applied == 0 || self.rng.random());
+        let incarnation = Incarnation(self.rng.random());
+        let setup = Setup { me, incarnation, founders: FOUNDERS, may_found, seed: self.rng.random() };
+        let (checkpoint, log) = (server.disk.durable.checkpoint.as_ref(), server.disk.read_log());
+        self.log(format_args!("{me:?} starts as {incarnation:?} on {log:?}"));
+        let process = Process {
+            replica: Replica::new(setup, checkpoint.map(|it| &it.replication), log, self.now),
+            incarnation,
+            last_proposal: checkpoint.map_or(0, |it| it.last_proposal),
+            reads: VecDeque::new(),
+            tokens: 0,
+            is_turn_due: false,
+            is_syncing: false,
+            is_fetching: false,
+        };
+        self.server(me).process = Some(process);
+        self.later(me, 0..100, Input::Tick);
+    }
+
+    pub fn handle(&mut self, me: ServerId, input: Input) {
+        let Some(life) = self.life_of(me) else { return };
+        let (now, paused_until) = (self.now, self.servers[&me].paused_until);
+        if now < paused_until {
+            return self.schedule(paused_until, Happening::Local(me, life, input));
+        }
+        match input {
+            Input::EndOfTurn => return self.end_turn(me),
+            Input::Tick => {
+                self.schedule(now + TICK, Happening::Local(me, life, Input::Tick));
+                self.tick(me);
+            }
+            Input::Message { from, bytes } => {
+                let message = Message::decode(bytes).unwrap();
+                self.log(format_args!("{from:?} -> {me:?} {message:?}"));
+                self.process(me).replica.step(from, message, now);
+            }
+            Input::Synced(batch) => {
+                self.server(me).disk.sync(batch);
+                self.process(me).is_syncing = false;
+                self.process(me).replica.synced(batch);
+            }
+            Input::Checkpointed(checkpoint) => {
+                self.server(me).disk.save(&checkpoint);
+                self.process(me).replica.compact(&checkpoint.replication);
+            }
+            Input::Fetched { from } => {
+                self.process(me).is_fetching = false;
+                if let Some(checkpoint) = self.servers[&from].disk.durable.checkpoint.clone() {
+                    self.server(me).disk.save(&checkpoint);
+                    self.later(me, 0..50, Input::Install(checkpoint));
+                }
+            }
+            Input::Install(checkpoint) => {
+                if self.process(me).replica.install(&checkpoint.replication, now) {
+                    self.log(format_args!("{me:?} installs {:?}", checkpoint.replication));
+                    self.process(me).last_proposal = checkpoint.last_proposal;
+                    self.checker.saw("install");
+                }
+            }
+        }
+        if !mem::replace(&mut self.process(me).is_turn_due, true) {
+            self.later(me, 0..5, Input::EndOfTurn);
+        }
+        self.check_leadership(me);
+    }
+
+    fn tick(&mut self, me: ServerId) {
+        let (now, target, applied) = (self.now, self.target(), self.checker.applied);
+        let process = self.servers.get_mut(&me).unwrap().process.as_mut().unwrap();
+        // Word of a removal takes about a second to reach each server.
+        if self.rng.random_bool(0.1) {
+            process.replica.set_removed(&self.removed);
+        }
+        process.replica.tick(now);
+        process.replica.steer(target);
+        if process.replica.leading().is_some() && self.rng.random_bool(self.workload.chance) {
+            process.tokens += 1;
+            process.reads.push_back((process.tokens, applied));
+            process.replica.confirm(process.tokens);
+        }
+        if self.rng.random_bool(self.workload.chance) {
+            self.propose(me);
+        }
+    }
+
+    pub fn propose(&mut self, me: ServerId) {
+        let mut data = (self.proposals_made + 1).to_be_bytes().to_vec();
+        data.resize(self.workload.proposal_bytes, 0);
+        self.proposals_made += u64::from(self.process(me).replica.propose(data.into()).is_some());
+    }
+
+    fn end_turn(&mut self, me: ServerId) {
+        self.process(me).is_turn_due = false;
+        self.apply(me);
+        let (now, batch, mut out) = (self.now, self.servers[&me].writes + 1, Output::default());
+        self.process(me).replica.drain(now, batch, &mut out);
+        for (to, message) in out.messages {
+            self.transmit(me, to, &message);
+        }
+        if let Some(write) = out.write {
+            self.server(me).writes = batch;
+            self.server(me).disk.cached.push_back((batch, write));
+        }
+        self.start_sync(me);
+        for event in out.events {
+            self.on_event(me, event);
+        }
+        if self.servers[&me].has_forgotten && self.status(me).unwrap().trusted {
+            self.server(me).has_forgotten = false;
+        }
+    }
+
+    fn apply(&mut self, me: ServerId) {
+        while let Some((index, data)) = self.process(me).replica.next_committed() {
+            let proposal = data.clone().get_u64();
+            let previous = mem::replace(&mut self.process(me).last_proposal, proposal);
+            let has_copy =
+                |it: &&Server| it.disk.durable.holds(&data) || it.lost.iter().any(|it| it.holds(&data));
+            self.checker
+                .on_apply(index, proposal, previous, || self.servers.values().filter(has_copy).count());
+            if proposal % self.workload.proposals_per_checkpoint == 0 {
+                let replication = self.process(me).replica.checkpoint();
+                assert_eq!(replication.index, index);
+                self.later(
+                    me,
+                    1..500,
+                    Input::Checkpointed(Checkpoint { replication, last_proposal: proposal }),
+                );
+            }
+        }
+        let process = self.servers[&me].process.as_ref().unwrap();
+        self.checker.on_progress(process.replica.applied(), process.last_proposal);
+    }
+
+    fn transmit(&mut self, from: ServerId, to: ServerId, message: &Message) {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        let bytes = Bytes::from(bytes);
+        self.network.messages_sent += 1;
+        for at in self.network.arrivals(from, to, self.now, &mut self.rng) {
+            self.schedule(at, Happening::Arrival { from, to, bytes: bytes.clone() });
+        }
+    }
+
+    /// One sync at a time, covering what was written before it began.
+    fn start_sync(&mut self, me: ServerId) {
+        let server = self.server(me);
+        let (batch, sync_ms) = (server.writes, server.sync_ms.clone());
+        let is_wanted = server.disk.cached.iter().any(|(_, write)| write.must_sync());
+        if is_wanted && !mem::replace(&mut self.process(me).is_syncing, true) {
+            self.later(me, sync_ms, Input::Synced(batch));
+        }
+    }
+
+    fn on_event(&mut self, me: ServerId, event: Event) {
+        match event {
+            Event::Confirmed { token, index } => {
+                while let Some((_, applied)) = self.process(me).reads.pop_front_if(|read| read.0 <= token) {
+                    self.checker.on_read(index, applied);
+                }
+            }
+            Event::NeedsCheckpoint { from } => {
+                if !mem::replace(&mut self.process(me).is_fetching, true) {
+                    let from = if self.rng.random_bool(0.8) {
+                        from
+                    } else {
+                        *SERVERS.choose(&mut self.rng).unwrap()
+                    };
+                    self.later(me, 10..1500, Input::Fetched { from });
+                }
+            }
+        }
+    }
+
+    fn check_leadership(&mut self, me: ServerId) {
+        let Process { replica, incarnation, .. } = self.servers[&me].process.as_ref().unwrap();
+        if replica.leader() == Some(me) {
+            let term = replica.status(self.now).term;
+            self.checker.on_leader(term, me, *incarnation, self.now);
+            if let Some(confirmed_at) = replica.confirmed_at() {
+                self.checker.on_lease(term, confirmed_at);
+            }
+        }
+    }
+
+    fn later(&mut self, me: ServerId, milliseconds: Range<u64>, input: Input) {
+        self.schedule_within(milliseconds, Happening::Local(me, self.life_of(me).unwrap(), input));
+    }
+
+    pub fn process(&mut self, id: ServerId) -> &mut Process {
+        self.server(id).process.as_mut().unwrap()
+    }
+}
