@@ -19,6 +19,8 @@ use crate::{
     CutRange, Error, NewFile, Pace, Report, Segment, WriteError, create_folder, merge::merge, segment::Writer,
 };
 
+const PREFETCH_REPORTS: usize = 64;
+
 const POISONED: &str = "a panic on any thread stops the server";
 
 /// One shard's history, to be shared between threads. It keeps no file open and caches nothing, so
@@ -68,8 +70,11 @@ impl History {
         let mut reports: Vec<_> = reports.into_iter().collect();
         reports.sort_unstable_by_key(|report| u128::from(report.session.0) << 64 | u128::from(report.seq));
         let mut writer = Writer::create(&self.folder)?;
-        for report in reports {
-            writer.push(report)?;
+        for run in reports.chunks(PREFETCH_REPORTS) {
+            prefetch(run);
+            for report in run {
+                writer.push(*report)?;
+            }
         }
         let cuts = CutRange::single(cut);
         let (file, bytes) = writer.finish(self.shard, cuts)?;
@@ -264,6 +269,16 @@ fn list(folder: &Path) -> Result<Vec<CutRange>, Error> {
     }
     found.sort_unstable_by_key(|cuts| (cuts.first(), Reverse(cuts.cuts().end)));
     Ok(found)
+}
+
+/// Sorted payloads lie scattered through the log's memory. Copied one by one, each would wait alone
+/// for its cache misses; in this tight loop the misses overlap.
+fn prefetch(reports: &[Report<&[u8]>]) {
+    let touched = reports.iter().fold(0, |touched, Report { payload, .. }| {
+        let byte = |at: usize| payload.get(at).copied().unwrap_or(0);
+        touched ^ byte(0) ^ byte(payload.len() / 2) ^ byte(payload.len().wrapping_sub(1))
+    });
+    std::hint::black_box(touched);
 }
 
 fn around(segments: &BTreeMap<CutRange, u64>, cuts: CutRange) -> Option<CutRange> {

@@ -42,7 +42,8 @@ impl NewFile {
         Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0 }, bytes))
     }
 
-    /// Deletes the files that a crash left uncommitted in `folder`.
+    /// Deletes the files that a crash left uncommitted in `folder`, and makes durable any whose commit
+    /// it interrupted.
     pub fn sweep(folder: &Path) -> Result<(), WriteError> {
         for entry in fs::read_dir(folder).map_err(WriteError::at(folder))? {
             let path = entry.map_err(WriteError::at(folder))?.path();
@@ -50,7 +51,7 @@ impl NewFile {
                 fs::remove_file(&path).map_err(WriteError::at(&path))?;
             }
         }
-        Ok(())
+        sync_folder(folder)
     }
 
     /// Once this returns, the file is at `path` and will survive a power cut.

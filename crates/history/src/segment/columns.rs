@@ -1,23 +1,30 @@
 //! The Parquet schema, and the way from values to pages and back.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
 use bytes::Bytes;
 use parquet::{
     basic::Encoding,
     column::{
+        page::{self, CompressedPage, PageWriter},
         reader::ColumnReaderImpl,
         writer::{ColumnCloseResult, get_column_writer, get_typed_column_writer},
     },
-    data_type::{ByteArray, ByteArrayType, DataType, Int64Type},
+    data_type::{ByteArray, ByteArrayType, DataType, Int32Type, Int64Type},
     errors::{ParquetError, Result},
     file::{
-        metadata::{ColumnChunkMetaData, SortingColumn},
+        metadata::{ColumnChunkMetaData, ColumnChunkMetaDataBuilder, SortingColumn},
         properties::{EnabledStatistics, WriterProperties, WriterPropertiesPtr},
         serialized_reader::SerializedPageReader,
         writer::{SerializedPageWriter, TrackedWrite},
     },
-    schema::{parser::parse_message_type, types::SchemaDescriptor},
+    schema::{
+        parser::parse_message_type,
+        types::{ColumnDescPtr, SchemaDescriptor},
+    },
 };
 use wire::SessionId;
 
@@ -32,14 +39,23 @@ pub const PAYLOAD_COLUMN: usize = 3;
 pub const PAGE_ROWS: usize = 513;
 
 pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
-    let schema = "message report {
-        required int64 session (INTEGER(64, false));
-        required int64 seq;
-        required int64 received_ms;
-        required binary payload;
-    }";
-    SchemaDescriptor::new(Arc::new(parse_message_type(schema).expect("the schema is a constant")))
+    schema(
+        "message report {
+            required int64 session (INTEGER(64, false));
+            required int64 seq;
+            required int64 received_ms;
+            required binary payload;
+        }",
+    )
 });
+
+/// Never in a file: see [`encode_payloads`].
+static LENGTHS: LazyLock<SchemaDescriptor> =
+    LazyLock::new(|| schema("message of { required int32 length; }"));
+
+fn schema(text: &str) -> SchemaDescriptor {
+    SchemaDescriptor::new(Arc::new(parse_message_type(text).expect("the schema is a constant")))
+}
 
 pub static PROPERTIES: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| {
     let ascending = |column_idx| SortingColumn { column_idx, descending: false, nulls_first: false };
@@ -48,8 +64,6 @@ pub static PROPERTIES: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| {
         .set_dictionary_enabled(false)
         .set_encoding(Encoding::DELTA_BINARY_PACKED)
         .set_statistics_enabled(EnabledStatistics::Chunk)
-        .set_column_encoding("payload".into(), Encoding::DELTA_LENGTH_BYTE_ARRAY)
-        .set_column_statistics_enabled("payload".into(), EnabledStatistics::None)
         // Only the count of rows may end a page, or the columns' pages would not line up.
         .set_write_batch_size(PAGE_ROWS)
         .set_data_page_row_count_limit(PAGE_ROWS)
@@ -57,19 +71,70 @@ pub static PROPERTIES: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| {
     Arc::new(properties.build())
 });
 
-/// Encodes one column of a row group. The result's offset index locates each page in the bytes.
-pub fn encode<T: DataType>(
-    column: usize,
-    values: &[T::T],
-    expected_bytes: usize,
-) -> Result<(Bytes, ColumnCloseResult)> {
-    let mut sink = TrackedWrite::new(Vec::with_capacity(expected_bytes));
-    let pages = Box::new(SerializedPageWriter::new(&mut sink));
-    let writer = get_column_writer(SCHEMA.column(column), PROPERTIES.clone(), pages);
+/// One column of a row group, encoded.
+pub struct Chunk {
+    pub bytes: Bytes,
+    /// Where each page lies in `bytes`.
+    pub pages: Vec<Range<usize>>,
+    pub closed: ColumnCloseResult,
+}
+
+pub fn encode_numbers(column: usize, numbers: &[i64]) -> Result<Chunk> {
+    encode::<Int64Type>(SCHEMA.column(column), numbers)
+}
+
+/// A page of this encoding is its values' lengths as a page of integers, and then their bytes end to
+/// end, as `payloads` already has them. Given the values one by one, the library would count references
+/// to each and copy it three more times.
+pub fn encode_payloads(lengths: &[i32], mut payloads: &[u8]) -> Result<Chunk> {
+    let encoded_lengths = encode::<Int32Type>(LENGTHS.column(0), lengths)?.bytes;
+    let mut sink = TrackedWrite::new(Vec::with_capacity(encoded_lengths.len() * 2 + payloads.len()));
+    let mut writer = SerializedPageWriter::new(&mut sink);
+    let mut pages = Vec::new();
+    for (prefix, lengths) in pages_in(LENGTHS.column(0), encoded_lengths)?.zip(lengths.chunks(PAGE_ROWS)) {
+        let bytes;
+        (bytes, payloads) = payloads.split_at(lengths.iter().sum::<i32>() as usize);
+        let buf = Bytes::from([prefix?.buffer(), bytes].concat());
+        let page_bytes = buf.len();
+        let page = page::Page::DataPage {
+            buf,
+            num_values: lengths.len() as u32,
+            encoding: Encoding::DELTA_LENGTH_BYTE_ARRAY,
+            def_level_encoding: Encoding::RLE,
+            rep_level_encoding: Encoding::RLE,
+            statistics: None,
+        };
+        let written = writer.write_page(CompressedPage::new(page, page_bytes))?;
+        pages.push(written.offset as usize..(written.offset + written.bytes_written) as usize);
+    }
+    let bytes = Bytes::from(sink.into_inner()?);
+    let metadata = whole_chunk(SCHEMA.column(PAYLOAD_COLUMN), &bytes)
+        .set_encodings(vec![Encoding::DELTA_LENGTH_BYTE_ARRAY])
+        .set_num_values(lengths.len() as i64)
+        .build()?;
+    let closed = ColumnCloseResult {
+        bytes_written: bytes.len() as u64,
+        rows_written: lengths.len() as u64,
+        metadata,
+        bloom_filter: None,
+        column_index: None,
+        offset_index: None,
+    };
+    Ok(Chunk { bytes, pages, closed })
+}
+
+fn encode<T: DataType>(column: ColumnDescPtr, values: &[T::T]) -> Result<Chunk> {
+    let mut sink = TrackedWrite::new(Vec::with_capacity(size_of_val(values)));
+    let writer =
+        get_column_writer(column, PROPERTIES.clone(), Box::new(SerializedPageWriter::new(&mut sink)));
     let mut writer = get_typed_column_writer::<T>(writer);
     writer.write_batch(values, None, None)?;
-    let closed = writer.close()?;
-    Ok((sink.into_inner()?.into(), closed))
+    let mut closed = writer.close()?;
+    // Taken, because our own index stands in for it in the file.
+    let offset_index = closed.offset_index.take().expect("the properties leave the offset index on");
+    let locations = offset_index.page_locations().iter();
+    let pages = locations.map(|at| at.offset as usize..at.offset as usize + at.compressed_page_size as usize);
+    Ok(Chunk { bytes: sink.into_inner()?.into(), pages: pages.collect(), closed })
 }
 
 /// The same rows of every column, decoded.
@@ -107,13 +172,8 @@ impl Page {
     }
 }
 
-/// Decodes one page by presenting it to the library as a whole column chunk.
 fn decode<T: DataType>(column: usize, page: Bytes, rows: usize) -> Result<Vec<T::T>> {
-    let chunk = ColumnChunkMetaData::builder(SCHEMA.column(column))
-        .set_data_page_offset(0)
-        .set_total_compressed_size(page.len() as i64)
-        .build()?;
-    let pages = SerializedPageReader::new(Arc::new(page), &chunk, rows, None)?;
+    let pages = pages_in(SCHEMA.column(column), page)?;
     let mut values = Vec::with_capacity(rows);
     let mut reader = ColumnReaderImpl::<T>::new(SCHEMA.column(column), Box::new(pages));
     reader.read_records(rows, None, None, &mut values)?;
@@ -121,4 +181,18 @@ fn decode<T: DataType>(column: usize, page: Bytes, rows: usize) -> Result<Vec<T:
         return Err(ParquetError::General(format!("a page of {rows} rows holds {}", values.len())));
     }
     Ok(values)
+}
+
+/// Reads any run of a column's pages, by presenting it to the library as a whole column chunk.
+fn pages_in(column: ColumnDescPtr, bytes: Bytes) -> Result<SerializedPageReader<Bytes>> {
+    let chunk = whole_chunk(column, &bytes).build()?;
+    // The count of rows is used only beside a list of page locations.
+    SerializedPageReader::new(Arc::new(bytes), &chunk, 0, None)
+}
+
+fn whole_chunk(column: ColumnDescPtr, bytes: &[u8]) -> ColumnChunkMetaDataBuilder {
+    ColumnChunkMetaData::builder(column)
+        .set_data_page_offset(0)
+        .set_total_compressed_size(bytes.len() as i64)
+        .set_total_uncompressed_size(bytes.len() as i64)
 }

@@ -1,13 +1,13 @@
 //! Writes a segment from reports in order, holding one row group in memory.
 
-use std::{io, mem, os::unix::fs::FileExt, path::Path};
-
-use bytes::Bytes;
-use parquet::{
-    data_type::{ByteArray, ByteArrayType, Int64Type},
-    errors::ParquetError,
-    file::writer::SerializedFileWriter,
+use std::{
+    io::{self, BufWriter},
+    mem,
+    os::unix::fs::FileExt,
+    path::Path,
 };
+
+use parquet::{errors::ParquetError, file::writer::SerializedFileWriter};
 use serde::Serialize;
 use wire::{SessionId, ShardId};
 
@@ -17,23 +17,26 @@ use super::{
 };
 use crate::{CutRange, NewFile, Report, WriteError};
 
-/// About 2 MB of typical reports, and 17 MB of the longest.
-const ROW_GROUP_ROWS: usize = 32 * PAGE_ROWS;
+/// Half a megabyte of typical reports, which stays in the processor's cache while it is encoded.
+const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
+
+/// The library writes 8 kB at a time, which nearly doubles the kernel's work.
+const WRITE_BYTES: usize = 256 << 10;
 
 pub struct Writer<'a> {
     folder: &'a Path,
-    parquet: SerializedFileWriter<NewFile>,
+    parquet: SerializedFileWriter<BufWriter<NewFile>>,
     root: Vec<RowGroupEntry>,
     last: Option<Key>,
     /// The open row group's sessions, sequence numbers and times.
     numbers: [Vec<i64>; PAYLOAD_COLUMN],
     payloads: Vec<u8>,
-    payload_ends: Vec<usize>,
+    lengths: Vec<i32>,
 }
 
 impl<'a> Writer<'a> {
     pub fn create(folder: &'a Path) -> Result<Self, WriteError> {
-        let file = NewFile::create(folder)?;
+        let file = BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?);
         let mut parquet = SerializedFileWriter::new(file, SCHEMA.root_schema_ptr(), PROPERTIES.clone())
             .map_err(failed(folder))?;
         parquet.write_all(&[0; HEADER_BYTES][MAGIC.len()..]).map_err(WriteError::at(folder))?;
@@ -44,7 +47,7 @@ impl<'a> Writer<'a> {
             last: None,
             numbers: Default::default(),
             payloads: Vec::new(),
-            payload_ends: Vec::new(),
+            lengths: Vec::new(),
         })
     }
 
@@ -59,8 +62,8 @@ impl<'a> Writer<'a> {
             column.push(number.cast_signed());
         }
         self.payloads.extend_from_slice(report.payload);
-        self.payload_ends.push(self.payloads.len());
-        if self.payload_ends.len() < ROW_GROUP_ROWS {
+        self.lengths.push(report.payload.len() as i32);
+        if self.lengths.len() < ROW_GROUP_ROWS {
             return Ok(0);
         }
         let before = self.offset();
@@ -75,12 +78,12 @@ impl<'a> Writer<'a> {
     }
 
     fn write_ends(mut self, shard: ShardId, cuts: CutRange) -> Result<(NewFile, u64), ParquetError> {
-        if !self.payload_ends.is_empty() {
+        if !self.lengths.is_empty() {
             self.write_row_group()?;
         }
         let root = mem::take(&mut self.root);
         let root = self.write_index(&root)?;
-        let new = self.parquet.into_inner()?;
+        let new = self.parquet.into_inner()?.into_inner().map_err(io::IntoInnerError::into_error)?;
         let bytes = new.file().metadata()?.len();
         let mut footer = vec![0; (bytes - root.end()) as usize];
         new.file().read_exact_at(&mut footer, root.end())?;
@@ -92,24 +95,9 @@ impl<'a> Writer<'a> {
     fn write_row_group(&mut self) -> Result<(), ParquetError> {
         let mut chunks = Vec::new();
         for (column, numbers) in self.numbers.iter().enumerate() {
-            chunks.push(columns::encode::<Int64Type>(column, numbers, size_of_val(&numbers[..]))?);
+            chunks.push(columns::encode_numbers(column, numbers)?);
         }
-        let payloads = Bytes::from(mem::take(&mut self.payloads));
-        let mut start = 0;
-        let values: Vec<ByteArray> = self
-            .payload_ends
-            .drain(..)
-            .map(|end| payloads.slice(mem::replace(&mut start, end)..end).into())
-            .collect();
-        chunks.push(columns::encode::<ByteArrayType>(
-            PAYLOAD_COLUMN,
-            &values,
-            payloads.len() + 4 * values.len(),
-        )?);
-        drop(values);
-        // No slice is left, so this takes the buffer back without a copy.
-        self.payloads = payloads.into();
-        self.payloads.clear();
+        chunks.push(columns::encode_payloads(&self.lengths, &self.payloads)?);
 
         let [sessions, seqs, _] = &self.numbers;
         let mut pages: Vec<PageEntry> = (sessions.chunks(PAGE_ROWS).zip(seqs.chunks(PAGE_ROWS)))
@@ -120,18 +108,18 @@ impl<'a> Writer<'a> {
             })
             .collect();
         self.numbers.iter_mut().for_each(Vec::clear);
+        self.lengths.clear();
+        self.payloads.clear();
 
         let mut offset = self.offset();
         let mut row_group = self.parquet.next_row_group()?;
-        for (column, (chunk, mut closed)) in chunks.into_iter().enumerate() {
-            let offset_index = closed.offset_index.take().expect("the properties leave the offset index on");
-            assert_eq!(offset_index.page_locations().len(), pages.len(), "the columns' pages must line up");
-            for (page, location) in pages.iter_mut().zip(offset_index.page_locations()) {
-                let bytes = &chunk[location.offset as usize..][..location.compressed_page_size as usize];
-                page.columns[column] = Extent::of(bytes, offset + location.offset as u64);
+        for (column, chunk) in chunks.into_iter().enumerate() {
+            assert_eq!(chunk.pages.len(), pages.len(), "the columns' pages must line up");
+            for (page, at) in pages.iter_mut().zip(chunk.pages) {
+                page.columns[column] = Extent::of(&chunk.bytes[at.clone()], offset + at.start as u64);
             }
-            offset += chunk.len() as u64;
-            row_group.append_column(&chunk, closed)?;
+            offset += chunk.bytes.len() as u64;
+            row_group.append_column(&chunk.bytes, chunk.closed)?;
         }
         row_group.close()?;
         let index = self.write_index(&pages)?;
