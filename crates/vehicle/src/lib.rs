@@ -3,8 +3,31 @@
 //! [`Client`] is a blocking UDP client. It is a thin loop around [`Vehicle`], which holds all the
 //! logic and touches no socket or clock, so that it also fits an async runtime or a simulation.
 //! Either keeps reports in an [`Outbox`] until an ack proves that the group has those very bytes.
+//!
+//! ```no_run
+//! use std::{fs, time::Duration};
+//! use wrenfield_vehicle::{Client, DiskOutbox, PushError};
+//!
+//! # fn read_position() -> Vec<u8> { Vec::new() }
+//! fn main() -> Result<(), Box<dyn std::error::Error>> {
+//!     let credentials = serde_json::from_slice(&fs::read("/etc/wrenfield/van-17.json")?)?;
+//!     // Room for a day without coverage. It survives a power cut.
+//!     let outbox = DiskOutbox::open("/var/lib/wrenfield/outbox", 17_280)?;
+//!     let mut client = Client::new("192.0.2.1:7400".parse()?, credentials, outbox)?;
+//!
+//!     loop {
+//!         match client.push(&read_position()) {
+//!             Err(PushError::Full) => eprintln!("out of coverage for too long: skipping a report"),
+//!             pushed => pushed?,
+//!         }
+//!         // Handshakes, sends, retries and changes keys as it must.
+//!         client.run_for(Duration::from_secs(5))?;
+//!     }
+//! }
+//! ```
 
 mod client;
+mod disk;
 mod event;
 mod flight;
 mod handshake;
@@ -14,6 +37,7 @@ mod timing;
 mod vehicle;
 
 pub use client::{Client, ClientError};
+pub use disk::{DiskOutbox, OpenError};
 pub use event::{Acked, Event, Ignored, Renumbered, Sent, Transmit};
 pub use outbox::{MemoryOutbox, Outbox, PushError};
 pub use vehicle::Vehicle;

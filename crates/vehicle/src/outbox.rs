@@ -8,7 +8,8 @@ use wire::{MAX_REPORT_BYTES, Position, SignedHandshakeKey};
 ///
 /// A report's sequence number is its place in the queue, counted from [`Outbox::position`].
 pub trait Outbox {
-    /// Adds a report at the back. It must be durable before this returns, since it may then be sent.
+    /// Adds a report at the back, if [`PushError::check`] allows. It must be durable before this
+    /// returns, since it may then be sent.
     fn push(&mut self, report: &[u8]) -> Result<(), PushError>;
 
     fn len(&self) -> usize;
@@ -48,6 +49,16 @@ pub enum PushError {
     Storage(#[from] io::Error),
 }
 
+impl PushError {
+    /// The refusals that every outbox makes, given how many reports it holds and may hold.
+    pub fn check(report: &[u8], held: usize, capacity: usize) -> Result<(), Self> {
+        if !(1..=MAX_REPORT_BYTES).contains(&report.len()) {
+            return Err(Self::Length(report.len()));
+        }
+        if held < capacity { Ok(()) } else { Err(Self::Full) }
+    }
+}
+
 /// An outbox that dies with its process. It holds no memory while empty.
 #[derive(Clone)]
 pub struct MemoryOutbox {
@@ -66,9 +77,7 @@ impl MemoryOutbox {
 
 impl Outbox for MemoryOutbox {
     fn push(&mut self, report: &[u8]) -> Result<(), PushError> {
-        if self.reports.len() >= self.capacity {
-            return Err(PushError::Full);
-        }
+        PushError::check(report, self.len(), self.capacity)?;
         self.reports.push_back(report.into());
         Ok(())
     }

@@ -4,8 +4,8 @@ use std::{io, ops::Range, time::Duration};
 
 use rand::CryptoRng;
 use wire::{
-    Buffer, Credentials, Datagram, Header, MAX_REPORT_BYTES, Outcome, PacketWriter, Position, SealedAck,
-    SealedWelcome, Secret, SessionId, SignedHandshakeKey, Span, Tag, Welcome,
+    Buffer, Credentials, Datagram, Header, Outcome, PacketWriter, Position, SealedAck, SealedWelcome, Secret,
+    SessionId, SignedHandshakeKey, Span, Tag, Welcome,
 };
 
 use crate::{
@@ -76,10 +76,8 @@ impl<O: Outbox> Vehicle<O> {
         }
     }
 
+    /// Puts a report of 1 to 1,024 bytes in the outbox, where it stays until it is acknowledged.
     pub fn push(&mut self, report: &[u8]) -> Result<(), PushError> {
-        if !(1..=MAX_REPORT_BYTES).contains(&report.len()) {
-            return Err(PushError::Length(report.len()));
-        }
         self.outbox.push(report)?;
         self.connect();
         Ok(())

@@ -1,0 +1,8 @@
+//! The vehicle against the servers' real cryptographic context, on a virtual clock and link.
+
+mod attacks;
+mod client;
+mod delivery;
+mod group;
+mod rekeys;
+mod world;

@@ -1,0 +1,246 @@
+//! One vehicle, a group and a bad link between them. It checks the standing promises at every step.
+
+use std::{
+    collections::{BTreeMap, HashSet, VecDeque},
+    time::Duration,
+};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wire::{MAX_DATAGRAM_BYTES, Reply, Ticket};
+use wrenfield_vehicle::{Acked, Event, MemoryOutbox, Outbox, Outcome, Sent, Vehicle};
+
+use crate::group::Group;
+
+pub const HOUR: Duration = Duration::from_secs(3600);
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub const fn secs(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Each datagram takes 50 ms, and these befall it independently in each direction.
+#[derive(Clone, Copy, Default)]
+pub struct Link {
+    pub extra: Duration,
+    pub jitter: Duration,
+    pub loss: f64,
+    pub duplicate: f64,
+    /// The chance of being held for a further 200 ms.
+    pub reorder: f64,
+    pub loses_all_replies: bool,
+}
+
+impl Link {
+    pub const AWFUL: Self = Self {
+        extra: ms(0),
+        jitter: ms(40),
+        loss: 0.1,
+        duplicate: 0.1,
+        reorder: 0.1,
+        loses_all_replies: false,
+    };
+    pub const DOWN: Self = Self { loss: 1.0, ..Self::AWFUL };
+}
+
+pub struct Transmission {
+    pub at: Duration,
+    pub what: Sent,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy)]
+enum Towards {
+    Group,
+    Vehicle,
+}
+
+pub struct World {
+    pub now: Duration,
+    pub link: Link,
+    pub group: Group,
+    pub vehicle: Vehicle<MemoryOutbox>,
+    pub pushed: Vec<Vec<u8>>,
+    pub sent: Vec<Transmission>,
+    pub received: Vec<Vec<u8>>,
+    pub events: Vec<Event>,
+    /// From each report's push to its release.
+    pub waits: Vec<Duration>,
+    pub rng: ChaCha8Rng,
+    seed: u64,
+    waiting: VecDeque<(Duration, Vec<u8>)>,
+    travelling: BTreeMap<(Duration, u64), (Towards, Vec<u8>)>,
+    nonces: HashSet<(Ticket, u32)>,
+}
+
+impl World {
+    pub fn new(seed: u64, rekey_period: Duration) -> Self {
+        let mut group = Group::new(seed, rekey_period);
+        Self {
+            now: Duration::ZERO,
+            link: Link::default(),
+            vehicle: Vehicle::new(group.enroll(), MemoryOutbox::new(usize::MAX)),
+            group,
+            pushed: Vec::new(),
+            sent: Vec::new(),
+            received: Vec::new(),
+            events: Vec::new(),
+            waits: Vec::new(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            seed,
+            waiting: VecDeque::new(),
+            travelling: BTreeMap::new(),
+            nonces: HashSet::new(),
+        }
+    }
+
+    /// A vehicle that has handshaken, with the record of that cleared.
+    pub fn connected(seed: u64, rekey_period: Duration) -> Self {
+        let mut world = Self::new(seed, rekey_period);
+        world.vehicle.connect();
+        world.run_for(secs(1));
+        assert!(world.vehicle.is_connected());
+        world.sent.clear();
+        world.events.clear();
+        world
+    }
+
+    pub fn push(&mut self, length: usize) {
+        let report: Vec<u8> = (0..length).map(|_| self.rng.random()).collect();
+        self.push_bytes(&report);
+    }
+
+    pub fn push_bytes(&mut self, report: &[u8]) {
+        self.vehicle.push(report).unwrap();
+        self.pushed.push(report.to_vec());
+        self.waiting.push_back((self.now, report.to_vec()));
+    }
+
+    pub fn report_every(&mut self, gap: Duration, count: usize) {
+        for _ in 0..count {
+            self.push(100);
+            self.run_for(gap);
+        }
+    }
+
+    /// Restarts the vehicle with `outbox`, which a rollback may have made older than its own.
+    pub fn reboot_with(&mut self, outbox: MemoryOutbox) {
+        let held = (0..outbox.len()).map(|index| (self.now, outbox.with_report(index, <[u8]>::to_vec)));
+        self.waiting = held.collect();
+        self.vehicle = Vehicle::new(self.group.enroll(), outbox);
+    }
+
+    pub fn reboot(&mut self) {
+        let placeholder = Vehicle::new(self.group.enroll(), MemoryOutbox::new(0));
+        let (credentials, outbox) = std::mem::replace(&mut self.vehicle, placeholder).into_parts();
+        self.vehicle = Vehicle::new(credentials, outbox);
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.step(end) {}
+    }
+
+    /// Runs until the outbox is empty, and says how long that took.
+    pub fn drain(&mut self) -> Duration {
+        let began = self.now;
+        while !self.vehicle.outbox().is_empty() {
+            assert!(self.step(began + secs(300)), "seed {}: the outbox never emptied", self.seed);
+        }
+        self.now - began
+    }
+
+    pub fn assert_all_saved_once(&mut self) {
+        self.drain();
+        assert!(self.group.session.saved == self.pushed, "seed {}: saved is not what was pushed", self.seed);
+    }
+
+    pub fn hellos(&self) -> usize {
+        self.sent.iter().filter(|sent| sent.what == Sent::Hello).count()
+    }
+
+    pub fn acks(&self) -> impl Iterator<Item = &Acked> {
+        self.events
+            .iter()
+            .filter_map(|event| if let Event::Acked(acked) = event { Some(acked) } else { None })
+    }
+
+    pub fn longest_wait(&self) -> Duration {
+        self.waits.iter().copied().max().unwrap()
+    }
+
+    /// Hands the vehicle a datagram at once, whoever made it.
+    pub fn deliver(&mut self, datagram: &[u8]) -> Event {
+        let event = self.vehicle.handle_datagram(self.now, &mut self.rng, datagram).unwrap();
+        if let Event::Acked(Acked { released, outcome, .. }) = &event {
+            for seq in released.clone() {
+                let (pushed_at, report) = self.waiting.pop_front().unwrap();
+                let is_saved = self.group.session.saved.get(seq as usize) == Some(&report);
+                assert!(is_saved, "seed {}: report {seq} was erased, but is not saved", self.seed);
+                self.waits.push(self.now - pushed_at);
+            }
+            assert!(released.is_empty() || matches!(outcome, Outcome::Saved { .. } | Outcome::Gap { .. }));
+        }
+        self.received.push(datagram.to_vec());
+        self.events.push(event.clone());
+        event
+    }
+
+    pub fn transmit(&mut self) {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        while let Some(transmit) = self.vehicle.poll_transmit(self.now, &mut self.rng, &mut buffer) {
+            if let Sent::Packet { header, .. } = transmit.sent {
+                let is_fresh = self.nonces.insert((header.ticket, header.packet_number));
+                assert!(is_fresh, "seed {}: a key and nonce were used twice", self.seed);
+            }
+            let bytes = buffer[..transmit.len].to_vec();
+            self.carry(Towards::Group, &bytes);
+            self.sent.push(Transmission { at: self.now, what: transmit.sent, bytes });
+        }
+        let would_spin = self.vehicle.next_deadline().is_some_and(|at| at <= self.now);
+        assert!(!would_spin, "seed {}: the deadline has passed, but there is nothing to send", self.seed);
+    }
+
+    /// Does the next thing that is due by `end`, and says whether there was one.
+    fn step(&mut self, end: Duration) -> bool {
+        self.transmit();
+        let arrival = self.travelling.first_key_value().map(|((at, _), _)| *at);
+        let due =
+            [arrival, self.vehicle.next_deadline(), self.group.next_deadline()].into_iter().flatten().min();
+        let Some(due) = due.filter(|due| *due <= end) else {
+            self.now = end;
+            return false;
+        };
+        self.now = due;
+        let arrived = self.travelling.first_entry().filter(|_| arrival == Some(due)).map(|it| it.remove());
+        let replies: Vec<Reply> = match arrived {
+            Some((Towards::Group, bytes)) => self.group.receive(&bytes, due),
+            Some((Towards::Vehicle, bytes)) => {
+                self.deliver(&bytes);
+                Vec::new()
+            }
+            None => self.group.answer_held(due),
+        };
+        if !self.link.loses_all_replies {
+            replies.iter().for_each(|reply| self.carry(Towards::Vehicle, reply));
+        }
+        true
+    }
+
+    fn carry(&mut self, towards: Towards, bytes: &[u8]) {
+        let Link { extra, jitter, loss, duplicate, reorder, .. } = self.link;
+        if self.rng.random_bool(loss) {
+            return;
+        }
+        for _ in 0..1 + u8::from(self.rng.random_bool(duplicate)) {
+            let held = if self.rng.random_bool(reorder) { ms(200) } else { ms(0) };
+            let at = self.now + ms(50) + extra + jitter.mul_f64(self.rng.random()) + held;
+            let order =
+                self.travelling.range((at, 0)..=(at, u64::MAX)).next_back().map_or(0, |((_, n), _)| n + 1);
+            self.travelling.insert((at, order), (towards, bytes.to_vec()));
+        }
+    }
+}
