@@ -1,0 +1,155 @@
+//! The JSON of requests and answers, where it is not simply the server's own type.
+
+use bytes::Bytes;
+use context::{GroupTime, Schedule};
+use directory::{Directory, Layout, LogId, Member, Site};
+use serde::{Deserialize, Serialize};
+use server::{Refusal, Start};
+use wire::RootPublic;
+
+/// The query string of a call for reports. With neither `from` nor `last`, it starts at the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportsQuery {
+    /// Start at this sequence number.
+    pub from: Option<u64>,
+    /// Start this many before the end.
+    pub last: Option<u64>,
+    /// The most reports in the page. A page also ends at about 256 KiB.
+    pub limit: Option<u32>,
+}
+
+impl ReportsQuery {
+    /// `None` if it names two starts.
+    pub fn start(self) -> Option<Start> {
+        match (self.from, self.last) {
+            (from, None) => Some(Start::From(from.unwrap_or(0))),
+            (None, Some(last)) => Some(Start::Last(last)),
+            (Some(_), Some(_)) => None,
+        }
+    }
+}
+
+impl From<Start> for ReportsQuery {
+    fn from(start: Start) -> Self {
+        match start {
+            Start::From(from) => Self { from: Some(from), ..Self::default() },
+            Start::Last(last) => Self { last: Some(last), ..Self::default() },
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// In sequence order, with no gaps.
+    pub reports: Vec<Report>,
+    /// How many reports the session had saved. There is another page if this one stops short of it.
+    pub end: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub seq: u64,
+    #[serde(rename = "received_ms")]
+    pub received: GroupTime,
+    #[serde(with = "as_base64")]
+    pub payload: Bytes,
+}
+
+impl From<server::Page> for Page {
+    fn from(page: server::Page) -> Self {
+        let convert = |server::Report { seq, received, payload }| Report { seq, received, payload };
+        Self { reports: page.reports.into_iter().map(convert).collect(), end: page.end }
+    }
+}
+
+/// A [`Directory`] without its key seeds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublicDirectory {
+    pub group: u64,
+    pub root: RootPublic,
+    pub version: u64,
+    pub layout: Layout,
+    pub schedule: Schedule,
+    /// How many fresh rekeys there have been.
+    pub series: u8,
+}
+
+impl From<&Directory> for PublicDirectory {
+    fn from(directory: &Directory) -> Self {
+        Self {
+            group: directory.group,
+            root: directory.root,
+            version: directory.version,
+            layout: directory.layout.clone(),
+            schedule: directory.schedule,
+            series: directory.seeds.series(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rekey {
+    /// Chosen by the caller, at random. Calls with the same id are one rekey.
+    pub id: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewServer {
+    pub member: Member,
+    /// Describes the member's site, if it is a new one.
+    pub site: Option<Site>,
+}
+
+/// How far a command has got. Every command is safe to repeat until it is done.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[must_use]
+pub struct Progress {
+    /// The logs that have yet to carry it out.
+    pub waiting_for: Vec<LogId>,
+}
+
+impl Progress {
+    pub fn is_done(&self) -> bool {
+        self.waiting_for.is_empty()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// What went wrong and what to do, for people.
+    pub error: String,
+    /// The same for programs, if it was the group that refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<Refusal>,
+}
+
+mod as_base64 {
+    use base64::{Engine, display::Base64Display, engine::general_purpose::STANDARD};
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&Base64Display::new(bytes, &STANDARD))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        STANDARD.decode(String::deserialize(deserializer)?).map(Bytes::from).map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_report_keeps_the_json_that_readers_rely_on() {
+        let json = r#"{"seq":3,"received_ms":1800000000000,"payload":"/wBoaQ=="}"#;
+        let report =
+            Report { seq: 3, received: GroupTime(1_800_000_000_000), payload: b"\xff\0hi"[..].into() };
+        assert_eq!(serde_json::to_string(&report).unwrap(), json);
+        assert_eq!(serde_json::from_str::<Report>(json).unwrap(), report);
+    }
+}

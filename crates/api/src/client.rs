@@ -1,0 +1,200 @@
+//! A blocking client.
+
+use std::{iter, sync::Arc, time::Duration};
+
+use context::HandshakeSeed;
+use directory::{Member, ServerId, Site};
+use reqwest::{Method, StatusCode, blocking::RequestBuilder};
+use serde::de::DeserializeOwned;
+use wire::SessionId;
+
+use crate::{
+    Counters, Credentials, GroupStatus, Health, NewServer, Page, Problem, Progress, PublicDirectory, Refusal,
+    Rekey, Report, ReportsQuery, Start, Summary, any_server::AnyServer,
+};
+
+/// Longer than a server takes to give up on a shard, so that its reason is heard.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Shorter than a server's, so that no call races the server's closing of its connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Calls one server. Clones share their open connections, and may be used from many threads at once.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::blocking::Client,
+    address: Arc<str>,
+    timeout: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "no answer from {address}: {cause}; check that it is running, and of the same group as these credentials"
+    )]
+    Unreachable { address: String, cause: String },
+    /// The group understood, and said no.
+    #[error(transparent)]
+    Refused(Refusal),
+    #[error("{address} answered {status}: {message}")]
+    Rejected { address: String, status: u16, message: String },
+    #[error("cannot read the answer from {address}: {cause}; is it running another version?")]
+    Unreadable { address: String, cause: serde_json::Error },
+}
+
+impl Error {
+    /// Whether the same call may work later, or at another server.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Unreachable { .. } | Self::Refused(Refusal::Unavailable(_)) => true,
+            Self::Rejected { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
+            Self::Refused(_) | Self::Unreadable { .. } => false,
+        }
+    }
+}
+
+impl Client {
+    /// `address` is a server's API address, as `host:port`. Nothing is dialled until the first call.
+    pub fn new(credentials: &Credentials, address: impl ToString) -> Self {
+        let mut tls = credentials.dialling();
+        tls.dangerous().set_certificate_verifier(Arc::new(AnyServer(credentials.server_verifier())));
+        let http = reqwest::blocking::Client::builder()
+            .use_preconfigured_tls(tls)
+            .no_proxy()
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build()
+            .expect("the settings are valid, and a thread can be started");
+        Self { http, address: address.to_string().into(), timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// A client for another server, which costs next to nothing.
+    #[must_use]
+    pub fn at(&self, address: impl ToString) -> Self {
+        Self { address: address.to_string().into(), ..self.clone() }
+    }
+
+    /// Limits each request, from dialling to the answer's last byte.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// A session's reports from `start` on, including all that were acknowledged before the call.
+    pub fn reports(&self, session: SessionId, start: Start) -> Result<Vec<Report>, Error> {
+        let mut reports = Vec::new();
+        for page in self.pages(session, start) {
+            reports.extend(page?.reports);
+        }
+        Ok(reports)
+    }
+
+    /// The same a page at a time. It stops at the end that the first page gave, or it could chase a
+    /// busy vehicle for ever.
+    pub fn pages(&self, session: SessionId, start: Start) -> impl Iterator<Item = Result<Page, Error>> {
+        let (mut next, mut first_end) = (Some(start), None);
+        iter::from_fn(move || {
+            let page = self.page(session, next.take()?.into());
+            if let Ok(page) = &page {
+                let end = *first_end.get_or_insert(page.end);
+                let after = page.reports.last().and_then(|report| report.seq.checked_add(1));
+                next = after.filter(|&after| after < end).map(Start::From);
+            }
+            Some(page)
+        })
+    }
+
+    pub fn page(&self, session: SessionId, query: ReportsQuery) -> Result<Page, Error> {
+        self.call(self.request(Method::GET, &format!("sessions/{session}/reports")).query(&query))
+    }
+
+    /// `None` if the session has never connected, nor been revoked.
+    pub fn summary(&self, session: SessionId) -> Result<Option<Summary>, Error> {
+        self.call(self.request(Method::GET, &format!("sessions/{session}")))
+    }
+
+    pub fn status(&self) -> Result<GroupStatus, Error> {
+        self.call(self.request(Method::GET, "status"))
+    }
+
+    /// This server's copy, which needs no quorum and may lag.
+    pub fn directory(&self) -> Result<PublicDirectory, Error> {
+        self.call(self.request(Method::GET, "directory"))
+    }
+
+    pub fn counters(&self) -> Result<Counters, Error> {
+        self.call(self.request(Method::GET, "counters"))
+    }
+
+    /// A server that is still reading its disk, or whose disk has failed, gives an error that says so.
+    pub fn health(&self) -> Result<Health, Error> {
+        self.call(self.request(Method::GET, "health"))
+    }
+
+    /// Moves every shard to a new key. Choose `id` at random, and repeat with the same until done.
+    pub fn rekey(&self, id: u64) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "rekey").json(&Rekey { id }))
+    }
+
+    /// Replaces every secret. `handshake` must be of the series after the directory's.
+    pub fn rekey_fresh(&self, handshake: &HandshakeSeed) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "rekey/fresh").json(handshake))
+    }
+
+    pub fn revoke(&self, session: SessionId) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, &format!("sessions/{session}/revoke")))
+    }
+
+    /// Moves all reports saved so far from the log into segments.
+    pub fn cut(&self) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "cut"))
+    }
+
+    /// `site` describes the member's site, if it is a new one.
+    pub fn add(&self, id: ServerId, member: Member, site: Option<Site>) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, &format!("servers/{id}")).json(&NewServer { member, site }))
+    }
+
+    /// Moves a server's replicas elsewhere.
+    pub fn drain(&self, id: ServerId) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, &format!("servers/{id}/drain")))
+    }
+
+    /// Declares a server gone for good. It takes effect without a quorum; the wait is for repair.
+    pub fn remove(&self, id: ServerId) -> Result<Progress, Error> {
+        self.call(self.request(Method::DELETE, &format!("servers/{id}")))
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("https://{}/v1/{path}", self.address)).timeout(self.timeout)
+    }
+
+    fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        let address = || self.address.to_string();
+        let (status, body) =
+            request
+                .send()
+                .and_then(|response| Ok((response.status(), response.bytes()?)))
+                .map_err(|error| Error::Unreachable { address: address(), cause: root_cause(&error) })?;
+        if status.is_success() {
+            return serde_json::from_slice(&body)
+                .map_err(|cause| Error::Unreadable { address: address(), cause });
+        }
+        let message = match serde_json::from_slice(&body) {
+            Ok(Problem { refusal: Some(refusal), .. }) => return Err(Error::Refused(refusal)),
+            Ok(Problem { error, .. }) => error,
+            Err(_) => String::from_utf8_lossy(&body).into(),
+        };
+        Err(Error::Rejected { address: address(), status: status.as_u16(), message })
+    }
+}
+
+/// The layers above it each say only that sending failed.
+fn root_cause(mut error: &dyn std::error::Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}

@@ -1,0 +1,42 @@
+//! What one server has done since it started, or since it came back from a failure of its disk.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Counters {
+    /// Acks, handshakes, and dropped input by reason.
+    pub server: server::Counters,
+    pub socket: SocketCounters,
+    pub peers: PeerCounters,
+    pub turns: u64,
+}
+
+/// The vehicles' UDP socket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SocketCounters {
+    pub replies_sent: u64,
+    /// Refused by the kernel: its buffer was full, or there was no route.
+    pub replies_dropped: u64,
+    pub probes: u64,
+    /// Behind a router: dropped for coming from somewhere else.
+    pub not_from_router: u64,
+    /// Behind a router: dropped for having no valid PROXY header.
+    pub bad_proxy_header: u64,
+}
+
+/// Frames between servers. Bytes include length prefixes, but not TLS or file copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerCounters {
+    /// Peers with an open connection right now.
+    pub connected: u64,
+    pub dials: u64,
+    /// Callers that were not servers of this group, or had been removed from it.
+    pub refused: u64,
+    /// Includes the empty frames that only say that a frame arrived.
+    pub messages_sent: u64,
+    pub bytes_sent: u64,
+    pub messages_received: u64,
+    pub bytes_received: u64,
+    /// Never sent, because the peer was too slow or out of reach.
+    pub messages_dropped: u64,
+}
