@@ -68,6 +68,7 @@ impl Socket {
             inner.set_recv_buffer_size(options.buffer_bytes)?;
             inner.set_send_buffer_size(options.buffer_bytes)?;
         }
+        sys::never_fragment_ipv4(inner.as_fd())?;
         if options.packet_info {
             sys::ask_for_packet_info(inner.as_fd(), address)?;
         }

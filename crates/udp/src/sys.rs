@@ -80,6 +80,12 @@ pub fn ask_for_packet_info(socket: BorrowedFd<'_>, family_of: SocketAddr) -> io:
     }
 }
 
+/// Our datagrams are small enough for any path. Promising so spares the kernel a contended counter for
+/// each one's IP identifier, and makes it ignore forged reports of a smaller path MTU.
+pub fn never_fragment_ipv4(socket: BorrowedFd<'_>) -> io::Result<()> {
+    set_option(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)
+}
+
 fn set_option(socket: BorrowedFd<'_>, level: c_int, name: c_int, value: c_int) -> io::Result<()> {
     let value = ptr::from_ref(&value).cast();
     // SAFETY: `value` points to a live `c_int`, which is what each of our options takes.

@@ -53,7 +53,7 @@ pub struct Entry {
 }
 
 /// Where a source's datagrams are headed, if any server there is announced.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Route {
     Site(Site),
