@@ -1,0 +1,136 @@
+//! Where each vehicle is: its source address, and which driver and thread move it.
+//!
+//! Vehicles are lined up by home site and given consecutive addresses, so the router learns two million
+//! homes as one range a site. They are dealt from that line to drivers, and then to each driver's convoys.
+
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    sync::OnceLock,
+};
+
+use router::{Detour, Geography, Home};
+use wire::SessionId;
+use workload::{Vehicle, Workload};
+
+use crate::Slice;
+
+/// Linux takes all of 127.0.0.0/8 for its own, so these are real addresses that need no set-up.
+const FIRST_ADDRESS: u32 = Ipv4Addr::new(127, 128, 0, 0).to_bits();
+
+pub struct Census {
+    line: Vec<Vehicle>,
+    /// By vehicle: its index in `line`.
+    places: Vec<u32>,
+    slice: Slice,
+    convoys: u32,
+    /// By vehicle, once it has had a session.
+    sessions: Vec<OnceLock<SessionId>>,
+}
+
+/// A vehicle's index within its convoy.
+pub type Seat = u32;
+
+impl Census {
+    pub fn new(workload: &Workload, slice: Slice, convoys: u32) -> Self {
+        let mut line: Vec<Vehicle> = (0..workload.vehicle_count()).collect();
+        line.sort_by_cached_key(|&vehicle| workload.home(vehicle));
+        let mut places = vec![0; line.len()];
+        for (place, &vehicle) in (0..).zip(&line) {
+            places[vehicle as usize] = place;
+        }
+        Self { sessions: vec![OnceLock::new(); line.len()], line, places, slice, convoys }
+    }
+
+    pub fn geography(&self, workload: &Workload) -> Geography {
+        let neighbours = self.line.chunk_by(|&a, &b| workload.home(a) == workload.home(b));
+        let homes = neighbours.map(|vehicles| Home {
+            sources: self.address(vehicles[0])..=self.address(vehicles[vehicles.len() - 1]),
+            site: router::Site(workload.home(vehicles[0])),
+        });
+        let sites = || 1..=workload.cluster.sites;
+        let detours =
+            sites().flat_map(|home| sites().map(move |site| (home, site))).map(|(home, site)| Detour {
+                home: router::Site(home),
+                site: router::Site(site),
+                round_trip: workload.cluster.rtt(home, site),
+            });
+        Geography { homes: homes.collect(), detours: detours.collect() }
+    }
+
+    pub fn address(&self, vehicle: Vehicle) -> IpAddr {
+        Ipv4Addr::from_bits(FIRST_ADDRESS + self.places[vehicle as usize]).into()
+    }
+
+    /// A convoy's vehicles and their addresses, by seat.
+    pub fn convoy(&self, convoy: u32) -> impl Iterator<Item = (Vehicle, IpAddr)> {
+        let dealt = self.line.iter().skip(self.first_place(convoy) as usize).step_by(self.stride() as usize);
+        dealt.map(|&vehicle| (vehicle, self.address(vehicle)))
+    }
+
+    pub fn is_ours(&self, vehicle: Vehicle) -> bool {
+        self.places[vehicle as usize] % self.slice.of == self.slice.index
+    }
+
+    /// `None` if the address is not one of this convoy's.
+    pub fn seat(&self, convoy: u32, address: IpAddr) -> Option<Seat> {
+        let IpAddr::V4(address) = address else { return None };
+        let place = address.to_bits().wrapping_sub(FIRST_ADDRESS);
+        let is_member =
+            (place as usize) < self.line.len() && place % self.stride() == self.first_place(convoy);
+        is_member.then(|| place / self.stride())
+    }
+
+    fn first_place(&self, convoy: u32) -> u32 {
+        convoy * self.slice.of + self.slice.index
+    }
+
+    fn stride(&self) -> u32 {
+        self.convoys * self.slice.of
+    }
+
+    pub fn session(&self, vehicle: Vehicle) -> &OnceLock<SessionId> {
+        &self.sessions[vehicle as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn workload() -> Workload {
+        let text = "name = 'a'\nseed = 1\nduration_s = 1\ngroup = [{ name = 'vans', count = 500, period_s = 1 }]\n\
+                    cluster = { sites = 5, servers_per_site = 1, site_weights = [3, 0, 1] }";
+        Workload::parse(text).unwrap()
+    }
+
+    #[test]
+    fn drivers_with_different_numbers_of_threads_share_out_every_vehicle_once() {
+        let workload = workload();
+        let mut driven = Vec::new();
+        for (slice, convoys) in [("1/3", 1), ("2/3", 4), ("3/3", 7)] {
+            let census = Census::new(&workload, slice.parse().unwrap(), convoys);
+            for convoy in 0..convoys {
+                for (seat, (vehicle, address)) in (0..).zip(census.convoy(convoy)) {
+                    let seats =
+                        (0..convoys).filter_map(|convoy| Some((convoy, census.seat(convoy, address)?)));
+                    assert_eq!(Vec::from_iter(seats), [(convoy, seat)]);
+                    assert!(census.is_ours(vehicle));
+                    driven.push(vehicle);
+                }
+            }
+        }
+        driven.sort_unstable();
+        assert_eq!(driven, Vec::from_iter(0..500));
+    }
+
+    #[test]
+    fn the_router_learns_every_vehicle_s_exact_home() {
+        let workload = workload();
+        let census = Census::new(&workload, Slice::WHOLE, 1);
+        let homes = census.geography(&workload).homes;
+        for vehicle in 0..500 {
+            let sites = homes.iter().filter(|home| home.sources.contains(&census.address(vehicle)));
+            assert_eq!(Vec::from_iter(sites.map(|home| home.site.0)), [workload.home(vehicle)]);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Performs the events that befall vehicles one by one.
+//!
+//! A `flap` is the router's doing. A `clock` event has nothing to act on: the library is given monotonic
+//! time as an argument, and reads no wall clock.
+
+use std::io;
+
+use check::record::{Seen, Time};
+use workload::{Action, Event, Newest, Phase, Step, Target};
+
+use super::Convoy;
+use crate::census::Seat;
+
+pub fn befalls_vehicles(event: &Event) -> bool {
+    matches!(
+        event.action,
+        Action::Link(_) | Action::Rebind | Action::Offline { .. } | Action::Reboot | Action::Pace { .. }
+    )
+}
+
+impl Convoy<'_> {
+    pub(super) fn take(&mut self, step: Step, zero: Time) -> io::Result<()> {
+        let (Target::Vehicle(vehicle), census) = (step.target, &self.world.census) else { return Ok(()) };
+        let Some(seat) = census.seat(self.number, census.address(vehicle)) else { return Ok(()) };
+        let at = zero + step.at;
+        self.catch_up(seat, at);
+
+        let member = &mut self.members[seat as usize];
+        match self.world.timeline.event_of(step.run).action {
+            Action::Link(settings) => {
+                let link = settings.over(self.world.workload.link);
+                apply(step, link, &mut member.events.get_or_insert_default().link);
+            }
+            Action::Pace { factor } => {
+                let pace = &mut member.events.get_or_insert_default().pace;
+                apply(step, factor, pace);
+                member.schedule.set_pace(pace.current().copied().unwrap_or(1.0), step.at);
+            }
+            Action::Offline { backlog } => self.go_or_return(seat, step, backlog, at)?,
+            Action::Rebind => self.rebind(seat)?,
+            Action::Reboot => self.reboot(seat, at)?,
+            ref other => unreachable!("{other:?} does not befall vehicles"),
+        }
+        self.set_alarm(seat);
+        Ok(())
+    }
+
+    fn go_or_return(&mut self, seat: Seat, step: Step, backlog: u32, at: Time) -> io::Result<()> {
+        let member = &mut self.members[seat as usize];
+        let (was_offline, has_started) = (member.is_offline(), member.starts.is_none());
+        apply(step, (), &mut member.events.get_or_insert_default().offline);
+        match (was_offline, member.is_offline()) {
+            (false, true) => self.record.vehicle(at, member.number, &Seen::Offline),
+            (true, false) => {
+                self.record.vehicle(at, member.number, &Seen::Online);
+                self.rebind(seat)?;
+            }
+            _ => {}
+        }
+        if step.phase == Phase::Undo && has_started {
+            (0..backlog).for_each(|_| self.make_report(seat, at));
+        }
+        Ok(())
+    }
+
+    fn rebind(&mut self, seat: Seat) -> io::Result<()> {
+        let binding = &mut self.members[seat as usize].binding;
+        *binding = binding.next();
+        self.ports.open(*binding)
+    }
+
+    fn reboot(&mut self, seat: Seat, at: Time) -> io::Result<()> {
+        // A reboot consumes the vehicle, so it leaves its seat for a moment.
+        let member = self.members.swap_remove(seat as usize).rebooted();
+        self.record.vehicle(at, member.number, &Seen::Rebooted);
+        let last = self.members.len();
+        self.members.push(member);
+        self.members.swap(seat as usize, last);
+        self.rebind(seat)
+    }
+}
+
+fn apply<T>(step: Step, effect: T, active: &mut Newest<T>) {
+    match step.phase {
+        Phase::Begin => active.begin(step.run, effect),
+        _ => active.undo(step.run),
+    }
+}

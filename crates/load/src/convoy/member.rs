@@ -1,0 +1,72 @@
+//! One emulated vehicle: the real library, and the circumstances that it is in.
+
+use std::{net::IpAddr, time::Duration};
+
+use wire::Credentials;
+use workload::{Link, Newest, Workload};
+
+use crate::{
+    link::Binding,
+    outbox::CountingOutbox,
+    schedule::{self, Schedule},
+    witness::Witness,
+};
+
+pub struct Member<'a> {
+    pub number: workload::Vehicle,
+    pub vehicle: vehicle::Vehicle<CountingOutbox<'a>>,
+    pub address: IpAddr,
+    pub binding: Binding,
+    /// When it starts, until it has.
+    pub starts: Option<Duration>,
+    pub has_connected: bool,
+    pub schedule: Schedule,
+    pub witness: Witness,
+    /// Most vehicles never meet one.
+    pub events: Option<Box<ActiveEvents>>,
+}
+
+#[derive(Default)]
+pub struct ActiveEvents {
+    pub link: Newest<Link>,
+    pub pace: Newest<f64>,
+    pub offline: Newest<()>,
+}
+
+impl<'a> Member<'a> {
+    pub fn new(
+        workload: &'a Workload,
+        number: workload::Vehicle,
+        address: IpAddr,
+        credentials: Credentials,
+    ) -> Self {
+        Self {
+            number,
+            vehicle: vehicle::Vehicle::new(credentials, CountingOutbox::new(workload, number)),
+            address,
+            binding: Binding::default(),
+            starts: schedule::start(workload, number),
+            has_connected: false,
+            schedule: Schedule::new(workload, number),
+            witness: Witness::default(),
+            events: None,
+        }
+    }
+
+    pub fn link<'b>(&'b self, workload: &'b Workload) -> &'b Link {
+        self.events.as_ref().and_then(|events| events.link.current()).unwrap_or(&workload.link)
+    }
+
+    pub fn is_offline(&self) -> bool {
+        self.events.as_ref().is_some_and(|events| events.offline.current().is_some())
+    }
+
+    pub fn rebooted(self) -> Self {
+        let (credentials, outbox) = self.vehicle.into_parts();
+        let mut vehicle = vehicle::Vehicle::new(credentials, outbox);
+        if self.starts.is_none() {
+            vehicle.connect();
+        }
+        Self { vehicle, ..self }
+    }
+}

@@ -1,0 +1,165 @@
+//! A report's way through a convoy: it falls due, is sent across the link, and its ack comes back.
+
+use std::time::Duration;
+
+use check::record::{Datagram, Key, Packet, Seen, Time};
+use vehicle::{Event, Sent, Transmit};
+use wire::{MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES};
+
+use super::Convoy;
+use crate::{
+    census::Seat,
+    link::{Binding, Fate, Way},
+};
+
+impl Convoy<'_> {
+    pub(super) fn on_alarm(&mut self, seat: Seat) {
+        let now = Time::now();
+        self.catch_up(seat, now);
+        self.transmit(seat, now);
+    }
+
+    pub(super) fn set_alarm(&mut self, seat: Seat) {
+        let member = &self.members[seat as usize];
+        let scheduled = member.starts.or_else(|| member.schedule.next(self.world.workload));
+        let scheduled = self.zero.zip(scheduled).map(|(zero, at)| zero + at);
+        // `Time` counts whole microseconds, and to round down would wake the vehicle too soon.
+        let deadline = member.vehicle.next_deadline().map(|at| self.origin + at + Duration::from_micros(1));
+        self.wheel.set(seat, scheduled.into_iter().chain(deadline).min());
+    }
+
+    /// Starts the vehicle, and gives it its reports, as far as its schedule has got by `until`.
+    pub(super) fn catch_up(&mut self, seat: Seat, until: Time) {
+        let (Some(zero), workload) = (self.zero, self.world.workload) else { return };
+        let member = &mut self.members[seat as usize];
+        if member.starts.take_if(|starts| zero + *starts <= until).is_some() {
+            member.vehicle.connect();
+        }
+        while let member = &mut self.members[seat as usize]
+            && let Some(due) = member.schedule.next(workload).map(|at| zero + at).filter(|&due| due <= until)
+        {
+            member.schedule.advance(workload, member.number);
+            self.make_report(seat, due);
+        }
+    }
+
+    pub(super) fn make_report(&mut self, seat: Seat, due: Time) {
+        let member = &mut self.members[seat as usize];
+        let (counter, buffer) = (member.vehicle.outbox().counters().end, &mut [0; MAX_REPORT_BYTES]);
+        let report = self.world.workload.payload(member.number, counter, buffer);
+        member.vehicle.push(report).expect("a workload's report fits, and the outbox is never full");
+
+        let lag = Time::now().since(due);
+        self.record.vehicle(due, member.number, &Seen::Due { lag_us: micros(lag) });
+        self.tally.worst_lag = self.tally.worst_lag.max(lag);
+        self.tally.due += 1;
+        self.unacknowledged += 1;
+    }
+
+    fn transmit(&mut self, seat: Seat, now: Time) {
+        let buffer = &mut [0; MAX_DATAGRAM_BYTES];
+        while let vehicle = &mut self.members[seat as usize].vehicle
+            && let Some(Transmit { len, sent }) =
+                vehicle.poll_transmit(now.since(self.origin), &mut self.entropy, buffer)
+        {
+            self.send(seat, sent, &buffer[..len], now);
+        }
+        self.set_alarm(seat);
+    }
+
+    fn send(&mut self, seat: Seat, sent: Sent, datagram: &[u8], now: Time) {
+        let member = &self.members[seat as usize];
+        let way = Way::ToRouter { from: member.address, binding: member.binding };
+        let fate = self.cross_link(seat, way, datagram, now);
+
+        let elapsed = self.elapsed(now);
+        let member = &mut self.members[seat as usize];
+        let bytes = datagram.len() as u16;
+        let (seen, ack_key) = match sent {
+            Sent::Hello => (Seen::Hello { bytes }, None),
+            Sent::Packet { header, reports } => {
+                let packet = Packet {
+                    key: Key::new(header.epoch, header.ticket),
+                    number: header.packet_number,
+                    first_seq: reports.first,
+                    reports: reports.count,
+                    bytes,
+                    transit_us: micros(fate.delays().min().unwrap_or_default()),
+                };
+                let secret = || member.vehicle.ack_key(&header).expect("it has just used this key").clone();
+                (Seen::Sent(packet), Some(member.witness.on_packet(&header, datagram, secret)))
+            }
+        };
+        self.record.vehicle(now, member.number, &seen);
+        self.attackers.overhear(elapsed, member.number, datagram, ack_key);
+    }
+
+    /// A server's datagram has come from the router, to the far end of the link.
+    pub(super) fn on_reply(&mut self, datagram: udp::Datagram<'_>, binding: Binding) {
+        let from_router = datagram.to.filter(|_| datagram.from == self.world.router);
+        let Some(seat) = from_router.and_then(|to| self.world.census.seat(self.number, to)) else { return };
+        let (member, now) = (&self.members[seat as usize], Time::now());
+        let seen = Seen::Reply(Datagram::new(datagram.bytes), member.witness.read(datagram.bytes));
+        self.record.vehicle(now, member.number, &seen);
+        self.cross_link(seat, Way::ToVehicle { seat, binding }, datagram.bytes, now);
+    }
+
+    fn cross_link(&mut self, seat: Seat, way: Way, datagram: &[u8], now: Time) -> Fate {
+        let member = &self.members[seat as usize];
+        if member.is_offline() {
+            return Fate::default();
+        }
+        let fate = Fate::draw(member.link(self.world.workload), &mut self.chance);
+        if fate.delays().next().is_none() {
+            self.record.vehicle(now, member.number, &Seen::Lost);
+        }
+        for delay in fate.delays() {
+            if delay.is_zero() {
+                self.arrive(way, datagram);
+            } else {
+                self.in_flight.push(now + delay, way, datagram);
+            }
+        }
+        fate
+    }
+
+    pub(super) fn arrive(&mut self, way: Way, datagram: &[u8]) {
+        match way {
+            Way::ToRouter { from, binding } => self.ports.push(from, binding, datagram),
+            Way::ToVehicle { seat, binding } => {
+                let member = &self.members[seat as usize];
+                if member.binding == binding && !member.is_offline() {
+                    self.deliver(seat, datagram);
+                }
+            }
+        }
+    }
+
+    fn deliver(&mut self, seat: Seat, datagram: &[u8]) {
+        let (member, now) = (&mut self.members[seat as usize], Time::now());
+        let event = member.vehicle.handle_datagram(now.since(self.origin), &mut self.entropy, datagram);
+        match event.expect("the outbox cannot fail") {
+            Event::Welcomed { .. } => {
+                self.record.vehicle(now, member.number, &Seen::Welcomed);
+                self.tally.handshakes += 1;
+            }
+            Event::Acked(acked) if !acked.released.is_empty() => {
+                let reports = member.vehicle.outbox().counters().start;
+                self.record.vehicle(now, member.number, &Seen::Acked { reports });
+                self.tally.acked += acked.released.end - acked.released.start;
+                self.unacknowledged -= acked.released.end - acked.released.start;
+            }
+            _ => {}
+        }
+        if !member.has_connected && member.vehicle.is_connected() {
+            member.has_connected = true;
+            self.world.census.session(member.number).get_or_init(|| member.vehicle.session());
+            self.connected += 1;
+        }
+        self.transmit(seat, now);
+    }
+}
+
+fn micros(duration: Duration) -> u32 {
+    duration.as_micros().try_into().unwrap_or(u32::MAX)
+}

@@ -1,0 +1,27 @@
+//! Drives a workload's vehicles, attackers and readers against a running group, and records what they see.
+//!
+//! [`Fleet::prepare`] enrols the vehicles and shakes hands, [`Fleet::run`] plays the workload from its
+//! time 0 to the end of the drain, and [`Drained::audit`] reads sessions back. Each blocks, while a
+//! [`Remote`] watches from another thread. Events that befall servers are the caller's to perform.
+//!
+//! The vehicles are the real library. Each sends from a loopback address of its own to a router on this
+//! machine, so several machines need only the same files and the same time 0.
+
+mod attack;
+mod census;
+mod convoy;
+mod draws;
+mod flaps;
+mod fleet;
+mod link;
+mod outbox;
+mod queries;
+mod remote;
+mod schedule;
+mod setup;
+mod wheel;
+mod witness;
+
+pub use fleet::{Drained, Fleet};
+pub use remote::{Phase, Progress, Remote};
+pub use setup::{Error, Server, Setup, Slice};

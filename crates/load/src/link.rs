@@ -1,0 +1,152 @@
+//! The network between a convoy's vehicles and the router: sockets, and the delays and losses before them.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    time::Duration,
+};
+
+use check::record::Time;
+use rand::{Rng, rngs::SmallRng};
+use udp::{Incoming, Options, Outgoing, Socket};
+use workload::Link;
+
+use crate::census::Seat;
+
+/// A rebound vehicle keeps its IP address and takes the next of this many ports, as behind a NAT.
+const PORTS: u8 = 32;
+/// A second of a convoy's traffic at 15 times the fleet's load, each way. The link drops any more.
+const MAX_IN_FLIGHT: usize = 1 << 20;
+
+/// Which port a vehicle is on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Binding(u8);
+
+impl Binding {
+    pub fn next(self) -> Self {
+        Self((self.0 + 1) % PORTS)
+    }
+}
+
+/// The delay of each copy of a datagram that arrives: none if it is lost, two if it is duplicated.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Fate([Option<Duration>; 2]);
+
+impl Fate {
+    pub fn draw(link: &Link, rng: &mut SmallRng) -> Self {
+        if rng.random::<f64>() < link.loss {
+            return Self::default();
+        }
+        let is_duplicated = rng.random::<f64>() < link.duplicate;
+        let mut delay = || {
+            let held = if rng.random::<f64>() < link.reorder { link.reorder_delay } else { Duration::ZERO };
+            let jitter = if link.jitter.is_zero() { link.jitter } else { link.jitter.mul_f64(rng.random()) };
+            link.rtt / 2 + jitter + held
+        };
+        Self([Some(delay()), is_duplicated.then(delay)])
+    }
+
+    pub fn delays(self) -> impl Iterator<Item = Duration> {
+        self.0.into_iter().flatten()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Way {
+    ToRouter { from: IpAddr, binding: Binding },
+    ToVehicle { seat: Seat, binding: Binding },
+}
+
+/// Datagrams that the link is holding.
+#[derive(Default)]
+pub struct InFlight {
+    /// By time of arrival, then by order of departure.
+    datagrams: BTreeMap<(Time, u64), (Way, Vec<u8>)>,
+    departures: u64,
+}
+
+impl InFlight {
+    pub fn push(&mut self, arrives: Time, way: Way, bytes: &[u8]) {
+        if self.datagrams.len() < MAX_IN_FLIGHT {
+            self.departures += 1;
+            self.datagrams.insert((arrives, self.departures), (way, bytes.to_vec()));
+        }
+    }
+
+    pub fn pop(&mut self, now: Time) -> Option<(Way, Vec<u8>)> {
+        self.datagrams.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+    }
+}
+
+/// One socket for each binding in use. Each serves all of a convoy's addresses, through packet info.
+pub struct Ports {
+    router: SocketAddr,
+    sockets: Vec<(Socket, Outgoing)>,
+}
+
+impl Ports {
+    pub fn new(router: SocketAddr) -> io::Result<Self> {
+        let mut ports = Self { router, sockets: Vec::new() };
+        ports.open(Binding::default())?;
+        Ok(ports)
+    }
+
+    pub fn open(&mut self, binding: Binding) -> io::Result<()> {
+        while self.sockets.len() <= binding.0.into() {
+            let options = Options { packet_info: true, loopback_only: true, ..Options::default() };
+            self.sockets
+                .push((Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), options)?, Outgoing::default()));
+        }
+        Ok(())
+    }
+
+    pub fn bindings(&self) -> impl Iterator<Item = Binding> + use<> {
+        (0..self.sockets.len() as u8).map(Binding)
+    }
+
+    pub fn push(&mut self, from: IpAddr, binding: Binding, bytes: &[u8]) {
+        self.sockets[usize::from(binding.0)].1.push(self.router, Some(from), &[bytes]);
+    }
+
+    pub fn flush(&mut self) {
+        for (socket, outgoing) in &mut self.sockets {
+            socket.send(outgoing);
+        }
+    }
+
+    pub fn receive(&self, binding: Binding, incoming: &mut Incoming) -> io::Result<usize> {
+        self.sockets[usize::from(binding.0)].0.receive(incoming)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn each_setting_has_its_share_of_datagrams() {
+        let ms = Duration::from_millis;
+        let link = Link {
+            rtt: ms(40),
+            jitter: ms(10),
+            loss: 0.2,
+            duplicate: 0.5,
+            reorder: 0.25,
+            reorder_delay: ms(200),
+        };
+        let mut rng = SmallRng::seed_from_u64(1);
+        let fates: Vec<_> = (0..100_000).map(|_| Fate::draw(&link, &mut rng)).collect();
+        let thousands = |count: usize| (count + 500) / 1000;
+
+        let with_copies =
+            |copies| thousands(fates.iter().filter(|fate| fate.delays().count() == copies).count());
+        assert_eq!([0, 1, 2].map(with_copies), [20, 40, 40]);
+        let delays = || fates.iter().flat_map(|fate| fate.delays());
+        let from =
+            |start| thousands(delays().filter(|delay| (ms(start)..ms(start + 5)).contains(delay)).count());
+        assert_eq!([20, 25, 220, 225].map(from), [45, 45, 15, 15]);
+    }
+}

@@ -1,0 +1,76 @@
+//! What the caller supplies, and what can go wrong.
+
+use std::{io, net::SocketAddr, path::Path, str::FromStr};
+
+use wire::Credentials;
+use workload::{ServerName, Site, Timeline, Vehicle, Workload};
+
+use crate::Remote;
+
+pub struct Setup<'a> {
+    pub workload: &'a Workload,
+    pub timeline: &'a Timeline,
+    pub slice: Slice,
+    /// The control address of a router on this machine. It is told of any of `servers` that it lacks.
+    pub router_control: SocketAddr,
+    pub servers: Vec<Server>,
+    /// Makes the credentials of a vehicle whose home is this site. Called from many threads at once.
+    pub enroll: &'a (dyn Fn(Vehicle, Site) -> Credentials + Sync),
+    /// Where the record goes.
+    pub record: &'a Path,
+    pub remote: Remote,
+}
+
+#[derive(Clone)]
+pub struct Server {
+    pub name: ServerName,
+    /// Where it takes datagrams from routers, and so from attackers.
+    pub vehicles: SocketAddr,
+    /// A client of its API, allowed to read.
+    pub api: api::Client,
+}
+
+/// One driver's even share of the vehicles, and of their queries and attacks. Written `2/8`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slice {
+    /// From 0.
+    pub(crate) index: u32,
+    pub(crate) of: u32,
+}
+
+impl Slice {
+    pub const WHOLE: Self = Self { index: 0, of: 1 };
+}
+
+impl FromStr for Slice {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split_once('/').map(|(nth, of)| (nth.parse::<u16>(), of.parse::<u16>())) {
+            Some((Ok(nth @ 1..), Ok(of))) if nth <= of => {
+                Ok(Self { index: u32::from(nth) - 1, of: of.into() })
+            }
+            _ => Err("a slice is written like 2/8, for the second of eight drivers"),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("interrupted")]
+    Interrupted,
+    #[error(transparent)]
+    Router(#[from] router::ControlError),
+    #[error(
+        "the router listens on {0}, but emulated vehicles send from loopback addresses; \
+         run a router on this machine that listens on 127.0.0.1"
+    )]
+    RouterNotLocal(SocketAddr),
+    #[error(
+        "no handshake has finished for {seconds} s; \
+         see `wrenfield status`, and that the router lists this group's servers"
+    )]
+    NoHandshakes { seconds: u64 },
+    #[error(transparent)]
+    System(#[from] io::Error),
+}
