@@ -49,6 +49,11 @@ impl Command {
     }
 }
 
+/// The bytes that the application proposed, unless the entry is one of replication's own.
+pub fn proposal_in(entry: &Entry) -> Option<&[u8]> {
+    (Kind::of(entry)? == Kind::Application).then_some(&entry.data)
+}
+
 fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("plain data always serializes").into()
 }

@@ -30,6 +30,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use checkpoint::Checkpointed;
+pub use command::proposal_in;
 pub use disk::{Discard, Entry, HardState, LogWrite, SavedLog};
 pub use message::{Malformed, Message};
 pub use replica::{Event, FollowerStatus, Output, Replica, Setup, Status};

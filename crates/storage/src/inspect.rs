@@ -1,0 +1,52 @@
+//! What a stopped server's disk really holds, worked out from the reports' own bytes.
+
+use std::{collections::HashMap, path::Path};
+
+use directory::LogId;
+use history::Report;
+use wire::{Position, SessionId};
+
+use crate::{Failure, OpenError, data_dir, jobs::reports_in, log::Log};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inspection {
+    /// Sorted. Each position ends the session's unbroken run from its first report, through the
+    /// segments and then the log, whose last entries may never have been committed.
+    pub sessions: Vec<(SessionId, Position)>,
+    pub history_bytes: u64,
+    pub history_reports: u64,
+}
+
+/// Changes nothing, and takes no checkpoint's word for anything. Damage is an error, bar a torn log.
+pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
+    let _lock = data_dir::lock_for_reading(path)?;
+    let mut inspection = Inspection::default();
+    let mut positions = HashMap::<SessionId, Position>::new();
+    let mut follow = |report: Report<&[u8]>| {
+        let position = positions.entry(report.session).or_default();
+        if report.seq == position.next {
+            *position = position.after(report.payload);
+        }
+    };
+    for log in data_dir::replica_folders(path)? {
+        let LogId::Shard(shard) = log else { continue };
+        let scanned = history::scan(&data_dir::replica_folder(path, log), shard, |report| {
+            inspection.history_reports += 1;
+            follow(report);
+        });
+        inspection.history_bytes += scanned.map_err(Failure::from)?;
+    }
+    for (log, saved) in Log::peek(&data_dir::log_folder(path))? {
+        if log != LogId::Control {
+            saved
+                .entries
+                .iter()
+                .filter_map(replication::proposal_in)
+                .flat_map(reports_in)
+                .for_each(&mut follow);
+        }
+    }
+    inspection.sessions = positions.into_iter().collect();
+    inspection.sessions.sort_unstable_by_key(|(session, _)| *session);
+    Ok(inspection)
+}

@@ -1,0 +1,180 @@
+//! Carries out the server's jobs.
+//!
+//! Jobs that must keep their order share a *lane*, which has a thread only while it has work. So a
+//! long copy of one shard delays no other's cut, and an idle server has few threads. Reads are many
+//! and short, and have threads of their own.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::{Arc, Mutex, mpsc},
+};
+
+use bytes::Bytes;
+use context::GroupTime;
+use directory::LogId;
+use server::{Checkpoint, Done, Job, Report};
+use wire::{SessionId, ShardId};
+
+use crate::{Failure, Threads, copy, lock, replica::Replica, sealed, shared::Shared};
+
+const READ_THREADS: usize = 2;
+/// Over a second's work. Further reads fail at once, and the server may ask another replica.
+const MOST_READS_WAITING: usize = 1024;
+/// One pass over the segments: a full page of 64-byte reports, and 4 MiB of the longest.
+const READ_BATCH_REPORTS: u64 = 4096;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lane {
+    Log(LogId),
+    Directory,
+}
+
+/// The lanes that have a thread. They are short: the server waits for a log's cut or fetch before it
+/// asks for another, and only the newest directory waits.
+type Lanes = Mutex<BTreeMap<Lane, VecDeque<Job>>>;
+
+pub struct Jobs {
+    shared: Arc<Shared>,
+    lanes: Arc<Lanes>,
+    /// Dropped before `threads`, which is what ends the readers.
+    reads: mpsc::SyncSender<Job>,
+    threads: Mutex<Threads>,
+}
+
+impl Jobs {
+    pub fn start(shared: &Arc<Shared>) -> Self {
+        let (reads, waiting) = mpsc::sync_channel(MOST_READS_WAITING);
+        let waiting = Arc::new(Mutex::new(waiting));
+        let mut threads = Threads::default();
+        for _ in 0..READ_THREADS {
+            let (shared, waiting) = (shared.clone(), waiting.clone());
+            threads.spawn("read", move || work(&shared, || lock(&waiting).recv().ok()));
+        }
+        Self { shared: shared.clone(), lanes: Arc::default(), reads, threads: Mutex::new(threads) }
+    }
+
+    pub fn submit(&self, job: Job) {
+        match job {
+            Job::Read { id, .. } => {
+                if self.reads.try_send(job).is_err() {
+                    self.shared.done(Done::Read { id, reports: None });
+                }
+            }
+            Job::Cut { log, .. } | Job::Fetch { log, .. } => self.queue(Lane::Log(log), job),
+            Job::Discard { log } => {
+                // A fetch ahead of it in the lane might otherwise run for hours, to no purpose.
+                self.shared.replica(log).inspect(|replica| replica.retire());
+                self.queue(Lane::Log(log), job);
+            }
+            Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
+        }
+    }
+
+    fn queue(&self, lane: Lane, job: Job) {
+        let mut lanes = lock(&self.lanes);
+        if let Some(waiting) = lanes.get_mut(&lane) {
+            if lane == Lane::Directory {
+                waiting.clear();
+            }
+            waiting.push_back(job);
+            return;
+        }
+        lanes.insert(lane, VecDeque::from([job]));
+        let (shared, lanes) = (self.shared.clone(), self.lanes.clone());
+        lock(&self.threads).spawn("job", move || work(&shared, || next_in_lane(&lanes, lane)));
+    }
+}
+
+fn next_in_lane(lanes: &Lanes, lane: Lane) -> Option<Job> {
+    let mut lanes = lock(lanes);
+    let job = lanes.get_mut(&lane)?.pop_front();
+    if job.is_none() {
+        lanes.remove(&lane);
+    }
+    job
+}
+
+fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>) {
+    while let Some(job) = next().filter(|_| !shared.is_stopped()) {
+        match carry_out(shared, job) {
+            Ok(Some(done)) => shared.done(done),
+            Ok(None) => {}
+            Err(failure) => shared.fail(failure),
+        }
+    }
+}
+
+fn carry_out(shared: &Shared, job: Job) -> Result<Option<Done>, Failure> {
+    let replica = |log| match shared.replica(log) {
+        Some(replica) => Ok(replica),
+        None => Replica::open(shared.data_dir.path(), log).map(|replica| shared.add_replica(replica)),
+    };
+    Ok(match job {
+        Job::Cut { log, entries, checkpoint } => {
+            let done = Done::Cut { log, at: checkpoint.at.clone(), cuts: checkpoint.cuts };
+            cut(&*replica(log)?, &entries, checkpoint)?;
+            shared.wake_upkeep();
+            Some(done)
+        }
+        Job::Fetch { log, from } => {
+            Some(Done::Fetched { log, checkpoint: copy::fetch(shared, &*replica(log)?, from)? })
+        }
+        Job::Read { id, shard, session, seqs, most_bytes } => {
+            Some(Done::Read { id, reports: read(shared, shard, session, seqs, most_bytes) })
+        }
+        Job::Discard { log } => {
+            shared.remove_replica(log).map_or(Ok(()), |replica| replica.delete()).map(|()| None)?
+        }
+        Job::SaveDirectory(directory) => {
+            sealed::save(&shared.data_dir.directory_file(), &directory).map(|()| None)?
+        }
+    })
+}
+
+/// A crash between the two writes leaves a segment that the replayed cut will find already there.
+fn cut(replica: &Replica, entries: &[Bytes], checkpoint: Checkpoint) -> Result<(), Failure> {
+    if let (Some(history), Some(cut)) = (&replica.history, checkpoint.cuts.checked_sub(1))
+        && !history.missing(cut..checkpoint.cuts).is_empty()
+    {
+        history.write_cut(cut, entries.iter().flat_map(|entry| reports_in(entry)))?;
+    }
+    replica.save_checkpoint(checkpoint)
+}
+
+pub fn reports_in(entry: &[u8]) -> impl Iterator<Item = history::Report<&[u8]>> {
+    server::reports_in(entry).map(|report| history::Report {
+        session: report.session,
+        seq: report.seq,
+        received_ms: report.received.0,
+        payload: report.payload,
+    })
+}
+
+fn read(
+    shared: &Shared,
+    shard: ShardId,
+    session: SessionId,
+    mut seqs: Range<u64>,
+    most_bytes: usize,
+) -> Option<Vec<Report>> {
+    let replica = shared.replica(LogId::Shard(shard))?;
+    let (_held, history) = (replica.hold()?, replica.history.as_ref()?);
+    let (mut reports, mut bytes) = (Vec::new(), 0);
+    while !seqs.is_empty() {
+        let batch = seqs.start..seqs.end.min(seqs.start.saturating_add(READ_BATCH_REPORTS));
+        seqs.start = batch.end;
+        for report in history.read(session, batch).map_err(|error| shared.put_up_with(error)).ok()? {
+            bytes += report.payload.len();
+            reports.push(Report {
+                seq: report.seq,
+                received: GroupTime(report.received_ms),
+                payload: report.payload,
+            });
+            if bytes >= most_bytes {
+                return Some(reports);
+            }
+        }
+    }
+    Some(reports)
+}

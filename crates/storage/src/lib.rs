@@ -1,0 +1,164 @@
+//! Everything that a server keeps on disk, and the threads that keep it.
+//!
+//! ```text
+//! wrenfield-v1.group-….server-7   an empty file, whose name says whose folder this is
+//! directory                       the group's directory, as last heard
+//! log/                            the write-ahead log, shared by all replicas
+//! control/checkpoint
+//! shards/12/checkpoint
+//! shards/12/*.parquet             that shard's history
+//! ```
+//!
+//! [`Storage`] takes the server's log batches and jobs and answers with [`Event`]s. It deals with
+//! damage itself: a bad file is set aside as `*.damaged`, and what it held comes back from peers, as
+//! it would after a restart on an old disk. A disk that will not write is a [`Failure`].
+
+mod copy;
+mod data_dir;
+mod error;
+mod inspect;
+mod jobs;
+mod log;
+mod replica;
+mod sealed;
+mod shared;
+mod status;
+mod throttle;
+mod upkeep;
+
+use std::{
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard},
+    thread::{self, JoinHandle},
+};
+
+pub use copy::{CopySource, Dial, Stream};
+pub use data_dir::DataDir;
+use directory::Directory;
+pub use error::{Failure, OpenError};
+use history::NewFile;
+pub use inspect::{Inspection, inspect};
+use server::{Done, Job, LogBatch, Saved, SavedReplica};
+pub use status::{CopyProgress, ReplicaStatus, Status};
+
+use crate::{
+    jobs::Jobs,
+    log::{Log, LogWriter},
+    replica::Replica,
+    shared::Shared,
+};
+
+pub enum Event {
+    Done(Done),
+    /// The last event. Drop the [`Storage`], and open it again once [`DataDir::has_room`].
+    Failed(Failure),
+}
+
+/// A server's disk. No method waits for it. Dropping this finishes the log's writes, abandons other
+/// work and joins every thread.
+pub struct Storage {
+    shared: Arc<Shared>,
+    log: LogWriter,
+    jobs: Jobs,
+    _upkeep: Threads,
+}
+
+impl Storage {
+    /// Recovers what the disk holds. `copy_bytes_per_s` limits all copies together, in each direction,
+    /// and must be well above the rate at which this server's shards grow. `notify` is called on any thread, and must not block.
+    pub fn open(
+        data_dir: &DataDir,
+        copy_bytes_per_s: u64,
+        dial: Dial,
+        notify: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<(Self, Saved), OpenError> {
+        NewFile::sweep(data_dir.path())?;
+        data_dir.check_room()?;
+        let shared = Arc::new(Shared::new(
+            data_dir.clone(),
+            copy::Limits::new(copy_bytes_per_s),
+            dial,
+            Box::new(notify),
+        ));
+        let mut saved = Saved { directory: sealed::load(&data_dir.directory_file())?, ..Saved::default() };
+        for id in data_dir::replica_folders(data_dir.path())? {
+            let replica = Replica::open(data_dir.path(), id)?;
+            saved
+                .replicas
+                .insert(id, SavedReplica { checkpoint: replica.checkpoint(), ..Default::default() });
+            shared.add_replica(replica);
+        }
+        let log = Log::recover(&data_dir::log_folder(data_dir.path()), &mut saved.replicas)?;
+        let storage = Self {
+            log: LogWriter::start(log, &shared),
+            jobs: Jobs::start(&shared),
+            _upkeep: upkeep::start(&shared),
+            shared,
+        };
+        Ok((storage, saved))
+    }
+
+    pub fn write(&self, batch: LogBatch) {
+        self.log.write(batch);
+    }
+
+    pub fn submit(&self, job: Job) {
+        self.jobs.submit(job);
+    }
+
+    /// Says who holds each log, and so whom to copy from.
+    pub fn set_directory(&self, directory: Arc<Directory>) {
+        self.shared.set_directory(directory);
+    }
+
+    pub fn copy_source(&self) -> CopySource {
+        CopySource::new(&self.shared)
+    }
+
+    pub fn status(&self) -> Status {
+        Status::of(&self.shared)
+    }
+}
+
+impl Drop for Storage {
+    fn drop(&mut self) {
+        self.shared.stop();
+    }
+}
+
+/// Threads that are joined on drop.
+#[derive(Default)]
+struct Threads(Vec<JoinHandle<()>>);
+
+impl Threads {
+    fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) {
+        self.0.retain(|thread| !thread.is_finished());
+        let thread = thread::Builder::new().name(name.to_owned()).spawn(work);
+        self.0.push(thread.expect("the system has no room for another thread"));
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        for thread in self.0.drain(..) {
+            // A panic has already been printed, and in a release build has ended the process.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic on any thread stops the server")
+}
+
+/// The paths in `folder`, sorted. A folder that does not exist is empty.
+fn list(folder: &Path) -> Result<Vec<std::path::PathBuf>, Failure> {
+    let entries = match std::fs::read_dir(folder) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.map_err(Failure::reading(folder))?,
+    };
+    let paths: Result<Vec<_>, _> = entries.map(|entry| entry.map(|entry| entry.path())).collect();
+    let mut paths = paths.map_err(Failure::reading(folder))?;
+    paths.sort();
+    Ok(paths)
+}

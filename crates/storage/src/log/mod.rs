@@ -1,0 +1,112 @@
+//! The write-ahead log: one `raft-engine` for all of a server's replicas, so that one sync serves them all.
+//!
+//! Replicas keep their entries in memory, so the log is read only at start.
+
+mod files;
+mod recovery;
+mod writer;
+
+use std::{path::Path, sync::Arc};
+
+use directory::LogId;
+use raft_engine::{Command, Config, Engine, MessageExt, ReadableSize};
+use replication::{Discard, Entry, HardState};
+use server::LogChange;
+use wire::ShardId;
+pub use writer::LogWriter;
+
+use self::files::{Files, Fuse};
+use crate::{Failure, sealed};
+
+const FILE_BYTES: u64 = 16 << 20;
+/// Old files are reused once the log is this long. Five replicas' entries since their last cuts make
+/// 160 MiB at most, and below that the engine would copy live entries only to see them cut.
+const PURGE_ABOVE_BYTES: u64 = 192 << 20;
+
+const HARD_STATE: &[u8] = b"hard state";
+
+pub struct Log {
+    engine: Engine<Files>,
+    fuse: Arc<Fuse>,
+}
+
+struct Entries;
+
+impl MessageExt for Entries {
+    type Entry = Entry;
+
+    fn index(entry: &Entry) -> u64 {
+        entry.index
+    }
+}
+
+impl Log {
+    fn open(folder: &Path, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
+        let not_text = || raft_engine::Error::InvalidArgument("the path must be UTF-8".into());
+        let config = Config {
+            dir: folder.to_str().ok_or_else(not_text)?.to_owned(),
+            // Off: entries live for seconds, and the disk costs less than the CPU would.
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize(FILE_BYTES),
+            purge_threshold: ReadableSize(PURGE_ABOVE_BYTES),
+            ..Config::default()
+        };
+        let engine = Engine::open_with_file_system(config, Arc::new(Files(fuse.clone())))?;
+        Ok(Self { engine, fuse: fuse.clone() })
+    }
+
+    /// Writes and syncs `batch`, leaving it empty for reuse. Returns its length in bytes.
+    fn write(&self, batch: &mut raft_engine::LogBatch) -> Result<usize, Failure> {
+        self.fuse.check(self.engine.write(batch, true))
+    }
+
+    fn purge(&self) -> Result<(), Failure> {
+        self.fuse.check(self.engine.purge_expired_files()).map(drop)
+    }
+}
+
+fn add_change(batch: &mut raft_engine::LogBatch, log: LogId, change: &LogChange) -> Result<(), Failure> {
+    let LogChange::Write(write) = change else {
+        batch.add_command(group_of(log), Command::Clean);
+        return Ok(());
+    };
+    match write.discard {
+        Some(Discard::Through(index)) => {
+            batch.add_command(group_of(log), Command::Compact { index: index + 1 })
+        }
+        Some(Discard::All) => {
+            assert!(write.hard_state.is_some(), "cleaning would lose the hard state of {log}");
+            batch.add_command(group_of(log), Command::Clean);
+        }
+        None => {}
+    }
+    add_contents(batch, log, &write.entries, write.hard_state)
+}
+
+fn add_contents(
+    batch: &mut raft_engine::LogBatch,
+    log: LogId,
+    entries: &[Entry],
+    hard_state: Option<HardState>,
+) -> Result<(), Failure> {
+    let failed = |error: raft_engine::Error| Failure::Log(error.to_string());
+    batch.add_entries::<Entries>(group_of(log), entries).map_err(failed)?;
+    hard_state
+        .map_or(Ok(()), |state| batch.put(group_of(log), HARD_STATE.to_vec(), sealed::seal(&state)))
+        .map_err(failed)
+}
+
+/// The engine's name for a log. It keeps group 0 for its own use.
+fn group_of(log: LogId) -> u64 {
+    match log {
+        LogId::Control => 1,
+        LogId::Shard(shard) => 2 + u64::from(shard.0),
+    }
+}
+
+fn log_of(group: u64) -> Option<LogId> {
+    match group {
+        1 => Some(LogId::Control),
+        _ => Some(LogId::Shard(ShardId(group.checked_sub(2)?.try_into().ok()?))),
+    }
+}

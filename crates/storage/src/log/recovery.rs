@@ -1,0 +1,116 @@
+//! Reads the log back, keeping for each replica the longest beginning of it that is intact.
+//!
+//! That is what an older disk would have held, which replication is built to survive. Entries beyond
+//! a hole are of no use to Raft, however sound they are.
+
+use std::{collections::BTreeMap, io::ErrorKind, path::Path, sync::Arc};
+
+use directory::LogId;
+use history::create_folder;
+use raft_engine::{Command, Error};
+use replication::SavedLog;
+use rustix::io::Errno;
+use server::SavedReplica;
+
+use super::{Entries, HARD_STATE, Log, add_contents, files::Fuse, group_of, log_of};
+use crate::{Failure, list, sealed};
+
+impl Log {
+    /// Opens the log, and adds what it holds to `replicas`, whose checkpoints are already there.
+    pub fn recover(folder: &Path, replicas: &mut BTreeMap<LogId, SavedReplica>) -> Result<Self, Failure> {
+        create_folder(folder)?;
+        let log = Self::open_past_damage(folder)?;
+        let mut mends = raft_engine::LogBatch::default();
+        for id in log.logs() {
+            let replica = replicas.entry(id).or_default();
+            let checkpointed = replica.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.at.index);
+            let (mut saved, mut damage) = log.read(id)?;
+            if saved.entries.first().is_some_and(|first| first.index > checkpointed + 1) {
+                damage = Some("the checkpoint or the entries before them are lost".to_owned());
+                saved.entries.clear();
+            }
+            let last = saved.entries.last().map_or(0, |entry| entry.index).max(checkpointed);
+            saved.hard_state.commit = saved.hard_state.commit.min(last);
+            if let Some(why) = damage {
+                tracing::error!(
+                    "entries of {id} after {last} are dropped ({why}); they will come back from peers"
+                );
+                mends.add_command(group_of(id), Command::Clean);
+                add_contents(&mut mends, id, &saved.entries, Some(saved.hard_state))?;
+            }
+            replica.log = saved;
+        }
+        log.write(&mut mends)?;
+        Ok(log)
+    }
+
+    /// What the log holds, without changing it.
+    pub fn peek(folder: &Path) -> Result<Vec<(LogId, SavedLog)>, Failure> {
+        if files_oldest_first(folder)?.is_empty() {
+            return Ok(Vec::new());
+        }
+        let log =
+            Self::open(folder, &Arc::new(Fuse::blown())).map_err(|error| Failure::Log(error.to_string()))?;
+        let read = |id| match log.read(id)? {
+            (saved, None) => Ok((id, saved)),
+            (_, Some(damage)) => Err(Failure::Log(damage)),
+        };
+        log.logs().map(read).collect()
+    }
+
+    /// The engine forgives damage only in its newest file, so newer ones go until that is where it is.
+    fn open_past_damage(folder: &Path) -> Result<Self, Failure> {
+        let fuse = Arc::new(Fuse::default());
+        let mut files = files_oldest_first(folder)?;
+        loop {
+            match (Self::open(folder, &fuse), files.pop()) {
+                (Err(error), Some(newest)) if is_damage(&error) && !fuse.is_blown() => {
+                    sealed::set_aside(
+                        &newest,
+                        &format!("it or an older part of the log is unreadable: {error}"),
+                    )?;
+                }
+                (opened, _) => return fuse.check(opened),
+            }
+        }
+    }
+
+    fn logs(&self) -> impl Iterator<Item = LogId> {
+        self.engine.raft_groups().into_iter().filter_map(log_of)
+    }
+
+    /// The engine checks entries only as they are read. If one is damaged this stops, and says why.
+    fn read(&self, id: LogId) -> Result<(SavedLog, Option<String>), Failure> {
+        let group = group_of(id);
+        let mut saved = SavedLog::default();
+        if let Some(bytes) = self.engine.get(group, HARD_STATE) {
+            saved.hard_state = sealed::unseal(&bytes).map_err(|why| Failure::Log(format!("{id}: {why}")))?;
+        }
+        let Some((first, last)) = self.engine.first_index(group).zip(self.engine.last_index(group)) else {
+            return Ok((saved, None));
+        };
+        match self.engine.fetch_entries_to::<Entries>(group, first, last + 1, None, &mut saved.entries) {
+            Ok(_) => Ok((saved, None)),
+            Err(error) if is_damage(&error) => Ok((saved, Some(error.to_string()))),
+            Err(error) => Err(Failure::Log(error.to_string())),
+        }
+    }
+}
+
+/// The engine moves long-lived entries out of its oldest `raftlog` files into `rewrite` files.
+fn files_oldest_first(folder: &Path) -> Result<Vec<std::path::PathBuf>, Failure> {
+    let all = list(folder)?;
+    let of_kind = |kind| all.iter().filter(move |path| path.extension().is_some_and(|found| found == kind));
+    Ok(of_kind("rewrite").chain(of_kind("raftlog")).cloned().collect())
+}
+
+/// As opposed to trouble that would pass, or that setting files aside would not cure.
+fn is_damage(error: &Error) -> bool {
+    match error {
+        Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) => true,
+        Error::Io(error) => {
+            error.kind() == ErrorKind::InvalidData || Errno::from_io_error(error) == Some(Errno::IO)
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,81 @@
+//! The threads that write the log and trim it.
+
+use std::{
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use server::{Done, LogBatch};
+
+use super::{FILE_BYTES, Log, add_change};
+use crate::{Failure, Threads, shared::Shared};
+
+/// Batches that piled up behind a slow sync are merged into writes of about this size at most.
+const MOST_WRITE_BYTES: usize = 8 << 20;
+const ROOM_CHECK_EVERY: Duration = Duration::from_millis(500);
+
+pub struct LogWriter {
+    /// Replication bounds this queue, since it limits how many entries may wait for the disk. It is
+    /// dropped before `_threads`, which is what ends them.
+    batches: mpsc::Sender<LogBatch>,
+    _threads: Threads,
+}
+
+impl LogWriter {
+    pub fn start(log: Log, shared: &Arc<Shared>) -> Self {
+        let (batches, waiting) = mpsc::channel();
+        let (purge, purges) = mpsc::sync_channel(1);
+        let mut threads = Threads::default();
+        let writer = (Arc::new(log), shared.clone());
+        let (log, shared) = writer.clone();
+        threads.spawn("purge", move || {
+            purges.iter().try_for_each(|()| log.purge()).unwrap_or_else(|failure| shared.fail(failure));
+        });
+        let (log, shared) = writer;
+        threads.spawn("log", move || {
+            keep_writing(&log, &shared, &waiting, &purge).unwrap_or_else(|failure| shared.fail(failure));
+        });
+        Self { batches, _threads: threads }
+    }
+
+    pub fn write(&self, batch: LogBatch) {
+        // The thread ends early only on a failure, which it has reported.
+        let _ = self.batches.send(batch);
+    }
+}
+
+fn keep_writing(
+    log: &Log,
+    shared: &Shared,
+    waiting: &mpsc::Receiver<LogBatch>,
+    purge: &mpsc::SyncSender<()>,
+) -> Result<(), Failure> {
+    let mut merged = raft_engine::LogBatch::default();
+    let mut room_checked = Instant::now();
+    // As if a file had just filled, or a server that restarts often would never purge.
+    let mut bytes_since_purge = FILE_BYTES;
+    while let Ok(first) = waiting.recv() {
+        let mut number = first.number;
+        for batch in [first].into_iter().chain(waiting.try_iter()) {
+            number = batch.number;
+            batch.changes.iter().try_for_each(|(id, change)| add_change(&mut merged, *id, change))?;
+            if merged.approximate_size() >= MOST_WRITE_BYTES {
+                break;
+            }
+        }
+        bytes_since_purge += log.write(&mut merged)? as u64;
+        shared.done(Done::Synced(number));
+
+        // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
+        // volume, not by time, makes that mean the same at any load, and lets an idle server sleep.
+        if bytes_since_purge >= FILE_BYTES {
+            bytes_since_purge = 0;
+            let _ = purge.try_send(());
+        }
+        if room_checked.elapsed() >= ROOM_CHECK_EVERY {
+            room_checked = Instant::now();
+            shared.data_dir.check_room()?;
+        }
+    }
+    Ok(())
+}

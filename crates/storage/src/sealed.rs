@@ -1,0 +1,78 @@
+//! A value under a version and a checksum: the form of checkpoints, of the directory file, and of
+//! the copy protocol's messages.
+//!
+//! ```text
+//! version 4 | the value, in postcard | XXH3 of both 8
+//! ```
+
+use std::{
+    fs,
+    io::{ErrorKind, Write},
+    path::Path,
+};
+
+use history::NewFile;
+use rustix::io::Errno;
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Failure;
+
+const VERSION: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unreadable {
+    #[error("it fails its checksum")]
+    Damaged,
+    #[error("it is in format {0}, and this wrenfield knows only format {VERSION}; upgrade the older one")]
+    Version(u32),
+}
+
+pub fn seal(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes =
+        postcard::to_extend(value, VERSION.to_le_bytes().to_vec()).expect("our types all serialize");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    let (checked, checksum) = bytes.split_last_chunk().ok_or(Unreadable::Damaged)?;
+    if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
+        return Err(Unreadable::Damaged);
+    }
+    let (version, value) = checked.split_first_chunk().ok_or(Unreadable::Damaged)?;
+    match u32::from_le_bytes(*version) {
+        VERSION => postcard::from_bytes(value).map_err(|_| Unreadable::Damaged),
+        unknown => Err(Unreadable::Version(unknown)),
+    }
+}
+
+/// Replaces the file at `path`, atomically and durably.
+pub fn save(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
+    let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?;
+    file.write_all(&seal(value)).map_err(Failure::writing(path))?;
+    Ok(file.commit(path)?)
+}
+
+/// `None` if there is no such file, or if it was damaged and has now been set aside.
+pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
+    let why = match fs::read(path).map(|bytes| unseal(&bytes)) {
+        Ok(Ok(value)) => return Ok(Some(value)),
+        Ok(Err(Unreadable::Version(version))) => {
+            return Err(Failure::UnknownFormat { path: path.to_owned(), version });
+        }
+        Ok(Err(damaged)) => damaged.to_string(),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => error.to_string(),
+        Err(error) => return Err(Failure::reading(path)(error)),
+    };
+    set_aside(path, &why)?;
+    Ok(None)
+}
+
+/// Keeps a damaged file for whoever investigates, under a name that nothing here reads.
+pub fn set_aside(path: &Path, why: &str) -> Result<(), Failure> {
+    let aside = path.with_added_extension("damaged");
+    tracing::error!(file = %aside.display(), "a damaged file is set aside ({why}); what it held will be replaced");
+    fs::rename(path, &aside).map_err(Failure::writing(path))
+}

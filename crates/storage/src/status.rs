@@ -1,0 +1,56 @@
+//! What an operator can see of a server's disk.
+
+use directory::{LogId, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::{lock, shared::Shared};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The replicas that have begun a cut or a copy.
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub log: LogId,
+    pub cuts: u64,
+    pub segments: usize,
+    pub history_bytes: u64,
+    /// Cuts whose segments were damaged or lost, and have yet to be repaired.
+    pub missing_cuts: u64,
+    pub copy: Option<CopyProgress>,
+}
+
+/// A fetch or a repair that is under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyProgress {
+    pub from: ServerId,
+    /// Counting the segment that is on its way.
+    pub cuts_left: u64,
+    pub cuts_wanted: u64,
+    pub segment_bytes: u64,
+    pub segment_bytes_received: u64,
+}
+
+impl Status {
+    pub(crate) fn of(shared: &Shared) -> Self {
+        let replicas = shared.replicas().into_iter().map(|replica| {
+            let segments = replica.history.as_ref().map(|history| history.list()).unwrap_or_default();
+            let cuts = replica.cuts();
+            ReplicaStatus {
+                log: replica.log,
+                cuts,
+                segments: segments.len(),
+                history_bytes: segments.iter().map(|(_, bytes)| bytes).sum(),
+                missing_cuts: count(&replica.missing(0..cuts)),
+                copy: *lock(&replica.progress),
+            }
+        });
+        Self { replicas: replicas.collect() }
+    }
+}
+
+pub fn count(runs: &[std::ops::Range<u64>]) -> u64 {
+    runs.iter().map(|run| run.end - run.start).sum()
+}

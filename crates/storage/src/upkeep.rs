@@ -1,0 +1,118 @@
+//! Work that nobody asks for: merging segments, looking for damage, and repairing it.
+
+use std::{sync::Arc, time::Duration};
+
+use history::{CutRange, History};
+
+use crate::{Threads, copy, replica::Replica, shared::Shared, throttle::Throttle};
+
+/// The pace when one merge is due. It rises with the backlog, so that merging keeps up with any load
+/// while taking no more of the disk than that load needs.
+const MERGE_BYTES_PER_S: u64 = 16 << 20;
+const MOST_MERGE_BYTES_PER_S: u64 = 128 << 20;
+/// A merge that lacked room or could not read tries again after this, or after the next cut.
+const MERGE_RETRY: Duration = Duration::from_secs(600);
+
+/// A terabyte in a day and a half.
+const SCRUB_BYTES_PER_S: u64 = 8 << 20;
+/// The first pass comes soon, since a restart is the likeliest time for a disk to have changed.
+const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(30);
+const SCRUB_REST: Duration = Duration::from_secs(6 * 3600);
+
+const FIRST_REPAIR_RETRY: Duration = Duration::from_millis(250);
+const LAST_REPAIR_RETRY: Duration = Duration::from_secs(10);
+
+pub fn start(shared: &Arc<Shared>) -> Threads {
+    let mut threads = Threads::default();
+    for (name, keep_up) in
+        [("merge", keep_merging as fn(&Shared)), ("scrub", keep_scrubbing), ("repair", keep_repairing)]
+    {
+        let shared = shared.clone();
+        threads.spawn(name, move || keep_up(&shared));
+    }
+    threads
+}
+
+fn keep_merging(shared: &Shared) {
+    let mut seen = 0;
+    loop {
+        let replicas = shared.replicas();
+        let histories = replicas.iter().filter_map(|replica| Some((replica, replica.history.as_ref()?)));
+        let due: Vec<_> = histories
+            .flat_map(|(replica, history)| {
+                history.merges_due().into_iter().map(move |block| (replica, history, block))
+            })
+            .collect();
+        let throttle = Throttle::new(MOST_MERGE_BYTES_PER_S.min(MERGE_BYTES_PER_S * due.len() as u64));
+        for (replica, history, block) in due {
+            merge(shared, replica, history, block, &throttle);
+        }
+        drop(replicas);
+        if !shared.rest(Some(&mut seen), MERGE_RETRY) {
+            return;
+        }
+    }
+}
+
+fn merge(shared: &Shared, replica: &Replica, history: &History, block: CutRange, throttle: &Throttle) {
+    let Some(_held) = replica.hold().filter(|_| !shared.is_stopped()) else { return };
+    let bytes = history.list().iter().filter(|(cuts, _)| block.contains(*cuts)).map(|(_, bytes)| bytes).sum();
+    if !shared.data_dir.has_room_for(bytes) {
+        tracing::warn!("the disk is nearly full, so cuts {block} of {} are left unmerged", replica.log);
+    } else if let Err(error) = history.merge(block, &mut |bytes| shared.pace(replica, throttle, bytes)) {
+        shared.put_up_with(error);
+    }
+}
+
+fn keep_scrubbing(shared: &Shared) {
+    let mut rest = FIRST_SCRUB_AFTER;
+    while shared.rest(None, rest) {
+        scrub(shared);
+        rest = SCRUB_REST;
+    }
+}
+
+/// Checks every checkpoint and segment, so that damage is found while peers still have good copies.
+pub fn scrub(shared: &Shared) {
+    let throttle = Throttle::new(SCRUB_BYTES_PER_S);
+    for replica in shared.replicas() {
+        let Some(_held) = replica.hold().filter(|_| !shared.is_stopped()) else { continue };
+        if let Err(failure) = replica.scrub_checkpoint() {
+            shared.fail(failure);
+        }
+        let Some(history) = &replica.history else { continue };
+        for (cuts, _) in history.list() {
+            match history.scrub(cuts, &mut |bytes| shared.pace(&replica, &throttle, bytes)) {
+                Ok(()) => {}
+                Err(history::Error::Stopped) => break,
+                Err(error) => shared.put_up_with(error),
+            }
+        }
+    }
+}
+
+fn keep_repairing(shared: &Shared) {
+    let (mut seen, mut retry) = (0, FIRST_REPAIR_RETRY);
+    loop {
+        let mut is_whole = true;
+        for replica in shared.replicas() {
+            let Some(_held) = replica.hold() else { continue };
+            match copy::repair(shared, &replica) {
+                Ok(is_repaired) => is_whole &= is_repaired,
+                Err(failure) => shared.fail(failure),
+            }
+        }
+        let carry_on = if is_whole {
+            retry = FIRST_REPAIR_RETRY;
+            shared.rest(Some(&mut seen), Duration::MAX)
+        } else {
+            // Not woken early, or every read that met the hole would have us dial every peer.
+            let carry_on = shared.rest(None, retry);
+            retry = LAST_REPAIR_RETRY.min(retry * 2);
+            carry_on
+        };
+        if !carry_on {
+            return;
+        }
+    }
+}
