@@ -8,6 +8,8 @@ pub struct Counters {
     pub server: server::Counters,
     pub socket: SocketCounters,
     pub peers: PeerCounters,
+    /// Includes how far each repair has got.
+    pub storage: storage::Status,
     pub turns: u64,
 }
 

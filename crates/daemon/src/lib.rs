@@ -1,5 +1,32 @@
 //! The sockets, threads and HTTP around a server's logic.
+//!
+//! One thread, the *loop*, owns the [`server::Server`], the vehicles' socket and every connection to
+//! a peer, and works in turns. All that could block is elsewhere, and reports to the loop's inbox:
+//!
+//! ```text
+//! vehicles ◀─ UDP ─▶ ┌──────┐ ◀─▶ storage's threads   log, segments, file copies
+//!                    │ loop │ ◀─▶ handshake threads   curve arithmetic
+//!    peers ◀─ TLS ─▶ └──────┘ ◀─▶ API thread          HTTPS and signals
+//! ```
 
+mod clock;
 mod config;
+mod error;
+mod handshakes;
+mod http;
+mod inbox;
+mod mesh;
+mod pacer;
+mod process;
+mod service;
+#[cfg(test)]
+mod test_group;
+mod vehicles;
 
 pub use config::{Config, ConfigError, Listen, Routers, Tuning};
+pub use error::Error;
+
+/// Runs one server until the process gets SIGTERM or SIGINT. It outlives failures of its disk.
+pub fn run(config: Config) -> Result<(), Error> {
+    process::Process::start(config)?.run()
+}

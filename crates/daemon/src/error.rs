@@ -1,0 +1,39 @@
+//! Why a server could not start.
+
+use std::{io, net::SocketAddr, path::PathBuf};
+
+use api::{CredentialsError, Identity};
+use directory::ServerId;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+    #[error(
+        "the configuration says id = {id}, but the certificate in {dir} is for {holder}; \
+         give each server the credentials that were issued for it"
+    )]
+    WrongCertificate { id: ServerId, holder: Identity, dir: PathBuf },
+    #[error("cannot use the founding file {file}: {problem}; copy the one that `wrenfield init` wrote")]
+    Founding { file: PathBuf, problem: String },
+    #[error("cannot listen on {address}: {cause}; {}, or change listen.{key} in the configuration", advice(.cause))]
+    Listen { key: &'static str, address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Storage(#[from] storage::OpenError),
+    #[error("the operating system failed us: {0}; check the limits on open files, threads and memory")]
+    System(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::System(error)
+    }
+}
+
+fn advice(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        io::ErrorKind::AddrInUse => "stop the program that holds the port (`ss -tulpn` names it)",
+        io::ErrorKind::PermissionDenied => "grant CAP_NET_BIND_SERVICE",
+        _ => "give this machine that address",
+    }
+}

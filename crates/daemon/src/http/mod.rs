@@ -1,0 +1,67 @@
+//! The API's thread: it serves HTTPS and, having a runtime to hand, waits for signals.
+
+mod call;
+mod connections;
+mod routes;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    io,
+    net::TcpListener,
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
+
+use api::Credentials;
+use tokio::{
+    runtime,
+    signal::unix::{SignalKind, signal},
+    sync::oneshot,
+};
+
+pub use self::call::{Call, Responder, Snapshot};
+use crate::inbox::{self, Input};
+
+/// Stops serving when dropped.
+pub struct Api {
+    /// `None` only while dropping.
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Api {
+    pub fn start(listener: TcpListener, credentials: &Credentials, inbox: inbox::Sender) -> io::Result<Self> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let entered = runtime.enter();
+        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+            let (mut signals, inbox) = (signal(kind)?, inbox.clone());
+            runtime.spawn(async move {
+                while signals.recv().await.is_some() {
+                    inbox.send(Input::Stop);
+                }
+            });
+        }
+        listener.set_nonblocking(true)?;
+        runtime.spawn(connections::accept(
+            tokio::net::TcpListener::from_std(listener)?,
+            Arc::new(credentials.accepting()).into(),
+            routes::router(call::Caller::new(inbox)),
+        ));
+        drop(entered);
+
+        let (stop, stopped) = oneshot::channel();
+        let thread = thread::Builder::new().name("api".into()).spawn(move || {
+            runtime.block_on(stopped).ok();
+        })?;
+        Ok(Self { running: Some((stop, thread)) })
+    }
+}
+
+impl Drop for Api {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            thread.join().ok();
+        }
+    }
+}

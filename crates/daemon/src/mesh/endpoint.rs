@@ -1,0 +1,113 @@
+//! This server's end of every connection to a peer: how it proves itself, and whom it believes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, RwLock},
+};
+
+use api::{Credentials, Identity};
+use directory::{Layout, ServerId};
+use rustls::{ClientConfig, ClientConnection, CommonState, ServerConfig, ServerConnection};
+use socket2::{Domain, Socket, Type};
+
+/// What a connection is for. TLS refuses a peer that speaks no version we know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    Frames,
+    Copies,
+}
+
+impl Protocol {
+    const ALL: [Self; 2] = [Self::Frames, Self::Copies];
+
+    fn alpn(self) -> Vec<u8> {
+        match self {
+            Self::Frames => b"wrenfield-frames/1".into(),
+            Self::Copies => b"wrenfield-copies/1".into(),
+        }
+    }
+}
+
+/// The part of the directory that connections depend on.
+#[derive(Default)]
+pub struct Members {
+    pub addresses: BTreeMap<ServerId, String>,
+    pub removed: BTreeSet<ServerId>,
+}
+
+impl From<&Layout> for Members {
+    fn from(layout: &Layout) -> Self {
+        let addresses = layout.servers().map(|(id, member)| (id, member.addresses.peers.clone())).collect();
+        Self { addresses, removed: layout.removed.clone() }
+    }
+}
+
+/// Shared by the loop and the threads that copy files.
+pub struct Endpoint {
+    pub(super) me: ServerId,
+    dial_from: Option<IpAddr>,
+    accepting: Arc<ServerConfig>,
+    dialling: Arc<ClientConfig>,
+    members: RwLock<Arc<Members>>,
+}
+
+impl Endpoint {
+    pub fn new(me: ServerId, credentials: &Credentials, dial_from: Option<IpAddr>) -> Self {
+        let mut accepting = credentials.accepting();
+        accepting.alpn_protocols = Protocol::ALL.map(Protocol::alpn).into();
+        let (accepting, dialling) = (Arc::new(accepting), Arc::new(credentials.dialling()));
+        Self { me, dial_from, accepting, dialling, members: RwLock::default() }
+    }
+
+    pub(super) fn members(&self) -> Arc<Members> {
+        self.members.read().expect("no holder of the lock panics").clone()
+    }
+
+    pub(super) fn set_members(&self, members: Members) {
+        *self.members.write().expect("no holder of the lock panics") = Arc::new(members);
+    }
+
+    /// A socket that is ready to connect to `to`.
+    pub(super) fn socket_towards(&self, to: SocketAddr) -> io::Result<Socket> {
+        let socket = Socket::new(Domain::for_address(to), Type::STREAM, None)?;
+        // Or the port that we happen to get could stop a server on this machine from listening on it.
+        socket.set_reuse_address(true)?;
+        if let Some(source) = self.dial_from {
+            socket.bind(&SocketAddr::new(source, 0).into())?;
+        }
+        Ok(socket)
+    }
+
+    /// The handshake will fail unless it is `to` that answers.
+    pub(super) fn dial_tls(&self, to: ServerId, protocol: Protocol) -> io::Result<ClientConnection> {
+        let name = Identity::Server(to).to_string().try_into().map_err(io::Error::other)?;
+        ClientConnection::new_with_alpn(self.dialling.clone(), name, vec![protocol.alpn()])
+            .map_err(io::Error::other)
+    }
+
+    pub(super) fn accept_tls(&self) -> io::Result<ServerConnection> {
+        ServerConnection::new(self.accepting.clone()).map_err(io::Error::other)
+    }
+
+    /// Judges a finished handshake. A server that we have not heard of is let in: the root vouches
+    /// for it, and it may be the one that brings us the directory which names it.
+    pub(super) fn admit(&self, tls: &CommonState) -> io::Result<(ServerId, Protocol)> {
+        let refuse = |why| Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
+        let certificate = tls.peer_certificates().and_then(<[_]>::first);
+        let Some(Identity::Server(id)) = certificate.and_then(Identity::of) else {
+            return refuse("its certificate is not a server's");
+        };
+        if id == self.me {
+            return refuse("it holds this server's own certificate");
+        }
+        if self.members().removed.contains(&id) {
+            return refuse("it has been removed");
+        }
+        match Protocol::ALL.into_iter().find(|protocol| tls.alpn_protocol() == Some(&protocol.alpn())) {
+            Some(protocol) => Ok((id, protocol)),
+            None => refuse("it named no protocol"),
+        }
+    }
+}

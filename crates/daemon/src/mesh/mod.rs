@@ -1,0 +1,284 @@
+//! Frames between servers, over mutual TLS.
+//!
+//! The mesh promises what a network does and no more: a frame arrives whole, from the server that it
+//! says, or not at all. Frames can be lost or reordered whenever a connection is replaced.
+//!
+//! Each turn the loop passes on readiness with [`Mesh::note`], calls [`Mesh::receive`], queues frames
+//! with [`Mesh::send`], and ends with [`Mesh::flush`].
+
+pub mod copies;
+mod endpoint;
+mod framing;
+mod link;
+mod opening;
+mod peer;
+mod resolver;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io, mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use api::PeerCounters;
+use bytes::Bytes;
+use directory::ServerId;
+use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
+use slab::Slab;
+use tracing::debug;
+
+pub use self::endpoint::{Endpoint, Members};
+use self::{
+    copies::Copies,
+    link::{Link, Stage},
+    peer::Peer,
+    resolver::Resolver,
+};
+
+/// Tokens below this one are the loop's own.
+pub const FIRST_TOKEN: usize = 8;
+const LISTENER: Token = Token(FIRST_TOKEN);
+const FIRST_LINK_TOKEN: usize = FIRST_TOKEN + 1;
+
+/// How often timeouts are looked at. They ride on the loop's turns, which must come this often.
+pub const SWEEP_EVERY: Duration = Duration::from_millis(250);
+
+/// One link's share of a turn when reading, and how much is sealed ahead of the socket when writing.
+const BATCH_BYTES: usize = 256 << 10;
+
+type LinkKey = usize;
+
+pub struct Mesh {
+    endpoint: Arc<Endpoint>,
+    registry: Registry,
+    listener: TcpListener,
+    callers_waiting: bool,
+    resolver: Resolver,
+    copies: Copies,
+
+    links: Slab<Link>,
+    /// The links that are not open yet, oldest first, with when each began.
+    opening: VecDeque<(LinkKey, Duration)>,
+    peers: BTreeMap<ServerId, Peer>,
+
+    /// What this turn has to visit, so that its cost does not grow with the group.
+    ready: Vec<LinkKey>,
+    unflushed: Vec<ServerId>,
+
+    scratch: Box<[u8]>,
+    sweep_at: Duration,
+    warm_at: Duration,
+    last_warmed: ServerId,
+    counters: PeerCounters,
+}
+
+impl Mesh {
+    pub fn new(
+        endpoint: Arc<Endpoint>,
+        listener: std::net::TcpListener,
+        copies: Copies,
+        registry: &Registry,
+    ) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        let mut listener = TcpListener::from_std(listener);
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Self {
+            last_warmed: endpoint.me,
+            endpoint,
+            registry: registry.try_clone()?,
+            listener,
+            callers_waiting: false,
+            resolver: Resolver::default(),
+            copies,
+            links: Slab::new(),
+            opening: VecDeque::new(),
+            peers: BTreeMap::new(),
+            ready: Vec::new(),
+            unflushed: Vec::new(),
+            scratch: vec![0; BATCH_BYTES].into(),
+            sweep_at: Duration::ZERO,
+            warm_at: Duration::ZERO,
+            counters: PeerCounters::default(),
+        })
+    }
+
+    pub fn set_members(&mut self, members: Members, now: Duration) {
+        self.copies.cut(|peer| members.removed.contains(&peer));
+        for &id in &members.removed {
+            self.cut(id, "it has been removed", now);
+        }
+        self.endpoint.set_members(members);
+    }
+
+    pub fn counters(&self) -> PeerCounters {
+        let connected = self.peers.values().filter(|peer| peer.link().is_some()).count();
+        PeerCounters { connected: connected as u64, ..self.counters }
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        if event.token() == LISTENER {
+            self.callers_waiting = true;
+            return;
+        }
+        let key = event.token().0 - FIRST_LINK_TOKEN;
+        if let Some(link) = self.links.get_mut(key) {
+            link.note(event);
+            self.ready.push(key);
+        }
+    }
+
+    /// Gives every link that has input an equal share of the turn.
+    pub fn receive(&mut self, now: Duration, mut deliver: impl FnMut(ServerId, Bytes)) {
+        self.accept(now);
+        self.ready.sort_unstable();
+        self.ready.dedup();
+        for key in mem::take(&mut self.ready) {
+            if let Err(error) = self.visit(key, now, &mut deliver) {
+                self.close(key, &error, now);
+            }
+        }
+    }
+
+    /// Whether peers have sent more than the last turn could read.
+    pub fn is_backed_up(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Whether another turn is needed even if nothing more arrives.
+    pub fn has_callers_waiting(&self) -> bool {
+        self.callers_waiting
+    }
+
+    fn visit(
+        &mut self,
+        key: LinkKey,
+        now: Duration,
+        deliver: &mut impl FnMut(ServerId, Bytes),
+    ) -> io::Result<()> {
+        let id = match self.links.get(key).map(|link| link.stage) {
+            None => return Ok(()),
+            Some(Stage::Open(id)) => id,
+            Some(_) => match self.shake_hands(key, now)? {
+                Some(id) => id,
+                None => return Ok(()),
+            },
+        };
+        let link = &mut self.links[key];
+        let (mut frames, mut receipts) = (0, 0);
+        link.receive(&mut self.scratch, &mut |frame| {
+            if frame.is_empty() {
+                receipts += 1;
+            } else {
+                frames += 1;
+                self.counters.messages_received += 1;
+                self.counters.bytes_received += (framing::PREFIX_BYTES + frame.len()) as u64;
+                deliver(id, frame);
+            }
+        })?;
+
+        let peer = self.peers.entry(id).or_default();
+        let wants_receipt = frames > 0 || link.is_mid_frame();
+        if wants_receipt || receipts > 0 {
+            peer.heard(wants_receipt, now);
+            // If both ends dialled, one follows the other's choice. TCP's own acknowledgements can
+            // then ride on frames, instead of costing a packet each.
+            if id < self.endpoint.me {
+                peer.prefer(key);
+            }
+        }
+        if link.is_readable() {
+            self.ready.push(key);
+        }
+        if !link.write_sealed()? || peer.has_queued() {
+            self.unflushed.push(id);
+        }
+        Ok(())
+    }
+
+    /// Queues a frame, or drops it if too much is waiting for that peer. Empty frames are the mesh's
+    /// own, and are not delivered.
+    pub fn send(&mut self, to: ServerId, frame: Bytes, now: Duration) {
+        if self.peers.entry(to).or_default().enqueue(frame, now) {
+            self.unflushed.push(to);
+        } else {
+            self.counters.messages_dropped += 1;
+        }
+    }
+
+    /// Makes one write to each peer that has frames waiting, or dials it.
+    pub fn flush(&mut self, now: Duration) {
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_EVERY;
+            self.sweep(now);
+        }
+        while let Some(id) = self.unflushed.pop() {
+            match self.peers[&id].link() {
+                None => self.dial(id, now),
+                Some(key) => self.write(id, key, now).unwrap_or_else(|error| self.close(key, &error, now)),
+            }
+        }
+    }
+
+    fn write(&mut self, id: ServerId, key: LinkKey, now: Duration) -> io::Result<()> {
+        let (link, peer) = (&mut self.links[key], self.peers.entry(id).or_default());
+        while link.write_sealed()? && peer.has_queued() {
+            let mut sealed_bytes = 0;
+            while sealed_bytes < BATCH_BYTES
+                && let Some(frame) = peer.dequeue(now)
+            {
+                link.seal(&frame)?;
+                sealed_bytes += framing::PREFIX_BYTES + frame.len();
+                self.counters.messages_sent += 1;
+            }
+            self.counters.bytes_sent += sealed_bytes as u64;
+        }
+        Ok(())
+    }
+
+    fn sweep(&mut self, now: Duration) {
+        let mut silent = Vec::new();
+        for (&id, peer) in &mut self.peers {
+            self.counters.messages_dropped += peer.drop_stale(now) as u64;
+            if peer.is_silent(now) {
+                silent.push(id);
+            } else if peer.is_owed_receipt(now) {
+                peer.enqueue(Bytes::new(), now);
+            }
+            if peer.has_queued() {
+                self.unflushed.push(id);
+            }
+        }
+        for id in silent {
+            self.cut(id, "it has gone silent", now);
+        }
+        self.copies.cut(|_| false);
+        self.abandon_slow_handshakes(now);
+        self.warm(now);
+    }
+
+    fn cut(&mut self, id: ServerId, why: &str, now: Duration) {
+        while let Some(key) = self.peers.get(&id).and_then(Peer::link) {
+            self.links[key].discard_unsent();
+            self.close(key, &io::Error::other(why), now);
+        }
+    }
+
+    fn close(&mut self, key: LinkKey, why: &io::Error, now: Duration) {
+        let Some(link) = self.links.try_remove(key) else { return };
+        debug!(stage = ?link.stage, %why, "closed a peer connection");
+        match link.stage {
+            Stage::Open(id) => self.peers.entry(id).or_default().closed(key, now),
+            Stage::Accepting | Stage::Dialling(_) => self.failed_to_open(key, link.stage, why, now),
+        }
+    }
+}
+
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        // Closing is not enough if the caller kept a handle to the listener, to hold its port.
+        self.registry.deregister(&mut self.listener).ok();
+    }
+}

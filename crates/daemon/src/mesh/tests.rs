@@ -1,0 +1,285 @@
+//! Meshes on real sockets. The tests own the clock, so no timeout fires unless one moves it.
+
+use std::{
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    thread,
+    time::Instant,
+};
+
+use api::Credentials;
+use mio::{Events, Poll};
+
+use super::*;
+use crate::test_group::TestGroup;
+
+struct Node {
+    mesh: Mesh,
+    poll: Poll,
+    address: String,
+    now: Duration,
+    received: Vec<(u16, Bytes)>,
+}
+
+impl Node {
+    /// Serves copies by echoing them.
+    fn new(id: u16, credentials: &Credentials) -> Self {
+        let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().unwrap().to_string();
+        let copies = Copies::new(|mut stream| {
+            let mut byte = [0];
+            while stream.read_exact(&mut byte).and_then(|()| stream.write_all(&byte)).is_ok() {}
+        });
+        let endpoint = Arc::new(Endpoint::new(ServerId(id), credentials, None));
+        let mut mesh = Mesh::new(endpoint, listener, copies, poll.registry()).unwrap();
+        mesh.warm_at = Duration::MAX;
+        Self { mesh, poll, address, now: Duration::ZERO, received: Vec::new() }
+    }
+
+    fn knows(&mut self, id: u16, address: &str) {
+        let addresses = [(ServerId(id), address.into())].into();
+        self.mesh.set_members(Members { addresses, ..Members::default() }, self.now);
+    }
+
+    fn removes(&mut self, id: u16) {
+        self.mesh.set_members(Members { removed: [ServerId(id)].into(), ..Members::default() }, self.now);
+    }
+
+    fn send(&mut self, to: u16, frame: impl Into<Bytes>) {
+        self.mesh.send(ServerId(to), frame.into(), self.now);
+    }
+
+    fn turn(&mut self) {
+        let mut events = Events::with_capacity(1024);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        events.iter().for_each(|event| self.mesh.note(event));
+        self.mesh.receive(self.now, |from, frame| self.received.push((from.0, frame)));
+        self.mesh.flush(self.now);
+    }
+
+    fn after(&mut self, wait_ms: u64) {
+        self.now += Duration::from_millis(wait_ms);
+        self.turn();
+    }
+
+    fn has(&self, from: u16, frame: &'static str) -> bool {
+        self.received.contains(&(from, frame.into()))
+    }
+}
+
+#[track_caller]
+fn run_until(a: &mut Node, b: &mut Node, mut done: impl FnMut(&mut Node, &mut Node) -> bool) {
+    let started = Instant::now();
+    while !done(a, b) {
+        assert!(started.elapsed() < Duration::from_secs(60), "it never happened");
+        a.turn();
+        b.turn();
+    }
+}
+
+/// Servers 1 and 2. Only the first knows where the other is.
+fn pair(group: &TestGroup) -> (Node, Node) {
+    let (mut one, two) = (Node::new(1, &group.server(1)), Node::new(2, &group.server(2)));
+    one.knows(2, &two.address);
+    (one, two)
+}
+
+fn connected_pair(group: &TestGroup) -> (Node, Node) {
+    let (mut one, mut two) = pair(group);
+    one.send(2, "hello");
+    run_until(&mut one, &mut two, |_, two| two.has(1, "hello"));
+    (one, two)
+}
+
+#[test]
+fn frames_of_any_size_arrive_whole_and_in_order() {
+    let (mut one, mut two) = pair(&TestGroup::found());
+    let sizes = [1, 16_380, 16_385, BATCH_BYTES, 20 << 20, 3];
+    let frames = sizes.map(|size| (1, Bytes::from_iter((0..size).map(|at| (at % 251) as u8))));
+
+    frames.iter().for_each(|(_, frame)| one.send(2, frame.clone()));
+    run_until(&mut one, &mut two, |_, two| two.received.len() == frames.len());
+
+    assert!(two.received == frames);
+}
+
+#[test]
+fn a_connection_serves_the_end_that_did_not_dial() {
+    let (mut one, mut two) = connected_pair(&TestGroup::found());
+
+    two.send(1, "and back");
+    run_until(&mut one, &mut two, |one, _| one.has(2, "and back"));
+
+    assert_eq!(two.mesh.counters().dials, 0);
+}
+
+#[test]
+fn servers_that_dial_each_other_at_once_lose_nothing() {
+    let (mut one, mut two) = pair(&TestGroup::found());
+    two.knows(1, &one.address);
+
+    for round in 1..=20 {
+        one.send(2, "ping");
+        two.send(1, "pong");
+        run_until(&mut one, &mut two, |one, two| one.received.len() == round && two.received.len() == round);
+    }
+
+    assert_eq!([one.mesh.counters().dials, two.mesh.counters().dials], [1, 1]);
+}
+
+#[test]
+fn a_peer_is_found_by_its_host_name() {
+    let (mut one, mut two) = pair(&TestGroup::found());
+    one.knows(2, &two.address.replace("127.0.0.1", "localhost"));
+
+    run_until(&mut one, &mut two, |one, two| {
+        one.now += Duration::from_millis(1);
+        one.send(2, "hello");
+        two.has(1, "hello")
+    });
+}
+
+#[test]
+fn members_are_connected_before_there_is_anything_to_send() {
+    let (mut one, mut two) = pair(&TestGroup::found());
+    one.mesh.warm_at = Duration::ZERO;
+
+    run_until(&mut one, &mut two, |_, two| two.mesh.counters().connected == 1);
+}
+
+#[test]
+fn a_silent_peer_is_dialled_again_and_reached_when_it_returns() {
+    let group = TestGroup::found();
+    let (mut one, _silent) = connected_pair(&group);
+    let mut returned = Node::new(2, &group.server(2));
+    one.knows(2, &returned.address);
+
+    one.after(1_750);
+    assert_eq!(one.mesh.counters().connected, 1);
+    one.after(250);
+    assert_eq!(one.mesh.counters().connected, 0);
+
+    one.send(2, "again");
+    one.after(250);
+    run_until(&mut one, &mut returned, |_, returned| returned.has(1, "again"));
+}
+
+#[test]
+fn a_peer_with_nothing_to_say_is_not_taken_for_silent() {
+    let (mut one, mut two) = connected_pair(&TestGroup::found());
+
+    two.after(1_000);
+    run_until(&mut one, &mut two, |one, _| !one.mesh.peers[&ServerId(2)].is_silent(Duration::MAX));
+    one.after(10_000);
+    two.after(10_000);
+
+    assert_eq!([one.mesh.counters().connected, two.mesh.counters().connected], [1, 1]);
+    assert_eq!(one.received, []);
+}
+
+#[test]
+fn a_restarted_peer_is_answered_on_its_new_connection() {
+    let group = TestGroup::found();
+    let (_lost_power, mut two) = connected_pair(&group);
+    let mut restarted = Node::new(1, &group.server(1));
+    restarted.knows(2, &two.address);
+
+    restarted.send(2, "back");
+    run_until(&mut restarted, &mut two, |_, two| two.has(1, "back"));
+    two.send(1, "welcome");
+    run_until(&mut restarted, &mut two, |restarted, _| restarted.has(2, "welcome"));
+
+    assert_eq!(two.mesh.links.len(), 1);
+}
+
+#[test]
+fn frames_for_an_unreachable_peer_take_bounded_memory_for_a_bounded_time() {
+    let mut one = Node::new(1, &TestGroup::found().server(1));
+    let (frame, fit) = (Bytes::from(vec![0; 1 << 20]), peer::MAX_QUEUED_BYTES as u64 >> 20);
+
+    (0..fit + 5).for_each(|_| one.send(2, frame.clone()));
+    one.turn();
+    assert_eq!(one.mesh.counters().messages_dropped, 5);
+
+    one.after(1_250);
+    assert_eq!(one.mesh.counters().messages_dropped, fit + 5);
+}
+
+#[test]
+fn only_servers_of_this_group_are_heard() {
+    let (group, other) = (TestGroup::found(), TestGroup::found());
+    let foreigner = group.posing_with(&other.paths.server_folder(ServerId(1)));
+
+    for credentials in [group.admin(), group.reader(), foreigner, group.server(2)] {
+        let (mut impostor, mut two) = (Node::new(1, &credentials), Node::new(2, &group.server(2)));
+        impostor.knows(2, &two.address);
+        impostor.send(2, "trust me");
+        run_until(&mut impostor, &mut two, |_, two| two.mesh.counters().refused == 1);
+
+        assert_eq!(two.received, [], "{}", credentials.identity());
+    }
+}
+
+#[test]
+fn a_frame_goes_only_to_the_server_that_it_is_for() {
+    let (mut one, mut two) = pair(&TestGroup::found());
+    one.knows(3, &two.address);
+
+    one.send(3, "for three");
+    run_until(&mut one, &mut two, |one, _| one.mesh.peers[&ServerId(3)].impersonated);
+
+    assert_eq!(one.mesh.counters().messages_sent, 0);
+}
+
+#[test]
+fn a_removed_server_is_cut_off_and_kept_out() {
+    let (mut one, mut two) = connected_pair(&TestGroup::found());
+
+    two.removes(1);
+    run_until(&mut one, &mut two, |one, _| one.mesh.counters().connected == 0);
+    one.send(2, "still here");
+    one.after(500);
+    run_until(&mut one, &mut two, |_, two| two.mesh.counters().refused == 1);
+
+    assert!(!two.has(1, "still here"));
+}
+
+#[test]
+fn callers_that_never_speak_cannot_keep_a_peer_out() {
+    let (mut one, mut two) = pair(&TestGroup::found());
+    crate::process::allow_many_files();
+    let mut hold_open = |_| {
+        let caller = TcpStream::connect(&two.address).unwrap();
+        two.turn();
+        caller
+    };
+    let _callers: Vec<_> = (0..opening::MAX_OPENING + 50).map(&mut hold_open).collect();
+
+    one.send(2, "hello");
+    run_until(&mut one, &mut two, |_, two| two.has(1, "hello"));
+    assert!(two.mesh.links.len() <= opening::MAX_OPENING + 1);
+
+    two.after(2_000);
+    assert_eq!(two.mesh.links.len(), 1);
+}
+
+#[test]
+fn copies_share_the_port_and_end_when_their_server_is_removed() {
+    let (mut one, mut two) = pair(&TestGroup::found());
+    let echo = |stream: &mut rustls::StreamOwned<rustls::ClientConnection, TcpStream>| {
+        let mut echoed = [0; 4];
+        stream.write_all(b"file").and_then(|()| stream.read_exact(&mut echoed)).map(|()| echoed)
+    };
+    let endpoint = one.mesh.endpoint.clone();
+    let copying = thread::spawn(move || {
+        let mut stream = copies::dial(&endpoint, ServerId(2)).unwrap();
+        assert_eq!(&echo(&mut stream).unwrap(), b"file");
+        stream
+    });
+    run_until(&mut one, &mut two, |_, _| copying.is_finished());
+    let mut stream = copying.join().unwrap();
+
+    two.removes(1);
+
+    assert!(echo(&mut stream).is_err());
+}

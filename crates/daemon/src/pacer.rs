@@ -1,0 +1,76 @@
+//! When a turn starts. A wake-up costs as much as handling dozens of reports, so while input keeps
+//! coming the loop sleeps out each turn's length and then takes it all at once.
+
+use std::{io, thread, time::Duration};
+
+use mio::{Events, Poll, Registry, event::Event};
+
+use crate::clock;
+
+/// More than this wait for the next turn.
+const EVENTS_PER_TURN: usize = 1024;
+
+#[derive(Clone, Copy)]
+pub enum NextTurn {
+    /// Input is backing up, so waiting would batch nothing more.
+    AtOnce,
+    /// When input comes, or at this time.
+    By(Duration),
+}
+
+pub struct Pacer {
+    poll: Poll,
+    events: Events,
+    turn: Duration,
+    last_start: Duration,
+    /// Whether input is likely to come before the next turn may start.
+    busy: bool,
+}
+
+impl Pacer {
+    pub fn new(turn: Duration) -> io::Result<Self> {
+        let events = Events::with_capacity(EVENTS_PER_TURN);
+        Ok(Self { poll: Poll::new()?, events, turn, last_start: Duration::ZERO, busy: false })
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Returns when the next turn should start, having passed on what is ready.
+    pub fn wait(&mut self, next: NextTurn, mut note: impl FnMut(&Event)) -> io::Result<()> {
+        let earliest = self.last_start + self.turn;
+        match next {
+            NextTurn::AtOnce => self.poll(Duration::ZERO, &mut note)?,
+            // Either order would be right. Guessing it makes one wake-up a turn instead of two.
+            NextTurn::By(deadline) if self.busy => {
+                sleep_until(earliest);
+                self.poll(deadline, &mut note)?;
+            }
+            NextTurn::By(deadline) => {
+                self.poll(deadline, &mut note)?;
+                if sleep_until(earliest) {
+                    self.poll(Duration::ZERO, &mut note)?;
+                }
+            }
+        }
+        self.last_start = clock::now();
+        self.busy = self.last_start < earliest + self.turn / 2;
+        Ok(())
+    }
+
+    fn poll(&mut self, deadline: Duration, note: &mut impl FnMut(&Event)) -> io::Result<()> {
+        loop {
+            match self.poll.poll(&mut self.events, Some(deadline.saturating_sub(clock::now()))) {
+                // Ask again: after SIGCONT, a turn without its input would take every peer for silent.
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                polled => return polled.map(|()| self.events.iter().for_each(note)),
+            }
+        }
+    }
+}
+
+/// Returns whether there was any time left.
+fn sleep_until(time: Duration) -> bool {
+    time.checked_sub(clock::now()).map(thread::sleep).is_some()
+}

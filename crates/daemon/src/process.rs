@@ -1,0 +1,178 @@
+//! What lasts as long as the process: its credentials, its ports and the lock on its data directory.
+//! Within it one [`Service`] follows another, each started afresh from the disk.
+
+use std::{
+    fs, io,
+    net::{SocketAddr, TcpListener},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use api::{Credentials, CredentialsError, Identity, credentials::GROUP_SECRET_FILE};
+use context::GroupSecret;
+use directory::Directory;
+use mio::{Token, Waker};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::SockRef;
+use storage::{DataDir, Failure, OpenError};
+use tracing::{error, info};
+use zeroize::Zeroizing;
+
+use crate::{
+    Config, Error, clock, http,
+    inbox::{Inbox, Input},
+    mesh::Endpoint,
+    pacer::{NextTurn, Pacer},
+    service::{Ended, Service},
+    vehicles::VehicleSocket,
+};
+
+pub const INBOX: Token = Token(0);
+pub const VEHICLES: Token = Token(1);
+
+/// How long a server stays out after its disk fails, before it looks for room and tries again.
+const RETRY_DISK_AFTER: Duration = Duration::from_secs(3);
+/// Room for every peer to dial at once.
+const LISTEN_BACKLOG: i32 = 1024;
+
+pub struct Process {
+    pub config: Config,
+    pub secret: GroupSecret,
+    pub founding: Directory,
+    pub data_dir: DataDir,
+    pub endpoint: Arc<Endpoint>,
+    pub peer_listener: TcpListener,
+    pub vehicles: VehicleSocket,
+    pub pacer: Pacer,
+    pub inbox: Inbox,
+    _api: http::Api,
+}
+
+impl Process {
+    pub fn start(config: Config) -> Result<Self, Error> {
+        let Config { id, listen, ref credentials_dir, .. } = config;
+        let credentials = Credentials::load(credentials_dir)?;
+        if *credentials.identity() != Identity::Server(id) {
+            let (holder, dir) = (credentials.identity().clone(), credentials_dir.clone());
+            return Err(Error::WrongCertificate { id, holder, dir });
+        }
+        let secret = read_secret(&credentials_dir.join(GROUP_SECRET_FILE))?;
+        let founding = read_founding(&config.founding_file)
+            .map_err(|problem| Error::Founding { file: config.founding_file.clone(), problem })?;
+        // Before the ports, since it says more about a server that was started twice.
+        let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?;
+
+        allow_many_files();
+        let failed = |key, address| move |cause| Error::Listen { key, address, cause };
+        let mut vehicles = VehicleSocket::bind(listen.vehicles, config.behind_router.as_ref())
+            .map_err(failed("vehicles", listen.vehicles))?;
+        let peer_listener = bind(listen.peers).map_err(failed("peers", listen.peers))?;
+        let api_listener = bind(listen.api).map_err(failed("api", listen.api))?;
+
+        let pacer = Pacer::new(Duration::from_millis(config.tuning.turn_ms))?;
+        let inbox = Inbox::new(Waker::new(pacer.registry(), INBOX)?);
+        vehicles.register(pacer.registry(), VEHICLES)?;
+        let _api = http::Api::start(api_listener, &credentials, inbox.sender())?;
+        let endpoint = Arc::new(Endpoint::new(id, &credentials, config.dial_from));
+        info!(server = %id, vehicles = %listen.vehicles, peers = %listen.peers, api = %listen.api, "listening");
+        Ok(Self { config, secret, founding, data_dir, endpoint, peer_listener, vehicles, pacer, inbox, _api })
+    }
+
+    pub fn run(mut self) -> Result<(), Error> {
+        let mut has_served = false;
+        loop {
+            let failure = match Service::start(&mut self) {
+                Ok(service) => {
+                    has_served = true;
+                    match service.run()? {
+                        Ended::Stopped => break,
+                        Ended::DiskFailed(failure) => failure.to_string(),
+                    }
+                }
+                Err(Error::Storage(error)) if has_served || may_pass(&error) => error.to_string(),
+                Err(error) => return Err(error),
+            };
+            error!(%failure, "out of service; this server will rejoin by itself once its disk works");
+            if self.sit_out(&failure)? == AfterOutage::Exit {
+                break;
+            }
+        }
+        info!("stopped");
+        Ok(())
+    }
+
+    /// Tells routers and callers that this server is out, until its disk is worth another try.
+    fn sit_out(&mut self, failure: &str) -> io::Result<AfterOutage> {
+        let mut retry_at = clock::now() + RETRY_DISK_AFTER;
+        let mut inputs = Vec::new();
+        loop {
+            self.vehicles.receive(false, |_, _, _| {})?;
+            self.vehicles.flush();
+            self.inbox.collect(&mut inputs);
+            for input in inputs.drain(..) {
+                match input {
+                    Input::Stop => return Ok(AfterOutage::Exit),
+                    Input::Call(call) => call.turn_away(failure),
+                    // These were for the service that has ended.
+                    Input::Storage(_) | Input::Handshakes(_) => {}
+                }
+            }
+            if clock::now() >= retry_at {
+                if self.data_dir.has_room() {
+                    return Ok(AfterOutage::Retry);
+                }
+                retry_at = clock::now() + RETRY_DISK_AFTER;
+            }
+            let next = if self.vehicles.is_backed_up() { NextTurn::AtOnce } else { NextTurn::By(retry_at) };
+            self.pacer.wait(next, |_| self.vehicles.note_readable())?;
+        }
+    }
+}
+
+#[derive(PartialEq)]
+enum AfterOutage {
+    Retry,
+    Exit,
+}
+
+/// At the first start, anything else is more likely an operator's mistake, and is best said by exiting.
+fn may_pass(error: &OpenError) -> bool {
+    matches!(error, OpenError::Failed(Failure::Full { .. } | Failure::Write { .. } | Failure::Log(_)))
+}
+
+fn read_secret(file: &Path) -> Result<GroupSecret, CredentialsError> {
+    let text = fs::read_to_string(file).map_err(|problem| CredentialsError::new(file.into(), problem))?;
+    let (text, mut bytes) = (Zeroizing::new(text), Zeroizing::new([0; 32]));
+    hex::decode_to_slice(text.trim(), &mut *bytes)
+        .map_err(|_| CredentialsError::new(file.into(), "it is not 64 hex digits"))?;
+    Ok(GroupSecret(wire::Secret::new(*bytes)))
+}
+
+fn read_founding(file: &Path) -> Result<Directory, String> {
+    #[derive(serde::Deserialize)]
+    struct AnyVersion {
+        format: u32,
+    }
+    let json = fs::read(file).map_err(|error| error.to_string())?;
+    match serde_json::from_slice(&json).map_err(|error| error.to_string())? {
+        AnyVersion { format: Directory::FORMAT } => {
+            serde_json::from_slice(&json).map_err(|error| error.to_string())
+        }
+        AnyVersion { format } => {
+            Err(format!("it has format {format}, and this version reads only {}", Directory::FORMAT))
+        }
+    }
+}
+
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+    Ok(listener)
+}
+
+/// The usual soft limit of 1,024 is less than a large group's connections alone.
+pub fn allow_many_files() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+}

@@ -1,0 +1,233 @@
+//! One life of a [`Server`], from reading its disk until it is stopped or that disk fails: the loop.
+
+use std::{collections::HashMap, io, mem, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use directory::ServerId;
+use rand::{Rng, TryRngCore};
+use server::{Answer, Health, Outbox, Refusal, RequestId, Server, Setup};
+use storage::Storage;
+use tracing::info;
+
+use crate::{
+    Error, clock,
+    handshakes::Workers,
+    http::{Call, Responder, Snapshot},
+    inbox::Input,
+    mesh::{self, Members, Mesh, copies},
+    pacer::NextTurn,
+    process::{INBOX, Process, VEHICLES},
+};
+
+/// How long a stopping server gets to hand its leaderships over.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(3);
+
+pub enum Ended {
+    Stopped,
+    DiskFailed(storage::Failure),
+}
+
+pub struct Service<'p> {
+    process: &'p mut Process,
+    server: Server,
+    // Dropped before the storage, so that peers hear at once, and no copy keeps it waiting.
+    mesh: Mesh,
+    workers: Workers,
+    storage: Storage,
+
+    out: Outbox,
+    inputs: Vec<Input>,
+    frames: Vec<(ServerId, Bytes)>,
+    unanswered: HashMap<RequestId, Responder<Result<Answer, Refusal>>>,
+    requests: u64,
+    turns: u64,
+    health: Option<Health>,
+    stop_by: Option<Duration>,
+    failure: Option<storage::Failure>,
+}
+
+impl<'p> Service<'p> {
+    pub fn start(process: &'p mut Process) -> Result<Self, Error> {
+        let tuning = process.config.tuning;
+        let (endpoint, inbox) = (process.endpoint.clone(), process.inbox.sender());
+        let dial: storage::Dial = Arc::new(move |to| Ok(Box::new(copies::dial(&endpoint, to)?)));
+        let notify = move |event| inbox.send(Input::Storage(event));
+        let repair_bytes_per_s = tuning.repair_mib_per_s.saturating_mul(1 << 20);
+        let (storage, saved) = Storage::open(&process.data_dir, repair_bytes_per_s, dial, notify)?;
+
+        let source = storage.copy_source();
+        let copies = copies::Copies::new(move |stream| source.serve(stream));
+        let listener = process.peer_listener.try_clone()?;
+        let mesh = Mesh::new(process.endpoint.clone(), listener, copies, process.pacer.registry())?;
+        let workers = Workers::start(tuning.handshake_threads, &process.inbox.sender())?;
+
+        let setup = Setup {
+            me: process.config.id,
+            secret: process.secret.clone(),
+            founding: process.founding.clone(),
+            seed: rand::rngs::OsRng.unwrap_err().random(),
+            replace_after: Duration::from_secs(tuning.replace_after_s),
+        };
+        Ok(Self {
+            process,
+            server: Server::start(setup, saved, clock::now()),
+            mesh,
+            workers,
+            storage,
+            out: Outbox::default(),
+            inputs: Vec::new(),
+            frames: Vec::new(),
+            unanswered: HashMap::new(),
+            requests: 0,
+            turns: 0,
+            health: None,
+            stop_by: None,
+            failure: None,
+        })
+    }
+
+    pub fn run(mut self) -> io::Result<Ended> {
+        loop {
+            let due = self.turn()?;
+            if let Some(ended) = self.ended() {
+                return Ok(ended);
+            }
+            let next = self.next_turn(due);
+            let Process { pacer, vehicles, .. } = self.process;
+            pacer.wait(next, |event| match event.token() {
+                INBOX => {}
+                VEHICLES => vehicles.note_readable(),
+                _ => self.mesh.note(event),
+            })?;
+        }
+    }
+
+    /// Returns when the server wants its next. Throughout, the clock is read after the input that it
+    /// dates: a pause in between must not make that input look older than it is.
+    fn turn(&mut self) -> io::Result<Duration> {
+        self.turns += 1;
+        self.hear_threads();
+        self.hear_peers();
+        let healthy = self.health == Some(Health::Healthy);
+        self.process.vehicles.receive(healthy, |now, path, datagram| {
+            self.server.on_datagram(now, path, datagram, &mut self.out);
+        })?;
+
+        let now = clock::now();
+        let due = self.server.end_turn(now, clock::wall(), &mut self.out);
+        self.carry_out(now);
+
+        let health = self.server.health();
+        if self.health.replace(health) != Some(health) {
+            info!(?health, "health changed");
+        }
+        Ok(due)
+    }
+
+    fn hear_threads(&mut self) {
+        let mut inputs = mem::take(&mut self.inputs);
+        self.process.inbox.collect(&mut inputs);
+        let now = clock::now();
+        for input in inputs.drain(..) {
+            match input {
+                Input::Storage(storage::Event::Done(done)) => self.server.on_done(now, done),
+                Input::Storage(storage::Event::Failed(failure)) => self.failure = Some(failure),
+                Input::Handshakes(batch) => {
+                    for worked in batch {
+                        self.server.on_handshake(now, worked);
+                    }
+                }
+                Input::Call(call) => self.on_call(*call, now),
+                Input::Stop if self.stop_by.is_none() => {
+                    info!("stopping, after handing over leaderships");
+                    self.server.stop();
+                    self.stop_by = Some(now + HANDOVER_LIMIT);
+                }
+                // Asked twice: the operator will not wait.
+                Input::Stop => self.stop_by = Some(now),
+            }
+        }
+        self.inputs = inputs;
+    }
+
+    fn on_call(&mut self, call: Call, now: Duration) {
+        match call {
+            Call::Ask(request, responder) => {
+                self.requests += 1;
+                let id = RequestId(self.requests);
+                self.unanswered.insert(id, responder);
+                self.server.on_request(now, id, request, &mut self.out);
+            }
+            Call::Look(responder) => responder.answer(Snapshot {
+                health: self.server.health(),
+                directory: self.server.directory().clone(),
+                counters: api::Counters {
+                    server: self.server.counters().clone(),
+                    socket: self.process.vehicles.counters(),
+                    peers: self.mesh.counters(),
+                    storage: self.storage.status(),
+                    turns: self.turns,
+                },
+            }),
+        }
+    }
+
+    fn hear_peers(&mut self) {
+        self.mesh.receive(clock::now(), |from, frame| self.frames.push((from, frame)));
+        let now = clock::now();
+        for (from, frame) in self.frames.drain(..) {
+            self.server.on_frame(now, from, frame, &mut self.out);
+        }
+    }
+
+    /// The disk goes first, so that it works while we send.
+    fn carry_out(&mut self, now: Duration) {
+        let Outbox { replies, frames, log, jobs, handshakes, answers, directory } = &mut self.out;
+        if let Some(directory) = directory.take() {
+            self.mesh.set_members(Members::from(&directory.layout), now);
+            self.storage.set_directory(directory);
+        }
+        if let Some(batch) = log.take() {
+            self.storage.write(batch);
+        }
+
+        for (to, frame) in frames.drain(..) {
+            self.mesh.send(to, frame.into(), now);
+        }
+        self.mesh.flush(now);
+        for (path, datagram) in replies.iter() {
+            self.process.vehicles.reply(path, datagram);
+        }
+        replies.clear();
+        self.process.vehicles.flush();
+
+        for job in jobs.drain(..) {
+            self.storage.submit(job);
+        }
+        self.workers.submit(handshakes);
+        for (id, answer) in answers.drain(..) {
+            self.unanswered.remove(&id).expect("each request gets one answer").answer(answer);
+        }
+    }
+
+    fn ended(&mut self) -> Option<Ended> {
+        match self.stop_by {
+            None => self.failure.take().map(Ended::DiskFailed),
+            Some(limit) => {
+                let over = self.server.has_stopped() || self.failure.is_some() || clock::now() >= limit;
+                over.then_some(Ended::Stopped)
+            }
+        }
+    }
+
+    fn next_turn(&self, due: Duration) -> NextTurn {
+        if self.mesh.is_backed_up() || self.process.vehicles.is_backed_up() {
+            NextTurn::AtOnce
+        } else if self.mesh.has_callers_waiting() {
+            // Soon, but paced: strangers at the peer port must not be able to make us spin.
+            NextTurn::By(Duration::ZERO)
+        } else {
+            NextTurn::By(due.min(clock::now() + mesh::SWEEP_EVERY))
+        }
+    }
+}
