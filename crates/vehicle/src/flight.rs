@@ -2,6 +2,8 @@
 //!
 //! A shard saves only the next report in sequence, and soon drops what arrives beyond a gap. So after
 //! any loss the vehicle goes back, and sends again from the first report that is not acknowledged.
+//! With a backlog that wastes a whole window, so for a while afterwards each packet gets a twin with
+//! the same reports: on a lossy link that is several times quicker, for about as many bytes.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -13,9 +15,14 @@ use crate::timing::{Backoff, RoundTrip};
 /// Counted in bytes, so that a vehicle with many small reports need not wait between them while one
 /// with a backlog starts gently: 600,000 may come back into coverage together.
 const LEAST_WINDOW_BYTES: u32 = 2 * MAX_DATAGRAM_BYTES as u32;
-/// A shard holds no more than this behind a gap.
-const MOST_IN_FLIGHT: usize = 64;
+/// Carries 5,000 of the longest reports over a 100 ms link in seven seconds. With many more, mere
+/// jitter overflows the 64 that a shard holds behind a gap.
+const MOST_IN_FLIGHT: usize = 96;
 const MOST_REMEMBERED: usize = 2 * MOST_IN_FLIGHT;
+/// A gap among fewer packets than this wasted too little to be worth insuring against.
+const TWINS_FROM_IN_FLIGHT: usize = 4;
+/// Twins pay only at losses above 1%, so they stop after this many and must be earned again.
+const TWINS_AFTER_GAP: u8 = 200;
 
 pub(crate) struct Flight {
     /// Oldest first. The first `abandoned` are no longer waited for, but are remembered so that a
@@ -23,6 +30,9 @@ pub(crate) struct Flight {
     packets: VecDeque<Packet>,
     abandoned: usize,
     window_bytes: u32,
+    twins_left: u8,
+    /// The next packet is to repeat the last one's reports. Twins count against the window.
+    twin_is_due: bool,
     round_trip: RoundTrip,
     silence: Backoff,
     refusals: Backoff,
@@ -55,6 +65,8 @@ impl Flight {
             packets: VecDeque::new(),
             abandoned: 0,
             window_bytes: LEAST_WINDOW_BYTES,
+            twins_left: 0,
+            twin_is_due: false,
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
             refusals: Backoff::NONE,
@@ -81,9 +93,10 @@ impl Flight {
         self.abandoned == self.packets.len()
     }
 
-    /// The sequence number after the last report in flight.
-    pub fn end(&self) -> Option<u64> {
-        self.in_flight().next_back().map(|packet| packet.reports.range().end)
+    /// The sequence number that the next packet should start at, if any is in flight.
+    pub fn resume_at(&self) -> Option<u64> {
+        let last = self.in_flight().next_back()?.reports.range();
+        Some(if self.twin_is_due { last.start } else { last.end })
     }
 
     pub fn is_asking_for_grant(&self) -> bool {
@@ -94,7 +107,10 @@ impl Flight {
         self.round_trip
     }
 
-    pub fn sent(&mut self, packet: Packet, rng: &mut impl Rng) {
+    pub fn sent(&mut self, packet: Packet, has_backlog: bool, rng: &mut impl Rng) {
+        let is_twin = self.twin_is_due && !self.is_empty();
+        self.twin_is_due = !is_twin && has_backlog && self.twins_left > 0;
+        self.twins_left -= u8::from(self.twin_is_due);
         if self.is_empty() {
             self.timer = packet.sent_at + self.silence.wait(self.round_trip.timeout(), rng);
         }
@@ -154,7 +170,14 @@ impl Flight {
         }
     }
 
-    pub fn lost(&mut self) {
+    pub fn gap(&mut self) {
+        if self.in_flight().len() >= TWINS_FROM_IN_FLIGHT {
+            self.twins_left = TWINS_AFTER_GAP;
+        }
+        self.lost();
+    }
+
+    fn lost(&mut self) {
         self.window_bytes = (self.window_bytes / 2).max(LEAST_WINDOW_BYTES);
         self.go_back();
     }

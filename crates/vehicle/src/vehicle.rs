@@ -157,7 +157,7 @@ impl<O: Outbox> Vehicle<O> {
     /// The reports that are neither acknowledged nor in flight, and may be sent.
     fn unsent(&self) -> Range<u64> {
         let held = self.held();
-        let first = self.flight.end().map_or(held.start, |end| end.max(held.start));
+        let first = self.flight.resume_at().map_or(held.start, |first| first.max(held.start));
         first..if self.stage == Stage::Open { held.end } else { first }
     }
 
@@ -184,11 +184,12 @@ impl<O: Outbox> Vehicle<O> {
 
         let mut writer = PacketWriter::new(out, unsent.start);
         let fits = |seq: &u64| self.outbox.with_report((seq - front) as usize, |report| writer.push(report));
-        let reports = Span { first: unsent.start, count: unsent.take_while(fits).count() as u8 };
+        let reports = Span { first: unsent.start, count: unsent.clone().take_while(fits).count() as u8 };
         let (len, tag) = writer.seal(header, asks_for_grant, key);
 
         let (bytes, leads) = (len as u32, reports.first == front);
-        self.flight.sent(Packet { header, tag, reports, bytes, sent_at: now, asks_for_grant, leads }, rng);
+        let packet = Packet { header, tag, reports, bytes, sent_at: now, asks_for_grant, leads };
+        self.flight.sent(packet, reports.range().end < unsent.end, rng);
         self.sent_end = self.sent_end.max(reports.range().end);
         self.handshakes.renew_if_due(now);
         Some(Transmit { len, sent: Sent::Packet { header, reports } })
@@ -214,7 +215,7 @@ impl<O: Outbox> Vehicle<O> {
         }
         match (outcome, &answered) {
             (Outcome::Gap { .. }, Some(Answered { packet, was_in_flight: true })) => {
-                self.flight.lost();
+                self.flight.gap();
                 if packet.leads && packet.reports.count > 0 {
                     // The shard lacks reports that it once acknowledged, so ask it afresh where we are.
                     self.close(now);

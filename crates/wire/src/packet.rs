@@ -202,3 +202,54 @@ impl<'a> PacketWriter<'a> {
         (end + Tag::BYTES, tag)
     }
 }
+
+/// Only the holder of a key can send these, so they are built here, below the public interface.
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Seals `reports` as they are, and counts what a server would find in them.
+    fn count_reports(flags: u8, reports: &[u8]) -> Result<(usize, bool), Unreadable> {
+        let key = Secret::new([1; 32]);
+        let mut bytes =
+            [&[Kind::Packet.byte()], &[0; HEADER_BYTES - 1][..], &[flags, 0, 0, 0, 0, 0], reports].concat();
+        let (header, body) = bytes.split_at_mut(HEADER_BYTES);
+        let tag = key.seal([0; 12], header, body);
+        bytes.extend(tag.0);
+        let mut scratch = [0; MAX_DATAGRAM_BYTES];
+        let body = SealedPacket::parse(&bytes)?.open(&key, &mut scratch)?;
+        assert_eq!(body.reports.len(), body.reports.clone().count());
+        Ok((body.reports.len(), body.wants_grant))
+    }
+
+    #[test]
+    fn a_vehicle_with_a_good_key_cannot_break_the_limits_on_reports() {
+        let bad = Err(Malformed::BadReports.into());
+        assert_eq!(count_reports(0, &[1; 1024]), Ok((1, false)));
+        assert_eq!(count_reports(0, &[0; 1025]), bad);
+        assert_eq!(count_reports(FRAMED, &[0, 1, 9].repeat(255)), Ok((255, false)));
+        assert_eq!(count_reports(FRAMED, &[0, 1, 9].repeat(256)), bad);
+        assert_eq!(count_reports(FRAMED, &[0, 3, 9, 9]), bad, "a report cut short");
+        assert_eq!(count_reports(FRAMED, &[0, 1, 9, 0, 0, 0, 1, 9]), bad, "a report after the padding");
+        assert_eq!(count_reports(4, &[9]), Err(Malformed::UnknownField.into()));
+    }
+
+    #[test]
+    fn a_request_for_a_grant_counts_only_if_the_packet_is_as_long_as_the_reply() {
+        let paid = GRANTING_ACK_BYTES - PACKET_OVERHEAD_BYTES;
+        assert_eq!(count_reports(FRAMED | WANTS_GRANT, &vec![0; paid - 1]), Ok((0, false)));
+        assert_eq!(count_reports(FRAMED | WANTS_GRANT, &vec![0; paid]), Ok((0, true)));
+    }
+
+    #[test]
+    fn no_sealed_body_causes_a_panic() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let opened = (0..50_000).filter(|_| {
+            let reports: Vec<u8> = (0..rng.random_range(0..12)).map(|_| rng.random_range(0..3)).collect();
+            count_reports(FRAMED, &reports).is_ok_and(|(count, _)| count > 1)
+        });
+        assert!(opened.count() > 0, "the inputs never got past the first report");
+    }
+}

@@ -101,7 +101,7 @@ fn a_hundred_reports_a_second_each_wait_one_round_trip() {
 fn a_backlog_of_5000_starts_with_a_few_packets_and_crosses_a_lossy_link_in_ten_seconds() {
     for seed in 0..20 {
         let mut world = World::connected(seed, HOUR);
-        world.link = Link { jitter: ms(20), loss: 0.03, duplicate: 0.01, reorder: 0.01, ..Link::default() };
+        world.link = Link { jitter: ms(20), loss: 0.08, duplicate: 0.01, reorder: 0.02, ..Link::default() };
         (0..5000).for_each(|_| world.push(120));
         world.transmit();
         assert!(world.sent.len() <= 3, "seed {seed}");

@@ -17,6 +17,7 @@ use wire::{
 const EARLY: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(7);
 const HOLD: Duration = Duration::from_millis(100);
+const MOST_HELD: usize = 64;
 const SESSION: SessionId = SessionId(0x0003_0000_0000_0011);
 
 pub struct Group {
@@ -170,7 +171,7 @@ impl Group {
             }
             let saved_now = Span { first, count: (session.position.next - first) as u8 };
             Outcome::Saved { position: session.position, saved_now }
-        } else if now < hold_until {
+        } else if now < hold_until && self.held.len() < MOST_HELD {
             self.held.push((hold_until, datagram.to_vec()));
             return None;
         } else {
