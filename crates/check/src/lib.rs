@@ -1,3 +1,55 @@
 //! Records what vehicles, attackers and operators saw of a group, and judges it against the promises.
+//!
+//! A driver writes a [`record`]. [`judge`] reads it back a lane at a time on every core, puts each
+//! vehicle's observations in order as its *story*, and shows every story to each of the `checks` and the
+//! `figures`. It sees servers only from outside, and shares no logic with them.
 
+mod checks;
+mod figures;
 pub mod record;
+mod report;
+mod scene;
+mod story;
+
+use std::path::Path;
+
+use rayon::prelude::*;
+
+pub use checks::{Check, Failure, Finding, Status};
+pub use figures::Figures;
+pub use report::Verdict;
+
+use checks::Evidence;
+use figures::Tally;
+use record::{Lane, PARTS, Record, Unreadable};
+use scene::Scene;
+use story::Story;
+
+/// Judges one run from its records: one directory, or one from each machine that drove it.
+pub fn judge(dirs: &[impl AsRef<Path>]) -> Result<Verdict, Unreadable> {
+    let record = Record::open(dirs)?;
+    let scene = Scene::new(&record)?;
+    let (evidence, tally) = (0..PARTS)
+        .into_par_iter()
+        .map(|part| examine(&record, &scene, part))
+        .try_reduce(Default::default, |(evidence, tally), (more_evidence, more_tally)| {
+            Ok((evidence.merge(more_evidence), tally.merge(more_tally)))
+        })?;
+    let findings = evidence.conclude(&scene);
+    let figures = tally.conclude(&scene, &findings);
+    Ok(Verdict::new(&scene, findings, figures))
+}
+
+fn examine(record: &Record, scene: &Scene, part: u32) -> Result<(Evidence, Tally), Unreadable> {
+    let (mut evidence, mut tally) = (Evidence::default(), Tally::default());
+    for seen in record.read(Lane::of_vehicle(part))?.chunk_by(|a, b| a.subject == b.subject) {
+        let story = Story::new(scene, seen)?;
+        evidence.vehicle(scene, &story);
+        tally.vehicle(scene, &story);
+    }
+    for attacks in record.read(Lane::of_attacker(part))?.chunk_by(|a, b| a.subject == b.subject) {
+        evidence.attacker(scene, attacks);
+        tally.attacker(attacks);
+    }
+    Ok((evidence, tally))
+}

@@ -5,6 +5,7 @@
 
 mod note;
 mod observation;
+mod reader;
 mod stream;
 mod time;
 mod writer;
@@ -13,8 +14,13 @@ pub use note::{Note, Usage};
 pub use observation::{
     Ack, Asked, Attack, AttackKind, Datagram, Key, Nonce, Outcome, Packet, Query, Reply, Returned, Seen,
 };
+pub use reader::Unreadable;
 pub use time::Time;
 pub use writer::Writer;
+
+pub(crate) use observation::digest;
+pub(crate) use reader::Record;
+pub(crate) use stream::{Item, Lane, PARTS};
 
 const WORKLOAD_FILE: &str = "workload.toml";
 const STREAM_EXTENSION: &str = "stream";

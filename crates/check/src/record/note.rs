@@ -42,6 +42,8 @@ pub enum Note {
         how: String,
     },
     Usage(Usage),
+    /// Written last by every writer, to show that its notes were not cut short.
+    End,
     /// Disks were read while their servers were stopped; [`Writer::disk`](super::Writer::disk) has what
     /// they held. None of them had stopped before `at`. `unread` are the other members, which may hold
     /// anything.

@@ -1,4 +1,7 @@
 //! What a driver sees by the million. Changing these types changes the stream format, and its version.
+//!
+//! What is sent is dated before it is sent, and what is received after it is received. A driver that lags
+//! can then hide a late answer, but never make a right one look wrong.
 
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Position, SessionId, Ticket};
@@ -36,6 +39,8 @@ pub enum Seen {
     /// It came back. Any backlog falls due at this same time.
     Online,
     Rebooted,
+    /// An attacker sent copies of one of its packets under this key.
+    Replayed(Key),
     /// An attacker who sent a copy of its packet at `replayed` got this, opened with the vehicle's key.
     ReplayAnswered {
         replayed: Time,
@@ -199,6 +204,6 @@ pub enum AttackKind {
 }
 
 /// Only ever compared with one other, so 32 bits miss one difference in four billion.
-fn digest(bytes: &[u8]) -> [u8; 4] {
+pub(crate) fn digest(bytes: &[u8]) -> [u8; 4] {
     (xxh3_64(bytes) as u32).to_le_bytes()
 }

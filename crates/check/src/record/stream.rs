@@ -9,7 +9,7 @@
 //! item  = postcard(time less the chunk's previous time, subject, what was seen)
 //! ```
 
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Time;
@@ -55,4 +55,32 @@ impl Chunk {
 pub(super) fn chunk_header(lane: Lane, items: &[u8]) -> [u8; CHUNK_HEADER_BYTES] {
     let checksum = xxh3_64_with_seed(items, lane.0.into());
     (u128::from(lane.0) | (items.len() as u128) << 32 | u128::from(checksum) << 64).to_le_bytes()
+}
+
+/// A chunk's lane and the length of its items.
+pub(super) fn parse_chunk_header(header: [u8; CHUNK_HEADER_BYTES]) -> (Lane, usize) {
+    let fields = u128::from_le_bytes(header);
+    (Lane(fields as u32), (fields >> 32) as u32 as usize)
+}
+
+/// One observation, read back.
+pub(crate) struct Item<T> {
+    pub(crate) at: Time,
+    /// A vehicle, an attacker's address or a survey.
+    pub(crate) subject: u32,
+    pub(crate) what: T,
+}
+
+pub(super) fn parse_items<T: DeserializeOwned>(
+    mut bytes: &[u8],
+    items: &mut Vec<Item<T>>,
+) -> postcard::Result<()> {
+    let mut at = Time::default();
+    while !bytes.is_empty() {
+        let ((delta, subject, what), rest) = postcard::take_from_bytes(bytes)?;
+        at = Time(at.0.wrapping_add_signed(delta));
+        items.push(Item { at, subject, what });
+        bytes = rest;
+    }
+    Ok(())
 }

@@ -93,6 +93,7 @@ impl Writer {
                 self.send(Job::Chunk(Lane(lane), chunk.items));
             }
         }
+        self.note(Note::End);
         self.send(Job::End);
         self.thread.join().expect("the record's thread does not panic")
     }

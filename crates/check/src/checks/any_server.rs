@@ -1,0 +1,96 @@
+//! Any live server can decrypt a current-epoch packet, with no handshake and no help.
+//!
+//! From outside one cannot see whom a server asks, but one can see it send a vehicle back to the handshake.
+//! That is wrong if the epoch was current, and hindsight tells: an epoch that the same shard had taken
+//! before, and still took more than 10 s later, had not been replaced at the time.
+
+use std::collections::BTreeMap;
+
+use wire::{Epoch, ShardId};
+
+use super::{Check, Findings, finding::Victim, old_keys::GRACE};
+use crate::{
+    record::{Ack, Outcome, Reply, Seen, Time},
+    scene::Scene,
+    story::Story,
+};
+
+/// A nonce starts with the range that its server process was granted.
+const RANGE_BYTES: usize = 6;
+
+#[derive(Default)]
+pub(super) struct Epochs {
+    /// From the first ack under an epoch to the sending of the last packet that got one.
+    taken: BTreeMap<(ShardId, Epoch), [Time; 2]>,
+    refusals: Vec<Refusal>,
+}
+
+struct Refusal {
+    at: Time,
+    epoch: (ShardId, Epoch),
+    victim: Victim,
+}
+
+impl Epochs {
+    pub(super) fn vehicle(&mut self, scene: &Scene, story: &Story, findings: &mut Findings) {
+        let shard = story.session.shard();
+        let mut takers = Vec::new();
+        for answer in story.answers.iter().filter(|answer| answer.position().is_some()) {
+            if let Some((sent, _)) = answer.packet {
+                self.note_taken((shard, answer.ack.key.epoch), [answer.at, sent]);
+            }
+            takers
+                .extend(answer.datagram.nonce.as_ref().map(|nonce| (answer.ack.key, &nonce[..RANGE_BYTES])));
+        }
+        takers.sort_unstable();
+        takers.dedup();
+        findings.examined(
+            Check::AnyServer,
+            takers.chunk_by(|a, b| a.0 == b.0).filter(|of_key| of_key.len() > 1).count(),
+        );
+
+        let (mut handshakes, mut newest) = (0, Epoch::default());
+        for item in story.seen {
+            match item.what {
+                Seen::Welcomed => handshakes += 1,
+                Seen::Sent(packet) => newest = newest.max(packet.key.epoch),
+                // An epoch that the session itself has left behind is rightly refused at once.
+                Seen::Reply(_, Reply::Expired(epoch)) if epoch >= newest => {
+                    self.refusals.push(Refusal { at: item.at, epoch: (shard, epoch), victim: story.into() });
+                }
+                Seen::Reply(_, Reply::Ack(Ack { outcome: Outcome::Superseded, .. })) if handshakes <= 1 => {
+                    let at = scene.clock(item.at);
+                    let evidence =
+                        format!("at {at} a server called the key of its only handshake superseded");
+                    findings.fail(Check::AnyServer, story, evidence);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn note_taken(&mut self, epoch: (ShardId, Epoch), [first, last]: [Time; 2]) {
+        let taken = self.taken.entry(epoch).or_insert([first, last]);
+        *taken = [taken[0].min(first), taken[1].max(last)];
+    }
+
+    pub(super) fn merge(&mut self, other: Self) {
+        other.taken.into_iter().for_each(|(epoch, taken)| self.note_taken(epoch, taken));
+        self.refusals.extend(other.refusals);
+    }
+
+    pub(super) fn conclude(self, scene: &Scene, findings: &mut Findings) {
+        for Refusal { at, epoch: key @ (shard, epoch), victim } in self.refusals {
+            if let Some(&[first, last]) = self.taken.get(&key)
+                && first < at
+                && at + GRACE < last
+            {
+                let [at, first, last] = [at, first, last].map(|time| scene.clock(time));
+                let evidence = format!(
+                    "at {at} a server called epoch {epoch} expired, which shard {shard} took from {first} to {last}"
+                );
+                findings.fail(Check::AnyServer, victim, evidence);
+            }
+        }
+    }
+}

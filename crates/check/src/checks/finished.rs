@@ -1,0 +1,52 @@
+//! A group that did nothing would break none of the other promises. So when the drain ends every report
+//! must be acknowledged and every command done, and no server may have exited unasked.
+
+use super::{Check, Findings, finding::Victim};
+use crate::{
+    record::{Note, Seen},
+    scene::Scene,
+    story::Story,
+};
+
+pub(super) fn check_vehicle(scene: &Scene, story: &Story, findings: &mut Findings) {
+    let (mut due, mut acked) = (Vec::new(), 0);
+    for item in story.seen {
+        match item.what {
+            Seen::Due { .. } => due.push(item.at),
+            Seen::Acked { reports } if item.at <= scene.end => acked = reports.max(acked),
+            _ => {}
+        }
+    }
+    findings.examined(Check::AllAcknowledged, due.len());
+    if let Some(&oldest) = due.get(acked as usize) {
+        let (left, oldest) = (due.len() as u64 - acked, scene.clock(oldest));
+        let evidence =
+            format!("it still held {left} of its reports when the drain ended, the oldest due at {oldest}");
+        findings.fail(Check::AllAcknowledged, story, evidence);
+    }
+}
+
+pub(super) fn check_run(scene: &Scene, vehicles: u64, findings: &mut Findings) {
+    let fleet = scene.workload.vehicle_count();
+    if scene.founded && vehicles < fleet.into() {
+        let evidence = format!("only {vehicles} of the {fleet} vehicles are in the record");
+        findings.fail(Check::AllAcknowledged, Victim(None), evidence);
+    }
+    for note in scene.notes {
+        match note {
+            Note::Usage(_) => findings.examined(Check::NoSurprises, 1),
+            Note::Exited { at, server, how } => {
+                let evidence = format!("server {server} exited unasked at {}: {how}", scene.clock(*at));
+                findings.fail(Check::NoSurprises, Victim(None), evidence);
+            }
+            Note::Unfinished { command } => {
+                findings.fail(
+                    Check::NoSurprises,
+                    Victim(None),
+                    format!("unfinished when the drain ended: {command}"),
+                );
+            }
+            _ => {}
+        }
+    }
+}

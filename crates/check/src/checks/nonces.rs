@@ -1,0 +1,104 @@
+//! No key and nonce pair is ever used twice for server-sent packets.
+//!
+//! The protocol keeps this promise by never repeating a nonce under *any* key, and that is what is checked.
+//! It is stricter, it needs no key, and it catches a counter that restarts at zero with its first datagram.
+//! A repeat under the same key would wait for the same vehicle to draw the same count again by luck.
+
+use rayon::prelude::*;
+use wire::SessionId;
+use workload::Vehicle;
+
+use super::{Check, Findings, finding::Victim};
+use crate::{
+    record::{Attack, Datagram, Item, Nonce, Seen, Time},
+    scene::Scene,
+    story::Story,
+};
+
+/// Every sealed datagram, in a pile for each value of its nonce's last byte, so that the piles can be
+/// searched side by side.
+pub(super) struct Sealed {
+    piles: Vec<Vec<Use>>,
+    sessions: Vec<(Vehicle, SessionId)>,
+}
+
+/// Kept small: a run has up to 60 million.
+#[derive(Clone, Copy)]
+#[repr(Rust, packed(2))]
+struct Use {
+    nonce: Nonce,
+    digest: [u8; 4],
+    at: Time,
+    vehicle: Vehicle,
+}
+
+const ATTACKER: Vehicle = Vehicle::MAX;
+
+impl Default for Sealed {
+    fn default() -> Self {
+        Self { piles: vec![Vec::new(); 256], sessions: Vec::new() }
+    }
+}
+
+impl Sealed {
+    pub(super) fn vehicle(&mut self, story: &Story) {
+        self.sessions.push((story.vehicle, story.session));
+        for item in story.seen {
+            if let Seen::Reply(datagram, _) | Seen::ReplayAnswered { datagram, .. } = &item.what {
+                self.add(item.at, story.vehicle, datagram);
+            }
+        }
+    }
+
+    pub(super) fn attacker(&mut self, attacks: &[Item<Attack>]) {
+        for item in attacks {
+            if let Attack::Answered(datagram) = &item.what {
+                self.add(item.at, ATTACKER, datagram);
+            }
+        }
+    }
+
+    fn add(&mut self, at: Time, vehicle: Vehicle, datagram: &Datagram) {
+        if let Some(nonce @ [.., last]) = datagram.nonce {
+            self.piles[usize::from(last)].push(Use { nonce, digest: datagram.digest, at, vehicle });
+        }
+    }
+
+    pub(super) fn merge(&mut self, other: Self) {
+        self.sessions.extend(other.sessions);
+        self.piles.par_iter_mut().zip(other.piles).for_each(|(ours, theirs)| ours.extend(theirs));
+    }
+
+    pub(super) fn conclude(mut self, scene: &Scene, findings: &mut Findings) {
+        self.sessions.par_sort_unstable();
+        let search = |pile| search(scene, &self.sessions, pile);
+        self.piles
+            .into_par_iter()
+            .map(search)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|found| findings.merge(found));
+    }
+}
+
+fn search(scene: &Scene, sessions: &[(Vehicle, SessionId)], mut pile: Vec<Use>) -> Findings {
+    let mut findings = Findings::default();
+    pile.sort_unstable_by_key(|used| (used.nonce, used.at, used.vehicle));
+    for uses in pile.chunk_by(|a, b| a.nonce == b.nonce) {
+        findings.examined(Check::Nonces, 1);
+        let first = &uses[0];
+        let Some(second) = uses.iter().find(|other| other.digest != first.digest) else { continue };
+        let describe = |&Use { at, vehicle, .. }: &Use| match vehicle {
+            ATTACKER => format!("to an attacker at {}", scene.clock(at)),
+            _ => format!("to vehicle {vehicle} at {}", scene.clock(at)),
+        };
+        let (nonce, first_use, second_use) = (hex::encode(first.nonce), describe(first), describe(second));
+        let victim = sessions.binary_search_by_key(&{ second.vehicle }, |&(vehicle, _)| vehicle);
+        findings.fail(
+            Check::Nonces,
+            Victim(victim.ok().map(|index| sessions[index])),
+            format!("nonce {nonce} sealed one datagram {first_use}, and another {second_use}"),
+        );
+    }
+    findings
+}

@@ -1,0 +1,136 @@
+//! Acknowledged means saved: a report is acknowledged only once it is stored on 3 servers in at least 2
+//! sites, and it stays readable.
+//!
+//! There are three witnesses. Queries and the audit show what can be read. Disks, read with their servers
+//! stopped, show how many copies there are. And every ack states the session's position, so a loss shows
+//! at the vehicle's next packet, even in a session that nobody queries.
+
+use workload::ServerName;
+
+use super::{Check, Findings};
+use crate::{
+    record::{Asked, Outcome, Returned, Seen},
+    scene::Scene,
+    story::Story,
+};
+
+const COPIES: usize = 3;
+
+pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
+    check_queries(scene, story, findings);
+    check_disks(scene, story, findings);
+    check_acks(scene, story, findings);
+}
+
+fn check_queries(scene: &Scene, story: &Story, findings: &mut Findings) {
+    let mut audited = false;
+    for (began, query) in story.queries() {
+        audited |= query.audit;
+        let what =
+            || format!("{} at {}", if query.audit { "the audit" } else { "a query" }, scene.clock(began));
+        match &query.answer {
+            Ok(reports) => {
+                findings.examined(Check::ReadBack, 1);
+                let acknowledged = story.acknowledged.before(began);
+                if let Some(seq) = first_omitted(query.asked, reports, acknowledged) {
+                    let evidence =
+                        format!("{} omits report {seq}, though {acknowledged} were acknowledged", what());
+                    findings.fail(Check::ReadBack, story, evidence);
+                }
+            }
+            Err(error) if query.audit => {
+                findings.fail(Check::ReadBack, story, format!("{} failed: {error}", what()))
+            }
+            Err(_) => {}
+        }
+    }
+    if !audited && story.acknowledged.last() > 0 && scene.workload.is_audited(story.vehicle) {
+        findings.fail(Check::ReadBack, story, "the audit never read it back".to_owned());
+    }
+}
+
+fn first_omitted(asked: Asked, reports: &[Returned], acknowledged: u64) -> Option<u64> {
+    let mut returned: Vec<u64> = reports.iter().map(|report| report.seq).collect();
+    returned.sort_unstable();
+    let from = match asked {
+        Asked::From(seq) => seq,
+        // Reports that were saved while the query ran may push older ones out of the newest few.
+        Asked::Last(count) => {
+            returned.last().map_or(0, |last| last.saturating_add(1)).max(acknowledged).saturating_sub(count)
+        }
+    };
+    (from..acknowledged).find(|seq| returned.binary_search(seq).is_err())
+}
+
+fn check_disks(scene: &Scene, story: &Story, findings: &mut Findings) {
+    for survey in &scene.surveys {
+        let acknowledged = story.acknowledged.before(survey.at);
+        let mut holders = Vec::new();
+        for copy in scene.copies_of(story.session).filter(|copy| copy.survey == survey.id) {
+            if !story.could_be_at(copy.position, scene.end.max(survey.at)) {
+                let (server, reports) = (copy.server, copy.position.next);
+                let evidence =
+                    format!("server {server} holds {reports} reports that are not those that were sent");
+                findings.fail(Check::OnDisks, story, evidence);
+            } else if copy.position.next >= acknowledged {
+                holders.push(copy.server);
+            }
+        }
+        if acknowledged == 0 || are_enough(survey.unread.iter()) {
+            continue;
+        }
+        findings.examined(Check::OnDisks, 1);
+        if !are_enough(holders.iter().chain(survey.unread)) {
+            let names: Vec<_> = holders.iter().map(ServerName::to_string).collect();
+            let evidence = format!(
+                "{acknowledged} reports were acknowledged by {}, and the disks that held them were [{}]",
+                scene.clock(survey.at),
+                names.join(", ")
+            );
+            findings.fail(Check::OnDisks, story, evidence);
+        }
+    }
+}
+
+fn are_enough<'a>(servers: impl Iterator<Item = &'a ServerName> + Clone) -> bool {
+    let sites = || servers.clone().map(|server| server.site);
+    sites().count() >= COPIES && sites().min() != sites().max()
+}
+
+fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
+    for answer in &story.answers {
+        let Some(position) = answer.position() else { continue };
+        findings.examined(Check::TrueAcks, 1);
+        let problem = match answer.packet {
+            None => format!("it answers packet {}, which was never sent", answer.ack.packet),
+            Some(_) if !story.could_be_at(position, answer.at) => {
+                "they are not those that were sent".to_owned()
+            }
+            Some((sent, _)) if position.next < story.acknowledged.before(sent) => {
+                format!("{} were acknowledged before its packet was sent", story.acknowledged.before(sent))
+            }
+            Some((_, packet)) => {
+                let end = packet.first_seq.saturating_add(packet.reports.into());
+                let says_saved = matches!(answer.ack.outcome, Outcome::Saved { .. });
+                if !says_saved || packet.reports == 0 || end <= position.next {
+                    continue;
+                }
+                format!("it calls report {} saved", end - 1)
+            }
+        };
+        let evidence =
+            format!("an ack at {} counts {} reports, but {problem}", scene.clock(answer.at), position.next);
+        findings.fail(Check::TrueAcks, story, evidence);
+    }
+
+    // The vehicle's library is part of the product too: it must keep a report until it has the ack.
+    for item in story.seen {
+        if let Seen::Acked { reports } = item.what
+            && story.first_seq().saturating_add(reports) > story.acknowledged.by(item.at)
+        {
+            let evidence =
+                format!("at {} the vehicle let go of {reports} reports with no ack", scene.clock(item.at));
+            return findings.fail(Check::TrueAcks, story, evidence);
+        }
+    }
+}

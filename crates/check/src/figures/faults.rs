@@ -1,0 +1,89 @@
+//! The faults as they happened, and how soon after each the queue was back to normal.
+
+use serde::Serialize;
+use workload::{Action, ClockOf, Disk, Event, Run, ServerName};
+
+use super::Second;
+use crate::scene::Scene;
+
+/// A queue is normal if it is at most twice the run's usual one, plus the reports of this long, which is the
+/// wait that nobody notices.
+const UNNOTICED_WAIT_S: f64 = 0.25;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Fault {
+    /// Which of the file's events it is a run of, from 1.
+    pub event: usize,
+    pub what: String,
+    pub from_s: f64,
+    /// Its last change.
+    pub until_s: f64,
+    /// Whether that change undid it.
+    pub healed: bool,
+    /// How long after the heal the queue was first seen to be normal, to the next whole second of the run.
+    /// `None` if it was not healed, or the queue never was.
+    pub queue_normal_after_s: Option<f64>,
+}
+
+pub(super) fn list(scene: &Scene, seconds: &[Second]) -> Vec<Fault> {
+    let normal =
+        normal_queue(&seconds[..seconds.len().min(scene.workload.duration.as_secs_f64().ceil() as usize)]);
+    let runs = scene.timeline.runs.iter().zip(&scene.spans);
+    runs.map(|(run, span)| {
+        let event = &scene.workload.events[run.event];
+        let until_s = scene.seconds(span.end);
+        // The record ends when the queue does, so its last second stands for all later ones.
+        let after = &seconds[(until_s as usize).min(seconds.len().saturating_sub(1))..];
+        let recovered =
+            after.iter().find(|second| online_queue(second) <= normal).filter(|_| event.lasts.is_some());
+        Fault {
+            event: run.event + 1,
+            what: describe(event, run),
+            from_s: scene.seconds(span.start),
+            until_s,
+            healed: event.lasts.is_some(),
+            queue_normal_after_s: recovered
+                .map(|it| (((it.second + 1) as f64 - until_s).max(0.0) * 1e3).round() / 1e3),
+        }
+    })
+    .collect()
+}
+
+/// No group can help a vehicle that is offline.
+fn online_queue(second: &Second) -> u64 {
+    second.queued.saturating_sub(second.queued_offline)
+}
+
+/// "Usual" is the lower quartile, since faults may fill most of a run.
+fn normal_queue(seconds: &[Second]) -> u64 {
+    let usual = |measure: fn(&Second) -> u64| {
+        let mut values: Vec<u64> = seconds.iter().map(measure).collect();
+        values.sort_unstable();
+        values.get(values.len() / 4).copied().unwrap_or(0)
+    };
+    2 * usual(online_queue) + (usual(|second| second.due) as f64 * UNNOTICED_WAIT_S).ceil() as u64
+}
+
+fn describe(event: &Event, run: &Run) -> String {
+    let servers = match &run.servers[..] {
+        few if few.len() <= 3 => few.iter().map(ServerName::to_string).collect::<Vec<_>>().join(" "),
+        many => format!("{} servers", many.len()),
+    };
+    let detail = match &event.action {
+        Action::Flap { per_packet: true, .. } => "per packet".to_owned(),
+        Action::Pace { factor } => format!("x{factor}"),
+        Action::Replay { copies, age, .. } => format!("x{copies}, {age:?} old"),
+        Action::Junk { kind, .. } => format!("{kind:?}"),
+        Action::Stop { how, disk } => match (disk, event.lasts) {
+            (_, None) => format!("{servers} ({how:?}, for good)"),
+            (Disk::Kept, _) => format!("{servers} ({how:?})"),
+            (Disk::Empty, _) => format!("{servers} ({how:?}, empty disk)"),
+            (Disk::Old { .. }, _) => format!("{servers} ({how:?}, old disk)"),
+        },
+        Action::Clock { of: ClockOf::Servers, offset_s } => format!("{servers} {offset_s:+} s"),
+        Action::Clock { offset_s, .. } => format!("vehicles {offset_s:+} s"),
+        Action::Partition { one_way: true } => format!("{servers} (one way)"),
+        _ => servers,
+    };
+    format!("{} {detail}", event.kind).trim_end().to_lowercase()
+}

@@ -1,0 +1,156 @@
+//! The figures of a run, as `workloads/README.md` defines them under "Results". A figure that the record
+//! has nothing to say about is `None`, never 0.
+
+mod distribution;
+mod faults;
+mod traffic;
+mod waits;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+pub(crate) use distribution::Summary;
+pub(crate) use faults::Fault;
+pub(crate) use waits::{ByClass, Second};
+
+use crate::{
+    Check, Finding,
+    record::{Attack, AttackKind, Item, Note, Usage},
+    scene::Scene,
+    story::Story,
+};
+
+/// Scripts rely on the names of these fields, as the keys of `result.json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Figures {
+    /// Those in the record, which may be a slice of the fleet.
+    pub vehicles: u64,
+    pub due: u64,
+    pub acked: u64,
+    /// From time 0 on.
+    pub handshakes: u64,
+    pub cpu_us_per_report: Option<f64>,
+    pub reports_per_cpu_second: Option<f64>,
+    pub peak_server_rss_mib: Option<f64>,
+    pub worst_second_p99_ms: Option<f64>,
+    pub backlog_cleared_s: Option<f64>,
+    pub wait_ms: ByClass<Summary>,
+    /// Without the reports whose vehicle lost a datagram to the link's `loss` while they waited.
+    pub wait_ms_without_loss: ByClass<Summary>,
+    pub query_ms: Queries,
+    pub driver_lag_ms: Summary,
+    pub per_report: PerReport,
+    pub packet_overhead_bytes: Option<u64>,
+    pub ack_bytes: Option<u64>,
+    /// A vehicle has one session for life, so the nearest thing is a report read back under two sequence
+    /// numbers. This counts the answers that had one, each of which is also a failure.
+    pub stored_under_two_sessions: u64,
+    pub attacks: BTreeMap<AttackKind, u64>,
+    pub bytes_from_attackers: u64,
+    pub bytes_to_attackers: u64,
+    pub faults: Vec<Fault>,
+    pub per_second: Vec<Second>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Queries {
+    /// The errors included. The percentiles are of the rest.
+    pub count: u64,
+    pub errors: u64,
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct PerReport {
+    /// On the vehicle link, both ways.
+    pub datagrams: Option<f64>,
+    pub link_bytes: Option<f64>,
+    pub peer_messages: Option<f64>,
+    pub peer_bytes: Option<f64>,
+    /// One copy's share of history, the log aside.
+    pub disk_bytes: Option<f64>,
+}
+
+/// What has been counted in some part of a record.
+#[derive(Default)]
+pub(crate) struct Tally {
+    waits: waits::Waits,
+    traffic: traffic::Traffic,
+}
+
+impl Tally {
+    pub(crate) fn vehicle(&mut self, scene: &Scene, story: &Story) {
+        self.waits.vehicle(scene, story);
+        self.traffic.vehicle(scene, story);
+    }
+
+    pub(crate) fn attacker(&mut self, attacks: &[Item<Attack>]) {
+        self.traffic.attacker(attacks);
+    }
+
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        self.waits.merge(other.waits);
+        self.traffic.merge(other.traffic);
+        self
+    }
+
+    pub(crate) fn conclude(self, scene: &Scene, findings: &[Finding]) -> Figures {
+        let Self { waits, traffic } = self;
+        let per_second = waits.per_second();
+        let acked = per_second.iter().map(|second| second.acks).sum();
+        let usages =
+            || scene.notes.iter().filter_map(|note| if let Note::Usage(it) = note { Some(it) } else { None });
+        let total = |field: fn(&Usage) -> u64| usages().map(field).reduce(u64::saturating_add);
+        let per_report = |total: Option<u64>| ratio(total?, acked);
+        let cpu_us = total(|usage| usage.cpu_us);
+        let queries = traffic.queries.summary();
+
+        Figures {
+            vehicles: traffic.vehicles,
+            due: per_second.iter().map(|second| second.due).sum(),
+            acked,
+            handshakes: traffic.handshakes,
+            cpu_us_per_report: per_report(cpu_us),
+            reports_per_cpu_second: cpu_us.and_then(|cpu_us| ratio(acked * 1_000_000, cpu_us)),
+            peak_server_rss_mib: usages()
+                .map(|usage| usage.peak_rss_bytes)
+                .max()
+                .and_then(|peak| ratio(peak, 1 << 20)),
+            worst_second_p99_ms: per_second.iter().filter_map(|second| second.p99_ms).reduce(f64::max),
+            backlog_cleared_s: waits.backlog_cleared().map(|took| took.as_secs_f64()),
+            wait_ms: waits.all.summaries(),
+            wait_ms_without_loss: waits.without_loss.summaries(),
+            query_ms: Queries {
+                count: queries.count + traffic.query_errors,
+                errors: traffic.query_errors,
+                p50: queries.p50,
+                p99: queries.p99,
+            },
+            driver_lag_ms: traffic.lag.summary(),
+            per_report: PerReport {
+                datagrams: ratio(traffic.datagrams, acked),
+                link_bytes: ratio(traffic.bytes, acked),
+                peer_messages: per_report(total(|usage| usage.peer_messages)),
+                peer_bytes: per_report(total(|usage| usage.peer_bytes)),
+                disk_bytes: total(|usage| usage.history_bytes)
+                    .zip(total(|usage| usage.history_reports))
+                    .and_then(|(bytes, reports)| ratio(bytes, reports)),
+            },
+            packet_overhead_bytes: traffic.overheads.median(),
+            ack_bytes: traffic.ack_sizes.median(),
+            stored_under_two_sessions: findings[Check::StoredOnce as usize].failed,
+            attacks: traffic.attacks,
+            bytes_from_attackers: traffic.bytes_from_attackers,
+            bytes_to_attackers: traffic.bytes_to_attackers,
+            faults: faults::list(scene, &per_second),
+            per_second,
+        }
+    }
+}
+
+/// To three decimal places.
+fn ratio(numerator: u64, denominator: u64) -> Option<f64> {
+    (denominator > 0).then(|| (numerator as f64 / denominator as f64 * 1e3).round() / 1e3)
+}

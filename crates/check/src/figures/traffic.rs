@@ -1,0 +1,90 @@
+//! What was sent from time 0 on: datagrams, handshakes, queries and attacks.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::distribution::Distribution;
+use crate::{
+    record::{Attack, AttackKind, Item, Packet, Reply, Seen},
+    scene::Scene,
+    story::Story,
+};
+
+#[derive(Default)]
+pub(super) struct Traffic {
+    pub(super) vehicles: u64,
+    pub(super) handshakes: u64,
+    pub(super) datagrams: u64,
+    pub(super) bytes: u64,
+    pub(super) overheads: Distribution,
+    pub(super) ack_sizes: Distribution,
+    pub(super) lag: Distribution,
+    pub(super) queries: Distribution,
+    pub(super) query_errors: u64,
+    pub(super) attacks: BTreeMap<AttackKind, u64>,
+    pub(super) bytes_from_attackers: u64,
+    pub(super) bytes_to_attackers: u64,
+}
+
+impl Traffic {
+    pub(super) fn vehicle(&mut self, scene: &Scene, story: &Story) {
+        self.vehicles += 1;
+        for item in story.seen.iter().filter(|item| item.at >= scene.zero) {
+            match &item.what {
+                Seen::Due { lag_us } => self.lag.add_time(Duration::from_micros((*lag_us).into())),
+                Seen::Hello { bytes } => self.add_datagram(*bytes),
+                Seen::Welcomed => self.handshakes += 1,
+                &Seen::Sent(Packet { bytes, reports, first_seq, .. }) => {
+                    self.add_datagram(bytes);
+                    if reports == 1 {
+                        let counter = first_seq.saturating_sub(story.first_seq());
+                        let report = scene.workload.payload_len(story.vehicle, counter);
+                        self.overheads.add(u32::from(bytes).saturating_sub(report as u32));
+                    }
+                }
+                Seen::Reply(datagram, reply) => {
+                    self.add_datagram(datagram.bytes);
+                    if let Reply::Ack(_) = reply {
+                        self.ack_sizes.add(datagram.bytes.into());
+                    }
+                }
+                Seen::Query(query) if !query.audit => match query.answer {
+                    Ok(_) => self.queries.add_time(Duration::from_micros(query.took_us)),
+                    Err(_) => self.query_errors += 1,
+                },
+                _ => {}
+            }
+        }
+    }
+
+    fn add_datagram(&mut self, bytes: u16) {
+        self.datagrams += 1;
+        self.bytes += u64::from(bytes);
+    }
+
+    pub(super) fn attacker(&mut self, attacks: &[Item<Attack>]) {
+        for item in attacks {
+            match item.what {
+                Attack::Sent { kind, bytes } => {
+                    *self.attacks.entry(kind).or_default() += 1;
+                    self.bytes_from_attackers += u64::from(bytes);
+                }
+                Attack::Answered(datagram) => self.bytes_to_attackers += u64::from(datagram.bytes),
+            }
+        }
+    }
+
+    pub(super) fn merge(&mut self, other: Self) {
+        self.vehicles += other.vehicles;
+        self.handshakes += other.handshakes;
+        self.datagrams += other.datagrams;
+        self.bytes += other.bytes;
+        self.overheads.merge(&other.overheads);
+        self.ack_sizes.merge(&other.ack_sizes);
+        self.lag.merge(&other.lag);
+        self.queries.merge(&other.queries);
+        self.query_errors += other.query_errors;
+        other.attacks.into_iter().for_each(|(kind, count)| *self.attacks.entry(kind).or_default() += count);
+        self.bytes_from_attackers += other.bytes_from_attackers;
+        self.bytes_to_attackers += other.bytes_to_attackers;
+    }
+}

@@ -1,0 +1,154 @@
+//! Reads back the records of one run, from one machine or several, a lane at a time.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use rayon::prelude::*;
+use serde::de::DeserializeOwned;
+use workload::Workload;
+
+use super::{
+    NOTES_EXTENSION, Note, STREAM_EXTENSION, WORKLOAD_FILE,
+    stream::{self, CHUNK_HEADER_BYTES, Item, Lane},
+};
+
+/// Why a record cannot be judged. None of these says anything about the servers.
+#[derive(Debug, thiserror::Error)]
+pub enum Unreadable {
+    #[error("cannot read {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{} is cut short: its driver did not finish, or it was not copied whole", .0.display())]
+    Truncated(PathBuf),
+    #[error("{} is damaged: {problem}", path.display())]
+    Damaged { path: PathBuf, problem: String },
+    #[error("{} has format {found} and this build reads {}; judge it with the build that wrote it", path.display(), stream::VERSION)]
+    Version { path: PathBuf, found: u32 },
+    #[error("{} is the record of another workload; give only the records of one run", .0.display())]
+    OtherWorkload(PathBuf),
+    #[error("the record {0}; give the whole directories of one run, each once")]
+    Inconsistent(String),
+}
+
+pub(crate) struct Record {
+    pub(crate) workload: Workload,
+    pub(crate) notes: Vec<Note>,
+    streams: Vec<Stream>,
+}
+
+struct Stream {
+    path: PathBuf,
+    file: File,
+    /// Where each chunk's header starts, and the length of its items.
+    chunks: BTreeMap<Lane, Vec<(u64, usize)>>,
+}
+
+impl Record {
+    pub(crate) fn open(dirs: &[impl AsRef<Path>]) -> Result<Self, Unreadable> {
+        let mut workload: Option<Workload> = None;
+        let (mut streams, mut notes) = (Vec::new(), Vec::new());
+        for dir in dirs.iter().map(AsRef::as_ref) {
+            let path = dir.join(WORKLOAD_FILE);
+            let source = fs::read_to_string(&path).map_err(unreadable(&path))?;
+            match &workload {
+                Some(first) if first.source != source => {
+                    return Err(Unreadable::OtherWorkload(dir.to_owned()));
+                }
+                Some(_) => {}
+                None => workload = Some(Workload::parse(&source).map_err(|error| damaged(&path, error))?),
+            }
+            let entries =
+                fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+            let mut paths: Vec<PathBuf> = entries.map_err(unreadable(dir))?;
+            paths.sort();
+            for path in paths {
+                if path.extension().is_some_and(|extension| extension == NOTES_EXTENSION) {
+                    notes.extend(read_notes(&path)?);
+                } else if path.extension().is_some_and(|extension| extension == STREAM_EXTENSION) {
+                    let its_notes = path.with_extension(NOTES_EXTENSION);
+                    fs::metadata(&its_notes).map_err(unreadable(&its_notes))?;
+                    streams.push(path);
+                }
+            }
+        }
+        let workload = workload.ok_or_else(|| Unreadable::Inconsistent("is empty".to_owned()))?;
+        let streams = streams.into_par_iter().map(Stream::index).collect::<Result<_, _>>()?;
+        Ok(Self { workload, notes, streams })
+    }
+
+    /// All of a lane's items, by subject and then time.
+    pub(crate) fn read<T: DeserializeOwned>(&self, lane: Lane) -> Result<Vec<Item<T>>, Unreadable> {
+        let mut items = Vec::new();
+        let mut chunk = Vec::new();
+        for Stream { path, file, chunks } in &self.streams {
+            for &(offset, len) in chunks.get(&lane).into_iter().flatten() {
+                chunk.resize(CHUNK_HEADER_BYTES + len, 0);
+                file.read_exact_at(&mut chunk, offset).map_err(unreadable(path))?;
+                let (header, bytes) = chunk.split_at(CHUNK_HEADER_BYTES);
+                if header != stream::chunk_header(lane, bytes) {
+                    return Err(damaged(path, format!("the chunk at byte {offset} fails its checksum")));
+                }
+                stream::parse_items(bytes, &mut items).map_err(|error| damaged(path, error))?;
+            }
+        }
+        items.sort_by_cached_key(|item| (item.subject, item.at));
+        Ok(items)
+    }
+}
+
+impl Stream {
+    fn index(path: PathBuf) -> Result<Self, Unreadable> {
+        let file = File::open(&path).map_err(unreadable(&path))?;
+        let read = |bytes: &mut [u8], offset| file.read_exact_at(bytes, offset).map_err(unreadable(&path));
+        let (mut magic, mut version) = ([0; stream::MAGIC.len()], [0; 4]);
+        read(&mut magic, 0)?;
+        read(&mut version, magic.len() as u64)?;
+        if magic != *stream::MAGIC {
+            return Err(damaged(&path, "it is not a record's stream"));
+        }
+        if version != stream::VERSION.to_le_bytes() {
+            return Err(Unreadable::Version { path, found: u32::from_le_bytes(version) });
+        }
+
+        let mut chunks: BTreeMap<Lane, Vec<_>> = BTreeMap::new();
+        let mut offset = (magic.len() + version.len()) as u64;
+        loop {
+            let mut header = [0; CHUNK_HEADER_BYTES];
+            read(&mut header, offset)?;
+            if header == stream::chunk_header(Lane::END, &[]) {
+                return Ok(Self { path, file, chunks });
+            }
+            let (lane, len) = stream::parse_chunk_header(header);
+            if lane >= Lane::END {
+                return Err(damaged(&path, format!("the chunk at byte {offset} is in no lane")));
+            }
+            chunks.entry(lane).or_default().push((offset, len));
+            offset += (CHUNK_HEADER_BYTES + len) as u64;
+        }
+    }
+}
+
+fn read_notes(path: &Path) -> Result<Vec<Note>, Unreadable> {
+    let text = fs::read_to_string(path).map_err(unreadable(path))?;
+    let notes: Vec<Note> = match serde_json::Deserializer::from_str(&text).into_iter().collect() {
+        Ok(notes) => notes,
+        Err(error) if serde_json::Error::is_eof(&error) => Vec::new(),
+        Err(error) => return Err(damaged(path, error)),
+    };
+    if notes.last() == Some(&Note::End) { Ok(notes) } else { Err(Unreadable::Truncated(path.to_owned())) }
+}
+
+fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> Unreadable {
+    move |cause| match cause.kind() {
+        io::ErrorKind::UnexpectedEof => Unreadable::Truncated(path.to_owned()),
+        _ => Unreadable::Io { path: path.to_owned(), cause },
+    }
+}
+
+fn damaged(path: &Path, problem: impl ToString) -> Unreadable {
+    Unreadable::Damaged { path: path.to_owned(), problem: problem.to_string() }
+}
