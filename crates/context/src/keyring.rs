@@ -53,18 +53,6 @@ pub enum Unopened {
     Malformed(Malformed),
 }
 
-impl Unopened {
-    /// The name to count it under.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Expired => "expired_epoch",
-            Self::NotYetKnown => "unknown_epoch",
-            Self::Forged => "forged",
-            Self::Malformed(how) => how.name(),
-        }
-    }
-}
-
 impl Keyring {
     pub fn new(secret: &GroupSecret, seeds: &Seeds) -> Self {
         Self { secret: secret.clone(), seeds: seeds.clone(), cached: Vec::new() }

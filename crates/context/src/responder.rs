@@ -38,18 +38,6 @@ pub enum Refusal {
     Unwelcome(#[from] Unwelcome),
 }
 
-impl Refusal {
-    /// The name to count it under.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::OlderSeries => "older_series",
-            Self::NewerSeries => "newer_series",
-            Self::Unwelcome(Unwelcome::Forged) => "forged_hello",
-            Self::Unwelcome(Unwelcome::Stranger) => "stranger",
-        }
-    }
-}
-
 impl Responder {
     pub fn new(secret: &GroupSecret, seeds: &Seeds, root: RootPublic) -> Self {
         Self(Arc::new(Keys {

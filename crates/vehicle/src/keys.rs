@@ -1,6 +1,6 @@
 //! The keys that a vehicle holds: the one it sends under, the one before, and the one to come.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use rand::Rng;
 use wire::{Ack, Epoch, Grant, Header, SealedAck, Secret, Ticket};
@@ -77,7 +77,11 @@ impl Keys {
             // A forced step comes before the next period's key, which stays good.
             self.next.take_if(|next| next.epoch <= grant.epoch);
             self.switch_to(Key::new(grant, now), now, rng);
-        } else if self.next.as_ref().is_none_or(|next| grant.epoch < next.epoch) {
+            return;
+        }
+        // Of two keys to come, the one to keep is the nearer period's, at its latest step.
+        let rank = |epoch: Epoch| (epoch.period, Reverse(epoch.step));
+        if self.next.as_ref().is_none_or(|next| rank(grant.epoch) < rank(next.epoch)) {
             self.next = Some(Box::new(Key::new(grant, now)));
         }
     }

@@ -172,10 +172,10 @@ impl<O: Outbox> Vehicle<O> {
     }
 
     fn poll_packet(&mut self, now: Duration, rng: &mut impl CryptoRng, out: &mut Buffer) -> Option<Transmit> {
+        self.keys.as_mut()?.advance(now, rng);
         self.packet_due_at().filter(|at| *at <= now)?;
         let (front, unsent) = (self.held().start, self.unsent());
         let keys = self.keys.as_mut()?;
-        keys.advance(now, rng);
         let asks_for_grant = keys.wants_grant(now) && !self.flight.is_asking_for_grant();
         let Some((header, key)) = keys.next_packet() else {
             self.close(now);

@@ -28,7 +28,7 @@ pub struct Ack {
     /// The packet that this answers.
     pub packet_number: u32,
     pub outcome: Outcome,
-    /// The packet's key has been replaced ahead of schedule: ask for a grant at once.
+    /// The packet's key has been replaced, and is in its grace: ask for a grant at once.
     pub collect: bool,
     /// Only for a packet whose [`wants_grant`](crate::Body::wants_grant) is set.
     pub grant: Option<Grant>,

@@ -102,20 +102,6 @@ pub enum Malformed {
     BadReports,
 }
 
-impl Malformed {
-    /// The name to count it under.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Truncated => "truncated",
-            Self::Oversized => "oversized",
-            Self::UnknownVersion => "unknown_version",
-            Self::UnknownKind => "unknown_kind",
-            Self::UnknownField => "unknown_field",
-            Self::BadReports => "bad_reports",
-        }
-    }
-}
-
 /// The last 16 bytes of a packet or hello. They name it, and only someone on the path can echo them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Tag(pub [u8; 16]);

@@ -186,7 +186,7 @@ impl Group {
         let ack = Ack {
             packet_number: packet.header.packet_number,
             outcome,
-            collect: epoch < self.forced.0,
+            collect: epoch < current && grant.is_none(),
             grant,
         };
         self.sealer.seal(&opened.ack_key, &ack).ok()

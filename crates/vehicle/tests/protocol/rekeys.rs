@@ -56,6 +56,25 @@ fn a_forced_rekey_is_collected_within_the_grace_and_spares_the_next_periods_gran
 }
 
 #[test]
+fn a_report_that_crosses_the_end_of_a_period_draws_no_needless_request() {
+    let mut world = World::connected(1, secs(10));
+    world.run_for(ms(8_970));
+    world.report_every(secs(3), 1);
+
+    assert_eq!(world.sent.len(), 1);
+}
+
+#[test]
+fn a_forced_rekey_in_a_periods_last_second_replaces_the_grant_held_for_the_next() {
+    let mut world = World::connected(1, secs(60));
+    world.run_for(ms(58_010));
+    world.group.rekey(world.now);
+    world.report_every(secs(20), 2);
+
+    assert_eq!((world.hellos(), world.longest_wait()), (0, ms(100)));
+}
+
+#[test]
 fn a_vehicle_that_missed_a_forced_rekey_or_slept_through_many_periods_handshakes_once() {
     for sleep in [secs(20), 5 * HOUR, 24 * 400 * HOUR] {
         let mut world = World::connected(1, HOUR);
