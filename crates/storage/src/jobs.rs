@@ -96,7 +96,11 @@ fn next_in_lane(lanes: &Lanes, lane: Lane) -> Option<Job> {
 }
 
 fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>) {
-    while let Some(job) = next().filter(|_| !shared.is_stopped()) {
+    while let Some(job) = next() {
+        // The next start redoes a cut, but may need this directory's keys while no peer is there to ask.
+        if shared.is_stopped() && (shared.has_failed() || !matches!(job, Job::SaveDirectory(_))) {
+            continue;
+        }
         match carry_out(shared, job) {
             Ok(Some(done)) => shared.done(done),
             Ok(None) => {}

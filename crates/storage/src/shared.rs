@@ -83,6 +83,10 @@ impl Shared {
         self.stopped.load(Ordering::Relaxed)
     }
 
+    pub fn has_failed(&self) -> bool {
+        lock(&self.notify).is_none()
+    }
+
     pub fn wake_upkeep(&self) {
         *lock(&self.changes) += 1;
         self.changed.notify_all();

@@ -1,5 +1,7 @@
 //! What an operator can see of a server's disk.
 
+use std::ops::Range;
+
 use directory::{LogId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +53,6 @@ impl Status {
     }
 }
 
-pub fn count(runs: &[std::ops::Range<u64>]) -> u64 {
+pub fn count(runs: &[Range<u64>]) -> u64 {
     runs.iter().map(|run| run.end - run.start).sum()
 }

@@ -73,7 +73,7 @@ fn keep_scrubbing(shared: &Shared) {
 }
 
 /// Checks every checkpoint and segment, so that damage is found while peers still have good copies.
-pub fn scrub(shared: &Shared) {
+fn scrub(shared: &Shared) {
     let throttle = Throttle::new(SCRUB_BYTES_PER_S);
     for replica in shared.replicas() {
         let Some(_held) = replica.hold().filter(|_| !shared.is_stopped()) else { continue };
@@ -114,5 +114,45 @@ fn keep_repairing(shared: &Shared) {
         if !carry_on {
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, io};
+
+    use directory::{LogId, ServerId};
+    use replication::Checkpointed;
+    use server::Checkpoint;
+    use wire::ShardId;
+
+    use super::*;
+    use crate::DataDir;
+
+    #[test]
+    fn a_scrub_finds_damage_that_nothing_else_reads() {
+        let folder = tempfile::tempdir().unwrap();
+        let data_dir = DataDir::lock(folder.path(), 1, ServerId(1)).unwrap();
+        let dial = Arc::new(|_| Err(io::ErrorKind::ConnectionRefused.into()));
+        let shared =
+            Shared::new(data_dir, copy::Limits::new(1), dial, Box::new(|_| panic!("nothing failed")));
+        let replica = shared.add_replica(Replica::open(folder.path(), LogId::Shard(ShardId(0))).unwrap());
+        replica.history.as_ref().unwrap().write_cut(0, []).unwrap();
+        replica
+            .save_checkpoint(Checkpoint { at: Checkpointed::default(), cuts: 1, state: "state".into() })
+            .unwrap();
+        let [checkpoint, _] = ["checkpoint", "0000000000-0000000000.parquet"].map(|name| {
+            let path = folder.path().join("shards/0").join(name);
+            let intact = fs::read(&path).unwrap();
+            let mut damaged = intact.clone();
+            *damaged.last_mut().unwrap() ^= 1;
+            fs::write(&path, damaged).unwrap();
+            (path, intact)
+        });
+
+        scrub(&shared);
+
+        assert_eq!(fs::read(checkpoint.0).unwrap(), checkpoint.1);
+        assert_eq!(replica.missing(0..1).len(), 1);
     }
 }

@@ -226,3 +226,24 @@ fn forget_cached(file: &File) {
 
 #[cfg(not(target_os = "linux"))]
 fn forget_cached(_: &File) {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_a_failed_sync_nothing_is_believed_and_nothing_more_is_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = Files(Arc::default());
+        let sound = Arc::new(files.create(folder.path().join("sound")).unwrap());
+        let null = Path::new("/dev/null");
+        let unsyncable = files.handle(File::open(null).unwrap(), null, Permission::ReadWrite);
+
+        unsyncable.sync().expect("an error would make the engine panic");
+        files.new_writer(sound.clone()).unwrap().write_all(b"later").unwrap();
+
+        assert!(matches!(files.0.check(Ok(())), Err(Failure::Write { .. })));
+        assert!(files.0.check(Ok(())).is_err());
+        assert_eq!(sound.file_size().unwrap(), 0);
+    }
+}

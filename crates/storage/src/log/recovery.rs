@@ -3,7 +3,14 @@
 //! That is what an older disk would have held, which replication is built to survive. Entries beyond
 //! a hole are of no use to Raft, however sound they are.
 
-use std::{collections::BTreeMap, io::ErrorKind, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io::ErrorKind,
+    panic::resume_unwind,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+};
 
 use directory::LogId;
 use history::create_folder;
@@ -89,16 +96,23 @@ impl Log {
         let Some((first, last)) = self.engine.first_index(group).zip(self.engine.last_index(group)) else {
             return Ok((saved, None));
         };
-        match self.engine.fetch_entries_to::<Entries>(group, first, last + 1, None, &mut saved.entries) {
+        // The engine caches the last block that each thread read by its place alone, so a thread that
+        // has read another log, or this one before it was mended, could be handed that one's entries.
+        let fetch =
+            || self.engine.fetch_entries_to::<Entries>(group, first, last + 1, None, &mut saved.entries);
+        match thread::scope(|scope| scope.spawn(fetch).join()).unwrap_or_else(|panic| resume_unwind(panic)) {
             Ok(_) => Ok((saved, None)),
-            Err(error) if is_damage(&error) => Ok((saved, Some(error.to_string()))),
+            // `Other` is a failure to decompress: the flag that asks for it is under no checksum.
+            Err(error) if is_damage(&error) || matches!(error, Error::Other(_)) => {
+                Ok((saved, Some(error.to_string())))
+            }
             Err(error) => Err(Failure::Log(error.to_string())),
         }
     }
 }
 
 /// The engine moves long-lived entries out of its oldest `raftlog` files into `rewrite` files.
-fn files_oldest_first(folder: &Path) -> Result<Vec<std::path::PathBuf>, Failure> {
+fn files_oldest_first(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
     let all = list(folder)?;
     let of_kind = |kind| all.iter().filter(move |path| path.extension().is_some_and(|found| found == kind));
     Ok(of_kind("rewrite").chain(of_kind("raftlog")).cloned().collect())

@@ -1,0 +1,67 @@
+use std::fs;
+
+use directory::ServerId;
+use tempfile::TempDir;
+use wire::Position;
+use wrenfield_storage::{DataDir, Failure, OpenError, inspect};
+
+use crate::group::{Disk, REPORTS_IN_A_CUT, SESSION, SHARD, append, flip, payload, reports_of};
+
+#[test]
+fn a_directory_in_use_is_refused_until_it_is_let_go() {
+    let folder = TempDir::new().unwrap();
+    let first = DataDir::lock(folder.path(), 1, ServerId(1)).unwrap();
+    assert!(matches!(DataDir::lock(folder.path(), 1, ServerId(1)), Err(OpenError::InUse(_))));
+    assert!(matches!(inspect(folder.path()), Err(OpenError::InUse(_))));
+    drop(first);
+    DataDir::lock(folder.path(), 1, ServerId(1)).unwrap();
+}
+
+#[test]
+fn another_servers_or_groups_or_formats_directory_is_refused() {
+    let refusal = |mark: &str| {
+        let folder = TempDir::new().unwrap();
+        fs::write(folder.path().join(mark), "").unwrap();
+        DataDir::lock(folder.path(), 1, ServerId(1)).err()
+    };
+    assert!(refusal("wrenfield-v1.group-0000000000000001.server-1").is_none());
+    assert!(matches!(
+        refusal("wrenfield-v1.group-0000000000000001.server-2"),
+        Some(OpenError::NotOurs { .. })
+    ));
+    assert!(matches!(
+        refusal("wrenfield-v1.group-0000000000000002.server-1"),
+        Some(OpenError::NotOurs { .. })
+    ));
+    assert!(matches!(refusal("log"), Some(OpenError::NotADataDir(_))));
+    assert!(matches!(
+        refusal("wrenfield-v2.group-0000000000000001.server-1"),
+        Some(OpenError::Failed(Failure::UnknownFormat { version: 2, .. }))
+    ));
+}
+
+#[test]
+fn inspection_follows_the_bytes_through_segments_and_log_and_changes_nothing() {
+    let mut disk = Disk::alone();
+    disk.write(SHARD, append(1, 1..4, |index| reports_of(index - 1)));
+    disk.cut(0..2);
+    disk.stop();
+    let log_file = disk.path("log/0000000000000001.raftlog");
+    let torn = [fs::read(&log_file).unwrap(), vec![0xab; 100]].concat();
+    fs::write(&log_file, &torn).unwrap();
+    let inspect = || inspect(&disk.path(""));
+    let position_after =
+        |cuts| (0..cuts * REPORTS_IN_A_CUT).fold(Position::default(), |at, seq| at.after(&payload(seq)));
+
+    let inspection = inspect().unwrap();
+    assert_eq!(inspection.sessions, [(SESSION, position_after(3))]);
+    assert_eq!(inspection.history_reports, 2 * REPORTS_IN_A_CUT);
+    assert!(fs::read(&log_file).unwrap() == torn);
+
+    fs::remove_dir_all(disk.path("log")).unwrap();
+    assert_eq!(inspect().unwrap().sessions, [(SESSION, position_after(2))]);
+    fs::remove_file(disk.segment(0, 0)).unwrap();
+    assert_eq!(inspect().unwrap().sessions, [(SESSION, position_after(0))]);
+    flip(&disk.segment(1, 1), 5000);
+    assert!(inspect().is_err());
+}

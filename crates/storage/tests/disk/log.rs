@@ -1,0 +1,180 @@
+use std::{collections::BTreeMap, fs, path::Path};
+
+use bytes::Bytes;
+use directory::LogId;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use replication::{Discard, SavedLog};
+use server::{Job, LogChange};
+use wire::ShardId;
+
+use crate::group::{Disk, SHARD, append, checkpoint, flip};
+
+const MIB: usize = 1 << 20;
+
+fn filled(bytes: usize) -> impl Fn(u64) -> Bytes {
+    move |index| vec![index as u8; bytes].into()
+}
+
+fn save_checkpoint(disk: &Disk, log: LogId, index: u64) {
+    disk.storage().submit(Job::Cut { log, entries: Vec::new(), checkpoint: checkpoint(index, 0) });
+    disk.done();
+}
+
+/// Restarts, and returns how many of the shard's entries are left. They must be the first ones
+/// written, and the log must carry on from them.
+fn surviving(disk: &mut Disk, bytes: usize) -> u64 {
+    let saved = disk.restart().replicas.remove(&SHARD).unwrap_or_default().log;
+    let kept = saved.entries.len() as u64;
+    assert!(saved.entries == append(1, 1..kept + 1, filled(bytes)).entries);
+    assert!(saved.hard_state.commit <= kept);
+    disk.write(SHARD, append(2, kept + 1..kept + 2, filled(1)));
+    assert_eq!(disk.restart().replicas[&SHARD].log.entries.len() as u64, kept + 1);
+    kept
+}
+
+/// Puts back the log's files as they are now, each time it is called.
+fn backup(disk: &mut Disk) -> impl Fn(&mut Disk) + use<> {
+    disk.stop();
+    let files = fs::read_dir(disk.path("log")).unwrap().map(|file| file.unwrap().path());
+    let files: Vec<_> = files.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    move |disk| {
+        disk.stop();
+        fs::remove_dir_all(disk.path("log")).unwrap();
+        fs::create_dir(disk.path("log")).unwrap();
+        files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    }
+}
+
+fn length(path: &Path) -> u64 {
+    fs::metadata(path).unwrap().len()
+}
+
+#[test]
+fn any_mix_of_changes_reads_back_as_replication_expects_and_the_log_stays_small() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut disk = Disk::alone();
+    // Each log's contents, and the index that its checkpoint covers.
+    let mut expected = BTreeMap::<LogId, (SavedLog, u64)>::new();
+    // This one is never cut, so the engine must carry it forward.
+    disk.write(SHARD, append(1, 1..100, filled(10)));
+    let logs = [LogId::Control, LogId::Shard(ShardId(1)), LogId::Shard(ShardId(u16::MAX))];
+    for term in 1..=1500 {
+        let log = logs[rng.random_range(..logs.len())];
+        let (model, covered) = expected.entry(log).or_default();
+        let last = model.entries.last().map_or(*covered, |entry| entry.index);
+        let (discard, first) = match rng.random_range(0..30) {
+            0 => (Some(Discard::All), last + rng.random_range(1..10)),
+            1..3 => (Some(Discard::Through(rng.random_range(*covered..=last))), last + 1),
+            3..6 => (None, rng.random_range(*covered..=last) + 1),
+            _ => (None, last + 1),
+        };
+        if let Some(discard) = discard {
+            *covered = if let Discard::Through(index) = discard { index } else { first - 1 };
+            disk.begin_write(Vec::new());
+            disk.wait_for_sync();
+            save_checkpoint(&disk, log, *covered);
+        }
+        let mut write = append(term, first..first + rng.random_range(1..4), filled(MIB / 5));
+        write.discard = discard;
+        model.apply(&write);
+        disk.begin_write(vec![(log, LogChange::Write(write))]);
+        if term % 500 == 0 {
+            let saved = disk.restart().replicas;
+            expected.iter().for_each(|(log, (model, _))| assert_eq!(&saved[log].log, model));
+            assert_eq!(saved[&SHARD].log.entries.len(), 99);
+        }
+    }
+    let bytes: u64 = fs::read_dir(disk.path("log")).unwrap().map(|file| length(&file.unwrap().path())).sum();
+    assert!(bytes < 400 * MIB as u64, "{bytes} bytes are left of 600 MiB");
+}
+
+#[test]
+fn a_log_torn_or_flipped_at_any_byte_keeps_what_came_before() {
+    let mut disk = Disk::alone();
+    let path = disk.path("log/0000000000000001.raftlog");
+    let ends = [1, 2, 3].map(|index| {
+        disk.restart();
+        disk.write(SHARD, append(1, index..index + 1, filled(8)));
+        disk.stop();
+        length(&path)
+    });
+    let restore = backup(&mut disk);
+    for offset in 0..ends[2] {
+        let before = ends.partition_point(|end| *end <= offset) as u64;
+        restore(&mut disk);
+        flip(&path, offset);
+        assert!(surviving(&mut disk, 8) >= before, "flipped at {offset}");
+        restore(&mut disk);
+        fs::File::options().write(true).open(&path).unwrap().set_len(offset).unwrap();
+        assert_eq!(surviving(&mut disk, 8), before, "torn at {offset}");
+    }
+}
+
+#[test]
+fn damage_to_an_older_log_file_keeps_what_came_before() {
+    let mut disk = Disk::alone();
+    // Four entries fill a file.
+    (1..=10).for_each(|index| disk.write(SHARD, append(1, index..index + 1, filled(4 * MIB))));
+    let restore = backup(&mut disk);
+    let second = disk.path("log/0000000000000002.raftlog");
+    let end = length(&second);
+    let cases = [
+        ("its header", 3, 4),
+        ("an entry", 6 * MIB as u64, 5),
+        ("its last entry", end - 1000, 7),
+        ("its end", end - 1, 7),
+    ];
+    for (place, offset, kept) in cases {
+        restore(&mut disk);
+        flip(&second, offset);
+        assert_eq!(surviving(&mut disk, 4 * MIB), kept, "{place}");
+    }
+    assert!(disk.path("log/0000000000000003.raftlog.damaged").exists());
+
+    restore(&mut disk);
+    fs::remove_file(&second).unwrap();
+    // Purging leaves gaps too, so the engine starts after the last one, and no checkpoint reaches there.
+    assert_eq!(surviving(&mut disk, 4 * MIB), 0, "a missing file");
+    restore(&mut disk);
+    fs::File::options().write(true).open(&second).unwrap().set_len(0).unwrap();
+    assert_eq!(surviving(&mut disk, 4 * MIB), 4, "an emptied file");
+}
+
+#[test]
+fn a_damaged_entry_costs_other_replicas_nothing() {
+    let mut disk = Disk::alone();
+    for index in 1..4 {
+        disk.write(SHARD, append(1, index..index + 1, filled(10_000)));
+        disk.write(LogId::Control, append(1, index..index + 1, filled(10)));
+    }
+    disk.stop();
+    flip(&disk.path("log/0000000000000001.raftlog"), 15_000);
+    assert_eq!(surviving(&mut disk, 10_000), 1);
+    assert_eq!(disk.restart().replicas[&LogId::Control].log.entries.len(), 3);
+}
+
+#[test]
+fn a_replica_whose_checkpoint_is_damaged_starts_empty_but_keeps_its_term_and_segments() {
+    let mut disk = Disk::alone();
+    disk.write(SHARD, append(9, 1..4, filled(10)));
+    disk.cut(0..2);
+    let mut write = append(9, 4..5, filled(10));
+    write.discard = Some(Discard::Through(2));
+    disk.write(SHARD, write);
+    disk.stop();
+    flip(&disk.path("shards/0/checkpoint"), 10);
+
+    let saved = disk.restart().replicas.remove(&SHARD).unwrap();
+    assert!(saved.checkpoint.is_none() && saved.log.entries.is_empty());
+    assert_eq!((saved.log.hard_state.term, saved.log.hard_state.commit), (9, 0));
+    assert!(disk.path("shards/0/checkpoint.damaged").exists() && disk.can_read(2));
+}
+
+#[test]
+fn two_logs_read_on_one_thread_are_not_mistaken_for_each_other() {
+    for data in ["one", "two"] {
+        let mut disk = Disk::alone();
+        disk.write(SHARD, append(1, 1..2, |_| data.into()));
+        assert_eq!(disk.restart().replicas[&SHARD].log.entries[0].data, data);
+    }
+}

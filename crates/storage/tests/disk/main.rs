@@ -1,0 +1,8 @@
+//! Storage's promises, on real files, with peers joined by socket pairs.
+
+mod copies;
+mod data_dir;
+mod failures;
+mod group;
+mod jobs;
+mod log;
