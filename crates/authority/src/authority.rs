@@ -11,8 +11,7 @@ use api::{Identity, credentials::GROUP_SECRET_FILE};
 use context::{GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{Directory, Layout, LayoutError, Member, ServerId, Site, SiteId};
 use rand::Rng;
-use serde::Serialize;
-use wire::{Credentials, PublicKey, RootPublic, Secret, SessionId, SignedHandshakeKey, VehicleCertificate};
+use wire::{Credentials, PublicKey, Secret, SessionId, SignedHandshakeKey};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -27,15 +26,6 @@ pub struct Authority {
     root: Root,
     founding: Directory,
     plan: Plan,
-    /// The newest that the group is known to use.
-    handshake_key: SignedHandshakeKey,
-}
-
-/// [`Credentials`] for a vehicle that made its own key: it adds `private_key` to this itself.
-#[derive(Serialize)]
-struct PublicCredentials {
-    certificate: VehicleCertificate,
-    root: RootPublic,
     handshake_key: SignedHandshakeKey,
 }
 
@@ -100,6 +90,11 @@ impl Authority {
         &self.plan
     }
 
+    /// The newest that the group is known to use.
+    pub fn handshake_key(&self) -> &SignedHandshakeKey {
+        &self.handshake_key
+    }
+
     /// Writes the folder of one more server. `new_site` describes its site if it is the first there.
     /// The group admits the server only once it has been added through the API.
     pub fn provision(
@@ -155,15 +150,11 @@ impl Authority {
 
         let file = self.paths.vehicle_credentials(name);
         match public {
+            Some(public) => files::write_secret_json(&file, &enroller.certify(session, public)),
             None => files::write_secret_json(
                 &file,
                 &enroller.credentials(session, Secret::random(&mut rand::rng())),
             ),
-            Some(public) => {
-                let certificate = self.root.for_handshakes().certify_vehicle(session, public);
-                let (root, handshake_key) = (self.founding.root, self.handshake_key);
-                files::write_secret_json(&file, &PublicCredentials { certificate, root, handshake_key })
-            }
         }?;
         Ok(session)
     }

@@ -3,7 +3,11 @@
 use std::collections::BTreeMap;
 
 use directory::{Layout, SiteId};
-use wire::{Credentials, RootKey, Secret, SessionId, ShardId, SignedHandshakeKey};
+use serde::{Deserialize, Serialize};
+use wire::{
+    Credentials, PublicKey, RootKey, RootPublic, Secret, SessionId, ShardId, SignedHandshakeKey,
+    VehicleCertificate,
+};
 
 use crate::root::Root;
 
@@ -13,6 +17,14 @@ pub struct Enroller {
     shards_near: BTreeMap<SiteId, Vec<ShardId>>,
     /// What simulated vehicles' private keys are derived from.
     simulation_secret: Secret,
+}
+
+/// [`Credentials`] without `private_key`, for a vehicle that made its own key and adds it itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PublicCredentials {
+    pub(crate) certificate: VehicleCertificate,
+    root: RootPublic,
+    handshake_key: SignedHandshakeKey,
 }
 
 impl Enroller {
@@ -44,6 +56,11 @@ impl Enroller {
     pub(crate) fn derive_for(&self, session: SessionId) -> Credentials {
         let private_key = blake3::keyed_hash(self.simulation_secret.expose(), &session.0.to_be_bytes());
         self.credentials(session, Secret::new(private_key.into()))
+    }
+
+    pub(crate) fn certify(&self, session: SessionId, public: PublicKey) -> PublicCredentials {
+        let certificate = self.root.certify_vehicle(session, public);
+        PublicCredentials { certificate, root: self.root.public(), handshake_key: self.handshake_key }
     }
 
     pub(crate) fn credentials(&self, session: SessionId, private_key: Secret) -> Credentials {

@@ -13,9 +13,9 @@
 use std::path::{Path, PathBuf};
 
 use directory::{Directory, ServerId};
-use wire::{Credentials, SessionId};
+use wire::SessionId;
 
-use crate::{Error, Name, Plan, files, ledger::Ledger};
+use crate::{Error, Name, Plan, enroller::PublicCredentials, files, ledger::Ledger};
 
 pub(crate) const FOUNDING_FILE: &str = "founding.json";
 pub(crate) const DATA_DIR: &str = "data";
@@ -87,18 +87,21 @@ impl Paths {
         Plan::load(&self.plan())
     }
 
-    pub fn read_vehicle_credentials(&self, name: &Name) -> Result<Credentials, Error> {
-        let file = self.vehicle_credentials(name);
-        if file.exists() { files::read_json(&file) } else { Err(Error::NotEnrolled(name.clone())) }
+    /// [`Paths::vehicle_credentials`], if that file exists.
+    pub fn find_vehicle_credentials(&self, name: &Name) -> Result<PathBuf, Error> {
+        Some(self.vehicle_credentials(name))
+            .filter(|file| file.exists())
+            .ok_or(Error::NotEnrolled(name.clone()))
     }
 
     /// The session that `name` was enrolled with.
     pub fn look_up(&self, name: &Name) -> Result<SessionId, Error> {
-        let in_ledger =
-            || Ledger::lock(&self.ledger())?.session(name).ok_or(Error::NotEnrolled(name.clone()));
-        match self.read_vehicle_credentials(name) {
-            Err(_) if self.ledger().exists() => in_ledger(),
-            own => own.map(|credentials| credentials.session()),
+        match self.find_vehicle_credentials(name) {
+            Ok(file) => Ok(files::read_json::<PublicCredentials>(&file)?.certificate.session),
+            Err(unknown) if self.ledger().exists() => {
+                Ledger::lock(&self.ledger())?.session(name).ok_or(unknown)
+            }
+            Err(unknown) => Err(unknown),
         }
     }
 

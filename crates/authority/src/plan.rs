@@ -120,9 +120,13 @@ impl Plan {
         self.numbered_servers().map(member).collect()
     }
 
+    pub fn members_in_service(&self) -> Result<BTreeMap<ServerId, Member>, PlanError> {
+        let members = self.members()?.into_iter().zip(&self.servers);
+        Ok(members.filter(|(_, server)| !server.retired).map(|(member, _)| member).collect())
+    }
+
     pub(crate) fn routed_servers(&self) -> Result<Vec<router::Server>, PlanError> {
-        let members = self.members()?;
-        self.in_service().map(|(id, _)| routed(&members[&id])).collect()
+        self.members_in_service()?.values().map(routed).collect()
     }
 
     pub(crate) fn check(&self) -> Result<(), PlanError> {

@@ -1,7 +1,11 @@
 //! The command line: every part of Wrenfield Ingest in one binary.
 
 mod commands;
+mod group;
+mod local;
 mod logging;
+mod overview;
+mod text;
 
 use std::{io, path::PathBuf, process::ExitCode};
 

@@ -2,11 +2,11 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use anyhow::ensure;
 use authority::Paths;
 use router::{Shift, Site};
 
 use super::seconds;
+use crate::group::router_control;
 
 /// Make the router move vehicles to other sites, mid-session and without warning
 #[derive(clap::Args)]
@@ -56,10 +56,4 @@ impl Flap {
         println!("{:.0}% of vehicles {how} {to}, over {over:?}, {until}", share * 100.0);
         Ok(())
     }
-}
-
-fn router_control(paths: &Paths) -> anyhow::Result<SocketAddr> {
-    paths.read_founding_file()?;
-    ensure!(paths.router_config().exists(), "this group has no router of its own; name one with --router");
-    Ok(router::Config::load(&paths.router_config())?.control)
 }

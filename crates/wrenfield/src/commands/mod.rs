@@ -3,7 +3,14 @@
 mod enroll;
 mod flap;
 mod init;
+mod inspect;
+mod keys;
+mod membership;
+mod query;
+mod send;
 mod serve;
+mod status;
+mod up;
 
 use std::process::ExitCode;
 
@@ -11,19 +18,41 @@ use authority::Paths;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Up(up::Up),
     Enroll(enroll::Enroll),
+    Send(send::Send),
+    Query(query::Query),
     Flap(flap::Flap),
+    Status(status::Status),
+    Rekey(keys::Rekey),
+    Revoke(keys::Revoke),
     Init(init::Init),
+    Server(serve::Server),
     Router(serve::Router),
+    Add(membership::Add),
+    Drain(membership::Drain),
+    Remove(membership::Remove),
+    Inspect(inspect::Inspect),
 }
 
 impl Command {
     pub fn run(self, paths: &Paths) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Up(command) => command.run(paths),
             Self::Enroll(command) => command.run(paths),
+            Self::Send(command) => command.run(paths),
+            Self::Query(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
+            Self::Status(command) => command.run(paths),
+            Self::Rekey(command) => command.run(paths),
+            Self::Revoke(command) => command.run(paths),
             Self::Init(command) => command.run(paths),
+            Self::Server(command) => command.run(),
             Self::Router(command) => command.run(paths),
+            Self::Add(command) => command.run(paths),
+            Self::Drain(command) => command.run(paths),
+            Self::Remove(command) => command.run(paths),
+            Self::Inspect(command) => command.run(),
         }?;
         Ok(ExitCode::SUCCESS)
     }

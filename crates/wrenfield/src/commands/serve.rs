@@ -6,6 +6,28 @@ use authority::Paths;
 
 use crate::logging;
 
+/// Run one server, until SIGTERM or Ctrl-C
+///
+/// It logs to standard error; set WRENFIELD_LOG=debug for more.
+#[derive(clap::Args)]
+pub struct Server {
+    /// Its configuration: server.toml in the folder that `init` or `add` wrote for it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Keep its data here, rather than where the configuration says
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+}
+
+impl Server {
+    pub fn run(self) -> anyhow::Result<()> {
+        let mut config = daemon::Config::load(&self.config)?;
+        config.data_dir = self.data_dir.unwrap_or(config.data_dir);
+        logging::start()?;
+        Ok(daemon::run(config)?)
+    }
+}
+
 /// Run the router that stands in for anycast
 #[derive(clap::Args)]
 pub struct Router {

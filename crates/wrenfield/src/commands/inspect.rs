@@ -1,0 +1,53 @@
+//! `inspect`: what one server's disk holds, read without the server.
+
+use std::{
+    io::{self, BufWriter, Write},
+    path::PathBuf,
+};
+
+use serde_json::json;
+
+use crate::text::{count, number};
+
+/// List the sessions on a stopped server's disk, and how many reports of each it holds
+#[derive(clap::Args)]
+pub struct Inspect {
+    data_dir: PathBuf,
+    /// Print one JSON object a session: {shard, session, next, hash}
+    #[arg(long)]
+    json: bool,
+}
+
+impl Inspect {
+    pub fn run(self) -> anyhow::Result<()> {
+        let disk = storage::inspect(&self.data_dir)?;
+        let mut out = BufWriter::new(io::stdout().lock());
+        for (session, position) in &disk.sessions {
+            let (shard, next, hash) = (session.shard(), position.next, position.hash);
+            if self.json {
+                writeln!(
+                    out,
+                    "{}",
+                    json!({"shard": shard, "session": session.to_string(), "next": next, "hash": hash})
+                )?;
+            } else {
+                writeln!(
+                    out,
+                    "{session}  shard {shard:<3}  running hash {hash:016x}  {}",
+                    count(next, "report")
+                )?;
+            }
+        }
+        if !self.json {
+            writeln!(
+                out,
+                "{} of {}, of which {} are in history segments ({})",
+                count(disk.sessions.iter().map(|(_, position)| position.next).sum::<u64>(), "report"),
+                count(disk.sessions.len(), "session"),
+                number(disk.history_reports),
+                count(disk.history_bytes, "byte"),
+            )?;
+        }
+        Ok(out.flush()?)
+    }
+}

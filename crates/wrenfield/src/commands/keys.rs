@@ -1,0 +1,61 @@
+//! `rekey` and `revoke`: putting an end to keys.
+
+use anyhow::Context;
+use authority::{Authority, Name, Paths};
+
+use crate::group::{Target, find_session};
+
+/// Move every session to a new key now, ahead of the schedule
+///
+/// It returns once every shard has committed the change, and until then names those it is waiting for.
+/// The old key is refused within 10 seconds of that.
+#[derive(clap::Args)]
+pub struct Rekey {
+    /// Replace every secret, after removing a stolen server. This needs the root key, and makes every
+    /// vehicle handshake again
+    #[arg(long)]
+    fresh: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Rekey {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        if !self.fresh {
+            let id = rand::random();
+            group.finish(|server| server.rekey(id))?;
+            println!("rekeyed: every shard is on a new key, and refuses the old one within 10 s");
+            return Ok(());
+        }
+
+        let mut authority = Authority::open(paths.dir())?;
+        // A server's directory may lag, and asking for a series that is in use would change nothing.
+        let in_use = group.ask(api::Client::directory)?.series.max(authority.handshake_key().series);
+        let series = in_use.checked_add(1).context("this group has had all of its 255 fresh rekeys")?;
+        let handshake = authority.fresh_handshake_key(series);
+        group.finish(|server| server.rekey_fresh(&handshake))?;
+        authority.adopt_handshake_key(*handshake.handshake_key())?;
+        println!("rekeyed: every secret is new (series {series}), and vehicles are handshaking again");
+        Ok(())
+    }
+}
+
+/// Stop accepting a vehicle's reports, for good. Those already saved can still be read
+#[derive(clap::Args)]
+pub struct Revoke {
+    /// The name that it was enrolled under, or its session id
+    name: Name,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Revoke {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let session = find_session(paths, &self.name)?;
+        group.finish(|server| server.revoke(session))?;
+        println!("revoked {}: no more of its reports will be saved", self.name);
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! `add`, `drain` and `remove`: changing which servers are in a running group.
+
+use anyhow::{Context, anyhow, ensure};
+use api::Health;
+use authority::{Authority, Paths, Plan, ServerPlan};
+use daemon::Listen;
+use directory::{Addresses, Member, ServerId, Site};
+
+use crate::{
+    group::{Group, PROBE_TIMEOUT, Target, find_server, router_control},
+    local::{self, Pids},
+};
+
+/// Add a server to the running group. This needs the root key
+///
+/// It writes the new server's folder, and waits for the group to admit it. Under `wrenfield up` the
+/// server is started for you; otherwise copy the folder to its machine and run `wrenfield server`.
+#[derive(clap::Args)]
+pub struct Add {
+    /// The name of its site
+    #[arg(long, required_unless_present = "resume")]
+    site: Option<String>,
+    /// Where that site is, if it is a new one
+    #[arg(long, value_name = "X,Y", value_parser = several::<f64, 2>, allow_hyphen_values = true)]
+    location: Option<[f64; 2]>,
+    /// The three IP:PORT addresses that it binds [default, on one machine: the next free ones]
+    #[arg(long, value_name = "VEHICLES,PEERS,API", value_parser = several::<std::net::SocketAddr, 3>)]
+    listen: Option<[std::net::SocketAddr; 3]>,
+    /// Where others reach it, if not where it listens
+    #[arg(long, value_name = "VEHICLES,PEERS,API", value_parser = several::<String, 3>)]
+    advertise: Option<[String; 3]>,
+    /// Finish adding this server, whose folder an interrupted `add` has already written
+    #[arg(long, value_name = "SERVER", conflicts_with_all = ["site", "location", "listen", "advertise"])]
+    resume: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Add {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut authority = Authority::open(paths.dir())?;
+        let mut group = self.target.connect(paths)?;
+        // An id is never given twice, so spend none on a group that is not there.
+        group.ask(api::Client::directory)?;
+
+        let id = match &self.resume {
+            Some(server) => find_server(&authority.plan().members_in_service()?, server)?,
+            None => {
+                let (server, new_site) = self.describe(authority.plan())?;
+                authority.provision(server, new_site)?.0
+            }
+        };
+        if Pids::read(paths).is_none() {
+            println!("start it with: wrenfield server --config {}", paths.server_config(id).display());
+        }
+
+        let member = &authority.plan().members()?[&id];
+        let site = authority.plan().numbered_sites().find(|(site, _)| *site == member.site);
+        group
+            .finish(|server| server.add(id, member.clone(), site.map(|(_, site)| site.clone())))
+            .with_context(|| {
+                format!("server {id} is not added yet (`wrenfield add --resume {id}` tries again)")
+            })?;
+        tell_router(paths, |router| Ok(router.add_server(authority::routed(member)?)?));
+        println!("added server {id} ({})", member.name);
+        Ok(())
+    }
+
+    fn describe(&self, plan: &Plan) -> anyhow::Result<(ServerPlan, Option<Site>)> {
+        let site = self.site.clone().expect("the flag is required without --resume");
+        let listen = match self.listen {
+            Some([vehicles, peers, api]) => Listen { vehicles, peers, api },
+            None => {
+                local::addresses::for_next_server(plan).context("say where it listens, with --listen")??
+            }
+        };
+        ensure!(
+            self.location.is_some() || plan.site_id(&site).is_ok(),
+            "there is no site named {site:?} yet; if it is a new one, say where it is with --location X,Y"
+        );
+        let advertise =
+            self.advertise.clone().map(|[vehicles, peers, api]| Addresses { vehicles, peers, api });
+        let new_site = self.location.map(|location| Site { name: site.clone(), location });
+        Ok((ServerPlan { advertise, ..ServerPlan::new(site, listen) }, new_site))
+    }
+}
+
+/// Move a server's replicas elsewhere. It goes on answering vehicles until it is removed
+#[derive(clap::Args)]
+pub struct Drain {
+    /// Its id or name
+    server: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Drain {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let (id, member) = look_up(&mut group, &self.server)?;
+        group.finish(|server| server.drain(id))?;
+        println!("server {id} ({}) holds no replicas now; `wrenfield remove {id}` retires it", member.name);
+        Ok(())
+    }
+}
+
+/// Take a server out of the group for good, and wait until its replicas are rebuilt elsewhere
+///
+/// One that still answers is drained first, so that no copy is lost. One that does not is taken to be
+/// dead: that needs no quorum, and frees any shard that is waiting for it.
+#[derive(clap::Args)]
+pub struct Remove {
+    /// Its id or name
+    server: String,
+    /// Do not drain it first, even if it answers: for a stolen server. Follow with `rekey --fresh`
+    #[arg(long)]
+    now: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Remove {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let (id, member) = look_up(&mut group, &self.server)?;
+        group.avoid(&member);
+        let health = || group.at(&member).with_timeout(PROBE_TIMEOUT).health();
+        if !self.now && matches!(health(), Ok(Health::Healthy)) {
+            group.finish(|server| server.drain(id))?;
+        }
+
+        // The removal holds from the first answer on. What is left after that is repair.
+        let _repair = group.ask(|server| server.remove(id))?;
+        tell_router(paths, |router| Ok(router.remove_server(&member.name)?));
+        match Authority::open(paths.dir()) {
+            Ok(mut authority) => authority.retire(id)?,
+            Err(authority::Error::NoGroup(_) | authority::Error::Offline(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        println!("removed server {id} ({}); it can never rejoin", member.name);
+        group.finish(|server| server.remove(id))?;
+        println!("every replica that it held has been rebuilt elsewhere");
+        Ok(())
+    }
+}
+
+fn look_up(group: &mut Group, wanted: &str) -> anyhow::Result<(ServerId, Member)> {
+    let members = group.ask(api::Client::directory)?.layout.members;
+    let id = find_server(&members, wanted)?;
+    Ok((id, members[&id].clone()))
+}
+
+/// The group has changed whether or not its router can be told, so failing here is only a warning.
+fn tell_router(paths: &Paths, change: impl FnOnce(&mut router::Client) -> anyhow::Result<()>) {
+    let tell = |control| change(&mut router::Client::connect(control)?);
+    if let Ok(Err(error)) = router_control(paths).map(tell) {
+        eprintln!(
+            "warning: the router was not told, but {} is up to date: {error}",
+            paths.router_config().display()
+        );
+    }
+}
+
+fn several<T, const N: usize>(text: &str) -> anyhow::Result<[T; N]>
+where
+    T: std::str::FromStr<Err: std::error::Error + Send + Sync + 'static>,
+{
+    let values: Vec<T> = text.split(',').map(str::parse).collect::<Result<_, _>>()?;
+    values.try_into().map_err(|_| anyhow!("give {N} values, with commas between them"))
+}

@@ -1,0 +1,94 @@
+//! `query`: reads a vehicle's reports back.
+
+use std::io::{self, BufWriter, Write};
+
+use api::{Report, Start};
+use authority::{Name, Paths};
+use serde::Serialize;
+
+use crate::group::{Target, find_session};
+
+/// Print a vehicle's reports in order: all that were acknowledged before the query began
+#[derive(clap::Args)]
+pub struct Query {
+    /// The name that it was enrolled under, or its session id
+    name: Name,
+    /// Start at this sequence number; the first is 0
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    from: u64,
+    /// Print only the newest N
+    #[arg(long, value_name = "N")]
+    last: Option<u64>,
+    #[arg(long, value_enum, default_value_t = Format::Text)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    /// One payload a line, byte for byte
+    Text,
+    /// An array of {seq, received_ms, payload (base64), text (if the payload is UTF-8)}
+    Json,
+}
+
+#[derive(Serialize)]
+struct JsonReport<'a> {
+    #[serde(flatten)]
+    report: &'a Report,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    text: Option<&'a str>,
+}
+
+impl Query {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let session = find_session(paths, &self.name)?;
+        let mut printer =
+            Printer { out: BufWriter::new(io::stdout().lock()), format: self.format, printed: false };
+
+        // If a server fails half way, the next one carries on from the last report printed.
+        let mut start = self.last.map_or(Start::From(self.from), Start::Last);
+        group.ask(|server| {
+            for page in server.pages(session, start) {
+                for report in page?.reports.iter().filter(|report| report.seq >= self.from) {
+                    if let Err(unwritten) = printer.print(report) {
+                        return Ok(Err(unwritten));
+                    }
+                    start = Start::From(report.seq + 1);
+                }
+            }
+            Ok(Ok(()))
+        })??;
+        Ok(printer.finish()?)
+    }
+}
+
+/// Prints reports as they come, since a session may hold millions.
+struct Printer<W> {
+    out: W,
+    format: Format,
+    printed: bool,
+}
+
+impl<W: Write> Printer<W> {
+    fn print(&mut self, report: &Report) -> io::Result<()> {
+        let is_first = !std::mem::replace(&mut self.printed, true);
+        match self.format {
+            Format::Text => self.out.write_all(&report.payload).and_then(|()| writeln!(self.out)),
+            Format::Json => {
+                write!(self.out, "{}\n  ", if is_first { '[' } else { ',' })?;
+                let text = str::from_utf8(&report.payload).ok();
+                Ok(serde_json::to_writer(&mut self.out, &JsonReport { report, text })?)
+            }
+        }
+    }
+
+    fn finish(mut self) -> io::Result<()> {
+        if self.format == Format::Json {
+            writeln!(self.out, "{}", if self.printed { "\n]" } else { "[]" })?;
+        }
+        self.out.flush()
+    }
+}

@@ -1,0 +1,158 @@
+//! `send`: a vehicle whose reports are lines of standard input.
+
+use std::{
+    fs,
+    io::{self, BufRead},
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+    sync::mpsc::{self, Receiver, RecvTimeoutError},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow, ensure};
+use authority::{Name, Paths};
+use vehicle::{Client, ClientError, Credentials, DiskOutbox, MAX_REPORT_BYTES, Outbox};
+
+use super::seconds;
+use crate::{group::local_members, text::count};
+
+/// Lines taken from the input at a time, and so the most that a failed run leaves in the outbox.
+const BATCH_LINES: usize = 512;
+/// While the input is quiet the vehicle still looks after its keys this often.
+const IDLE_STEP: Duration = Duration::from_millis(200);
+
+/// Send each line of standard input as a report, and exit once all are acknowledged
+///
+/// A line is 1 to 1,024 bytes. Lines wait in an outbox on disk, beside the credentials, so those that one
+/// run could not deliver are sent first by the next.
+#[derive(clap::Args)]
+pub struct Send {
+    /// The name that the vehicle was enrolled under
+    #[arg(required_unless_present = "credentials")]
+    name: Option<Name>,
+    /// Its credentials, as `enroll` wrote them, if they are not in the group's directory
+    #[arg(long, value_name = "FILE")]
+    credentials: Option<PathBuf>,
+    /// The group's address [default: its router's]
+    #[arg(long, value_name = "HOST:PORT")]
+    to: Option<String>,
+    /// Give up once nothing has been acknowledged for this long
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "30")]
+    patience: Duration,
+}
+
+impl Send {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let to = self.address(paths)?;
+        let file = match (self.credentials, &self.name) {
+            (Some(file), _) => file,
+            (None, name) => {
+                paths.find_vehicle_credentials(name.as_ref().expect("one of the two is required"))?
+            }
+        };
+        let credentials: Credentials = fs::read(&file)
+            .and_then(|json| Ok(serde_json::from_slice(&json)?))
+            .with_context(|| format!("cannot read a vehicle's credentials from {}", file.display()))?;
+        let outbox = DiskOutbox::open(file.with_extension("outbox"), BATCH_LINES)?;
+        if !outbox.is_empty() {
+            eprintln!(
+                "first sending {} that an earlier run left in the outbox",
+                count(outbox.len(), "report")
+            );
+        }
+
+        let mut sender =
+            Sender { client: Client::new(to, credentials, outbox)?, patience: self.patience, taken: 0 };
+        sender.flush()?;
+        sender.send_all(&read_lines())?;
+        let newest = sender.client.vehicle().outbox().position().and_then(|at| at.next.checked_sub(1));
+        let newest = newest.map(|seq| format!("; the newest is number {seq}")).unwrap_or_default();
+        eprintln!("{} saved and acknowledged{newest}", count(sender.taken, "report"));
+        Ok(())
+    }
+
+    fn address(&self, paths: &Paths) -> anyhow::Result<SocketAddr> {
+        let address = match &self.to {
+            Some(address) => address.clone(),
+            None if paths.router_config().exists() => {
+                return Ok(router::Config::load(&paths.router_config())?.listen);
+            }
+            // On real anycast, every server's address for vehicles is the group's.
+            None => {
+                local_members(paths)?
+                    .pop_first()
+                    .context("the group has no servers left")?
+                    .1
+                    .addresses
+                    .vehicles
+            }
+        };
+        let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());
+        found.with_context(|| format!("cannot resolve {address}; give the group's address as --to HOST:PORT"))
+    }
+}
+
+struct Sender {
+    client: Client<DiskOutbox>,
+    patience: Duration,
+    /// Lines of this run's input that have gone into the outbox.
+    taken: u64,
+}
+
+impl Sender {
+    fn send_all(&mut self, lines: &Receiver<anyhow::Result<Vec<u8>>>) -> anyhow::Result<()> {
+        loop {
+            let first = match lines.recv_timeout(IDLE_STEP) {
+                Ok(line) => line,
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                Err(RecvTimeoutError::Timeout) => {
+                    self.client.step(Duration::ZERO)?;
+                    continue;
+                }
+            };
+            let mut batch = [first].into_iter().chain(lines.try_iter()).take(BATCH_LINES);
+            let pushed = batch.try_for_each(|line| {
+                self.client.push(&line?)?;
+                self.taken += 1;
+                anyhow::Ok(())
+            });
+            // The lines before a bad one are good reports.
+            self.flush()?;
+            pushed
+                .with_context(|| format!("stopped at line {}, with all before it saved", self.taken + 1))?;
+        }
+    }
+
+    fn flush(&mut self) -> anyhow::Result<()> {
+        self.client.flush(self.patience).map_err(|error| match error {
+            ClientError::Stalled { .. } => anyhow!(
+                "{error}. The next `send` delivers them first, so do not repeat the {} that this one took",
+                count(self.taken, "line")
+            ),
+            error => error.into(),
+        })
+    }
+}
+
+/// Reads on a thread of its own, so that a line is sent when it is typed and not when the input ends.
+fn read_lines() -> Receiver<anyhow::Result<Vec<u8>>> {
+    let (lines, receiver) = mpsc::sync_channel(BATCH_LINES);
+    thread::spawn(move || {
+        let mut input = io::stdin().lock();
+        std::iter::from_fn(|| read_line(&mut input).transpose()).try_for_each(|line| lines.send(line))
+    });
+    receiver
+}
+
+/// Reads no more of a long line than it takes to refuse it.
+fn read_line(input: impl BufRead) -> anyhow::Result<Option<Vec<u8>>> {
+    let mut line = Vec::new();
+    if input.take(MAX_REPORT_BYTES as u64 + 1).read_until(b'\n', &mut line)? == 0 {
+        return Ok(None);
+    }
+    line.pop_if(|last| *last == b'\n');
+    ensure!(!line.is_empty(), "it is empty, and a report is 1 to {MAX_REPORT_BYTES} bytes");
+    ensure!(line.len() <= MAX_REPORT_BYTES, "it is too long, as a report is 1 to {MAX_REPORT_BYTES} bytes");
+    Ok(Some(line))
+}

@@ -1,0 +1,226 @@
+//! `up`: a whole group on this machine, with vehicles driving through it.
+
+use std::{
+    collections::BTreeSet,
+    env,
+    net::SocketAddr,
+    path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use authority::{Authority, Paths};
+use directory::ServerId;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use vehicle::Credentials;
+
+use crate::{
+    group::Target,
+    local::{
+        Processes, Role, addresses, demo, last_error,
+        ticker::{Ticker, say},
+    },
+    overview::{Condition, Overview},
+    text::count,
+};
+
+const DEFAULT_SITES: u16 = 3;
+const DEFAULT_SERVERS_PER_SITE: u16 = 2;
+const DEFAULT_REKEY_PERIOD_S: u32 = 3600;
+/// How long to hold out for a group with nothing at all amiss, when it can already acknowledge.
+const SETTLE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(100);
+
+/// Run a group on this machine: a router, every server, and some moving vehicles
+///
+/// It creates the group, or resumes the one in the directory. Each server is a process of its own, which
+/// you may kill to see what happens. Ctrl-C stops them all, and keeps the data.
+#[derive(clap::Args)]
+pub struct Up {
+    /// How many sites a new group has [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=60))]
+    sites: Option<u16>,
+    /// How many servers it has in each [default: 2]
+    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u16).range(1..=16))]
+    servers_per_site: Option<u16>,
+    /// How often it moves to a new key [default: 3600]
+    #[arg(long, value_name = "SECONDS")]
+    rekey_period: Option<u32>,
+    /// Demo vehicles, named demo-1 onwards, each making a report a second
+    #[arg(long, value_name = "V", default_value_t = 100, value_parser = clap::value_parser!(u32).range(..=100_000))]
+    vehicles: u32,
+}
+
+impl Up {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let stop = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM, SIGHUP] {
+            signal_hook::flag::register(signal, stop.clone())?;
+        }
+        let authority = self.found_or_resume(paths)?;
+        let mut running =
+            Running { processes: Processes::claim(paths)?, started: BTreeSet::new(), paths, stop };
+        ensure!(
+            authority.plan().router.is_some(),
+            "`up` needs a group with a router; use `wrenfield server`"
+        );
+        let router = router::Config::load(&paths.router_config())?;
+        let fleet = self.enroll_fleet(&authority)?;
+
+        running.processes.start(Role::Router)?;
+        running.follow_plan()?;
+        if running.wait_until_ready()? {
+            say(&format!(
+                "ready: {} in {}, behind {}, with {}",
+                count(running.started.len(), "server"),
+                count(authority.plan().sites.len(), "site"),
+                router.listen,
+                count(fleet.len(), "demo vehicle"),
+            ));
+            say(&suggestions(paths)?);
+            running.watch(router.listen, router.control, fleet)?;
+        }
+        drop(running);
+        say(&format!("stopped; `up` resumes this group from {}", paths.dir().display()));
+        Ok(())
+    }
+
+    fn found_or_resume(&self, paths: &Paths) -> anyhow::Result<Authority> {
+        let dir = paths.dir().display();
+        if !paths.founding_file().exists() {
+            let plan = addresses::plan(
+                self.sites.unwrap_or(DEFAULT_SITES),
+                self.servers_per_site.unwrap_or(DEFAULT_SERVERS_PER_SITE),
+                self.rekey_period.unwrap_or(DEFAULT_REKEY_PERIOD_S),
+            )?;
+            let authority = Authority::found(paths.dir(), &plan)?;
+            say(&format!("created a group in {dir}"));
+            return Ok(authority);
+        }
+
+        let authority = Authority::open(paths.dir())?;
+        let founded = &authority.directory().layout;
+        let (sites, period_s) = (founded.sites.len(), authority.plan().rekey_period_s);
+        let per_site = founded.members.len() / sites;
+        ensure!(
+            self.sites.is_none_or(|asked| usize::from(asked) == sites)
+                && self.servers_per_site.is_none_or(|asked| usize::from(asked) == per_site)
+                && self.rekey_period.is_none_or(|asked| asked == period_s),
+            "{dir} holds a group founded with --sites {sites} --servers-per-site {per_site} \
+             --rekey-period {period_s}; leave those flags out to resume it, or choose another --dir"
+        );
+        Ok(authority)
+    }
+
+    fn enroll_fleet(&self, authority: &Authority) -> anyhow::Result<Vec<Credentials>> {
+        let homes: Vec<_> = authority.plan().numbered_sites().map(|(id, _)| id).collect();
+        let names = (1..=self.vehicles).map(|number| format!("demo-{number}").parse().expect("a valid name"));
+        let fleet: Vec<_> = names.zip(homes.into_iter().cycle()).collect();
+        authority.enroll_simulated(&fleet).context("cannot enrol the demo vehicles; use fewer --vehicles")
+    }
+}
+
+struct Running<'a> {
+    processes: Processes,
+    /// The servers in service. Each is started once, so one that is killed stays dead.
+    started: BTreeSet<ServerId>,
+    paths: &'a Paths,
+    stop: Arc<AtomicBool>,
+}
+
+impl Running<'_> {
+    /// Starts the servers that `add` has provisioned, and stops those that `remove` has retired.
+    fn follow_plan(&mut self) -> anyhow::Result<()> {
+        let in_service: BTreeSet<_> = self.paths.read_plan()?.in_service().map(|(id, _)| id).collect();
+        for &id in in_service.difference(&self.started) {
+            self.processes.start(Role::Server(id))?;
+        }
+        for &id in self.started.difference(&in_service) {
+            self.processes.terminate(Role::Server(id));
+        }
+        self.started = in_service;
+        Ok(())
+    }
+
+    /// False if the user would wait no longer.
+    fn wait_until_ready(&mut self) -> anyhow::Result<bool> {
+        let mut group = Target::default().connect(self.paths)?;
+        let (began, mut said_at) = (Instant::now(), Instant::now());
+        while self.rest() {
+            if let Some(&(role, status)) = self.processes.reap()?.first() {
+                let log = self.processes.log_file(role);
+                let why = last_error(&log).unwrap_or_else(|| format!("{status}; see {}", log.display()));
+                bail!("{role} could not start: {why}");
+            }
+            let advice = match Overview::gather(&mut group, self.paths) {
+                Ok(Overview { condition: Condition::Healthy, .. }) => return Ok(true),
+                Ok(Overview { condition: Condition::Degraded, .. }) if began.elapsed() > SETTLE => {
+                    return Ok(true);
+                }
+                Ok(overview) => overview.advice.into_iter().next().unwrap_or_default(),
+                Err(error) => error.to_string(),
+            };
+            if said_at.elapsed() > SETTLE {
+                say(&format!("still starting: {advice}"));
+                said_at = Instant::now();
+            }
+        }
+        Ok(false)
+    }
+
+    fn watch(
+        &mut self,
+        router: SocketAddr,
+        control: SocketAddr,
+        fleet: Vec<Credentials>,
+    ) -> anyhow::Result<()> {
+        let tallies = demo::start(router, fleet).context("cannot start the demo vehicles")?;
+        let mut ticker = Ticker::new();
+        while self.rest() {
+            for (role, status) in self.processes.reap()? {
+                let (verb, config) = self.processes.invocation(role);
+                let again = format!("start it again with: wrenfield {verb} --config {}", config.display());
+                match role {
+                    Role::Server(id) if !self.started.contains(&id) => {
+                        say(&format!("{role} has been retired"))
+                    }
+                    _ => say(&format!("{role} has ended ({status}); {again}")),
+                }
+            }
+            if let Ok(tally) = tallies.try_recv() {
+                self.follow_plan()?;
+                let routes = router::Client::connect(control).and_then(|mut router| router.status());
+                ticker.tick(tally.context("the demo vehicles' socket failed")?, routes.ok());
+            }
+        }
+        Ok(())
+    }
+
+    /// Sleeps a moment, and says whether to go on.
+    fn rest(&self) -> bool {
+        thread::sleep(POLL);
+        !self.stop.load(Ordering::Relaxed)
+    }
+}
+
+fn suggestions(paths: &Paths) -> anyhow::Result<String> {
+    let (dir, program) = (path::absolute(paths.dir())?, env::current_exe()?);
+    Ok(format!(
+        "
+In another terminal:
+  export WRENFIELD_DIR='{}' PATH='{}':$PATH
+  wrenfield query demo-1 --last 3     read a vehicle's newest reports
+  wrenfield enroll van && echo hello | wrenfield send van && wrenfield query van
+  wrenfield flap --share 0.5 --to 3   move half the vehicles: no handshakes, no longer waits
+  wrenfield rekey                     change every key: no handshakes either
+  wrenfield status                    servers and shards; kill -9 any two of its PIDs
+",
+        dir.display(),
+        program.parent().unwrap_or(&program).display(),
+    ))
+}

@@ -1,0 +1,184 @@
+//! Finding a running group, and asking whichever of its servers will answer.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::SocketAddr,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, anyhow, bail};
+use api::{Client, Credentials, Health, Progress};
+use authority::Paths;
+use directory::{Member, ServerId};
+use wire::SessionId;
+
+use crate::text;
+
+/// Outlasts a failover several times over.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A server that takes longer than this to say how it is doing is paused or cut off.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A command that is done sooner than this says nothing of its progress.
+const PROGRESS_EVERY: Duration = Duration::from_secs(2);
+
+/// The flags of every command that calls the API.
+#[derive(Default, clap::Args)]
+#[command(next_help_heading = "Reaching the group")]
+pub struct Target {
+    /// Ask only this server, by id or name [default: any that answers]
+    #[arg(long = "server", value_name = "SERVER", conflicts_with = "api")]
+    only: Option<String>,
+    /// Ask these servers, rather than those that the group's directory lists
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', env = "WRENFIELD_API")]
+    api: Vec<String>,
+    /// A folder with root.pem, cert.pem and key.pem [default: admin/ in the group's directory]
+    #[arg(long, value_name = "DIR", env = "WRENFIELD_CREDENTIALS")]
+    credentials: Option<PathBuf>,
+}
+
+pub struct Group {
+    /// The first is the one that answered last.
+    servers: VecDeque<Client>,
+}
+
+/// Why nothing came of asking, when that may yet change.
+enum Setback {
+    NobodyAnswers(api::Error),
+    NotNow(api::Error),
+}
+
+impl Target {
+    pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
+        let mut addresses = self.api.clone();
+        if addresses.is_empty() {
+            let mut members = local_members(paths)?;
+            if let Some(only) = &self.only {
+                let id = find_server(&members, only)?;
+                members.retain(|other, _| *other == id);
+            }
+            addresses.extend(members.into_values().map(|member| member.addresses.api));
+        }
+        let credentials = Credentials::load(&self.credentials.clone().unwrap_or_else(|| paths.admin()))?;
+        let client = Client::new(&credentials, addresses.first().context("the group has no servers left")?);
+        Ok(Group { servers: addresses.iter().map(|address| client.at(address)).collect() })
+    }
+}
+
+impl Group {
+    pub fn at(&self, member: &Member) -> Client {
+        self.servers[0].at(&member.addresses.api)
+    }
+
+    /// Asks `member` no more, unless it is the only one to ask.
+    pub fn avoid(&mut self, member: &Member) {
+        if self.servers.len() > 1 {
+            self.servers.retain(|server| server.address() != member.addresses.api);
+        }
+    }
+
+    /// Makes `call` at one server after another, for as long as a failover could explain its failing.
+    pub fn ask<T>(&mut self, mut call: impl FnMut(&Client) -> Result<T, api::Error>) -> anyhow::Result<T> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.try_each(&mut call)? {
+                Ok(answer) => return Ok(answer),
+                Err(Setback::NotNow(_)) if Instant::now() < deadline => thread::sleep(RETRY_AFTER),
+                Err(setback) => return Err(self.explain(setback)),
+            }
+        }
+    }
+
+    /// Repeats a command until every log has carried it out, and meanwhile says which have not.
+    pub fn finish(
+        &mut self,
+        mut command: impl FnMut(&Client) -> Result<Progress, api::Error>,
+    ) -> anyhow::Result<()> {
+        let (mut said, mut said_at) = (String::new(), Instant::now());
+        loop {
+            let news = match self.try_each(&mut command)? {
+                Ok(progress) if progress.is_done() => return Ok(()),
+                Ok(progress) => format!("waiting for {}", text::logs(&progress.waiting_for)),
+                Err(Setback::NotNow(error)) => format!("waiting: {error}"),
+                Err(setback) => return Err(self.explain(setback)),
+            };
+            if news != said && said_at.elapsed() > PROGRESS_EVERY {
+                eprintln!("{news}");
+                (said, said_at) = (news, Instant::now());
+            }
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    /// Calls the first server that is there to answer. The outer error is one that no retry can mend.
+    fn try_each<T>(
+        &mut self,
+        call: &mut impl FnMut(&Client) -> Result<T, api::Error>,
+    ) -> Result<Result<T, Setback>, api::Error> {
+        let (deadline, mut untried) = (Instant::now() + PATIENCE, self.servers.len());
+        loop {
+            untried -= 1;
+            let server = &self.servers[0];
+            let answer = match server.with_timeout(PROBE_TIMEOUT).health() {
+                Ok(Health::Removed | Health::Stopping) if untried > 0 => None,
+                probed => Some(probed.and_then(|_| call(server))),
+            };
+            let setback = match answer {
+                None => None,
+                Some(Ok(answer)) => return Ok(Ok(answer)),
+                Some(Err(error)) if !error.is_transient() => return Err(error),
+                Some(Err(error @ api::Error::Unreachable { .. })) => {
+                    (untried == 0 || Instant::now() > deadline).then_some(Setback::NobodyAnswers(error))
+                }
+                Some(Err(error)) => Some(Setback::NotNow(error)),
+            };
+            self.servers.rotate_left(1);
+            if let Some(setback) = setback {
+                return Ok(Err(setback));
+            }
+        }
+    }
+
+    fn explain(&self, setback: Setback) -> anyhow::Error {
+        match setback {
+            Setback::NobodyAnswers(api::Error::Unreachable { address, cause }) if self.servers.len() > 1 => {
+                anyhow!(
+                    "none of the group's servers answers (at {address}: {cause}); \
+                 start them with `wrenfield up` or `wrenfield server`, and check that the credentials are theirs"
+                )
+            }
+            Setback::NobodyAnswers(error) | Setback::NotNow(error) => error.into(),
+        }
+    }
+}
+
+/// The servers in service, as far as the files here tell: the authority's plan follows every change,
+/// but where it is offline the founding file must do.
+pub fn local_members(paths: &Paths) -> anyhow::Result<BTreeMap<ServerId, Member>> {
+    let founders = paths.read_founding_file()?.layout.members;
+    Ok(paths.read_plan().map_or(Ok(founders), |plan| plan.members_in_service())?)
+}
+
+/// `wanted` is an id, or a name such as `lisbon.2`.
+pub fn find_server(members: &BTreeMap<ServerId, Member>, wanted: &str) -> anyhow::Result<ServerId> {
+    let found = members.iter().find(|(id, member)| member.name == wanted || id.to_string() == wanted);
+    found
+        .map(|(&id, _)| id)
+        .with_context(|| format!("there is no server {wanted}; `wrenfield status` lists them"))
+}
+
+/// `wanted` is the name of a vehicle enrolled here or, failing that, a session id.
+pub fn find_session(paths: &Paths, wanted: &authority::Name) -> anyhow::Result<SessionId> {
+    let as_id = || wanted.as_str().parse().ok().filter(|id: &SessionId| id.to_string() == wanted.as_str());
+    paths.look_up(wanted).or_else(|unknown| as_id().ok_or(unknown.into()))
+}
+
+pub fn router_control(paths: &Paths) -> anyhow::Result<SocketAddr> {
+    if !paths.router_config().exists() {
+        paths.read_founding_file()?;
+        bail!("this group has no router of its own; name one with --router");
+    }
+    Ok(router::Config::load(&paths.router_config())?.control)
+}

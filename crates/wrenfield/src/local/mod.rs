@@ -1,0 +1,8 @@
+//! A whole group on one machine, as `up` runs it.
+
+pub mod addresses;
+pub mod demo;
+mod processes;
+pub mod ticker;
+
+pub use processes::{Pids, Processes, Role, last_error};

@@ -1,0 +1,104 @@
+//! What is wrong with the group, and what an operator can do about it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use api::Health;
+use directory::{LogId, ServerId};
+
+use super::{Condition, Log, Overview, Server};
+use crate::text;
+
+/// The control group keeps at least ten minutes of keys ahead, so less means that it is not working.
+const KEYS_RUNNING_LOW: Duration = Duration::from_secs(9 * 60);
+
+impl Overview {
+    pub(super) fn advise(&self) -> Vec<String> {
+        let mut advice = self.about_stalled_logs();
+        let keys_last = self.keys_last_s.map(Duration::from_secs).filter(|left| *left < KEYS_RUNNING_LOW);
+        advice.extend(keys_last.map(|left| {
+            format!(
+                "Keys run out in {}, and acks stop with them. Bring the control group back.",
+                text::span(left)
+            )
+        }));
+        advice.extend(self.about_the_router());
+        advice.extend(self.servers.iter().filter_map(Server::advice));
+
+        let thin = self.logs_where(|log| log.condition == Condition::Degraded);
+        if !thin.is_empty() {
+            advice.push(format!("Working with fewer than 5 current copies: {}.", text::logs(&thin)));
+        }
+        advice
+    }
+
+    /// One line for each set of servers that is holding logs up.
+    fn about_stalled_logs(&self) -> Vec<String> {
+        let mut by_cause = BTreeMap::<Vec<ServerId>, Vec<LogId>>::new();
+        for log in self.logs().filter(|log| log.condition == Condition::Stalled) {
+            by_cause.entry(self.holding_up(log)).or_default().push(log.id);
+        }
+        let advise = |(awaited, logs): (Vec<ServerId>, Vec<LogId>)| {
+            let logs = text::logs(&logs);
+            let (servers, them) = match awaited[..] {
+                [] => return format!("Electing a leader: {logs}. That takes about a second."),
+                [only] => (format!("server {only}"), "it"),
+                _ => (format!("servers {}", text::list(&awaited)), "them"),
+            };
+            format!(
+                "Waiting for {servers}: {logs}. Start {them} again, or mend the network to {them}. \
+                 If one is gone for good, and only then, run `wrenfield remove ID`."
+            )
+        };
+        by_cause.into_iter().rev().map(advise).collect()
+    }
+
+    /// A log none of whose replicas answered cannot say itself, but its silent voters tell.
+    fn holding_up(&self, log: &Log) -> Vec<ServerId> {
+        let silent = self.servers.iter().filter(|it| it.health.is_none() && log.voters.contains(&it.id));
+        let silent: Vec<_> = silent.map(|server| server.id).collect();
+        let has_majority = 2 * silent.len() < log.voters.len();
+        if log.waiting_for.is_empty() && !has_majority { silent } else { log.waiting_for.clone() }
+    }
+
+    fn about_the_router(&self) -> Option<String> {
+        let router = self.router.as_ref()?;
+        if router.status.is_none() {
+            return Some("The router does not answer. Start it with `wrenfield router`.".into());
+        }
+        let announced = router.announced();
+        let unrouted =
+            |it: &&Server| it.health == Some(Health::Healthy) && !announced.contains(it.name.as_str());
+        let names: Vec<_> = self.servers.iter().filter(unrouted).map(|server| &server.name).collect();
+        let first_line = format!("No route leads to {} yet.", text::list(&names));
+        (!names.is_empty()).then(|| first_line + " If that lasts, look at the servers in router.toml.")
+    }
+
+    fn logs_where(&self, wanted: impl Fn(&Log) -> bool) -> Vec<LogId> {
+        self.logs().filter(|log| wanted(log)).map(|log| log.id).collect()
+    }
+}
+
+impl Server {
+    fn advice(&self) -> Option<String> {
+        let id = self.id;
+        let trouble = match (self.health, &self.complaint) {
+            (_, Some(complaint)) => format!("is out of service: {complaint}"),
+            (None, _) => {
+                format!("does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`")
+            }
+            (Some(Health::NoTime), _) => "has yet to learn the time from its peers".into(),
+            (Some(Health::NoKeys), _) => "has no current keys, and needs a peer that has them".into(),
+            (Some(Health::NoNonces), _) => "has yet to be granted nonces by any shard".into(),
+            (Some(Health::CutOff), _) => "cannot reach most of the shards around it".into(),
+            (Some(Health::Stopping), _) => "is stopping".into(),
+            (Some(Health::Removed), _) => "has been removed, and can be stopped".into(),
+            _ if !self.fetching.is_empty() => {
+                format!("is copying {} from its peers", text::logs(&self.fetching))
+            }
+            _ if self.draining && self.holds == 0 => format!("is drained. Run `wrenfield remove {id}`"),
+            _ if self.draining => format!("is draining, with {} to go", text::count(self.holds, "replica")),
+            (Some(Health::Healthy), _) => return None,
+        };
+        Some(format!("Server {id} ({}) {trouble}.", self.name))
+    }
+}

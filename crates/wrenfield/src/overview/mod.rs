@@ -1,0 +1,215 @@
+//! How the whole group is doing, put together from all who know a part: any one server for the logs,
+//! each server for itself, the router, and `up`. It is also the form of `status --json`.
+
+mod advice;
+mod render;
+
+use std::{collections::BTreeSet, thread};
+
+use api::{GroupStatus, Health, LogStatus};
+use authority::Paths;
+use directory::{Addresses, LogId, Member, REPLICAS, ServerId};
+use serde::Serialize;
+use wire::Epoch;
+
+use crate::{
+    group::{Group, PROBE_TIMEOUT, router_control},
+    local::Pids,
+};
+
+/// Servers asked at once. With 480 of them silent, that is still only 16 s.
+const PROBES_AT_ONCE: usize = 64;
+
+#[derive(Serialize)]
+pub struct Overview {
+    pub condition: Condition,
+    /// What is wrong and what to do about it, most urgent first.
+    pub advice: Vec<String>,
+    /// How long reports could go on being acknowledged with the control group down.
+    keys_last_s: Option<u64>,
+    servers: Vec<Server>,
+    control: Log,
+    shards: Vec<Log>,
+    router: Option<Router>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Healthy,
+    /// Every vehicle's reports are being acknowledged, but something needs attention.
+    Degraded,
+    /// Some vehicles' reports are waiting.
+    Stalled,
+}
+
+#[derive(Serialize)]
+struct Server {
+    id: ServerId,
+    name: String,
+    site: String,
+    addresses: Addresses,
+    /// `None` if nobody has heard from it.
+    health: Option<Health>,
+    /// What it answered instead of its health, as it does while its disk is failing.
+    complaint: Option<String>,
+    draining: bool,
+    /// Known only for a server that the `up` in this directory started.
+    pid: Option<u32>,
+    leads: usize,
+    holds: usize,
+    /// The logs that it is copying from peers.
+    fetching: Vec<LogId>,
+    counters: Option<api::Counters>,
+}
+
+#[derive(Serialize)]
+struct Log {
+    id: LogId,
+    home: String,
+    condition: Condition,
+    leader: Option<ServerId>,
+    voters: Vec<ServerId>,
+    /// The voters that are down, behind, or not yet trusted since a restart.
+    lagging: Vec<ServerId>,
+    /// The servers that are copying it, to become voters.
+    learners: Vec<ServerId>,
+    /// The servers without which it cannot go on.
+    waiting_for: Vec<ServerId>,
+    epoch: Option<Epoch>,
+    sessions: u64,
+    reports: u64,
+}
+
+#[derive(Serialize)]
+struct Router {
+    pid: Option<u32>,
+    /// `None` if it does not answer.
+    status: Option<router::Status>,
+}
+
+impl Overview {
+    pub fn gather(group: &mut Group, paths: &Paths) -> anyhow::Result<Self> {
+        let status = group.ask(api::Client::status)?;
+        let pids = Pids::read(paths).unwrap_or_default();
+
+        let mut logs = status.logs.iter().map(|(id, seen)| Log::new(*id, seen.as_ref(), &status));
+        let (control, shards): (Vec<_>, _) = logs.by_ref().partition(|log| log.id == LogId::Control);
+        let control = control.into_iter().next().unwrap_or_else(|| Log::new(LogId::Control, None, &status));
+
+        let members: Vec<_> = status.layout.servers().collect();
+        let mut servers = Vec::new();
+        for members in members.chunks(PROBES_AT_ONCE) {
+            let (group, status, pids) = (&*group, &status, &pids);
+            thread::scope(|scope| {
+                let probe =
+                    |&(id, member)| scope.spawn(move || Server::probe(id, member, group, status, pids));
+                let probes: Vec<_> = members.iter().map(probe).collect();
+                servers.extend(probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")));
+            });
+        }
+
+        let ask = |control| router::Client::connect(control).and_then(|mut router| router.status()).ok();
+        let mut overview = Self {
+            condition: Condition::Healthy,
+            advice: Vec::new(),
+            keys_last_s: status.keys_until.zip(status.time).map(|(until, now)| until.since(now).as_secs()),
+            servers,
+            control,
+            shards,
+            router: router_control(paths)
+                .ok()
+                .map(|control| Router { pid: pids.router, status: ask(control) }),
+        };
+        overview.advice = overview.advise();
+        overview.condition = overview.judge();
+        Ok(overview)
+    }
+
+    fn judge(&self) -> Condition {
+        let unrouted = self.router.as_ref().is_some_and(|router| router.announced().is_empty());
+        let unserved = self.servers.iter().all(|server| server.health != Some(Health::Healthy));
+        if unrouted || unserved || self.shards.iter().any(|shard| shard.condition == Condition::Stalled) {
+            Condition::Stalled
+        } else if self.advice.is_empty() {
+            Condition::Healthy
+        } else {
+            Condition::Degraded
+        }
+    }
+
+    fn logs(&self) -> impl Iterator<Item = &Log> {
+        [&self.control].into_iter().chain(&self.shards)
+    }
+}
+
+impl Server {
+    fn probe(id: ServerId, member: &Member, group: &Group, status: &GroupStatus, pids: &Pids) -> Self {
+        let client = group.at(member).with_timeout(PROBE_TIMEOUT);
+        let checked_in = status.servers.as_ref().and_then(|servers| servers.get(&id));
+        let (health, complaint, counters) = match client.health() {
+            Ok(health) => (Some(health), None, client.counters().ok()),
+            Err(api::Error::Rejected { message, .. }) => (None, Some(message), None),
+            Err(_) => (None, None, None),
+        };
+        let leaders = status.logs.iter().filter_map(|(_, seen)| seen.as_ref()?.replica.leader);
+        Self {
+            id,
+            name: member.name.clone(),
+            site: site_name(status, member.site),
+            addresses: member.addresses.clone(),
+            health,
+            complaint,
+            draining: member.draining,
+            pid: pids.servers.get(&id).copied(),
+            leads: leaders.filter(|leader| *leader == id).count(),
+            holds: status.layout.logs_held_by(id).count(),
+            fetching: checked_in.map(|server| server.fetching.clone()).unwrap_or_default(),
+            counters,
+        }
+    }
+}
+
+impl Log {
+    fn new(id: LogId, seen: Option<&LogStatus>, status: &GroupStatus) -> Self {
+        let placement = status.layout.placement(id);
+        let mut log = Self {
+            id,
+            home: placement.map(|placement| site_name(status, placement.home)).unwrap_or_default(),
+            condition: Condition::Stalled,
+            leader: None,
+            voters: placement.map(|placement| placement.target.into()).unwrap_or_default(),
+            lagging: Vec::new(),
+            learners: Vec::new(),
+            waiting_for: Vec::new(),
+            epoch: None,
+            sessions: 0,
+            reports: 0,
+        };
+        let Some(LogStatus { seen_by, replica, epoch, sessions, reports }) = seen.cloned() else {
+            return log;
+        };
+        let leader = replica.leader;
+        let behind = replica.followers.iter().filter(|it| !(it.live && it.trusted && it.caught_up));
+        log.lagging = behind.map(|it| it.server).filter(|server| replica.voters.contains(server)).collect();
+        // Only the leader itself can vouch that it still leads.
+        if leader == Some(seen_by) && replica.waiting_for.is_empty() {
+            let whole = log.lagging.is_empty() && replica.voters.len() == REPLICAS;
+            log.condition = if whole { Condition::Healthy } else { Condition::Degraded };
+        }
+        let (voters, learners, waiting_for) = (replica.voters, replica.learners, replica.waiting_for);
+        Self { leader, voters, learners, waiting_for, epoch, sessions, reports, ..log }
+    }
+}
+
+impl Router {
+    /// The names of the servers that routes lead to.
+    fn announced(&self) -> BTreeSet<&str> {
+        let servers = self.status.iter().flat_map(|status| &status.servers);
+        servers.filter(|it| it.announced).map(|it| it.server.name.as_str()).collect()
+    }
+}
+
+fn site_name(status: &GroupStatus, site: directory::SiteId) -> String {
+    status.layout.sites.get(&site).map_or_else(|| site.to_string(), |site| site.name.clone())
+}

@@ -1,0 +1,136 @@
+//! The overview as a page of text: the verdict first, and what to do last, where the eye ends up.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use api::Health;
+use directory::LogId;
+use serde::Serialize;
+
+use super::{Condition, Log, Overview, Router, Server};
+use crate::text::{self, count, number};
+
+/// A longer table shows only its troubled rows, unless all are asked for.
+const LONGEST_TABLE: usize = 32;
+
+impl Overview {
+    pub fn render(&self, all_rows: bool) -> String {
+        let servers = self.servers.iter().map(|it| (it.health != Some(Health::Healthy), it.row()));
+        let server_headings =
+            [">SERVER", "NAME", "STATE", ">PID", ">LEADS", ">HOLDS", ">SAVED", ">HANDSHAKES", "REFUSED"];
+        let logs = self.logs().map(|it| (it.condition != Condition::Healthy, it.row()));
+        let log_headings = [">SHARD", "HOME", "STATE", ">LEADER", "COPIES", "EPOCH", ">SESSIONS", ">REPORTS"];
+        let parts = [
+            self.summary(),
+            abridged(server_headings, servers.collect(), all_rows),
+            abridged(log_headings, logs.collect(), all_rows),
+            self.advice.iter().map(|advice| format!("* {advice}\n")).collect(),
+        ];
+        parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n")
+    }
+
+    fn summary(&self) -> String {
+        let up = self.servers.iter().filter(|server| server.health.is_some()).count();
+        let sites: BTreeSet<_> = self.servers.iter().map(|server| &server.site).collect();
+        let working = self.shards.iter().filter(|shard| shard.condition != Condition::Stalled).count();
+        let total = |field: fn(&Log) -> u64| self.shards.iter().map(field).sum::<u64>();
+        let epochs: BTreeSet<_> = self.shards.iter().filter_map(|shard| shard.epoch).collect();
+        let epochs = if epochs.is_empty() { "unknown".into() } else { text::list(epochs) };
+        let keys_last = self.keys_last_s.map(|left| text::span(Duration::from_secs(left)));
+        format!(
+            "{:8} {up} of {} up in {}; {working} of {} acknowledging\n\
+             saved    {} from {}\n\
+             keys     epoch {epochs}{}\n{}",
+            word(self.condition),
+            count(self.servers.len(), "server"),
+            count(sites.len(), "site"),
+            count(self.shards.len(), "shard"),
+            count(total(|shard| shard.reports), "report"),
+            count(total(|shard| shard.sessions), "session"),
+            keys_last.map(|left| format!("; enough in hand for {left}")).unwrap_or_default(),
+            self.router.as_ref().map(Router::line).unwrap_or_default(),
+        )
+    }
+}
+
+impl Router {
+    fn line(&self) -> String {
+        let Some(status) = &self.status else { return "router   down\n".into() };
+        let flaps = count(status.shifts.len(), "flap");
+        format!(
+            "router   {} leads to {}; {flaps} in force\n",
+            status.address,
+            count(self.announced().len(), "server")
+        )
+    }
+}
+
+impl Server {
+    fn row(&self) -> [String; 9] {
+        let state = match self.health {
+            None if self.complaint.is_some() => "out".into(),
+            None => "down".into(),
+            Some(Health::Healthy) if self.draining => "draining".into(),
+            Some(health) => word(health),
+        };
+        let counters = self.counters.as_ref().map(|counters| &counters.server);
+        let dropped = counters.iter().flat_map(|counters| &counters.dropped);
+        let dropped: Vec<_> =
+            dropped.map(|(reason, &times)| format!("{} {}", number(times), word(reason))).collect();
+        [
+            self.id.to_string(),
+            self.name.clone(),
+            state,
+            or_dash(self.pid),
+            self.leads.to_string(),
+            self.holds.to_string(),
+            or_dash(counters.map(|counters| number(counters.reports_saved))),
+            or_dash(counters.map(|counters| number(counters.handshakes))),
+            dropped.join(", "),
+        ]
+    }
+}
+
+impl Log {
+    fn row(&self) -> [String; 8] {
+        let is_missed = |voter| self.lagging.contains(voter) || self.waiting_for.contains(voter);
+        let voters =
+            self.voters.iter().map(|it| if is_missed(it) { format!("({it})") } else { it.to_string() });
+        let copies: Vec<_> =
+            voters.chain(self.learners.iter().map(|learner| format!("+{learner}"))).collect();
+        let (name, totals) = match self.id {
+            LogId::Control => ("control".into(), None),
+            LogId::Shard(shard) => (shard.to_string(), self.leader.map(|_| (self.sessions, self.reports))),
+        };
+        [
+            name,
+            self.home.clone(),
+            word(self.condition),
+            or_dash(self.leader),
+            copies.join(" "),
+            or_dash(self.epoch),
+            or_dash(totals.map(|(sessions, _)| number(sessions))),
+            or_dash(totals.map(|(_, reports)| number(reports))),
+        ]
+    }
+}
+
+/// Each row comes with whether it is troubled.
+fn abridged<const N: usize>(headings: [&str; N], rows: Vec<(bool, [String; N])>, all: bool) -> String {
+    let (total, keep_all) = (rows.len(), all || rows.len() <= LONGEST_TABLE);
+    let kept: Vec<_> =
+        rows.into_iter().filter(|(troubled, _)| keep_all || *troubled).map(|(_, row)| row).collect();
+    match total - kept.len() {
+        0 => text::table(headings, &kept),
+        healthy => text::table(headings, &kept) + &format!("({healthy} healthy ones; --all lists them)\n"),
+    }
+}
+
+/// An enum's name as `--json` gives it, so that both forms use the same words.
+fn word(variant: impl Serialize) -> String {
+    let json = serde_json::to_value(variant).unwrap_or_default();
+    json.as_str().unwrap_or_default().replace('_', " ")
+}
+
+fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}

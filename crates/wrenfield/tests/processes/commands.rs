@@ -1,0 +1,87 @@
+//! `up`, `send` and `query`, as the README shows them.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::rig::{Group, assert_mentions, is_running, signal, wait_until};
+
+#[test]
+fn what_send_was_given_over_several_runs_is_what_query_prints() {
+    let group = Group::new();
+    let lines: Vec<_> = (0..2000).map(|number| format!("{number:>400} ½")).collect();
+    group.run("enroll van --home 2");
+    assert_eq!(group.run("query van --format json"), "[]\n");
+
+    group.start("send van", &(lines[..1990].join("\n") + "\n")).succeeds();
+    group.start("send van", &lines[1990..].join("\n")).succeeds();
+
+    assert_eq!(group.query("van"), lines);
+    assert_eq!(group.query("van --from 1995"), lines[1995..]);
+    assert_eq!(group.query("van --last 2"), lines[1998..]);
+    assert_eq!(group.query("van --from 1999 --last 5"), lines[1999..]);
+    assert!(group.query("van --from 2000").is_empty());
+    let reports: Value = serde_json::from_str(&group.run("query van --last 2 --format json")).unwrap();
+    assert_eq!([&reports[1]["seq"], &reports[1]["text"]], [&json!(1999), &json!(lines[1999])]);
+}
+
+#[test]
+fn send_stops_at_a_line_that_cannot_be_a_report() {
+    let group = Group::new();
+    let longest = "x".repeat(1024);
+    group.run("enroll van");
+
+    assert_mentions(&group.start("send van", "one\n\nthree\n").fails(), &["line 2", "empty"]);
+    let input = format!("{longest}\n{longest}y\nthree\n");
+    assert_mentions(&group.start("send van", &input).fails(), &["line 2", "too long", "1024"]);
+
+    assert_eq!(group.query("van"), ["one", &longest]);
+}
+
+#[test]
+fn lines_sent_while_the_group_is_down_are_delivered_by_the_next_send() {
+    let mut group = Group::new();
+    group.run("enroll van");
+    signal(group.up.pid(), Signal::INT);
+    group.up.succeeds();
+
+    assert_mentions(&group.start("send van --patience 0.5", "early\n").fails(), &["group is running"]);
+    assert_mentions(&group.refuse("query van"), &["wrenfield up"]);
+    group.resume("--vehicles 0");
+    group.start("send van", "late\n").succeeds();
+
+    assert_eq!(group.query("van"), ["early", "late"]);
+}
+
+#[test]
+fn demo_vehicles_keep_reporting_when_a_server_is_killed_and_it_is_not_restarted() {
+    let group = Group::with("--sites 5 --servers-per-site 1 --vehicles 10");
+    wait_until("a live line", || group.up.stdout().contains("10 acked/s"));
+
+    group.kill(2);
+    wait_until("`up` to say so", || group.up.stdout().contains("server 2 has ended"));
+    let before = group.query("demo-2").len();
+    wait_until("more reports", || group.query("demo-2").len() > before + 2);
+
+    assert_mentions(&group.query("demo-2 --last 1")[0], &["lat", "lon"]);
+    assert_eq!(group.of_each_server("/pid").len(), 4);
+}
+
+#[test]
+fn however_up_ends_it_leaves_no_process_behind() {
+    let mut group = Group::new();
+    for ending in [Signal::INT, Signal::TERM] {
+        let pids = group.all_pids();
+        assert_eq!(pids.iter().filter(|&&pid| is_running(pid)).count(), 7);
+        // Even one that cannot hear a polite request.
+        signal(pids[0], Signal::STOP);
+
+        signal(group.up.pid(), ending);
+        group.up.succeeds();
+        assert!(!pids.iter().any(|&pid| is_running(pid)), "{ending:?}");
+        group.resume("--vehicles 0");
+    }
+
+    let pids = group.all_pids();
+    signal(group.up.pid(), Signal::KILL);
+    wait_until("the kernel to end them", || !pids.iter().any(|&pid| is_running(pid)));
+}

@@ -1,0 +1,98 @@
+//! Keys change without handshakes, and old ones die.
+
+use std::{thread, time::Duration};
+
+use wire::{Kind, Outcome};
+
+use crate::rig::{Group, assert_mentions, wait_until};
+
+/// The promise: no packet under an old key is accepted this long after a rekey.
+const GRACE: Duration = Duration::from_secs(10);
+
+#[test]
+fn an_active_vehicle_passes_scheduled_rekeys_without_a_handshake() {
+    let group = Group::with("--vehicles 0 --rekey-period 5");
+    let mut van = group.enroll("van");
+    van.report(group.router());
+    let (first, mut server) = (van.epoch(), (1..=6).cycle());
+
+    wait_until("four rekeys", || {
+        van.report(group.server(server.next().unwrap()));
+        van.epoch().period >= first.period + 4
+    });
+
+    assert_eq!(van.hellos_answered, 1);
+    assert_eq!(group.query("van"), van.reports);
+}
+
+#[test]
+fn a_forced_rekey_needs_no_handshake_and_ends_the_old_key_within_ten_seconds() {
+    let group = Group::new();
+    let (mut active, mut parked) = (group.enroll("active"), group.enroll("parked"));
+    active.report(group.router());
+    parked.report(group.router());
+    let (old, held_back) = (active.epoch(), parked.capture());
+
+    group.run("rekey");
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_until("the new key", || {
+                active.report(group.router());
+                active.epoch() > old
+            });
+        });
+        thread::sleep(GRACE);
+    });
+
+    assert_eq!(active.hellos_answered, 1);
+    for server in 1..=6 {
+        assert_eq!(Kind::of(&parked.exchange(group.server(server), &held_back.bytes)), Ok(Kind::Expired));
+    }
+    assert_eq!(group.query("parked"), parked.acknowledged());
+    parked.flush(group.router());
+    assert_eq!(group.query("parked"), parked.reports);
+}
+
+#[test]
+fn a_revoked_vehicle_saves_nothing_more_with_its_key_or_a_new_one() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    van.report(group.router());
+
+    group.run("revoke van");
+
+    let packet = van.capture();
+    assert_eq!(packet.open(&van.exchange(group.server(4), &packet.bytes)).unwrap().outcome, Outcome::Revoked);
+    assert_mentions(&group.start("send van", "one more\n").fails(), &["revoked"]);
+    assert_eq!(group.query("van"), van.acknowledged());
+}
+
+#[test]
+fn a_fresh_rekey_locks_out_a_removed_server_that_kept_all_it_knew() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    van.report(group.server(6));
+    group.kill(6);
+
+    group.run("remove 6");
+    let (_thief, stolen) = (group.start_server(6), group.api(6));
+    wait_until("the stolen server to start", || stolen.directory().is_ok());
+    group.run("rekey --fresh");
+    wait_until("a key of the new series", || {
+        van.report(group.router());
+        van.epoch().series == 1
+    });
+
+    let packet = van.capture();
+    van.send(group.server(6), &packet.bytes);
+    wait_until("it to be dropped", || {
+        stolen.counters().unwrap().server.dropped.contains_key(&api::Dropped::UnknownKey)
+    });
+    assert_eq!(stolen.directory().unwrap().series, 0);
+    van.flush(group.router());
+    assert_eq!(group.query("van"), van.reports);
+
+    let mut newcomer = group.enroll("newcomer");
+    newcomer.report(group.router());
+    assert_eq!(newcomer.vehicle.into_parts().0.handshake_key.series, 1, "it never trusts the stolen key");
+}

@@ -1,0 +1,12 @@
+//! The binary as its users meet it: every server a process, on real sockets and disks.
+//!
+//! Nothing here asserts how fast anything is. Tests poll, and give up only after [`rig::DEADLINE`].
+
+mod bad_input;
+mod commands;
+mod keys;
+mod main_job;
+mod membership;
+mod mistakes;
+mod rig;
+mod separate_machines;

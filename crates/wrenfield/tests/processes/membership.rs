@@ -1,0 +1,107 @@
+//! Servers come and go while reports keep being saved.
+
+use std::{sync::mpsc, thread};
+
+use rustix::process::Signal;
+
+use crate::rig::{Group, assert_mentions, is_running, signal, wait_for, wait_until};
+
+/// Runs `change` while a vehicle reports without a pause, then reads all of its reports back.
+fn under_load(group: &Group, change: impl FnOnce()) {
+    let (mut van, router) = (group.enroll("van"), group.router());
+    van.report(router);
+    thread::scope(|scope| {
+        // Dropped when `change` returns or panics.
+        let (_changing, changed) = mpsc::channel::<()>();
+        let van = &mut van;
+        scope.spawn(move || {
+            while changed.try_recv() != Err(mpsc::TryRecvError::Disconnected) {
+                van.report(router);
+            }
+        });
+        change();
+    });
+    assert_eq!(van.hellos_answered, 1);
+    assert_eq!(group.query("van"), van.reports);
+}
+
+#[test]
+fn a_server_is_replaced_by_one_in_a_new_site_under_load() {
+    let mut group = Group::with("--vehicles 20");
+    let retiring = group.of_each_server("/pid")[0] as u32;
+
+    under_load(&group, || {
+        assert_mentions(&group.run("add --site north --location 2,1"), &["server 7 (north.1)"]);
+        group.run("drain 1");
+        assert_eq!(group.of_each_server("/holds")[0], 0);
+        group.run("remove 1.1");
+        wait_until("`up` to stop it", || !is_running(retiring));
+        group.wait_until_healthy();
+    });
+    assert_eq!(group.of_each_server("/id"), [2, 3, 4, 5, 6, 7]);
+    assert_ne!(group.of_each_server("/holds")[5], 0);
+
+    let saved = group.query("van");
+    signal(group.up.pid(), Signal::INT);
+    group.resume("--vehicles 0");
+    assert_mentions(&group.up.stdout(), &["ready: 6 servers in 4 sites"]);
+    assert_eq!(group.query("van --server 7"), saved);
+}
+
+#[test]
+fn a_dead_servers_replicas_are_rebuilt_once_it_is_removed() {
+    let group = Group::with("--vehicles 20");
+
+    under_load(&group, || {
+        group.kill(1);
+        assert_mentions(&group.run("status"), &["Server 1 (1.1) does not answer", "wrenfield remove 1"]);
+        group.run("remove 1");
+        group.wait_until_healthy();
+        // Five copies again, so two more may fail.
+        group.kill(2);
+        group.kill(3);
+    });
+}
+
+#[test]
+fn a_live_server_is_not_removed_if_too_few_would_be_left() {
+    let group = Group::new();
+    group.run("remove 1");
+
+    assert_mentions(&group.refuse("remove 3"), &["smallest group"]);
+    assert_eq!(group.of_each_server("/id"), [2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_server_asked_to_stop_hands_its_shards_over_and_exits_cleanly() {
+    let group = Group::new();
+    group.kill(1);
+    let mut server = group.start_server(1);
+    group.wait_until_healthy();
+    wait_until("it to lead its shard again", || group.of_each_server("/leads")[0] > 0);
+
+    under_load(&group, || {
+        signal(server.pid(), Signal::TERM);
+        server.succeeds();
+        let status = group.status();
+        let shards = status["shards"].as_array().unwrap();
+        assert!(shards.iter().all(|shard| shard["leader"].as_u64().is_some_and(|id| id != 1)), "{status:#}");
+    });
+}
+
+#[test]
+fn status_says_whom_a_stuck_shard_waits_for_and_it_goes_on_when_they_return() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    van.report(group.router());
+
+    (1..=4).for_each(|server| group.kill(server));
+    let stalled = || Some(group.run("status")).filter(|page| page.contains("0 of 6 shards acknowledging"));
+    let page = wait_for("every shard to stall", || stalled().filter(|page| !page.contains("Electing")));
+    assert_mentions(&page, &["stalled", "2 of 6 servers up", "Waiting for servers 1, ", "wrenfield remove"]);
+
+    let _restarted: Vec<_> = (1..=4).map(|server| group.start_server(server)).collect();
+    van.report(group.router());
+    group.wait_until_healthy();
+    assert_eq!(group.query("van"), van.reports);
+}

@@ -1,0 +1,85 @@
+//! An operator's mistake gets one message, which says what to do.
+
+use std::{fs, net::UdpSocket};
+
+use rustix::process::Signal;
+
+use crate::rig::{Group, Shell, assert_mentions, signal};
+
+#[test]
+fn a_group_too_small_for_the_promise_is_not_created() {
+    let shell = Shell::new();
+    for shape in ["--sites 2 --servers-per-site 8", "--sites 4 --servers-per-site 1"] {
+        assert_mentions(
+            &shell.refuse(&format!("up {shape}")),
+            &["5 servers in 3 sites", "add servers or sites"],
+        );
+    }
+    assert!(!shell.path("wrenfield-group").exists());
+}
+
+#[test]
+fn a_command_that_finds_no_group_says_how_to_make_one() {
+    let shell = Shell::new();
+    for command in ["enroll van", "send van", "query van", "flap", "rekey", "status", "add --site 1"] {
+        assert_mentions(
+            &shell.refuse(command),
+            &["no group in wrenfield-group", "wrenfield up", "WRENFIELD_DIR"],
+        );
+    }
+}
+
+#[test]
+fn a_bad_file_is_refused_by_its_name_and_the_mistake() {
+    let shell = Shell::new();
+    let plan = shell.run("init --example");
+    fs::write(shell.path("typo.toml"), plan.replace("location", "place")).unwrap();
+    assert_mentions(&shell.refuse("init typo.toml"), &["typo.toml", "unknown field `place`", "location"]);
+
+    fs::write(shell.path("plan.toml"), plan).unwrap();
+    shell.run("init plan.toml --dir g");
+    assert_mentions(&shell.refuse("init plan.toml --dir g"), &["already holds a group"]);
+    for (command, file) in [("server", "g/servers/1/server.toml"), ("router", "g/router.toml")] {
+        let config = fs::read_to_string(shell.path(file)).unwrap();
+        fs::write(shell.path(file), format!("colour = 'red'\n{config}")).unwrap();
+        assert_mentions(
+            &shell.refuse(&format!("{command} --config {file}")),
+            &[file, "unknown field `colour`"],
+        );
+        assert_mentions(&shell.refuse(&format!("{command} --config absent")), &["absent", "wrenfield init"]);
+    }
+}
+
+#[test]
+fn a_name_is_enrolled_once_and_before_it_is_used() {
+    let group = Group::new();
+    for command in ["send van", "query van", "revoke van"] {
+        assert_mentions(&group.refuse(command), &["wrenfield enroll van"]);
+    }
+    assert_mentions(&group.refuse("enroll van --home atlantis"), &["no site named \"atlantis\""]);
+    group.run("enroll van");
+    assert_mentions(&group.refuse("enroll van --home 2"), &["already enrolled", "another name"]);
+}
+
+#[test]
+fn a_directory_in_use_is_left_to_its_user() {
+    let group = Group::new();
+    assert_mentions(&group.refuse("up"), &["in use", &group.up.pid().to_string(), "--dir"]);
+    assert_mentions(&group.refuse("up --sites 4"), &["founded with --sites 3", "--dir"]);
+    assert_mentions(&group.start_server(1).fails(), &["servers/1/data", "another"]);
+
+    assert_eq!(group.of_each_server("/pid").len(), 6);
+    group.wait_until_healthy();
+}
+
+#[test]
+fn a_taken_port_is_named() {
+    let mut group = Group::new();
+    signal(group.up.pid(), Signal::INT);
+    group.up.succeeds();
+
+    let address = group.listens(4).vehicles;
+    let _squatter = UdpSocket::bind(address).unwrap();
+    assert_mentions(&group.start_server(4).fails(), &[&address.to_string(), "listen.vehicles"]);
+    assert_mentions(&group.refuse("up"), &["server 4 could not start", &address.to_string()]);
+}

@@ -1,0 +1,142 @@
+//! A group under `up`, seen through the commands that its operator has.
+
+use std::{fs, net::SocketAddr, ops::Deref, thread};
+
+use authority::Paths;
+use directory::ServerId;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use super::{Process, Route, Shell, Van, is_running, signal, wait_for, wait_until};
+
+pub struct Group {
+    pub up: Process,
+    pub paths: Paths,
+    shell: Shell,
+}
+
+impl Group {
+    /// Servers 1 to 6, two to a site, and no vehicles but the test's own.
+    pub fn new() -> Self {
+        Self::with("--vehicles 0")
+    }
+
+    pub fn with(flags: &str) -> Self {
+        let shell = Shell::new();
+        let paths = Paths::new(shell.path("wrenfield-group"));
+        let mut group = Self { up: shell.start(&format!("up {flags}"), ""), paths, shell };
+        group.wait_until_ready();
+        group
+    }
+
+    /// Runs `up` again, once the last one has ended.
+    pub fn resume(&mut self, flags: &str) {
+        self.up.wait();
+        self.up = self.shell.start(&format!("up {flags}"), "");
+        self.wait_until_ready();
+    }
+
+    fn wait_until_ready(&mut self) {
+        wait_until("a line starting `ready`", || {
+            assert!(!self.up.has_ended(), "`up` ended");
+            self.up.stdout().lines().any(|line| line.starts_with("ready"))
+        });
+    }
+
+    pub fn enroll(&self, name: &str) -> Van {
+        self.run(&format!("enroll {name}"));
+        let json = fs::read(self.paths.vehicle_credentials(&name.parse().unwrap())).unwrap();
+        Van::new(serde_json::from_slice(&json).unwrap())
+    }
+
+    pub fn query(&self, line: &str) -> Vec<String> {
+        self.run(&format!("query {line} --format text")).lines().map(String::from).collect()
+    }
+
+    pub fn status(&self) -> Value {
+        serde_json::from_str(&self.run("status --json")).unwrap()
+    }
+
+    pub fn wait_until_healthy(&self) -> Value {
+        wait_for("the group to be healthy", || Some(self.status()).filter(|it| it["condition"] == "healthy"))
+    }
+
+    /// One field, named by a JSON pointer, of each server that has it.
+    pub fn of_each_server(&self, pointer: &str) -> Vec<u64> {
+        let status = self.status();
+        status["servers"].as_array().unwrap().iter().filter_map(|it| it.pointer(pointer)?.as_u64()).collect()
+    }
+
+    pub fn router(&self) -> Route {
+        Route::Address(router::Config::load(&self.paths.router_config()).unwrap().listen)
+    }
+
+    pub fn server(&self, id: u16) -> Route {
+        Route::BehindRouter(self.listens(id).vehicles)
+    }
+
+    pub fn api_address(&self, id: u16) -> SocketAddr {
+        self.listens(id).api
+    }
+
+    pub fn api(&self, id: u16) -> api::Client {
+        api::Client::new(&api::Credentials::load(&self.paths.admin()).unwrap(), self.api_address(id))
+    }
+
+    pub fn listens(&self, id: u16) -> daemon::Listen {
+        daemon::Config::load(&self.paths.server_config(ServerId(id))).unwrap().listen
+    }
+
+    /// The processes that `up` is running: the router, and each server by its id.
+    pub fn pids(&self) -> Value {
+        serde_json::from_slice(&fs::read(self.paths.dir().join("pids.json")).unwrap()).unwrap()
+    }
+
+    pub fn all_pids(&self) -> Vec<u32> {
+        let pids = self.pids();
+        let servers = pids["servers"].as_object().unwrap().values();
+        servers.chain([&pids["router"]]).map(|pid| pid.as_u64().unwrap() as u32).collect()
+    }
+
+    pub fn kill(&self, id: u16) {
+        let pid = self.pids()["servers"][id.to_string()].as_u64().unwrap() as u32;
+        signal(pid, Signal::KILL);
+        wait_until("a killed server to end", || !is_running(pid));
+    }
+
+    pub fn start_server(&self, id: u16) -> Process {
+        self.start(&format!("server --config wrenfield-group/servers/{id}/server.toml"), "")
+    }
+}
+
+impl Deref for Group {
+    type Target = Shell;
+
+    fn deref(&self) -> &Shell {
+        &self.shell
+    }
+}
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            let mut status = self.start("status", "");
+            let _ = (0..500).find(|_| {
+                thread::sleep(std::time::Duration::from_millis(20));
+                status.has_ended()
+            });
+            for log in fs::read_dir(self.paths.dir().join("logs")).into_iter().flatten().flatten() {
+                eprintln!(
+                    "--- {:?}\n{}",
+                    log.file_name(),
+                    fs::read_to_string(log.path()).unwrap_or_default()
+                );
+            }
+        }
+        // The servers must be gone before their directory is deleted.
+        if !self.up.has_ended() {
+            signal(self.up.pid(), Signal::TERM);
+            self.up.wait();
+        }
+    }
+}

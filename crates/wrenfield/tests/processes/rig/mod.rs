@@ -1,0 +1,42 @@
+//! What the tests share: running the binary, a group under `up`, and a vehicle steered by hand.
+
+mod group;
+mod process;
+mod van;
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+pub use group::Group;
+pub use process::{Process, Shell, is_running, signal};
+pub use van::{Route, Van};
+
+/// Far longer than anything takes, even on two busy cores.
+pub const DEADLINE: Duration = Duration::from_secs(120);
+
+/// Polls until `found` gives something.
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = found() {
+            return found;
+        }
+        assert!(began.elapsed() < DEADLINE, "gave up waiting for {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    wait_for(what, || holds().then_some(()));
+}
+
+#[track_caller]
+pub fn assert_mentions(text: &str, phrases: &[&str]) {
+    for phrase in phrases {
+        assert!(text.contains(phrase), "expected {phrase:?} in:\n{text}");
+    }
+}

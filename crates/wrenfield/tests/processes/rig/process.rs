@@ -1,0 +1,122 @@
+//! Running the binary in a scratch directory, so that nothing outlives a test.
+
+use std::{
+    fs::{self, File},
+    io::{Seek, Write},
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus},
+    thread,
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::{NamedTempFile, TempDir};
+
+use super::{DEADLINE, wait_for};
+
+/// A user's terminal, in an empty directory. Commands find the group in its default place.
+pub struct Shell(TempDir);
+
+/// Killed when dropped.
+pub struct Process {
+    line: String,
+    child: Child,
+    stdout: NamedTempFile,
+    stderr: NamedTempFile,
+}
+
+impl Shell {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn path(&self, relative: impl AsRef<Path>) -> PathBuf {
+        self.0.path().join(relative)
+    }
+
+    /// `line` is the arguments, with spaces between them.
+    pub fn start(&self, line: &str, input: &str) -> Process {
+        let mut stdin = tempfile::tempfile().unwrap();
+        stdin.write_all(input.as_bytes()).and_then(|()| stdin.rewind()).unwrap();
+        let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
+        let child = Command::new(env!("CARGO_BIN_EXE_wrenfield"))
+            .args(line.split_whitespace())
+            .current_dir(self.0.path())
+            .env_clear()
+            .stdin(stdin)
+            .stdout(File::create(&stdout).unwrap())
+            .stderr(File::create(&stderr).unwrap())
+            .spawn()
+            .unwrap();
+        Process { line: line.into(), child, stdout, stderr }
+    }
+
+    /// Runs a command that must succeed, and returns its output.
+    #[track_caller]
+    pub fn run(&self, line: &str) -> String {
+        self.start(line, "").succeeds()
+    }
+
+    /// Runs a command that must fail, and returns its message.
+    #[track_caller]
+    pub fn refuse(&self, line: &str) -> String {
+        self.start(line, "").fails()
+    }
+}
+
+impl Process {
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn stdout(&self) -> String {
+        fs::read_to_string(&self.stdout).unwrap()
+    }
+
+    pub fn stderr(&self) -> String {
+        fs::read_to_string(&self.stderr).unwrap()
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some()
+    }
+
+    #[track_caller]
+    pub fn wait(&mut self) -> ExitStatus {
+        let what = format!("`{}` to end, after {DEADLINE:?}", self.line);
+        wait_for(&what, || self.child.try_wait().unwrap())
+    }
+
+    #[track_caller]
+    pub fn succeeds(&mut self) -> String {
+        assert!(self.wait().success(), "`{}` failed", self.line);
+        self.stdout()
+    }
+
+    /// A mistake gets one message, and no panic or backtrace.
+    #[track_caller]
+    pub fn fails(&mut self) -> String {
+        assert_eq!(self.wait().code(), Some(1), "`{}` should have failed", self.line);
+        let message = self.stderr();
+        assert_eq!(message.lines().filter(|line| line.starts_with("error: ")).count(), 1, "{message}");
+        message
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+        if thread::panicking() {
+            eprintln!("--- wrenfield {}\n{}{}", self.line, self.stdout(), self.stderr());
+        }
+    }
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// An orphan that has ended stays a zombie where there is no init to collect it, as in a container.
+pub fn is_running(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status"))
+        .is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
+}
