@@ -110,7 +110,12 @@ fn a_caller_without_a_certificate_gets_no_answer() {
     let served = Served::by(&group.server(1));
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(group.paths.admin().join("root.pem")).unwrap()).unwrap();
-    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let builder = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = builder
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
     let tls = ClientConnection::new(config.into(), "1.server.wrenfield".try_into().unwrap()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(served.address).unwrap());
 
