@@ -1,6 +1,6 @@
 //! What the router alone costs: 400,000 datagrams a second from two million sources, each echoed back.
 //!
-//! `cargo bench -p wrenfield-router` needs about ten cores.
+//! `cargo bench -p wrenfield-router` needs about 16 cores.
 
 use std::{
     fs,
@@ -39,8 +39,8 @@ fn main() {
     let senders: Vec<_> = (0..SENDERS).map(|number| thread::spawn(move || send(number, address))).collect();
     let echoed: usize = senders.into_iter().map(|sender| sender.join().unwrap()).sum();
     let (sent, cpu) = (SENDERS * PER_SENDER_PER_MS * MILLISECONDS, forwarding_cpu());
-    let cores = cpu.div_duration_f64(TICK * MILLISECONDS);
-    println!("{echoed} of {sent} echoed; the router took {cores:.2} cores, {:?} a round trip", cpu / sent);
+    let (cores, each) = (cpu.div_duration_f64(TICK * MILLISECONDS), cpu / echoed as u32);
+    println!("{echoed} of {sent} echoed; the router took {cores:.2} cores, {each:?} for each");
 }
 
 fn send(number: u32, router: SocketAddr) -> usize {
