@@ -8,7 +8,7 @@ use wire::{Datagram, Epoch, Header, SealedAck, Secret};
 
 #[derive(Clone)]
 pub struct AckKey {
-    name: Key,
+    pub name: Key,
     secret: Secret,
 }
 

@@ -14,13 +14,14 @@ pub use note::{Note, Usage};
 pub use observation::{
     Ack, Asked, Attack, AttackKind, Datagram, Key, Nonce, Outcome, Packet, Query, Reply, Returned, Seen,
 };
-pub use reader::Unreadable;
+pub use reader::{Contents, Unreadable};
+pub use stream::Item;
 pub use time::Time;
 pub use writer::Writer;
 
 pub(crate) use observation::digest;
 pub(crate) use reader::Record;
-pub(crate) use stream::{Item, Lane, PARTS};
+pub(crate) use stream::{Lane, PARTS};
 
 const WORKLOAD_FILE: &str = "workload.toml";
 const STREAM_EXTENSION: &str = "stream";

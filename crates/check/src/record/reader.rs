@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use workload::Workload;
 
 use super::{
-    NOTES_EXTENSION, Note, STREAM_EXTENSION, WORKLOAD_FILE,
+    Attack, NOTES_EXTENSION, Note, PARTS, STREAM_EXTENSION, Seen, WORKLOAD_FILE,
     stream::{self, CHUNK_HEADER_BYTES, Item, Lane},
 };
 
@@ -32,6 +32,26 @@ pub enum Unreadable {
     OtherWorkload(PathBuf),
     #[error("the record {0}; give the whole directories of one run, each once")]
     Inconsistent(String),
+}
+
+/// A whole record in memory, for a look at a small one. Each subject's items are in order of time.
+pub struct Contents {
+    pub workload: Workload,
+    pub notes: Vec<Note>,
+    pub vehicles: Vec<Item<Seen>>,
+    pub attacks: Vec<Item<Attack>>,
+}
+
+impl Contents {
+    pub fn read(dir: &Path) -> Result<Self, Unreadable> {
+        let record = Record::open(&[dir])?;
+        let (mut vehicles, mut attacks) = (Vec::new(), Vec::new());
+        for part in 0..PARTS {
+            vehicles.extend(record.read(Lane::of_vehicle(part))?);
+            attacks.extend(record.read(Lane::of_attacker(part))?);
+        }
+        Ok(Self { workload: record.workload, notes: record.notes, vehicles, attacks })
+    }
 }
 
 pub(crate) struct Record {

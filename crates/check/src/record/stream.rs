@@ -64,11 +64,11 @@ pub(super) fn parse_chunk_header(header: [u8; CHUNK_HEADER_BYTES]) -> (Lane, usi
 }
 
 /// One observation, read back.
-pub(crate) struct Item<T> {
-    pub(crate) at: Time,
+pub struct Item<T> {
+    pub at: Time,
     /// A vehicle, an attacker's address or a survey.
-    pub(crate) subject: u32,
-    pub(crate) what: T,
+    pub subject: u32,
+    pub what: T,
 }
 
 pub(super) fn parse_items<T: DeserializeOwned>(

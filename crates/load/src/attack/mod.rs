@@ -8,7 +8,7 @@ mod gun;
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
-use check::record::{AttackKind, Writer};
+use check::record::{AttackKind, Seen, Time, Writer};
 use rand::{
     Rng,
     rngs::SmallRng,
@@ -120,6 +120,11 @@ impl<'a> Attackers<'a> {
             // None of its vehicles has sent anything yet.
             (AttackKind::Replay | AttackKind::Mutated, None) => return,
         };
+        if let (AttackKind::Replay, Some(Overheard { vehicle, ack_key: Some(key), .. })) =
+            (kind, overheard.as_deref())
+        {
+            record.vehicle(Time::now(), *vehicle, &Seen::Replayed(key.name));
+        }
         let (shuffled, _) = barrage.targets(remote).partial_shuffle(chance, copies);
         for &server in shuffled.iter().cycle().take(copies) {
             gun.fire(server, kind, bytes, overheard.clone(), record);
