@@ -44,12 +44,25 @@ impl World {
         let longest_gap_ms = *[500, 2000, 5000].choose(&mut self.rng).unwrap();
         while self.now < span {
             let gap = ms(self.rng.random_range(0..longest_gap_ms));
-            self.run_for(gap);
+            if self.rng.random_bool(0.3) {
+                self.run_until_a_change(gap);
+            } else {
+                self.run_for(gap);
+            }
             self.retire_replicas();
             let &(fault, _) = weights.choose_weighted(&mut self.rng, |it| it.1).unwrap();
             self.log(format_args!("FAULT {fault:?}"));
             self.inflict(fault);
             self.back_up_disks();
+        }
+    }
+
+    /// Stops early in the middle of an election or a move, which chance alone would seldom hit.
+    fn run_until_a_change(&mut self, limit: Duration) {
+        let phase = |world: &Self| SERVERS.map(|id| world.status(id).map(|it| (it.term, it.outgoing)));
+        let (before, end) = (phase(self), self.now + limit);
+        while self.now < end && phase(self) == before {
+            self.run_for(ms(20));
         }
     }
 

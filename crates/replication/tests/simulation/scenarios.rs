@@ -26,11 +26,12 @@ fn wait_for_new_leader(world: &mut World, limit: Duration) -> Duration {
     world.run_until("a new leader", limit, |world| world.leader().is_some_and(|leader| leader != LEADER))
 }
 
+/// Returns the 99th percentile.
 fn print_spread(what: &str, mut times: Vec<Duration>) -> Duration {
     times.sort_unstable();
     let [median, p99, most] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
     println!("{what}: median {median:?}, p99 {p99:?}, most {most:?}");
-    median
+    p99
 }
 
 #[test]
@@ -60,7 +61,7 @@ fn a_dead_leader_is_replaced_in_about_a_second() {
         world.kill_for_good(LEADER);
         wait_for_new_leader(&mut world, secs(5))
     });
-    assert!(print_spread("failover", failovers.collect()) <= secs(1));
+    assert!(print_spread("failover", failovers.collect()) <= ms(1200));
 }
 
 #[test]
@@ -157,7 +158,7 @@ fn a_follower_with_a_stuck_disk_is_sent_a_bounded_amount_and_later_catches_up() 
 fn a_live_follower_that_is_behind_a_checkpoint_catches_up_without_fetching() {
     let mut world = founded(0);
     world.workload.proposals_per_checkpoint = 3;
-    // Each of these appends travels alone, so only a few seconds' worth can be in flight.
+    // More than may be in flight, so that the leader has yet to send what it checkpoints.
     world.workload.proposal_bytes = MIB;
     world.server(FOLLOWERS[0]).sync_ms = 6000..6001;
     world.run_for(secs(5));
@@ -173,6 +174,23 @@ fn a_group_moves_off_its_leader_and_two_others_while_it_commits() {
         world.aim_at([4, 5, 6, 7, 8].map(ServerId));
         world.expect_recovery(secs(8));
         assert_eq!(world.checker.seen["election"], 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn doubt_in_either_half_of_a_joint_membership_stops_commits() {
+    for half in [[3, 4, 5], [6, 7, 8]] {
+        let mut world = founded(0);
+        world.aim_at([1, 2, 6, 7, 8].map(ServerId));
+        world
+            .run_until("a joint change", secs(5), |world| !world.status(LEADER).unwrap().outgoing.is_empty());
+        let [dead, restarted @ ..] = half.map(ServerId);
+        world.kill_for_good(dead);
+        restarted.into_iter().for_each(|id| world.restart(id, 10));
+        let proposals_made = world.proposals_made;
+
+        world.run_for(secs(10));
+        assert!(world.process(LEADER).last_proposal <= proposals_made);
     }
 }
 

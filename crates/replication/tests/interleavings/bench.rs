@@ -1,0 +1,157 @@
+//! Five replicas where nothing happens unless a test says so: no tick, delivery or slow sync.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use directory::ServerId;
+use wrenfield_replication::{Event, Incarnation, Message, Output, Replica, SavedLog, Setup, Status};
+
+pub const ALL: [u16; 5] = [1, 2, 3, 4, 5];
+/// Only leases and `Status::waiting_for` read the clock.
+pub const NOW: Duration = Duration::ZERO;
+
+#[derive(Default)]
+pub struct Bench {
+    servers: BTreeMap<u16, Server>,
+    mail: BTreeMap<(u16, u16), Vec<Message>>,
+    starts: u64,
+}
+
+pub struct Server {
+    pub replica: Replica,
+    pub log: SavedLog,
+    pub applied: Vec<Bytes>,
+    pub events: Vec<Event>,
+    pub batch: u64,
+    pub disk_is_stuck: bool,
+}
+
+impl Bench {
+    /// Everyone is trusted, and server 1 leads in term 1.
+    pub fn founded() -> Self {
+        let mut bench = Self::default();
+        ALL.into_iter().for_each(|id| bench.start(id, SavedLog::default()));
+        bench.campaign(1);
+        bench.work(1, &ALL);
+        assert!(ALL.into_iter().all(|id| bench.status(id).trusted));
+        bench
+    }
+
+    /// The same, once server 1 has stood down and the others have stopped waiting for it.
+    pub fn leaderless() -> Self {
+        let mut bench = Self::founded();
+        while bench.status(1).leader.is_some() {
+            bench.tick(1, 1);
+        }
+        bench.forget_leader(&ALL[1..]);
+        bench.lose_mail();
+        bench
+    }
+
+    pub fn start(&mut self, id: u16, log: SavedLog) {
+        self.starts += 1;
+        let (incarnation, founders) = (Incarnation(self.starts), ALL.map(ServerId));
+        let setup = Setup { me: ServerId(id), incarnation, founders, may_found: true, seed: self.starts };
+        let replica = Replica::new(setup, None, log.clone(), NOW);
+        let server = Server { replica, log, applied: vec![], events: vec![], batch: 0, disk_is_stuck: false };
+        self.servers.insert(id, server);
+        self.end_turn(id);
+    }
+
+    pub fn server(&mut self, id: u16) -> &mut Server {
+        self.servers.get_mut(&id).unwrap()
+    }
+
+    pub fn status(&self, id: u16) -> Status {
+        self.servers[&id].replica.status(NOW)
+    }
+
+    pub fn leads(&self, id: u16) -> bool {
+        self.status(id).leader == Some(ServerId(id))
+    }
+
+    pub fn propose(&mut self, id: u16, data: impl Into<Bytes>) {
+        self.server(id).replica.propose(data.into());
+        self.end_turn(id);
+    }
+
+    pub fn tick(&mut self, id: u16, ticks: usize) {
+        for _ in 0..ticks {
+            self.server(id).replica.tick(NOW);
+            self.end_turn(id);
+        }
+    }
+
+    /// Enough ticks to end loyalty, but too few to campaign.
+    pub fn forget_leader(&mut self, ids: &[u16]) {
+        ids.iter().for_each(|&id| self.tick(id, 5));
+    }
+
+    /// Loses all mail, and ticks `id` until it asks for pre-votes.
+    pub fn campaign(&mut self, id: u16) {
+        self.lose_mail();
+        while self.mail.is_empty() {
+            self.tick(id, 1);
+        }
+    }
+
+    /// Pre-votes and votes, but not the new leader's first appends.
+    pub fn elect(&mut self, id: u16, voters: &[u16]) {
+        self.campaign(id);
+        self.round_trip(id, voters);
+        self.round_trip(id, voters);
+    }
+
+    /// A few ticks' worth of talk between `id` and `peers`.
+    pub fn work(&mut self, id: u16, peers: &[u16]) {
+        for _ in 0..4 {
+            (0..4).for_each(|_| self.round_trip(id, peers));
+            self.tick(id, 1);
+        }
+    }
+
+    pub fn round_trip(&mut self, id: u16, peers: &[u16]) {
+        let there = peers.iter().map(|&peer| (id, peer));
+        for (from, to) in there.clone().chain(there.map(|(id, peer)| (peer, id))) {
+            let messages = self.intercept(from, to);
+            self.deliver(from, to, messages);
+        }
+    }
+
+    pub fn intercept(&mut self, from: u16, to: u16) -> Vec<Message> {
+        self.mail.remove(&(from, to)).unwrap_or_default()
+    }
+
+    pub fn deliver(&mut self, from: u16, to: u16, messages: Vec<Message>) {
+        for message in messages {
+            self.server(to).replica.step(ServerId(from), message, NOW);
+            self.end_turn(to);
+        }
+    }
+
+    pub fn lose_mail(&mut self) {
+        self.mail.clear();
+    }
+
+    pub fn end_turn(&mut self, id: u16) {
+        let server = self.servers.get_mut(&id).unwrap();
+        let mut out = Output::default();
+        loop {
+            while let Some((_, data)) = server.replica.next_committed() {
+                server.applied.push(data);
+            }
+            server.replica.drain(NOW, server.batch + 1, &mut out);
+            let Some(write) = out.write.take() else { break };
+            server.batch += 1;
+            server.log.apply(&write);
+            if !server.disk_is_stuck {
+                server.replica.synced(server.batch);
+            }
+        }
+        server.events.extend(out.events);
+        for (to, message) in out.messages {
+            self.mail.entry((id, to.0)).or_default().push(message);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Orders of events too exact for the random simulation to find, played one message at a time.
+
+mod bench;
+
+use bench::{ALL, Bench, NOW};
+use bytes::Bytes;
+use directory::ServerId;
+use wrenfield_replication::Event;
+
+const MIB: usize = 1 << 20;
+
+#[test]
+fn a_candidate_on_an_old_disk_is_not_elected_twice_in_one_term() {
+    let mut bench = Bench::leaderless();
+    let old_disk = bench.server(2).log.clone();
+    bench.elect(2, &[3, 4]);
+    assert!(bench.leads(2) && bench.status(2).term == 2);
+
+    bench.start(2, old_disk);
+    bench.elect(2, &ALL);
+    assert!(!bench.leads(2));
+
+    bench.elect(2, &ALL);
+    assert!(bench.leads(2) && bench.status(2).term == 3);
+}
+
+#[test]
+fn a_voter_that_restarts_does_not_vote_again_in_the_same_term() {
+    let mut bench = Bench::leaderless();
+    bench.campaign(2);
+    bench.round_trip(2, &[4, 5]);
+    let first_request = bench.intercept(2, 4);
+    bench.campaign(3);
+    bench.round_trip(3, &[4, 5]);
+    let second_request = bench.intercept(3, 4);
+    bench.deliver(2, 4, first_request);
+
+    for id in [4, 5] {
+        let disk = bench.server(id).log.clone();
+        bench.start(id, disk);
+    }
+    // With server 2 gone and server 5 doubtful, this election turns on server 4's vote.
+    bench.server(3).replica.set_removed(&[ServerId(2)].into());
+    bench.deliver(3, 4, second_request);
+    bench.round_trip(3, &[1, 4, 5]);
+    assert!(!bench.leads(3));
+}
+
+#[test]
+fn being_elected_does_not_make_a_replica_trusted() {
+    let mut bench = Bench::leaderless();
+    let old_disk = bench.server(3).log.clone();
+    // Server 2 stands in term 3, and gets server 3's vote. Its request to server 4 is held up.
+    for _ in 0..2 {
+        bench.campaign(2);
+        bench.round_trip(2, &[3, 4]);
+    }
+    bench.round_trip(2, &[3]);
+    let late_request = bench.intercept(2, 4);
+
+    // Server 3 forgets that vote, hears that server 2 is removed, and wins term 2 unanimously.
+    bench.start(3, old_disk);
+    bench.server(3).replica.set_removed(&[ServerId(2)].into());
+    bench.elect(3, &[1, 4, 5]);
+    bench.deliver(2, 4, late_request);
+    bench.round_trip(2, &[4]);
+    assert!(bench.leads(2) && bench.leads(3));
+
+    // Each leader has two followers' ears in turn. Only the later may commit.
+    bench.work(3, &[1, 5]);
+    bench.propose(3, "overruled");
+    bench.work(3, &[1, 5]);
+    bench.work(2, &[4]);
+    assert!(bench.server(3).applied.is_empty());
+    bench.work(2, &[4, 5]);
+    bench.propose(2, "kept");
+    bench.work(2, &[4, 5]);
+    assert_eq!(bench.server(5).applied, ["kept"]);
+}
+
+#[test]
+fn nobody_is_elected_until_three_disks_hold_the_term() {
+    for slow in [2, 3] {
+        let mut bench = Bench::leaderless();
+        bench.server(slow).disk_is_stuck = true;
+        bench.elect(2, &[3, 4]);
+        assert!(!bench.leads(2));
+
+        bench.server(slow).replica.synced(u64::MAX);
+        bench.end_turn(slow);
+        bench.round_trip(2, &[3]);
+        assert!(bench.leads(2));
+    }
+}
+
+#[test]
+fn the_sync_of_an_entry_does_not_ack_the_one_that_replaced_it() {
+    let mut bench = Bench::founded();
+    bench.server(5).disk_is_stuck = true;
+    bench.propose(1, "replaced");
+    bench.round_trip(1, &[5]);
+    bench.forget_leader(&ALL[1..]);
+    bench.elect(2, &[3, 4, 5]);
+    let before_replacement = bench.server(5).batch;
+    bench.round_trip(2, &[3, 5]);
+
+    bench.server(5).replica.synced(before_replacement);
+    bench.end_turn(5);
+    bench.round_trip(2, &[3, 5]);
+    assert_eq!(bench.server(2).replica.leading(), None);
+
+    bench.server(5).replica.synced(u64::MAX);
+    bench.end_turn(5);
+    bench.round_trip(2, &[3, 5]);
+    assert_eq!(bench.server(2).replica.leading(), Some(2));
+}
+
+#[test]
+fn a_replica_that_installs_a_checkpoint_deposes_a_leader_from_before_it() {
+    let mut bench = Bench::founded();
+    bench.propose(1, "first");
+    bench.work(1, &[2, 3, 4]);
+    bench.forget_leader(&[2, 3, 4]);
+    bench.elect(2, &[3, 4]);
+
+    let checkpoint = bench.server(2).replica.checkpoint();
+    assert!(bench.server(5).replica.install(&checkpoint, NOW));
+    assert!(!bench.server(5).replica.install(&checkpoint, NOW));
+    bench.tick(1, 1);
+    bench.round_trip(1, &[5]);
+    assert!(!bench.leads(1));
+}
+
+#[test]
+fn a_follower_takes_no_more_than_its_disk_may_owe() {
+    let mut bench = Bench::founded();
+    bench.server(5).disk_is_stuck = true;
+    let huge = Bytes::from(vec![0; 8 * MIB]);
+    for _ in 0..16 {
+        bench.propose(1, huge.clone());
+        bench.round_trip(1, &ALL);
+    }
+    assert_eq!(bench.server(5).replica.unsynced_bytes() / MIB, 64);
+
+    bench.server(5).disk_is_stuck = false;
+    bench.server(5).replica.synced(u64::MAX);
+    bench.work(1, &ALL);
+    assert_eq!(bench.server(5).applied.len(), 16);
+}
+
+#[test]
+fn a_leader_keeps_only_so_much_log_for_a_follower_that_is_behind() {
+    for (behind_mib, must_fetch) in [(90, false), (100, true)] {
+        let mut bench = Bench::founded();
+        let data = Bytes::from(vec![0; MIB]);
+        for _ in 0..behind_mib {
+            bench.propose(1, data.clone());
+            bench.round_trip(1, &[2, 3, 4]);
+        }
+        let checkpoint = bench.server(1).replica.checkpoint();
+        bench.server(1).replica.compact(&checkpoint);
+        bench.lose_mail();
+
+        (0..2).for_each(|_| bench.work(1, &ALL));
+        let fetches = bench.server(5).events.contains(&Event::NeedsCheckpoint { from: ServerId(1) });
+        assert_eq!((fetches, bench.server(5).applied.len() == behind_mib), (must_fetch, !must_fetch));
+        assert!(bench.server(1).log.entries.is_empty());
+    }
+}
