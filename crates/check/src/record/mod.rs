@@ -23,6 +23,6 @@ pub(crate) use observation::digest;
 pub(crate) use reader::Record;
 pub(crate) use stream::{Lane, PARTS};
 
-const WORKLOAD_FILE: &str = "workload.toml";
+pub const WORKLOAD_FILE: &str = "workload.toml";
 const STREAM_EXTENSION: &str = "stream";
 const NOTES_EXTENSION: &str = "notes";

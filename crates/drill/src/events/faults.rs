@@ -1,0 +1,125 @@
+//! The steps that befall one server, performed in order on a thread of its own, so that a slow one
+//! (copying a disk, waiting for a process to die) delays no other server's.
+
+use std::time::Duration;
+
+use workload::{Action, Disk, Newest, Phase, Step, StopHow};
+
+use super::{Crew, Stage};
+use crate::{Locked, group::Server, needs::undoes_unsynced_writes};
+
+/// A server's counters are read this long before it is stopped; what it sends meanwhile goes uncounted.
+const LAST_CALL: Duration = Duration::from_millis(100);
+
+/// The effects on one server of which the newest wins.
+#[derive(Default)]
+struct Settings {
+    sync_delay: Newest<Duration>,
+    clock_offset_s: Newest<f64>,
+}
+
+impl<'env> Stage<'env> {
+    pub(super) fn befall(
+        &'env self,
+        server: &'env Server,
+        steps: Vec<Step>,
+        crew: Crew<'_, 'env>,
+    ) -> anyhow::Result<()> {
+        let mut settings = Settings::default();
+        for Step { at, run, phase, .. } in steps {
+            let action = &self.timeline.event_of(run).action;
+            let is_stop = matches!((action, phase), (Action::Stop { .. }, Phase::Begin));
+            if is_stop && self.clock.now() + LAST_CALL < at && self.clock.sleep_until(at - LAST_CALL) {
+                server.ask_counters(LAST_CALL);
+            }
+            if !self.clock.sleep_until(at) {
+                break;
+            }
+            match (action, phase) {
+                (Action::Rekey, _) => crew.hire(move || self.rekey(run, server)),
+                (Action::Remove, _) => crew.hire(move || self.drain_and_remove(run, server)),
+                (_, Phase::RemoveDead) => crew.hire(move || self.remove(run, server)),
+                _ => self.strike(server, run, phase, &mut settings)?,
+            }
+            if let Action::Add { .. } = action {
+                self.remote.add_server(server.for_load());
+                crew.hire(move || self.join(run, server));
+            }
+        }
+        Ok(())
+    }
+
+    fn strike(
+        &self,
+        server: &Server,
+        run: usize,
+        phase: Phase,
+        settings: &mut Settings,
+    ) -> anyhow::Result<()> {
+        let event = self.timeline.event_of(run);
+        let mut machine = server.machine.locked();
+        if machine.is_retired() {
+            return Ok(());
+        }
+        let dials = || server.dials.as_ref().expect("`Needs` saw this event");
+        let old_disk = format!("old-{run}");
+        let what = match (&event.action, phase) {
+            (Action::Add { .. }, _) => {
+                machine.start(self.group.scratch)?;
+                "started, empty".to_owned()
+            }
+            (Action::Stop { .. }, Phase::CopyDisk) => {
+                machine.copy_disk(&old_disk).map(|()| "had its disk copied")?.to_owned()
+            }
+            (&Action::Stop { how, .. }, Phase::Begin) => {
+                self.surveys.before_stop(run);
+                if how == StopHow::Term { machine.terminate() } else { machine.kill() }?;
+                if undoes_unsynced_writes(event) {
+                    machine.disk.lose_power()?;
+                }
+                let what = match how {
+                    StopHow::Term => "was told to stop",
+                    StopHow::Kill => "was killed",
+                    StopHow::Power => "lost power",
+                };
+                self.logbook.changed(run, format!("server {} {what}", server.name));
+                return self.surveys.after_stop(run, &mut machine);
+            }
+            (Action::Stop { disk, .. }, _) => {
+                machine.kill()?;
+                let with = match disk {
+                    Disk::Kept => "its own",
+                    Disk::Empty => machine.disk.wipe().map(|()| "an empty")?,
+                    Disk::Old { .. } => machine.disk.roll_back(&old_disk).map(|()| "an old")?,
+                };
+                machine.start(self.group.scratch)?;
+                format!("restarted with {with} disk")
+            }
+            (Action::Pause, Phase::Begin) => machine.set_paused(true).map(|()| "paused")?.to_owned(),
+            (Action::Pause, _) => machine.set_paused(false).map(|()| "resumed")?.to_owned(),
+            (&Action::SlowDisk { sync }, _) => {
+                let delay = settle(&mut settings.sync_delay, run, phase, sync);
+                dials().delay_syncs(delay);
+                format!("takes {delay:?} longer to sync")
+            }
+            (&Action::Clock { offset_s, .. }, _) => {
+                let offset_s = settle(&mut settings.clock_offset_s, run, phase, offset_s);
+                dials().step_clock(offset_s);
+                format!("has a wall clock {offset_s:+} s from true")
+            }
+            (other, _) => unreachable!("{other:?} does not befall single servers"),
+        };
+        self.logbook.changed(run, format!("server {} {what}", server.name));
+        Ok(())
+    }
+}
+
+/// Begins or undoes one run's effect, and returns the one that then holds.
+fn settle<T: Copy + Default>(active: &mut Newest<T>, run: usize, phase: Phase, effect: T) -> T {
+    if phase == Phase::Begin {
+        active.begin(run, effect)
+    } else {
+        active.undo(run)
+    }
+    active.current().copied().unwrap_or_default()
+}

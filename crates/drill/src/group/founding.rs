@@ -1,0 +1,100 @@
+//! Turns a workload's `[cluster]` into a group's files, by the product's own procedure.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::Path,
+    process::Command,
+    sync::Mutex,
+};
+
+use anyhow::ensure;
+use authority::{Authority, Plan, ServerPlan};
+use directory::Site;
+use workload::{ServerName, Workload};
+
+use super::{Server, disk::Disk, machine::Machine};
+use crate::{
+    addresses::Addresses,
+    host::{Dials, PrivateMounts, Scratch},
+    needs::Needs,
+};
+
+/// What a group is founded from.
+pub struct Founding<'a> {
+    pub workload: &'a Workload,
+    pub needs: &'a Needs,
+    /// Present if any server needs a volume.
+    pub mounts: Option<PrivateMounts>,
+    pub scratch: &'a Scratch,
+    /// The `wrenfield` binary.
+    pub program: &'a Path,
+    pub logs: &'a Path,
+}
+
+impl Founding<'_> {
+    /// Servers that are to be added get their folders now too, so that adding one takes no time here.
+    pub(super) fn found(
+        &self,
+        addresses: &Addresses,
+    ) -> anyhow::Result<(Authority, BTreeMap<ServerName, Server>)> {
+        let cluster = &self.workload.cluster;
+        ensure!(
+            cluster.rekey_period.subsec_nanos() == 0,
+            "the product rekeys every whole number of seconds; round `rekey_period_s`"
+        );
+        let disks = self.needs.servers.iter().map(|name| {
+            let mounts = self.mounts.filter(|_| self.needs.volumes.contains(name));
+            Disk::create(self.scratch.dir().join(format!("disk-{name}")), mounts)
+        });
+        let disks: Vec<Disk> = disks.collect::<Result<_, _>>()?;
+        let named = || self.needs.servers.iter().copied();
+        let mut plans =
+            Vec::from_iter(named().zip(&disks).map(|(name, disk)| self.plan(name, disk, addresses)));
+        let added = plans.split_off(self.needs.founders);
+
+        let in_a_row = |site: u16| Site { name: site.to_string(), location: [site.into(), 0.0] };
+        let plan = Plan {
+            rekey_period_s: cluster.rekey_period.as_secs().try_into().unwrap_or(u32::MAX),
+            router: Some(addresses.router()),
+            sites: (1..=cluster.sites).map(in_a_row).collect(),
+            servers: plans,
+        };
+        let mut authority = Authority::found(self.scratch.dir().join("group"), &plan)?;
+        let mut members = Vec::from_iter(plan.members()?);
+        for server in added {
+            members.push(authority.provision(server, None)?);
+        }
+
+        let admin = api::Client::new(&api::Credentials::load(&authority.paths().admin())?, "");
+        fs::create_dir_all(self.logs)?;
+        let mut servers = BTreeMap::new();
+        for ((name, disk), (id, member)) in named().zip(disks).zip(members) {
+            let mut command = Command::new(self.program);
+            command.arg("server").arg("--config").arg(authority.paths().server_config(id));
+            let folder = authority.paths().server_folder(id);
+            let dials = self.needs.dials.contains(&name).then(|| Dials::create(&folder)).transpose()?;
+            dials.iter().for_each(|dials| dials.attach(&mut command));
+            let log = self.logs.join(format!("server-{name}.log"));
+            File::create(&log)?;
+            let (api, machine) =
+                (admin.at(&member.addresses.api), Mutex::new(Machine::new(disk, command, log)));
+            servers.insert(
+                name,
+                Server { name, id, member, listen: addresses.listen(name), api, dials, machine },
+            );
+        }
+        Ok((authority, servers))
+    }
+
+    fn plan(&self, name: ServerName, disk: &Disk, addresses: &Addresses) -> ServerPlan {
+        let mut plan = ServerPlan::new(name.site.to_string(), addresses.listen(name));
+        plan.data_dir = Some(disk.data_dir());
+        if self.needs.network {
+            let node = addresses.node(name);
+            plan.advertise = Some(directory::Addresses { peers: node.front.to_string(), ..plan.addresses() });
+            plan.dial_from = Some(node.behind.ip());
+        }
+        plan
+    }
+}

@@ -1,0 +1,200 @@
+//! A real group on loopback: a process for each server, the router, and the network between servers.
+
+mod disk;
+mod founding;
+mod machine;
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::SocketAddr,
+    process::Command,
+    sync::Mutex,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{bail, ensure};
+use authority::Authority;
+use check::record::{Note, Time};
+use directory::{Member, ServerId};
+use rayon::prelude::*;
+use workload::{ServerName, Workload};
+
+use crate::{
+    Locked,
+    addresses::Addresses,
+    driver::fit_router,
+    host::{self, Dials, Process, Scratch},
+    logbook::Logbook,
+    network::{Map, Network},
+};
+pub use founding::Founding;
+pub use machine::{Machine, Sent, Spent};
+
+/// Twice what 480 servers are allowed to take.
+const START_PATIENCE: Duration = Duration::from_secs(120);
+const START_POLL: Duration = Duration::from_millis(100);
+
+pub struct Group<'a> {
+    pub authority: Authority,
+    /// Includes those that have yet to be added, and those that have been removed.
+    pub servers: BTreeMap<ServerName, Server>,
+    pub network: Option<Mutex<Network>>,
+    pub scratch: &'a Scratch,
+    router: Mutex<Process>,
+    addresses: Addresses,
+}
+
+pub struct Server {
+    pub name: ServerName,
+    pub id: ServerId,
+    pub member: Member,
+    listen: daemon::Listen,
+    /// With an administrator's credentials.
+    pub api: api::Client,
+    pub dials: Option<Dials>,
+    pub machine: Mutex<Machine>,
+}
+
+impl<'a> Group<'a> {
+    /// Returns once every founder is healthy and announced, and every shard has a leader.
+    pub fn start(founding: &Founding<'a>) -> anyhow::Result<Self> {
+        let &Founding { workload, needs, scratch, program, .. } = founding;
+        let file_limit = host::raise_file_limit()?;
+        let addresses = Addresses::claim()?;
+        let (authority, servers) = founding.found(&addresses)?;
+        let network = needs.network.then(|| {
+            let map = map(workload, servers.keys().copied(), &addresses);
+            Network::start(scratch, program, &map, file_limit).map(Mutex::new)
+        });
+        let network = network.transpose()?;
+        let router = Mutex::new(start_router(founding, &authority)?);
+        let group = Self { authority, servers, network, scratch, router, addresses };
+
+        let founders = Vec::from_iter(workload.cluster.servers().map(|name| &group.servers[&name]));
+        founders.iter().try_for_each(|server| server.machine.locked().start(scratch))?;
+        group.wait_until_ready(&founders)?;
+        for server in founders {
+            ensure!(
+                server.dials.as_ref().is_none_or(Dials::is_attached),
+                "slow disks and stepped clocks need a library preloaded into server {}, and it was not; \
+                 use a dynamically linked `wrenfield`, and an --out with no space or colon in its path, \
+                 on a file system that allows programs",
+                server.name
+            );
+        }
+        Ok(group)
+    }
+
+    pub fn router_control(&self) -> SocketAddr {
+        self.addresses.router().control
+    }
+
+    /// Its place in the network's map.
+    pub fn node(&self, server: ServerName) -> usize {
+        self.servers.range(..server).count()
+    }
+
+    /// Passes over any whose machine is busy with a fault.
+    pub fn running(&self) -> Vec<&Server> {
+        let is_running = |server: &&Server| server.machine.try_lock().is_ok_and(|it| it.is_running());
+        self.servers.values().filter(is_running).collect()
+    }
+
+    /// Notes servers' unasked exits. The end of any other process spoils the run, and is an error.
+    pub fn watch(&self, logbook: &Logbook) -> anyhow::Result<()> {
+        for (server, how) in self.unasked_exits()? {
+            logbook.note(Note::Exited { at: Time::now(), server, how });
+        }
+        Ok(())
+    }
+
+    /// What each server has used since it first started.
+    pub fn spent(&self) -> Vec<Spent> {
+        self.servers.values().map(|server| server.machine.locked().spent()).collect()
+    }
+
+    /// Brings [`Spent::sent`] up to date, which unlike the rest takes a call to each server.
+    pub fn ask_counters(&self) {
+        self.running().par_iter().for_each(|server| server.ask_counters(Duration::from_secs(5)));
+    }
+
+    fn unasked_exits(&self) -> anyhow::Result<Vec<(ServerName, String)>> {
+        if let Some(status) = self.router.locked().ended()? {
+            bail!("the router ended ({status}); see logs/router.log");
+        }
+        self.network.iter().try_for_each(|network| network.locked().ensure_running())?;
+        let mut exits = Vec::new();
+        for server in self.servers.values() {
+            if let Ok(mut machine) = server.machine.try_lock() {
+                machine.watch()?;
+                exits.extend(machine.take_unasked_exit().map(|how| (server.name, how)));
+            }
+        }
+        Ok(exits)
+    }
+
+    fn wait_until_ready(&self, founders: &[&Server]) -> anyhow::Result<()> {
+        let deadline = Instant::now() + START_PATIENCE;
+        loop {
+            if let Some((server, how)) = self.unasked_exits()?.first() {
+                bail!("server {server} did not start: {how}");
+            }
+            match self.ensure_ready(founders) {
+                Err(_) if Instant::now() < deadline => thread::sleep(START_POLL),
+                Err(why) => bail!("the group was not ready after {START_PATIENCE:?}: {why}; see logs/"),
+                Ok(()) => return Ok(()),
+            }
+        }
+    }
+
+    fn ensure_ready(&self, founders: &[&Server]) -> anyhow::Result<()> {
+        let routes = router::Client::connect(self.router_control())?.status()?;
+        if let Some(silent) = routes.servers.iter().find(|route| !route.announced) {
+            bail!("server {} is not announced", silent.server.name);
+        }
+        let status = founders[0].api.status()?;
+        for (log, status) in &status.logs {
+            ensure!(
+                status.as_ref().is_some_and(|status| status.replica.leader.is_some()),
+                "{log} has no leader"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Server {
+    pub fn for_load(&self) -> load::Server {
+        load::Server { name: self.name, vehicles: self.listen.vehicles, api: self.api.clone() }
+    }
+
+    /// Counters die with the process, so this is also done just before a stop. No answer leaves the last.
+    pub fn ask_counters(&self, patience: Duration) {
+        if let Ok(api::Counters { peers, .. }) = self.api.with_timeout(patience).counters() {
+            self.machine.locked().set_sent(Sent { messages: peers.messages_sent, bytes: peers.bytes_sent });
+        }
+    }
+}
+
+fn map(workload: &Workload, servers: impl Iterator<Item = ServerName>, addresses: &Addresses) -> Map {
+    let sites = || 1..=workload.cluster.sites;
+    Map {
+        nodes: servers.map(|server| addresses.node(server)).collect(),
+        one_way: sites().map(|from| sites().map(|to| workload.cluster.rtt(from, to) / 2).collect()).collect(),
+    }
+}
+
+fn start_router(founding: &Founding, authority: &Authority) -> anyhow::Result<Process> {
+    let &Founding { workload, needs, scratch, program, logs, .. } = founding;
+    let file = authority.paths().router_config();
+    let mut config = router::Config::load(&file)?;
+    config.servers.truncate(needs.founders);
+    fit_router(&mut config, workload)?;
+    fs::write(&file, config.to_toml())?;
+
+    let log = logs.join("router.log");
+    File::create(&log)?;
+    Process::start(scratch, Command::new(program).arg("router").arg("--config").arg(file), &log)
+}

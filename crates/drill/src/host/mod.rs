@@ -1,0 +1,13 @@
+//! What the drill asks of the operating system. Nothing here knows about workloads or servers.
+
+mod preload;
+mod process;
+mod scratch;
+mod sys;
+mod volume;
+
+pub use preload::Dials;
+pub use process::Process;
+pub use scratch::{Scratch, remove_if_present};
+pub use sys::raise_file_limit;
+pub use volume::{PrivateMounts, Volume, run};

@@ -1,0 +1,41 @@
+//! Runs a workload against real server processes, with real faults, and has the record judged.
+//!
+//! The drill sees servers only from outside: it signals them, carries their packets, mounts their disks
+//! and calls their API. The vehicles' side is `load`, and the judge is `check`. See `docs/drill.md`.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `run` | One run from start to verdict: read this first |
+//! | `elsewhere` | The load alone, against a group that someone else runs |
+//! | `group` | The servers and their machines |
+//! | `events` | What the timeline does to them |
+//! | `network` | The relays that delay and cut traffic between servers |
+//! | `host` | Processes, power loss, slow syncs and stepped clocks |
+
+mod addresses;
+mod driver;
+mod elsewhere;
+mod events;
+mod group;
+mod host;
+mod logbook;
+mod needs;
+mod network;
+mod run;
+mod survey;
+
+use std::sync::{Mutex, MutexGuard};
+
+pub use elsewhere::Load;
+pub use network::serve_standard_input as relay;
+pub use run::{CANNOT_RUN, Drill};
+
+trait Locked<T> {
+    fn locked(&self) -> MutexGuard<'_, T>;
+}
+
+impl<T> Locked<T> for Mutex<T> {
+    fn locked(&self) -> MutexGuard<'_, T> {
+        self.lock().expect("a panic ends the drill")
+    }
+}

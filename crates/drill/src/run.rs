@@ -1,0 +1,187 @@
+//! One run: found a group, play the workload against it, read everything back, and judge.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use check::{
+    Verdict,
+    record::{Note, Usage},
+};
+use load::{Drained, Fleet, Remote, Slice};
+use workload::{Timeline, Workload};
+
+use crate::{
+    driver::{enroller, with_progress},
+    events::{Clock, Crew, Stage, Work},
+    group::{Founding, Group, Spent},
+    host::{PrivateMounts, Scratch},
+    logbook::Logbook,
+    needs::Needs,
+    survey::Surveys,
+};
+
+/// The exit code for a run that says nothing about the servers, either way.
+pub const CANNOT_RUN: u8 = 2;
+
+/// Lets every thread be waiting for time 0 before it comes.
+pub const LEAD_IN: Duration = Duration::from_millis(500);
+
+const WATCH_EVERY: Duration = Duration::from_millis(100);
+
+/// How long the last cut may take. Without it the run only lacks a figure for bytes on disk.
+const CUT_PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Drill {
+    pub workload: Workload,
+    /// Gets `result.json`, `report.html`, `logs/` and `record/`, and holds the servers' disks meanwhile.
+    pub out: PathBuf,
+    pub keep_record: bool,
+    /// The `wrenfield` binary whose servers are tried.
+    pub program: PathBuf,
+}
+
+impl Drill {
+    /// Call it once, early in a process of its own: it takes over signals, panics and perhaps mounts.
+    pub fn run(&self) -> anyhow::Result<Verdict> {
+        let timeline = self.workload.timeline();
+        let needs = Needs::of(&self.workload, &timeline)?;
+        let mounts = (!needs.volumes.is_empty()).then(PrivateMounts::enter).transpose()?;
+        let scratch = Scratch::create(&self.out)?;
+        scratch.sweep_on_abrupt_exit(CANNOT_RUN)?;
+        self.forget_last_run()?;
+
+        eprintln!("starting {} servers for {:?}", needs.founders, self.workload.name);
+        let began = Instant::now();
+        let (workload, program, logs) = (&self.workload, &self.program, &self.out.join("logs"));
+        let group =
+            Group::start(&Founding { workload, needs: &needs, mounts, scratch: &scratch, program, logs })?;
+        eprintln!("the group is ready after {:.1?}", began.elapsed());
+
+        // It is moved out only when whole, so that an interrupted run leaves none.
+        let mut record = scratch.dir().join("record");
+        self.record(&group, &timeline, Surveys::plan(&timeline, &needs), &record)?;
+        if self.keep_record {
+            let kept = self.out.join("record");
+            fs::rename(&record, &kept)
+                .with_context(|| format!("cannot keep the record in {}", kept.display()))?;
+            record = kept;
+        }
+        eprintln!("judging the record");
+        let verdict = check::judge(&[&record])?;
+        verdict.write(&self.out)?;
+        Ok(verdict)
+    }
+
+    /// A script must never take an earlier run's result for this one's.
+    fn forget_last_run(&self) -> anyhow::Result<()> {
+        for file in ["result.json", "report.html"].map(|name| self.out.join(name)) {
+            file.exists().then(|| fs::remove_file(file)).transpose()?;
+        }
+        let record = self.out.join("record");
+        if record.join(check::record::WORKLOAD_FILE).exists() {
+            fs::remove_dir_all(record)?;
+        }
+        Ok(())
+    }
+
+    fn record(
+        &self,
+        group: &Group,
+        timeline: &Timeline,
+        surveys: Surveys,
+        record: &Path,
+    ) -> anyhow::Result<()> {
+        let logbook = Logbook::create(record, &self.workload)?;
+        logbook.note(Note::Founded);
+        let remote = Remote::default();
+        let setup = load::Setup {
+            workload: &self.workload,
+            timeline,
+            slice: Slice::WHOLE,
+            router_control: group.router_control(),
+            servers: self.workload.cluster.servers().map(|name| group.servers[&name].for_load()).collect(),
+            enroll: &enroller(&group.authority, "vehicle".to_owned()),
+            record,
+            remote: remote.clone(),
+        };
+        let fleet = with_progress(&remote, Instant::now(), || Fleet::prepare(setup));
+        // A server that died meanwhile explains a failure better than the load can.
+        group.watch(&logbook)?;
+        let fleet = fleet?;
+
+        group.ask_counters();
+        let clock = Clock::starting_at(Instant::now() + LEAD_IN);
+        eprintln!("playing {:?} of workload", self.workload.duration);
+        let stage =
+            Stage { timeline, group, remote: &remote, logbook: &logbook, surveys: &surveys, clock: &clock };
+        let (drained, spent) = with_progress(&remote, clock.zero, || self.play(fleet, &stage))?;
+
+        eprintln!("reading sessions back, and then the disks");
+        with_progress(&remote, clock.zero, || drained.audit())?;
+        cut_history(group);
+        let histories = surveys.finish(group, &logbook)?;
+        for (&server, Spent { cpu, peak_rss_bytes, sent }) in group.servers.keys().zip(spent) {
+            let history = histories.get(&server).copied().unwrap_or_default();
+            logbook.note(Note::Usage(Usage {
+                server,
+                cpu_us: cpu.as_micros().try_into()?,
+                peak_rss_bytes,
+                peer_messages: sent.messages,
+                peer_bytes: sent.bytes,
+                history_bytes: history.bytes,
+                history_reports: history.reports,
+            }));
+        }
+        Ok(logbook.finish()?)
+    }
+
+    /// From time 0 to the end of the drain. Also returns what each server used in that time.
+    fn play<'a>(&self, fleet: Fleet<'a>, stage: &Stage) -> anyhow::Result<(Drained<'a>, Vec<Spent>)> {
+        let work = Work::default();
+        thread::scope(|scope| {
+            let load = scope.spawn(|| fleet.run(stage.clock.zero.into()));
+            stage.clock.sleep_until(Duration::ZERO);
+            let before = stage.group.spent();
+            stage.perform(Crew { scope, work: &work });
+
+            let watched = self.watch(stage, &work, || load.is_finished());
+            stage.clock.end();
+            watched.inspect_err(|_| stage.remote.interrupt())?;
+            stage.group.ask_counters();
+            let spent =
+                stage.group.spent().into_iter().zip(before).map(|(after, before)| after.since(before));
+            Ok((load.join().expect("a panic ends the drill")?, spent.collect()))
+        })
+    }
+
+    /// Returns when the load has drained, and every command has finished or run out of time.
+    fn watch(&self, stage: &Stage, work: &Work, has_drained: impl Fn() -> bool) -> anyhow::Result<()> {
+        let deadline = self.workload.duration + self.workload.drain;
+        loop {
+            stage.group.watch(stage.logbook)?;
+            let may_end = work.is_done()? || stage.clock.now() >= deadline;
+            // A load that ends early has failed, and there is no point in the rest.
+            if has_drained() && (may_end || stage.clock.now() < self.workload.duration) {
+                return Ok(());
+            }
+            thread::sleep(WATCH_EVERY);
+        }
+    }
+}
+
+/// Moves every report from the logs into history, so that its size can be measured.
+fn cut_history(group: &Group) {
+    let deadline = Instant::now() + CUT_PATIENCE;
+    for server in group.running().iter().cycle().take_while(|_| Instant::now() < deadline) {
+        if server.api.cut().is_ok_and(|progress| progress.is_done()) {
+            return;
+        }
+        thread::sleep(5 * WATCH_EVERY);
+    }
+    eprintln!("not every shard cut its log, so bytes on disk are measured on fewer reports");
+}

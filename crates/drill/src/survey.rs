@@ -1,0 +1,103 @@
+//! Reads stopped servers' disks, for the judge to see that what was acknowledged is on 3 of them in 2 sites.
+//!
+//! By the end of a run stragglers have caught up, which would hide an ack given too early. So when an
+//! event stops nearly every server, their disks are copied as they lie, and those are read too.
+
+use std::{collections::BTreeMap, path::PathBuf, sync::OnceLock};
+
+use check::record::{Note, Time};
+use rayon::prelude::*;
+use workload::{Action, Disk, ServerName, StopHow, Timeline};
+
+use crate::{
+    Locked,
+    group::{Group, Machine},
+    logbook::Logbook,
+    needs::Needs,
+};
+
+/// Three disks that were not read could hold all the copies that the promise asks for.
+const MOST_UNREAD: usize = 2;
+
+/// Each costs a copy of every disk.
+const MOST_SURVEYS: usize = 8;
+
+/// For each run whose disks are worth a look, the time just before its first server stopped.
+pub struct Surveys(BTreeMap<usize, OnceLock<Time>>);
+
+/// How much history a disk holds.
+#[derive(Clone, Copy, Default)]
+pub struct History {
+    pub bytes: u64,
+    pub reports: u64,
+}
+
+impl Surveys {
+    pub fn plan(timeline: &Timeline, needs: &Needs) -> Self {
+        // Once a disk has been lost, fewer than three copies may be nobody's fault.
+        let loses_disks = |&run: &usize| match timeline.event_of(run).action {
+            Action::Stop { disk, .. } => disk != Disk::Kept || timeline.event_of(run).lasts.is_none(),
+            ref other => *other == Action::Remove,
+        };
+        let first_loss = (0..timeline.runs.len()).find(loses_disks).map(|run| timeline.runs[run].at);
+        let is_worth_it = |&run: &usize| {
+            matches!(timeline.event_of(run).action, Action::Stop { how: StopHow::Kill | StopHow::Power, .. })
+                && timeline.runs[run].servers.len() + MOST_UNREAD >= needs.servers.len()
+                && first_loss.is_none_or(|loss| timeline.last_change(run) <= loss)
+        };
+        let runs = (0..timeline.runs.len()).filter(is_worth_it).take(MOST_SURVEYS);
+        Self(runs.map(|run| (run, OnceLock::new())).collect())
+    }
+
+    pub fn before_stop(&self, run: usize) {
+        self.0.get(&run).map(|began| began.get_or_init(Time::now));
+    }
+
+    pub fn after_stop(&self, run: usize, machine: &mut Machine) -> anyhow::Result<()> {
+        if self.0.contains_key(&run) { machine.copy_disk(&label(run)) } else { Ok(()) }
+    }
+
+    /// Kills every server, and reads their disks and the copies.
+    pub fn finish(&self, group: &Group, logbook: &Logbook) -> anyhow::Result<BTreeMap<ServerName, History>> {
+        let at = Time::now();
+        group.servers.par_iter().try_for_each(|(_, server)| server.machine.locked().kill())?;
+        group.watch(logbook)?;
+
+        let disks = |of: &dyn Fn(&Machine) -> PathBuf| {
+            BTreeMap::from_iter(
+                group.servers.iter().map(|(&name, server)| (name, of(&server.machine.locked()))),
+            )
+        };
+        for (survey, (&run, began)) in (1..).zip(&self.0) {
+            if let Some(&began) = began.get() {
+                read(survey, began, disks(&|machine| machine.disk.copy_dir(&label(run))), logbook);
+            }
+        }
+        let mut last = disks(&|machine| machine.disk.data_dir());
+        last.retain(|_, data_dir| data_dir.exists());
+        Ok(read(0, at, last, logbook))
+    }
+}
+
+fn label(run: usize) -> String {
+    format!("survey-{run}")
+}
+
+/// A disk that is missing was not copied. One that cannot be read counts as holding nothing.
+fn read(
+    survey: u32,
+    at: Time,
+    disks: BTreeMap<ServerName, PathBuf>,
+    logbook: &Logbook,
+) -> BTreeMap<ServerName, History> {
+    let (present, missing): (BTreeMap<_, _>, BTreeMap<_, _>) =
+        disks.into_iter().partition(|(_, dir)| dir.exists());
+    logbook.note(Note::Survey { survey, at, unread: missing.into_keys().collect() });
+    let inspect = |(server, dir): (ServerName, PathBuf)| {
+        let found =
+            storage::inspect(&dir).inspect_err(|error| eprintln!("server {server}'s disk: {error}")).ok()?;
+        logbook.disk(survey, server, found.sessions);
+        Some((server, History { bytes: found.history_bytes, reports: found.history_reports }))
+    };
+    present.into_par_iter().filter_map(inspect).collect()
+}
