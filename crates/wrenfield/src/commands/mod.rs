@@ -1,5 +1,6 @@
 //! One file for each command, or small family of them. `--help` lists them in this order.
 
+mod drill;
 mod enroll;
 mod flap;
 mod init;
@@ -33,6 +34,12 @@ pub enum Command {
     Drain(membership::Drain),
     Remove(membership::Remove),
     Inspect(inspect::Inspect),
+    Drill(drill::Drill),
+    Load(drill::Load),
+    Check(drill::Check),
+    /// Carry traffic between servers for the drill that started it
+    #[command(hide = true)]
+    DrillRelay,
 }
 
 impl Command {
@@ -53,6 +60,10 @@ impl Command {
             Self::Drain(command) => command.run(paths),
             Self::Remove(command) => command.run(paths),
             Self::Inspect(command) => command.run(),
+            Self::Drill(command) => return Ok(drill::or_cannot_run(command.run())),
+            Self::Load(command) => return Ok(drill::or_cannot_run(command.run(paths))),
+            Self::Check(command) => return Ok(drill::or_cannot_run(command.run())),
+            Self::DrillRelay => ::drill::relay(),
         }?;
         Ok(ExitCode::SUCCESS)
     }

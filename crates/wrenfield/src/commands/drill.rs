@@ -1,0 +1,103 @@
+//! `drill`, `load` and `check`: trying a workload. They exit 0 on a pass, 1 on a failure, and 2 if they
+//! could not tell.
+
+use std::{
+    env,
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, SystemTime},
+};
+
+use authority::Paths;
+use check::Verdict;
+use load::Slice;
+use workload::Workload;
+
+use super::seconds;
+
+/// Run a workload on this machine with real faults, and judge the run against every promise
+#[derive(clap::Args)]
+pub struct Drill {
+    /// The workload (see workloads/README.md)
+    file: PathBuf,
+    /// Where result.json, report.html, logs and the record go. The servers' disks are here during the run
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Delete the record once it is judged; a large run's is gigabytes
+    #[arg(long)]
+    drop_record: bool,
+}
+
+/// Drive a workload's vehicles against the running group in --dir, and write a record for `check`
+#[derive(clap::Args)]
+pub struct Load {
+    /// The workload. What it does to servers is left to whoever runs them
+    file: PathBuf,
+    /// Where the record goes
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// This machine's share of the vehicles: 2/8 is the second of eight
+    #[arg(long, value_name = "N/OF", requires = "start_at")]
+    slice: Option<Slice>,
+    /// The workload's time 0, the same for every slice [default: when the vehicles are ready]
+    #[arg(long, value_name = "UNIX_SECONDS", value_parser = seconds)]
+    start_at: Option<Duration>,
+}
+
+/// Judge the records of one run against every promise
+#[derive(clap::Args)]
+pub struct Check {
+    /// Each machine's record
+    #[arg(required = true, value_name = "DIR")]
+    records: Vec<PathBuf>,
+    /// Write result.json and report.html here
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+impl Drill {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Self { file, out, drop_record } = self;
+        let (workload, program) = (Workload::read(&file)?, env::current_exe()?);
+        let drill = drill::Drill { workload, out, keep_record: !drop_record, program };
+        let code = announce(&drill.run()?);
+        println!("plots are in {}", drill.out.join("report.html").display());
+        Ok(code)
+    }
+}
+
+impl Load {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<ExitCode> {
+        let load = drill::Load {
+            workload: Workload::read(&self.file)?,
+            slice: self.slice.unwrap_or(Slice::WHOLE),
+            group: paths.dir().to_owned(),
+            start_at: self.start_at.map(|since_1970| SystemTime::UNIX_EPOCH + since_1970),
+            record: self.out,
+        };
+        load.run()?;
+        println!("recorded; judge it, with any other slices, by `wrenfield check {}`", load.record.display());
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Check {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let verdict = check::judge(&self.records)?;
+        self.out.map(|out| verdict.write(&out)).transpose()?;
+        Ok(announce(&verdict))
+    }
+}
+
+/// Keeps an error apart from a broken promise, which exits 1.
+pub fn or_cannot_run(outcome: anyhow::Result<ExitCode>) -> ExitCode {
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        drill::CANNOT_RUN.into()
+    })
+}
+
+fn announce(verdict: &Verdict) -> ExitCode {
+    print!("{verdict}");
+    if verdict.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
