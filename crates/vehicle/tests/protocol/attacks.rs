@@ -1,7 +1,7 @@
 //! What someone on the path can do to a vehicle with the datagrams that they see.
 
 use wire::{Cookie, Datagram, PublicKey, Reply, RootKey, Tag};
-use wrenfield_vehicle::{Event, Ignored, MemoryOutbox, Outbox, Vehicle};
+use wrenfield_vehicle::{Event, Ignored, MemoryOutbox, Outbox, Outcome, Vehicle};
 
 use crate::{
     group::Group,
@@ -141,6 +141,32 @@ fn replayed_hellos_and_packets_do_not_disturb_a_live_session() {
     }
     assert_eq!(world.hellos(), 0);
     world.assert_all_saved_once();
+}
+
+#[test]
+fn acks_held_back_from_the_last_generation_neither_renumber_nor_close_the_new_one() {
+    let mut world = World::connected(1, HOUR);
+    let oldest_ack = world.received.last().unwrap().clone();
+    world.report_every(secs(1), 2);
+    world.link = Link::DOWN;
+    world.report_every(ms(1), 1);
+    let old_packet = world.sent.last().unwrap().bytes.clone();
+    world.deliver(&Reply::expired(last_tag(&world)));
+    while world.hellos() == 0 {
+        world.run_for(ms(1));
+    }
+    let welcome = intercept_reply(&mut world);
+    assert!(matches!(world.deliver(&welcome), Event::Welcomed { .. }));
+
+    world.deliver(&oldest_ack);
+    assert!(!world.vehicle.is_connected());
+    world.assert_all_saved_once();
+
+    let superseded = world.group.receive(&old_packet, world.now).remove(0);
+    assert!(
+        matches!(world.deliver(&superseded), Event::Acked(acked) if acked.outcome == Outcome::Superseded)
+    );
+    assert!(world.vehicle.is_connected());
 }
 
 #[test]

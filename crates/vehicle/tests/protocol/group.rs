@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::{
     Ack, Credentials, Datagram, Epoch, Generation, Grant, Hello, MAX_DATAGRAM_BYTES, Outcome, Position,
-    Reply, RootKey, Secret, SessionId, ShardId, Span, Welcome,
+    Reply, Reports, RootKey, Secret, SessionId, ShardId, Span, Welcome,
 };
 
 const EARLY: Duration = Duration::from_secs(1);
@@ -44,6 +44,21 @@ pub struct Session {
     position: Position,
     generation: Generation,
     epoch: Epoch,
+}
+
+impl Session {
+    fn save(&mut self, first: u64, reports: Reports<'_>) -> Outcome {
+        let next = self.position.next;
+        if first > next && reports.len() > 0 {
+            return Outcome::Gap { position: self.position };
+        }
+        for report in reports.skip(next.saturating_sub(first) as usize) {
+            self.position = self.position.after(report);
+            self.saved.push(report.to_vec());
+        }
+        let saved_now = Span { first: next, count: (self.position.next - next) as u8 };
+        Outcome::Saved { position: self.position, saved_now }
+    }
 }
 
 fn time(now: Duration) -> GroupTime {
@@ -162,21 +177,14 @@ impl Group {
             Outcome::Revoked
         } else if !is_same_generation && !opened.generation.succeeds(session.generation) {
             Outcome::Superseded
-        } else if body.reports.len() == 0 || body.first <= session.position.next {
+        } else {
             (session.generation, session.epoch) = (opened.generation, epoch);
-            let first = session.position.next;
-            for report in body.reports.skip(first.saturating_sub(body.first) as usize) {
-                session.position = session.position.after(report);
-                session.saved.push(report.to_vec());
-            }
-            let saved_now = Span { first, count: (session.position.next - first) as u8 };
-            Outcome::Saved { position: session.position, saved_now }
-        } else if now < hold_until && self.held.len() < MOST_HELD {
+            session.save(body.first, body.reports)
+        };
+        if matches!(outcome, Outcome::Gap { .. }) && now < hold_until && self.held.len() < MOST_HELD {
             self.held.push((hold_until, datagram.to_vec()));
             return None;
-        } else {
-            Outcome::Gap { position: session.position }
-        };
+        }
 
         let current = self.epoch_at(now);
         let offered =

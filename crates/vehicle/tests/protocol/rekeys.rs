@@ -88,13 +88,14 @@ fn a_vehicle_that_missed_a_forced_rekey_or_slept_through_many_periods_handshakes
 }
 
 #[test]
-fn a_packet_overtaken_by_the_next_epoch_is_just_sent_again() {
+fn a_packet_overtaken_by_the_next_epoch_is_sent_again_at_once() {
     let mut world = World::connected(1, secs(10));
-    world.run_for(ms(8_990));
-    world.link.extra = ms(150);
-    world.report_every(ms(100), 1);
+    world.run_for(ms(9_045));
+    world.link.extra = ms(20);
+    world.report_every(ms(10), 1);
     world.link.extra = ms(0);
-    world.report_every(secs(1), 1);
+    world.report_every(ms(111), 1);
+    assert_eq!((&world.events[..], world.sent.len()), (&[Event::Hinted][..], 3));
 
     world.assert_all_saved_once();
     assert_eq!(world.hellos(), 0);
