@@ -85,7 +85,8 @@ impl<'a> Story<'a> {
         }
 
         // In a group that outlives the run, the ack that opens a session says what earlier runs left in it.
-        let opening = answers.iter().find_map(Answer::position).filter(|_| !scene.founded);
+        let mut before_any_report = answers.iter().take_while(|answer| sent.before(answer.at) == 0);
+        let opening = before_any_report.find_map(Answer::position).filter(|_| !scene.founded);
         let mut positions = vec![opening.unwrap_or_default()];
         let mut buffer = [0; _];
         for counter in 0..due {

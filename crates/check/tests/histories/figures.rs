@@ -1,0 +1,110 @@
+//! The figures of small histories, worked out by hand from `workloads/README.md`.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use wrenfield_check::record::{Note, Seen};
+
+use crate::history::{History, VAN, key, time};
+
+fn result(history: &History) -> Value {
+    serde_json::to_value(history.judge()).unwrap()
+}
+
+#[track_caller]
+fn assert_has(result: &Value, expected: Value) {
+    for (path, expected) in expected.as_object().unwrap() {
+        assert_eq!(result.pointer(&format!("/{}", path.replace('.', "/"))), Some(expected), "{path}");
+    }
+}
+
+#[test]
+fn result_json_has_the_keys_that_scripts_rely_on() {
+    let dir = tempfile::tempdir().unwrap();
+    History::good().judge().write(dir.path()).unwrap();
+    let result = serde_json::from_slice(&fs::read(dir.path().join("result.json")).unwrap()).unwrap();
+    let expected = json!({
+        "passed": true, "failures": [], "due": 60, "acked": 60, "handshakes": 2, "cpu_us_per_report": 10.0,
+        "peak_server_rss_mib": 64.0, "worst_second_p99_ms": 20.0, "backlog_cleared_s": null,
+        "wait_ms.calm.count": 40, "wait_ms.calm.p50": 20.0, "wait_ms.calm.p99": 20.0, "wait_ms.calm.p999": 20.0,
+        "wait_ms.calm.max": 20.0, "wait_ms.disturbed.count": 20, "wait_ms.backlog.count": 0,
+        "query_ms": { "count": 1, "errors": 0, "p50": 2.0, "p99": 2.0 },
+        "per_report.datagrams": 2.017, "per_report.peer_messages": 2.0, "per_report.peer_bytes": 500.0,
+        "per_report.disk_bytes": 110.0, "packet_overhead_bytes": 48, "ack_bytes": 48, "bytes_to_attackers": 48,
+    });
+    assert_has(&result, expected);
+}
+
+#[test]
+fn reports_are_disturbed_until_converge_and_ten_seconds_after_the_last_change() {
+    let mut history = History::empty();
+    for (seq, (at, wait_ms)) in (0..).zip([(19_999, 1), (20_000, 2_500), (35_999, 2), (36_000, 3)]) {
+        history.report(at, VAN, key(0, 0), seq, wait_ms);
+    }
+    let expected = json!({
+        "wait_ms.calm.count": 2, "wait_ms.calm.max": 3.0, "wait_ms.disturbed.count": 2,
+        "wait_ms.disturbed.over_2s": 1, "wait_ms.disturbed.over_5s": 0, "worst_second_p99_ms": 2500.0,
+    });
+    assert_has(&result(&history), expected);
+
+    history.notes.push(Note::Changed { at: time(25_001), run: 0, what: "healed, late".to_owned() });
+    assert_has(&result(&history), json!({ "wait_ms.disturbed.count": 3 }));
+}
+
+#[test]
+fn a_backlog_is_timed_from_the_return_and_lasts_until_the_queue_empties() {
+    let mut history = History::empty();
+    history.seen.extend([(2_000, VAN, Seen::Offline), (8_000, VAN, Seen::Online)]);
+    for (seq, (due, acked)) in (0..).zip([(1_900, 8_100), (8_000, 8_200), (8_150, 8_500), (8_600, 8_610)]) {
+        history.report(due, VAN, key(0, 0), seq, acked - due);
+    }
+    // A vehicle that returns with nothing queued has no backlog, but for what falls due at that moment.
+    history.seen.extend([(2_000, 0, Seen::Offline), (7_000, 0, Seen::Online)]);
+    history.report(7_000, 0, key(0, 0), 0, 30);
+    history.report(7_100, 0, key(0, 0), 1, 10);
+    let expected = json!({
+        "wait_ms.backlog.count": 4, "wait_ms.backlog.max": 350.0, "wait_ms.calm.count": 2, "backlog_cleared_s": 1.5,
+        "worst_second_p99_ms": 10.0, "per_second.5.queued": 1, "per_second.5.queued_offline": 1,
+        "per_second.8.acks": 4, "per_second.8.queued": 0, "per_second.8.queued_offline": 0,
+    });
+    assert_has(&result(&history), expected);
+}
+
+#[test]
+fn waits_are_given_again_without_those_during_which_a_datagram_was_lost() {
+    let mut history = History::empty();
+    history.report(1_000, VAN, key(0, 0), 0, 400);
+    history.seen.push((1_000, VAN, Seen::Lost));
+    history.report(2_000, VAN, key(0, 0), 1, 20);
+    let expected = json!({ "wait_ms.calm.max": 400.0, "wait_ms_without_loss.calm.count": 1, "wait_ms_without_loss.calm.max": 20.0 });
+    assert_has(&result(&history), expected);
+}
+
+#[test]
+fn a_report_that_was_never_acknowledged_waits_until_the_end() {
+    let mut history = History::empty();
+    history.seen.push((1_000, VAN, Seen::Due { lag_us: 0 }));
+    assert_has(&result(&history), json!({ "due": 1, "acked": 0, "wait_ms.calm.max": 69_000.0 }));
+}
+
+#[test]
+fn it_says_how_soon_after_a_heal_the_queue_was_normal() {
+    let mut history = History::empty();
+    for seq in 0..60 {
+        let due = seq * 1000;
+        history.report(due, VAN, key(0, 0), seq, if (20..28).contains(&seq) { 27_500 - due } else { 20 });
+    }
+    let expected = json!({ "faults.0.what": "partition 3.1 3.2 3.3", "faults.0.until_s": 25.0, "faults.0.queue_normal_after_s": 3.0 });
+    assert_has(&result(&history), expected);
+}
+
+#[test]
+fn the_page_marks_the_faults_and_fetches_nothing_whatever_a_server_said() {
+    let mut history = History::good();
+    history.notes.push(Note::Unfinished { command: "<script src=x>".to_owned() });
+    let dir = tempfile::tempdir().unwrap();
+    history.judge().write(dir.path()).unwrap();
+    let page = fs::read_to_string(dir.path().join("report.html")).unwrap();
+    assert!(page.contains("partition 3.1 3.2 3.3: 20.0 s to 25.0 s") && page.contains("&lt;script"));
+    assert!(["<script", "<link", "<img", "url(", "NaN"].iter().all(|text| !page.contains(text)));
+}
