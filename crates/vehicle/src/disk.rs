@@ -87,7 +87,7 @@ impl DiskOutbox {
             damaged_bytes: 0,
             _lock: lock,
         };
-        match fs::read(directory.join(FILE)) {
+        match read_durable(&directory.join(FILE)) {
             Ok(bytes) => match bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
                 Some((&VERSION, records)) => outbox.recover(records).map_err(failed)?,
                 _ => return Err(OpenError::UnknownFormat(directory.join(FILE))),
@@ -233,6 +233,12 @@ impl<'a> Record<'a> {
         }
         Some((postcard::from_bytes(&checked[2..]).ok()?, rest))
     }
+}
+
+/// The last process may have died between a write and its sync, and what is read here will be sent.
+fn read_durable(path: &Path) -> io::Result<Vec<u8>> {
+    File::open(path)?.sync_data()?;
+    fs::read(path)
 }
 
 /// Like `create_dir_all`, but what it makes survives a power cut.
