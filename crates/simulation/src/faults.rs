@@ -1,0 +1,161 @@
+//! Everything that can be done to a group.
+
+use std::time::Duration;
+
+use context::HandshakeSeed;
+use directory::{ServerId, SiteId};
+use rand::Rng;
+use server::Request;
+use vehicle::Vehicle;
+
+use crate::{
+    World,
+    agenda::Event,
+    disk::Disk,
+    machine::Machine,
+    network::Cut,
+    world::{member, site},
+};
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// Ends the process at once. The page cache survives.
+    Kill(ServerId),
+    /// Also loses some or all of what was not synced.
+    CutPower(ServerId),
+    /// Asks the process to stop.
+    Terminate(ServerId),
+    /// Kills the process, if there is one, and starts another.
+    Restart(ServerId, OnDisk),
+    /// Copies the disk, for [`OnDisk::Backup`].
+    BackUp(ServerId),
+    Pause(ServerId),
+    Resume(ServerId),
+    SlowDisk(ServerId, Duration),
+    WallClock(ServerId, i64),
+    Partition {
+        from: Vec<ServerId>,
+        to: Vec<ServerId>,
+        lasts: Duration,
+        one_way: bool,
+        stalls: bool,
+    },
+    /// Lifts the partitions whose time is up.
+    Heal,
+    Add(SiteId),
+    /// Drains a server, and then removes it.
+    Retire(ServerId),
+    /// Removes a server whether or not it is still running.
+    Remove(ServerId),
+    Rekey,
+    FreshRekey,
+    Revoke(usize),
+    /// Moves every vehicle's route.
+    Flap,
+    Offline(usize, Duration),
+    Backlog(usize, u64),
+    Reboot(usize),
+    /// Delivers the n-th last datagram that any vehicle sent to every server at once.
+    Spray(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnDisk {
+    Kept,
+    Empty,
+    Backup,
+}
+
+impl World {
+    pub fn inflict(&mut self, fault: Fault) {
+        self.trace(format_args!("{fault:?}"));
+        let now = self.agenda.now;
+        match fault {
+            Fault::Kill(id) => self.machine(id).kill(),
+            Fault::CutPower(id) => {
+                self.machine(id).kill();
+                let lucky = self.rng.random_range(0..=self.machines[&id].disk.written.len());
+                self.sync(id, lucky);
+                self.machine(id).disk.written.clear();
+            }
+            Fault::Terminate(id) => {
+                self.machine(id).process.iter_mut().for_each(|process| process.server.stop())
+            }
+            Fault::Restart(id, on) => {
+                let machine = self.machine(id);
+                machine.kill();
+                match on {
+                    OnDisk::Kept => {}
+                    OnDisk::Empty => machine.disk = Disk::default(),
+                    OnDisk::Backup => {
+                        machine.disk = Disk { platter: machine.backup.clone(), ..Disk::default() }
+                    }
+                }
+                self.start(id);
+            }
+            Fault::BackUp(id) => self.machine(id).backup = self.machine(id).disk.platter.clone(),
+            Fault::Pause(id) => {
+                self.machine(id)
+                    .process
+                    .iter_mut()
+                    .for_each(|process| _ = process.paused.get_or_insert_default());
+            }
+            Fault::Resume(id) => self.resume(id),
+            Fault::SlowDisk(id, delay) => self.machine(id).disk_delay = delay,
+            Fault::WallClock(id, offset_s) => self.machine(id).wall_offset_s = offset_s,
+            Fault::Partition { from, to, lasts, one_way, stalls } => {
+                let cut = Cut { from, to, until: now + lasts, stalls };
+                if !one_way {
+                    self.network.cuts.push(Cut { from: cut.to.clone(), to: cut.from.clone(), ..cut });
+                }
+                self.network.cuts.push(cut);
+                self.agenda.after(lasts, Event::Fault(Fault::Heal));
+            }
+            Fault::Heal => self.network.cuts.retain(|cut| cut.until > now),
+
+            Fault::Add(at) => {
+                let id = ServerId(self.machines.len() as u16 + 1);
+                self.machines.insert(id, Machine::new(at));
+                self.start(id);
+                self.command(Request::Add { id, member: member(id, at), site: Some(site(at)) });
+            }
+            Fault::Retire(id) => self.command(Request::Drain { id }),
+            Fault::Remove(id) => {
+                self.gone.insert(id);
+                self.command(Request::Remove { id });
+            }
+            Fault::Rekey => self.command(Request::Rekey { id: now.as_nanos() as u64 }),
+            Fault::FreshRekey => {
+                self.series += 1;
+                let handshake = HandshakeSeed::new(self.series, &self.secret, &self.root, &mut self.rng);
+                self.command(Request::FreshRekey { handshake });
+            }
+            Fault::Revoke(index) => {
+                self.revoked.insert(index);
+                self.command(Request::Revoke { session: self.fleet[index].vehicle.session() });
+            }
+
+            Fault::Flap => self.fleet.iter_mut().for_each(|van| van.route = None),
+            Fault::Offline(index, lasts) => self.fleet[index].offline_until = now + lasts,
+            Fault::Backlog(index, reports) => self.push_reports(index, reports),
+            Fault::Reboot(index) => {
+                let mut van = self.fleet.remove(index);
+                let (credentials, outbox) = van.vehicle.into_parts();
+                van.vehicle = Vehicle::new(credentials, outbox);
+                self.fleet.insert(index, van);
+                self.transmit(index);
+            }
+            Fault::Spray(back) => {
+                if let Some(datagram) = self.promises.captured.len().checked_sub(back + 1) {
+                    for &server in self.machines.keys() {
+                        self.agenda.at(now, Event::ToServer { server, datagram, replayed: true });
+                    }
+                }
+            }
+        }
+    }
+
+    pub(crate) fn inflict_after(&mut self, delay: Duration, fault: Fault) {
+        self.agenda.after(delay, Event::Fault(fault));
+    }
+}

@@ -1,0 +1,138 @@
+//! Vehicles, their unreliable links, and the routes that lead them to one server or another.
+
+use std::{
+    net::{Ipv6Addr, SocketAddr},
+    time::Duration,
+};
+
+use directory::ServerId;
+use rand::{Rng, seq::IteratorRandom};
+use server::ReturnPath;
+use vehicle::{MemoryOutbox, Sent, Vehicle};
+
+use crate::{
+    World,
+    agenda::{Event, ms},
+    machine::Input,
+    promises::{Captured, report},
+};
+
+pub(crate) struct Van {
+    pub vehicle: Vehicle<MemoryOutbox>,
+    pub period: Duration,
+    /// How many reports have fallen due.
+    pub due: u64,
+    /// `None` until its next datagram picks one.
+    pub route: Option<ServerId>,
+    pub offline_until: Duration,
+    pub wakes_at: Option<Duration>,
+}
+
+impl World {
+    pub(crate) fn report_due(&mut self, index: usize) {
+        if self.is_reporting {
+            self.push_reports(index, 1);
+        }
+        let gap = self.fleet[index].period.mul_f64(self.rng.random_range(0.5..1.5));
+        self.agenda.after(gap, Event::ReportDue(index));
+    }
+
+    pub fn push_reports(&mut self, index: usize, count: u64) {
+        let van = &mut self.fleet[index];
+        for _ in 0..count {
+            van.vehicle.push(&report(van.vehicle.session(), van.due)).expect("the outbox is never full");
+            van.due += 1;
+        }
+        self.transmit(index);
+    }
+
+    pub(crate) fn on_reply(&mut self, index: usize, datagram: &[u8]) {
+        let van = &mut self.fleet[index];
+        if self.agenda.now >= van.offline_until {
+            let event = van.vehicle.handle_datagram(self.agenda.now, &mut self.rng, datagram);
+            let event = event.expect("memory does not fail");
+            if let vehicle::Event::Acked(acked) = &event {
+                assert_eq!(acked.renumbered, None, "session {} lost its place", van.vehicle.session());
+            }
+            if self.shape.trace.vehicle == Some(index) {
+                self.trace(format_args!("vehicle got {event:?}"));
+            }
+            self.transmit(index);
+        }
+    }
+
+    pub(crate) fn wake(&mut self, index: usize) {
+        if self.fleet[index].wakes_at.take_if(|at| *at == self.agenda.now).is_some() {
+            self.transmit(index);
+        }
+    }
+
+    pub(crate) fn transmit(&mut self, index: usize) {
+        let (now, mut buffer) = (self.agenda.now, [0; _]);
+        while let Some(transmit) = self.fleet[index].vehicle.poll_transmit(now, &mut self.rng, &mut buffer) {
+            let van = &self.fleet[index];
+            if self.shape.trace.vehicle == Some(index) {
+                self.trace(format_args!("vehicle sent {:?} by way of {:?}", transmit.sent, van.route));
+            }
+            let packet = match transmit.sent {
+                Sent::Hello => None,
+                Sent::Packet { header, .. } => van.vehicle.ack_key(&header).map(|key| (header, key.clone())),
+            };
+            let (session, bytes) = (van.vehicle.session(), buffer[..transmit.len].to_vec());
+            let datagram = self.promises.sent(Captured { vehicle: index, session, bytes, packet }, now);
+            if let Some(server) = (now >= van.offline_until).then(|| self.route(index)).flatten() {
+                for delay in self.link_delays() {
+                    self.agenda.after(delay, Event::ToServer { server, datagram, replayed: false });
+                }
+            }
+        }
+        let van = &mut self.fleet[index];
+        if let Some(deadline) = van.vehicle.next_deadline().map(|deadline| deadline.max(now + ms(1)))
+            && van.wakes_at.is_none_or(|at| deadline < at)
+        {
+            van.wakes_at = Some(deadline);
+            self.agenda.at(deadline, Event::VehicleWakes(index));
+        }
+    }
+
+    /// A route leaves a dead or unhealthy server only after a packet or two has gone there.
+    fn route(&mut self, index: usize) -> Option<ServerId> {
+        let route = &mut self.fleet[index].route;
+        let chance_of_moving = match route {
+            Some(server) if self.machines[server].is_healthy() => self.shape.route_churn,
+            Some(_) => 0.5,
+            None => 1.0,
+        };
+        if self.rng.random_bool(chance_of_moving) {
+            let healthy =
+                self.machines.iter().filter(|(_, machine)| machine.is_healthy()).choose(&mut self.rng);
+            *route = healthy.or_else(|| self.machines.iter().choose(&mut self.rng)).map(|(id, _)| *id);
+        }
+        *route
+    }
+
+    /// When each copy of a datagram arrives: usually one, but perhaps none or two.
+    fn link_delays(&mut self) -> Vec<Duration> {
+        let mishap = self.rng.random_bool(self.shape.datagram_mishaps);
+        let (copies, most_ms) = if mishap { (self.rng.random_range(0..=2), 400) } else { (1, 30) };
+        (0..copies).map(|_| ms(self.rng.random_range(20..=most_ms))).collect()
+    }
+
+    pub(crate) fn deliver(&mut self, server: ServerId, datagram: usize, replayed: bool) {
+        let (delivery, captured) = self.promises.delivered(datagram, replayed, self.agenda.now);
+        // The address that it was sent to comes back with the reply, so it can name the delivery.
+        let address = |number: usize| SocketAddr::from((Ipv6Addr::from(number as u128), 0));
+        let path = ReturnPath { vehicle: address(captured.vehicle), to: address(delivery), router: None };
+        let bytes = captured.bytes.clone();
+        self.feed(server, Input::Datagram(path, bytes));
+    }
+
+    pub(crate) fn send_reply(&mut self, path: ReturnPath, reply: &[u8]) {
+        let SocketAddr::V6(to) = path.to else { unreachable!("deliveries are named in IPv6") };
+        if let Some(vehicle) = self.promises.replied(to.ip().to_bits() as usize, reply, self.agenda.now) {
+            for delay in self.link_delays() {
+                self.agenda.after(delay, Event::ToVehicle { vehicle, datagram: reply.to_vec() });
+            }
+        }
+    }
+}

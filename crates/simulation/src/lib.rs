@@ -1,0 +1,25 @@
+//! The real server and vehicle logic, on a simulated network, disks and clocks.
+//!
+//! A [`World`] is a group and its fleet. Whatever is done to it, every datagram and every answer is
+//! held to the brief's promises as it leaves a server, and a broken one panics. [`storm`] draws a
+//! whole run from a seed: random overlapping faults, and then a check that the group heals.
+//!
+//! ```text
+//! cargo run --profile simulation -p wrenfield-simulation -- --seeds 10000
+//! cargo run --profile simulation -p wrenfield-simulation -- --first 4711 --seeds 1 --trace
+//! ```
+
+mod agenda;
+mod disk;
+mod faults;
+mod fleet;
+mod machine;
+mod network;
+mod operator;
+mod promises;
+mod storm;
+mod world;
+
+pub use faults::{Fault, OnDisk};
+pub use storm::{Tally, storm, storms};
+pub use world::{Shape, Trace, World};

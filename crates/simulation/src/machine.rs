@@ -1,0 +1,230 @@
+//! One machine: does for a server what the daemon does, with simulated parts.
+
+use std::{mem, time::Duration};
+
+use bytes::Bytes;
+use directory::{ServerId, SiteId};
+use rand::Rng;
+use server::{
+    Done, Health, Job, LogChange, Outbox, Request, RequestId, ReturnPath, Server, Setup, WorkedHandshake,
+};
+
+use crate::{
+    World,
+    agenda::{Event, ms},
+    disk::{Disk, DiskWork, Platter, Queue},
+    world::FOUNDED,
+};
+
+pub(crate) enum Input {
+    Frame(ServerId, Bytes),
+    Datagram(ReturnPath, Vec<u8>),
+    Request(RequestId, Request),
+    Done(Done),
+    Handshake(WorkedHandshake),
+}
+
+pub(crate) struct Machine {
+    pub site: SiteId,
+    pub process: Option<Process>,
+    pub life: u32,
+    pub disk: Disk,
+    /// A copy of the disk from some time before.
+    pub backup: Platter,
+    /// Added to every sync.
+    pub disk_delay: Duration,
+    pub wall_offset_s: i64,
+}
+
+pub(crate) struct Process {
+    pub server: Server,
+    out: Outbox,
+    /// Added to true time, so that no two monotonic clocks agree.
+    uptime_offset: Duration,
+    /// What has arrived during a pause.
+    pub paused: Option<Vec<Input>>,
+    turn_at: Duration,
+    last_turn: Duration,
+    is_syncing: bool,
+    /// The last batch handed to the disk that no sync has been started for.
+    unreported: Option<u64>,
+}
+
+impl Machine {
+    pub fn new(site: SiteId) -> Self {
+        let (disk, backup) = Default::default();
+        Self { site, process: None, life: 0, disk, backup, disk_delay: Duration::ZERO, wall_offset_s: 0 }
+    }
+
+    /// Its process, unless that is stopped or paused.
+    pub fn running(&self) -> Option<&Process> {
+        self.process.as_ref().filter(|process| process.paused.is_none())
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.running().is_some_and(|process| process.server.health() == Health::Healthy)
+    }
+
+    pub fn kill(&mut self) {
+        self.process = None;
+        self.life += 1;
+        self.disk.jobs.clear();
+    }
+}
+
+impl World {
+    pub(crate) fn start(&mut self, me: ServerId) {
+        let (secret, founding, replace_after) =
+            (self.secret.clone(), self.founding.clone(), self.shape.replace_after);
+        let setup = Setup { me, secret, founding, seed: self.rng.random(), replace_after };
+        let (now, uptime_offset) = (self.agenda.now, ms(self.rng.random_range(0..1 << 32)));
+        let machine = self.machines.get_mut(&me).expect("it is a machine");
+        machine.process = Some(Process {
+            server: Server::start(setup, machine.disk.recover(), now + uptime_offset),
+            out: Outbox::default(),
+            uptime_offset,
+            paused: None,
+            turn_at: now,
+            last_turn: now,
+            is_syncing: false,
+            unreported: None,
+        });
+        self.agenda.at(now, Event::Turn(me));
+    }
+
+    fn process(&mut self, id: ServerId) -> Option<&mut Process> {
+        self.machines.get_mut(&id)?.process.as_mut()
+    }
+
+    pub(crate) fn feed(&mut self, id: ServerId, input: Input) {
+        let (true_now, turn) = (self.agenda.now, self.shape.turn);
+        let Some(process) = self.process(id) else { return };
+        if let Some(waiting) = &mut process.paused {
+            return waiting.push(input);
+        }
+        let Process { server, out, .. } = process;
+        let now = true_now + process.uptime_offset;
+        match input {
+            Input::Frame(from, frame) => server.on_frame(now, from, frame, out),
+            Input::Datagram(path, datagram) => server.on_datagram(now, path, &datagram, out),
+            Input::Request(id, request) => server.on_request(now, id, request, out),
+            Input::Done(done) => server.on_done(now, done),
+            Input::Handshake(worked) => server.on_handshake(now, worked),
+        }
+        let turn_at = true_now.max(process.last_turn + turn);
+        if turn_at < process.turn_at {
+            process.turn_at = turn_at;
+            self.agenda.at(turn_at, Event::Turn(id));
+        }
+    }
+
+    pub(crate) fn resume(&mut self, id: ServerId) {
+        let now = self.agenda.now;
+        let Some(process) = self.process(id) else { return };
+        let waiting = process.paused.take().unwrap_or_default();
+        process.turn_at = now;
+        waiting.into_iter().for_each(|input| self.feed(id, input));
+        self.agenda.at(now, Event::Turn(id));
+    }
+
+    pub(crate) fn turn(&mut self, id: ServerId) {
+        let now = self.agenda.now;
+        let machine = self.machines.get_mut(&id).expect("it is a machine");
+        let Some(process) = machine.process.as_mut().filter(|it| it.paused.is_none() && it.turn_at == now)
+        else {
+            return;
+        };
+        let wall = Duration::from_secs(FOUNDED.as_secs().saturating_add_signed(machine.wall_offset_s)) + now;
+        let due = process.server.end_turn(now + process.uptime_offset, wall, &mut process.out)
+            - process.uptime_offset;
+        (process.last_turn, process.turn_at) = (now, due.max(now + self.shape.turn));
+        self.agenda.at(process.turn_at, Event::Turn(id));
+
+        let (out, life, has_stopped) =
+            (mem::take(&mut process.out), machine.life, process.server.has_stopped());
+        if let Some(batch) = out.log {
+            process.unreported = Some(batch.number);
+            machine.disk.written.push_back(batch);
+        }
+        let idle: Vec<_> = out.jobs.into_iter().filter_map(|job| machine.disk.submit(job)).collect();
+        idle.into_iter().for_each(|queue| self.start_job(id, queue));
+        self.start_sync(id);
+        out.frames.into_iter().for_each(|(to, frame)| self.send_frame(id, to, frame.into()));
+        out.replies.iter().for_each(|(path, reply)| self.send_reply(path, reply));
+        out.answers.into_iter().for_each(|(request, answer)| self.on_answer(request, answer));
+        for handshake in out.handshakes {
+            self.agenda
+                .after(ms(1), Event::Input { server: id, life, input: Input::Handshake(handshake.work()) });
+        }
+        if has_stopped {
+            self.machine(id).kill();
+        }
+    }
+
+    pub(crate) fn machine(&mut self, id: ServerId) -> &mut Machine {
+        self.machines.get_mut(&id).expect("it is a machine")
+    }
+
+    fn start_sync(&mut self, server: ServerId) {
+        let Machine { process: Some(process), disk, life, disk_delay, .. } =
+            self.machines.get_mut(&server).unwrap()
+        else {
+            return;
+        };
+        let Some(number) = process.unreported.take_if(|_| !process.is_syncing) else { return };
+        process.is_syncing = true;
+        let mut changes = disk.written.iter().flat_map(|batch| &batch.changes);
+        let (batches, delay) = match changes
+            .any(|(_, it)| matches!(it, LogChange::Write(write) if write.must_sync()))
+        {
+            true => {
+                (disk.written.len(), *disk_delay + ms(self.rng.random_range(1..=self.shape.longest_sync_ms)))
+            }
+            false => (0, Duration::ZERO),
+        };
+        self.agenda
+            .after(delay, Event::Disk { server, life: *life, work: DiskWork::Sync { batches, number } });
+    }
+
+    fn start_job(&mut self, server: ServerId, queue: Queue) {
+        let machine = &self.machines[&server];
+        let (most_ms, syncs) = match machine.disk.jobs[&queue].front() {
+            Some(Job::Fetch { .. }) => (1500, 2),
+            Some(Job::Read { .. }) => (5, 0),
+            Some(_) => (200, 1),
+            None => return,
+        };
+        let delay = machine.disk_delay * syncs + ms(self.rng.random_range(0..=most_ms));
+        self.agenda.after(delay, Event::Disk { server, life: machine.life, work: DiskWork::Job(queue) });
+    }
+
+    pub(crate) fn finish_disk_work(&mut self, id: ServerId, work: DiskWork) {
+        let done = match work {
+            DiskWork::Sync { batches, number } => {
+                self.sync(id, batches);
+                self.process(id).expect("its life goes on").is_syncing = false;
+                self.start_sync(id);
+                Some(Done::Synced(number))
+            }
+            DiskWork::Job(queue) => {
+                let job = self.machine(id).disk.jobs.get_mut(&queue).and_then(|jobs| jobs.pop_front());
+                self.start_job(id, queue);
+                match job.expect("a job was started") {
+                    Job::Fetch { log, from } => {
+                        let reachable =
+                            self.machines[&from].running().is_some() && self.network.joins(id, from);
+                        let source = reachable.then(|| self.machines[&from].disk.platter.clone());
+                        Some(self.machine(id).disk.platter.fetch(log, source.as_ref()))
+                    }
+                    job => self.machine(id).disk.platter.work(job),
+                }
+            }
+        };
+        done.into_iter().for_each(|done| self.feed(id, Input::Done(done)));
+    }
+
+    pub(crate) fn sync(&mut self, id: ServerId, batches: usize) {
+        let Machine { disk, site, .. } = self.machines.get_mut(&id).expect("it is a machine");
+        disk.sync(batches, |session, seq, payload| self.promises.synced(id, *site, session, seq, payload));
+    }
+}

@@ -1,0 +1,31 @@
+//! Runs seeded storms, and names the seeds that fail.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Runs the real server and vehicle logic through random overlapping faults.
+#[derive(Parser)]
+struct Options {
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 300)]
+    seeds: u64,
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    #[command(flatten)]
+    trace: wrenfield_simulation::Trace,
+}
+
+fn main() -> ExitCode {
+    let Options { seeds, first, trace } = Options::parse();
+    if !trace.on {
+        // Each failure is printed below, with its seed.
+        std::panic::set_hook(Box::new(|_| {}));
+    }
+    let (tally, failures) = wrenfield_simulation::storms(first..first + seeds, trace);
+    for (seed, why) in &failures {
+        println!("seed {seed}: {why}");
+    }
+    println!("{tally:?}\n{} passed, {} failed", seeds - failures.len() as u64, failures.len());
+    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,68 @@
+//! The links between servers: slow, sometimes cut, and in some runs as unruly as datagrams.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use directory::ServerId;
+use rand::Rng;
+
+use crate::{
+    World,
+    agenda::{Event, ms},
+};
+
+/// Nothing gets from `from` to `to` for a while.
+#[derive(Clone, Debug)]
+pub(crate) struct Cut {
+    pub from: Vec<ServerId>,
+    pub to: Vec<ServerId>,
+    pub until: Duration,
+    /// Frames wait for the heal, as they do on a TCP connection that survives it.
+    pub stalls: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    pub cuts: Vec<Cut>,
+    /// When each link's last frame arrives. The next cannot overtake it.
+    busy_until: BTreeMap<(ServerId, ServerId), Duration>,
+    pub frames_sent: u64,
+}
+
+impl Network {
+    fn cut(&self, from: ServerId, to: ServerId) -> Option<&Cut> {
+        self.cuts.iter().find(|cut| cut.from.contains(&from) && cut.to.contains(&to))
+    }
+
+    pub fn joins(&self, a: ServerId, b: ServerId) -> bool {
+        self.cut(a, b).is_none() && self.cut(b, a).is_none()
+    }
+}
+
+impl World {
+    pub(crate) fn send_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {
+        let now = self.agenda.now;
+        self.network.frames_sent += 1;
+        let leaves = match self.network.cut(from, to) {
+            Some(Cut { stalls: false, .. }) => return,
+            Some(Cut { until, .. }) => *until,
+            None => now,
+        };
+        let Some(destination) = self.machines.get(&to) else { return };
+        let sites_apart = destination.site.0.abs_diff(self.machines[&from].site.0);
+        let delay = (self.shape.delay_a_site * sites_apart.into()).min(ms(35));
+        let arrives = leaves + delay + Duration::from_micros(self.rng.random_range(50..500));
+
+        if self.rng.random_bool(self.shape.frame_mishaps) {
+            // Late and out of order, which a second connection can cause; or twice; or never.
+            for _ in 0..self.rng.random_range(0..=2) {
+                let late = ms(self.rng.random_range(0..3000));
+                self.agenda.at(arrives + late, Event::Frame { from, to, frame: frame.clone() });
+            }
+        } else {
+            let busy_until = self.network.busy_until.entry((from, to)).or_default();
+            *busy_until = arrives.max(*busy_until);
+            self.agenda.at(*busy_until, Event::Frame { from, to, frame });
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! The people around the group: readers with queries, and an operator who repeats each command,
+//! to whichever server is up, until it is done.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use directory::ServerId;
+use rand::{Rng, seq::IteratorRandom};
+use server::{Answer, GroupStatus, Refusal, Request, RequestId, Start};
+use wire::SessionId;
+
+use crate::{
+    Fault, World,
+    agenda::{Event, ms},
+    machine::Input,
+};
+
+const ROUND: Duration = ms(100);
+const REPEAT_AFTER: Duration = ms(500);
+
+#[derive(Default)]
+pub(crate) struct Operator {
+    last_id: u64,
+    asked: BTreeMap<RequestId, Purpose>,
+    pub commands: BTreeMap<u64, Command>,
+    pub status: Option<Box<GroupStatus>>,
+    /// How far each session has been read from its start, while an audit is on.
+    pub audited: BTreeMap<SessionId, u64>,
+    pub queries_answered: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Command {
+    request: Request,
+    issued: Duration,
+    repeat_at: Duration,
+}
+
+enum Purpose {
+    Query { session: SessionId, start: Start, acked: u64 },
+    Command(u64),
+    Status,
+}
+
+impl Operator {
+    pub fn is_adding(&self, server: ServerId) -> bool {
+        self.commands.values().any(|command| matches!(command.request, Request::Add { id, .. } if id == server))
+    }
+}
+
+impl World {
+    pub fn command(&mut self, request: Request) {
+        let now = self.agenda.now;
+        self.operator.last_id += 1;
+        self.operator
+            .commands
+            .insert(self.operator.last_id, Command { request, issued: now, repeat_at: now });
+    }
+
+    pub(crate) fn operate(&mut self) {
+        let now = self.agenda.now;
+        let due = self.operator.commands.iter_mut().filter(|(_, command)| now >= command.repeat_at);
+        let due: Vec<_> = due
+            .map(|(&number, command)| {
+                command.repeat_at = now + REPEAT_AFTER;
+                (number, command.request.clone())
+            })
+            .collect();
+        due.into_iter().for_each(|(number, request)| self.ask(request, Purpose::Command(number)));
+
+        if let Some(van) = self.fleet.iter().choose(&mut self.rng) {
+            let start = match self.rng.random_bool(0.7) {
+                true => Start::Last(self.rng.random_range(1..20)),
+                false => Start::From(self.rng.random_range(0..=van.due)),
+            };
+            self.query(van.vehicle.session(), start);
+        }
+        self.agenda.after(ROUND, Event::Operator);
+    }
+
+    pub(crate) fn query(&mut self, session: SessionId, start: Start) {
+        let purpose = Purpose::Query { session, start, acked: self.promises.acked(session) };
+        self.ask(Request::Reports { session, start, limit: 500 }, purpose);
+    }
+
+    pub(crate) fn ask_status(&mut self) {
+        self.ask(Request::Status, Purpose::Status);
+    }
+
+    /// Paused servers are asked too: one that wakes up still believing that it leads is the hard case.
+    fn ask(&mut self, request: Request, purpose: Purpose) {
+        let up =
+            self.machines.iter().filter(|(id, machine)| machine.process.is_some() && !self.gone.contains(id));
+        let Some((&server, _)) = up.choose(&mut self.rng) else { return };
+        self.operator.last_id += 1;
+        let id = RequestId(self.operator.last_id);
+        self.operator.asked.insert(id, purpose);
+        self.feed(server, Input::Request(id, request));
+    }
+
+    pub(crate) fn on_answer(&mut self, id: RequestId, answer: Result<Answer, Refusal>) {
+        match (self.operator.asked.remove(&id).expect("a request is answered once"), answer) {
+            (Purpose::Query { session, start, acked }, Ok(Answer::Reports(page))) => {
+                self.promises.check_page(session, start, acked, &page);
+                self.operator.queries_answered += 1;
+                if let Some(read) =
+                    self.operator.audited.get_mut(&session).filter(|read| start == Start::From(**read))
+                {
+                    *read += page.reports.len() as u64;
+                }
+            }
+            (Purpose::Command(number), Ok(Answer::WaitingFor(logs))) if logs.is_empty() => {
+                if let Some(command) = self.operator.commands.remove(&number) {
+                    self.succeeded(command);
+                }
+            }
+            (Purpose::Command(number), Err(Refusal::TooManyRekeys)) => drop(self.operator.commands.remove(&number)),
+            (Purpose::Status, Ok(Answer::Status(status))) => self.operator.status = Some(status),
+            // A server with an old directory may refuse what the next one will do.
+            _ => {}
+        }
+    }
+
+    fn succeeded(&mut self, Command { request, issued, .. }: Command) {
+        let now = self.agenda.now;
+        self.trace(format_args!("done: {request:?}"));
+        match request {
+            Request::Rekey { .. } | Request::FreshRekey { .. } => self.promises.rekeyed(issued, now),
+            Request::Revoke { session } => self.promises.revoked(session, now),
+            Request::Drain { id } => self.inflict(Fault::Remove(id)),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Holds everything that leaves a server to the brief's promises, the moment that it leaves.
+//!
+//! No vehicle's storage is rolled back here, so a session's n-th report is known in advance.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    time::Duration,
+};
+
+use directory::{ServerId, SiteId};
+use server::{Page, Start};
+use wire::{AckNonce, Datagram, Header, Outcome, Position, Secret, SessionId};
+
+const OLD_KEY_LIMIT: Duration = Duration::from_secs(10);
+
+pub(crate) fn report(session: SessionId, seq: u64) -> Vec<u8> {
+    let length = if seq % 37 == 5 { 1024 } else { 1 + (seq * 29 % 120) as usize };
+    (session.0 ^ seq.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+        .to_le_bytes()
+        .into_iter()
+        .cycle()
+        .take(length)
+        .collect()
+}
+
+/// A datagram as a vehicle sent it.
+pub(crate) struct Captured {
+    pub vehicle: usize,
+    pub session: SessionId,
+    pub bytes: Vec<u8>,
+    /// With the key that opens its acks. `None` for a hello.
+    pub packet: Option<(Header, Secret)>,
+}
+
+struct Delivery {
+    datagram: usize,
+    at: Duration,
+    replayed: bool,
+    answered: bool,
+}
+
+#[derive(Default)]
+struct Session {
+    /// How many reports some server has acknowledged.
+    acked: u64,
+    /// The positions that it must go through, after the first.
+    positions: Vec<Position>,
+    saved_now: BTreeSet<u64>,
+    /// In order of first use.
+    keys: Vec<Key>,
+    revoked_at: Option<Duration>,
+}
+
+struct Key {
+    ack_key: Secret,
+    first_used: Duration,
+    replaced_at: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Promises {
+    pub rekey_period: Duration,
+    pub captured: Vec<Captured>,
+    deliveries: Vec<Delivery>,
+    sessions: BTreeMap<SessionId, Session>,
+    nonces: HashSet<AckNonce>,
+    /// Every disk that each report has ever been durable on.
+    synced: HashMap<(SessionId, u64), BTreeMap<ServerId, SiteId>>,
+    pub hellos: u64,
+}
+
+impl Promises {
+    pub fn sent(&mut self, captured: Captured, now: Duration) -> usize {
+        let keys = &mut self.sessions.entry(captured.session).or_default().keys;
+        match &captured.packet {
+            Some((_, ack_key)) if keys.iter().rev().all(|key| key.ack_key != *ack_key) => {
+                keys.push(Key {
+                    ack_key: ack_key.clone(),
+                    first_used: now,
+                    replaced_at: now + self.rekey_period,
+                });
+            }
+            Some(_) => {}
+            None => self.hellos += 1,
+        }
+        self.captured.push(captured);
+        self.captured.len() - 1
+    }
+
+    pub fn delivered(&mut self, datagram: usize, replayed: bool, at: Duration) -> (usize, &Captured) {
+        self.deliveries.push(Delivery { datagram, at, replayed, answered: false });
+        (self.deliveries.len() - 1, &self.captured[datagram])
+    }
+
+    pub fn synced(&mut self, server: ServerId, site: SiteId, session: SessionId, seq: u64, payload: &[u8]) {
+        assert!(
+            payload == report(session, seq),
+            "server {server} logged wrong bytes as report {seq} of {session}"
+        );
+        self.synced.entry((session, seq)).or_default().insert(server, site);
+    }
+
+    /// Returns the vehicle that the reply goes to, unless it goes to an attacker.
+    pub fn replied(&mut self, delivery: usize, reply: &[u8], now: Duration) -> Option<usize> {
+        let delivery = &mut self.deliveries[delivery];
+        let Captured { vehicle, session: id, bytes, packet } = &self.captured[delivery.datagram];
+        assert!(reply.len() <= bytes.len() && !delivery.answered, "a sender got back more than it sent");
+        delivery.answered = true;
+
+        if let (Ok(Datagram::Ack(sealed)), Some((header, ack_key))) = (Datagram::parse(reply), packet) {
+            assert!(self.nonces.insert(sealed.nonce), "{:?} was used twice", sealed.nonce);
+            let ack = sealed.open(ack_key).expect("every server derives the same key");
+            assert_eq!(ack.packet_number, header.packet_number, "an ack answers another packet");
+            let session = self.sessions.get_mut(id).expect("it sent the packet");
+
+            if let Some(position) = ack.outcome.position() {
+                assert_eq!(position, session.position(*id, position.next), "session {id} holds other bytes");
+                for seq in session.acked..position.next {
+                    let copies = self.synced.get(&(*id, seq)).cloned().unwrap_or_default();
+                    assert!(
+                        is_saved(&copies),
+                        "report {seq} of {id} was acknowledged while only on {copies:?}"
+                    );
+                }
+                session.acked = session.acked.max(position.next);
+                session.acked_under(
+                    ack_key,
+                    delivery.at,
+                    now,
+                    format_args!("session {id}, epoch {}", header.epoch),
+                );
+            }
+            if let Outcome::Saved { saved_now, .. } = ack.outcome {
+                for seq in saved_now.range() {
+                    assert!(session.saved_now.insert(seq), "report {seq} of {id} was accepted twice");
+                }
+            }
+        }
+        (!delivery.replayed).then_some(*vehicle)
+    }
+
+    pub fn rekeyed(&mut self, issued: Duration, succeeded: Duration) {
+        let keys = self.sessions.values_mut().flat_map(|session| &mut session.keys);
+        keys.filter(|key| key.first_used < issued)
+            .for_each(|key| key.replaced_at = key.replaced_at.min(succeeded));
+    }
+
+    pub fn revoked(&mut self, session: SessionId, now: Duration) {
+        self.sessions.entry(session).or_default().revoked_at.get_or_insert(now);
+    }
+
+    pub fn acked(&self, session: SessionId) -> u64 {
+        self.sessions.get(&session).map_or(0, |session| session.acked)
+    }
+
+    /// How many reports some datagram has said were saved now.
+    pub fn acceptances(&self, session: SessionId) -> usize {
+        self.sessions.get(&session).map_or(0, |session| session.saved_now.len())
+    }
+
+    /// `acked` is how many of the session's reports had been acknowledged when the query began.
+    pub fn check_page(&self, session: SessionId, start: Start, acked: u64, page: &Page) {
+        assert!(
+            page.end >= acked,
+            "a query saw {} reports of {session} after {acked} were acknowledged",
+            page.end
+        );
+        let from = match start {
+            Start::From(seq) => seq,
+            Start::Last(count) => page.end.saturating_sub(count),
+        };
+        assert!(!page.reports.is_empty() || from >= page.end, "a query of {session} returned nothing");
+        for (seq, found) in (from..).zip(&page.reports) {
+            assert!(
+                found.seq == seq && found.payload == report(session, seq),
+                "a query of {session} is wrong at {seq}"
+            );
+        }
+    }
+}
+
+pub(crate) fn is_saved(copies: &BTreeMap<ServerId, SiteId>) -> bool {
+    copies.len() >= 3 && BTreeSet::from_iter(copies.values()).len() >= 2
+}
+
+impl Session {
+    fn position(&mut self, id: SessionId, next: u64) -> Position {
+        while (self.positions.len() as u64) < next {
+            let last = self.positions.last().copied().unwrap_or_default();
+            self.positions.push(last.after(&report(id, last.next)));
+        }
+        next.checked_sub(1).map_or_else(Position::default, |last| self.positions[last as usize])
+    }
+
+    fn acked_under(
+        &mut self,
+        ack_key: &Secret,
+        arrived: Duration,
+        now: Duration,
+        who: std::fmt::Arguments<'_>,
+    ) {
+        let nth =
+            self.keys.iter().rposition(|key| key.ack_key == *ack_key).expect("it was sent under this key");
+        let ended = self.keys[nth].replaced_at.min(self.revoked_at.unwrap_or(Duration::MAX));
+        assert!(
+            arrived <= ended + OLD_KEY_LIMIT,
+            "{who}: a key that ended at {ended:?} was accepted at {arrived:?}"
+        );
+        self.keys[..nth].iter_mut().for_each(|older| older.replaced_at = older.replaced_at.min(now));
+    }
+}

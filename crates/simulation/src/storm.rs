@@ -1,0 +1,319 @@
+//! One run from one seed: a random group, two spells of overlapping faults, and healing after each.
+//!
+//! The faults stay within what the promises assume: at most two disks lost before the group is whole
+//! again, and always five members, counting two a site.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    panic,
+    time::Duration,
+};
+
+use directory::{ServerId, SiteId};
+use rand::{
+    Rng, SeedableRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::{Fault, OnDisk, Shape, Trace, World, agenda::ms};
+
+const SPELLS: usize = 2;
+const SPELL: Duration = Duration::from_secs(25);
+const LOST_DISKS_A_SPELL: usize = 2;
+/// From the end of the last fault.
+const ACKED_WITHIN: Duration = Duration::from_secs(15);
+const WHOLE_WITHIN: Duration = Duration::from_secs(90);
+
+/// Evidence that a run did something.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub faults: u64,
+    pub reports: u64,
+    pub queries: u64,
+    pub frames: u64,
+    pub slowest_recovery: Duration,
+}
+
+/// Runs many seeds side by side. Returns the sum of those that passed, and those that did not.
+pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>) {
+    let runs: Vec<_> =
+        seeds.into_par_iter().map(|seed| (seed, panic::catch_unwind(|| storm(seed, trace)))).collect();
+    let (mut total, mut failures) = (Tally::default(), BTreeMap::new());
+    for (seed, run) in runs {
+        match run {
+            Ok(tally) => {
+                total.faults += tally.faults;
+                total.reports += tally.reports;
+                total.queries += tally.queries;
+                total.frames += tally.frames;
+                total.slowest_recovery = total.slowest_recovery.max(tally.slowest_recovery);
+            }
+            Err(panic) => {
+                let message =
+                    panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+                failures.insert(seed, message.unwrap_or("it panicked").to_owned());
+            }
+        }
+    }
+    (total, failures)
+}
+
+/// # Panics
+/// If a promise is broken, or the group does not heal.
+pub fn storm(seed: u64, trace: Trace) -> Tally {
+    let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+    let shape = random_shape(&mut rng, trace);
+    let mut world = World::new(seed, shape.clone());
+    world.trace(format_args!("{shape:?}"));
+    world.is_reporting = true;
+    world.run_until_whole(WHOLE_WITHIN);
+
+    let mut tally = Tally::default();
+    for _ in 0..SPELLS {
+        // Each spell has its own few favourite faults, so that rare combinations come up.
+        let kinds: Vec<_> =
+            (0..rng.random_range(2..10)).map(|_| *KINDS.choose(&mut rng).expect("some")).collect();
+        let (longest_gap_ms, ends) =
+            (*[500, 2000, 6000].choose(&mut rng).expect("some"), world.now() + SPELL);
+        let mut spell = Spell::new(&mut world, &mut rng);
+        while spell.world.now() < ends {
+            let kind = *kinds.choose(&mut spell.rng).expect("some");
+            kind(&mut spell);
+            spell.attack();
+            tally.faults += 1;
+            let gap = spell.up_to(longest_gap_ms);
+            spell.world.run_for(gap);
+        }
+        let rest = spell.calm_at.saturating_sub(spell.world.now());
+        world.run_for(rest);
+        world.trace(format_args!("calm"));
+        tally.slowest_recovery = tally.slowest_recovery.max(world.run_until_acked(ACKED_WITHIN));
+        world.run_until_whole(WHOLE_WITHIN);
+        world.audit();
+    }
+    let reports = world.fleet.iter().map(|van| world.promises.acked(van.vehicle.session())).sum();
+    Tally { reports, queries: world.operator.queries_answered, frames: world.network.frames_sent, ..tally }
+}
+
+fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
+    fn pick<T: Copy>(rng: &mut ChaCha8Rng, choices: &[T]) -> T {
+        *choices.choose(rng).expect("there are choices")
+    }
+    let sites: [&[u16]; 6] = [&[2, 2, 1], &[2, 2, 2], &[1; 5], &[1; 7], &[3, 1, 2, 1], &[2; 5]];
+    Shape {
+        servers_in_sites: pick(rng, &sites).to_vec(),
+        vehicles: rng.random_range(4..=12),
+        rekey_period: Duration::from_secs(pick(rng, &[5, 12, 30, 3600])),
+        cut_bytes: pick(rng, &[16 << 10, 64 << 10, 32 << 20]),
+        replace_after: Duration::from_secs(pick(rng, &[6, 60])),
+        turn: ms(pick(rng, &[1, 2, 10])),
+        longest_sync_ms: pick(rng, &[1, 5, 60]),
+        delay_a_site: ms(pick(rng, &[0, 3, 12])),
+        frame_mishaps: pick(rng, &[0.0, 0.0, 0.001, 0.02]),
+        datagram_mishaps: pick(rng, &[0.0, 0.01, 0.1]),
+        route_churn: pick(rng, &[0.0, 0.05, 1.0]),
+        trace,
+    }
+}
+
+struct Spell<'a> {
+    world: &'a mut World,
+    rng: &'a mut ChaCha8Rng,
+    disks_to_lose: usize,
+    /// Each server that is stopped or paused, and until when.
+    down_until: BTreeMap<ServerId, Duration>,
+    leaving: BTreeSet<ServerId>,
+    has_rekeyed_afresh: bool,
+    calm_at: Duration,
+}
+
+type Kind = fn(&mut Spell<'_>);
+
+const KINDS: &[Kind] = &[
+    |spell| spell.restart(1..2, OnDisk::Kept),
+    |spell| spell.restart(2..5, OnDisk::Kept),
+    |spell| spell.restart(99..100, OnDisk::Kept),
+    |spell| spell.restart(1..3, OnDisk::Empty),
+    |spell| spell.restart(1..4, OnDisk::Backup),
+    |spell| spell.restart(99..100, OnDisk::Backup),
+    |spell| spell.back_up(),
+    |spell| spell.pause(),
+    |spell| spell.partition(),
+    |spell| spell.partition(),
+    |spell| spell.slow_disks(),
+    |spell| spell.step_clocks(),
+    |spell| spell.add(),
+    |spell| spell.lose_server(),
+    |spell| spell.retire(),
+    |spell| spell.world.inflict(Fault::Rekey),
+    |spell| spell.rekey_afresh(),
+    |spell| spell.trouble_a_vehicle(),
+];
+
+impl<'a> Spell<'a> {
+    fn new(world: &'a mut World, rng: &'a mut ChaCha8Rng) -> Self {
+        let (down_until, leaving, calm_at) = Default::default();
+        Self {
+            world,
+            rng,
+            disks_to_lose: LOST_DISKS_A_SPELL,
+            down_until,
+            leaving,
+            has_rekeyed_afresh: false,
+            calm_at,
+        }
+    }
+
+    /// Short spans are as likely as long ones on a log scale, since races live in the short ones.
+    fn up_to(&mut self, most_ms: u64) -> Duration {
+        ms((most_ms as f64).powf(self.rng.random_range(0.4..1.0)) as u64)
+    }
+
+    fn later(&mut self, delay: Duration, fault: Fault) {
+        self.calm_at = self.calm_at.max(self.world.now() + delay);
+        self.world.inflict_after(delay, fault);
+    }
+
+    /// Servers that are neither stopped nor paused.
+    fn some_up(&mut self, count: Range<usize>) -> Vec<ServerId> {
+        let (count, now) = (self.rng.random_range(count), self.world.now());
+        let up = self
+            .world
+            .servers()
+            .into_iter()
+            .filter(|id| self.down_until.get(id).is_none_or(|until| *until < now));
+        up.choose_multiple(self.rng, count)
+    }
+
+    fn lose_disk(&mut self) -> bool {
+        self.disks_to_lose.checked_sub(1).map(|left| self.disks_to_lose = left).is_some()
+    }
+
+    fn restart(&mut self, count: Range<usize>, on: OnDisk) {
+        let shared = self.rng.random_bool(0.5).then(|| self.up_to(15_000));
+        for id in self.some_up(count) {
+            let stops: [fn(_) -> _; 4] = [Fault::Kill, Fault::CutPower, Fault::CutPower, Fault::Terminate];
+            self.world.inflict(stops.choose(self.rng).expect("some")(id));
+            let on = if on != OnDisk::Kept && self.lose_disk() { on } else { OnDisk::Kept };
+            let down = shared.unwrap_or_else(|| self.up_to(15_000));
+            self.down_until.insert(id, self.world.now() + down);
+            self.later(down, Fault::Restart(id, on));
+        }
+    }
+
+    fn back_up(&mut self) {
+        self.some_up(99..100).into_iter().for_each(|id| self.world.inflict(Fault::BackUp(id)));
+    }
+
+    fn pause(&mut self) {
+        for id in self.some_up(1..4) {
+            let lasts = self.up_to(20_000);
+            self.world.inflict(Fault::Pause(id));
+            self.down_until.insert(id, self.world.now() + lasts);
+            self.later(lasts, Fault::Resume(id));
+        }
+    }
+
+    fn partition(&mut self) {
+        let (from, mut to) = (self.some_up(1..4), self.world.servers());
+        let is_partial = self.rng.random_bool(0.3);
+        to.retain(|id| !from.contains(id) && (!is_partial || self.rng.random()));
+        let (lasts, one_way, stalls) = (self.up_to(25_000), self.rng.random_bool(0.3), self.rng.random());
+        let (from, to) = if self.rng.random() { (from, to) } else { (to, from) };
+        self.world.inflict(Fault::Partition { from, to, lasts, one_way, stalls });
+        self.later(lasts, Fault::Heal);
+    }
+
+    fn slow_disks(&mut self) {
+        let (delay, lasts) = (self.up_to(2000), self.up_to(15_000));
+        for id in self.some_up(1..5) {
+            self.world.inflict(Fault::SlowDisk(id, delay));
+            self.later(lasts, Fault::SlowDisk(id, Duration::ZERO));
+        }
+    }
+
+    /// Sometimes on most servers, and it is never undone.
+    fn step_clocks(&mut self) {
+        let offset_s = *[-90_000, -3600, -20, -4, 0, 4, 20, 3600, 200_000].choose(self.rng).expect("some");
+        self.some_up(1..10).into_iter().for_each(|id| self.world.inflict(Fault::WallClock(id, offset_s)));
+    }
+
+    fn add(&mut self) {
+        if self.world.servers().len() < 12 {
+            let site = self.rng.random_range(1..=self.world.shape.servers_in_sites.len() as u16 + 1);
+            self.world.inflict(Fault::Add(SiteId(site)));
+        }
+    }
+
+    /// A server that the group can do without.
+    fn spare(&mut self) -> Option<ServerId> {
+        let id = self.some_up(1..2).pop()?;
+        if self.leaving.contains(&id) || self.world.operator.is_adding(id) {
+            return None;
+        }
+        let mut in_site = BTreeMap::<_, usize>::new();
+        for other in
+            self.world.servers().into_iter().filter(|other| *other != id && !self.leaving.contains(other))
+        {
+            *in_site.entry(self.world.machines[&other].site).or_default() += 1;
+        }
+        if in_site.values().map(|&servers| servers.min(2)).sum::<usize>() < 5 {
+            self.add();
+            return None;
+        }
+        Some(id)
+    }
+
+    /// Dead for good, or stolen and still running.
+    fn lose_server(&mut self) {
+        if let Some(id) = self.spare().filter(|_| self.lose_disk()) {
+            self.leaving.insert(id);
+            self.down_until.insert(id, Duration::MAX);
+            if self.rng.random_bool(0.7) {
+                self.world.inflict(Fault::CutPower(id));
+            }
+            let noticed = self.up_to(10_000);
+            self.later(noticed, Fault::Remove(id));
+        }
+    }
+
+    fn retire(&mut self) {
+        if let Some(id) = self.spare() {
+            self.leaving.insert(id);
+            self.world.inflict(Fault::Retire(id));
+        }
+    }
+
+    /// One at a time, since each needs a key signed for the series after the last.
+    fn rekey_afresh(&mut self) {
+        if !std::mem::replace(&mut self.has_rekeyed_afresh, true) {
+            self.world.inflict(Fault::FreshRekey);
+        }
+    }
+
+    fn trouble_a_vehicle(&mut self) {
+        let index = self.rng.random_range(0..self.world.fleet.len());
+        match self.rng.random_range(0..20) {
+            0 => self.world.inflict(Fault::Revoke(index)),
+            1..8 => self.world.inflict(Fault::Reboot(index)),
+            8..12 => self.world.inflict(Fault::Flap),
+            _ => {
+                let (lasts, backlog) = (self.up_to(30_000), self.rng.random_range(0..100));
+                self.world.inflict(Fault::Offline(index, lasts));
+                self.later(lasts, Fault::Backlog(index, backlog));
+            }
+        }
+    }
+
+    /// Replays race their originals, and come back about when their keys should have died.
+    fn attack(&mut self) {
+        for most_back in [2.0_f64, 3000.0] {
+            let back = most_back.powf(self.rng.random()) as usize - 1;
+            let delay = ms(self.rng.random_range(0..20_000));
+            self.world.inflict_after(delay, Fault::Spray(back));
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! A group and its fleet, moved on one event at a time.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
+
+use context::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
+use directory::{Addresses, Directory, Layout, Member, ServerId, Site, SiteId};
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use server::{Counters, Dropped, Start};
+use vehicle::{MemoryOutbox, Outbox, Vehicle};
+use wire::{RootKey, Secret, SessionId};
+
+use crate::{
+    agenda::{Agenda, Event, ms},
+    fleet::Van,
+    machine::{Input, Machine},
+    network::Network,
+    operator::Operator,
+    promises::{Promises, is_saved, report},
+};
+
+/// The true time at which every world begins.
+pub(crate) const FOUNDED: Duration = Duration::from_secs(1_800_000_000);
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub servers_in_sites: Vec<u16>,
+    pub vehicles: usize,
+    pub rekey_period: Duration,
+    pub cut_bytes: usize,
+    pub replace_after: Duration,
+    pub turn: Duration,
+    pub longest_sync_ms: u64,
+    /// One way, between neighbouring sites.
+    pub delay_a_site: Duration,
+    /// The chances that a frame or a datagram is lost, doubled or very late.
+    pub frame_mishaps: f64,
+    pub datagram_mishaps: f64,
+    /// The chance that a vehicle's route moves before each datagram.
+    pub route_churn: f64,
+    pub trace: Trace,
+}
+
+/// What to print as it happens.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Trace {
+    /// Print each fault and command.
+    #[arg(long = "trace")]
+    pub on: bool,
+    /// Also print all that this vehicle sends and gets. Its number ends its session id.
+    #[arg(long, requires = "on")]
+    pub vehicle: Option<usize>,
+}
+
+impl Shape {
+    /// A group to which nothing happens by itself.
+    pub fn calm(sites: usize, servers_a_site: u16, vehicles: usize) -> Self {
+        Self {
+            servers_in_sites: vec![servers_a_site; sites],
+            vehicles,
+            rekey_period: Duration::from_secs(3600),
+            cut_bytes: Directory::USUAL_CUT_BYTES,
+            replace_after: Duration::from_secs(60),
+            turn: ms(2),
+            longest_sync_ms: 3,
+            delay_a_site: ms(3),
+            frame_mishaps: 0.0,
+            datagram_mishaps: 0.0,
+            route_churn: 0.0,
+            trace: Trace::default(),
+        }
+    }
+}
+
+pub struct World {
+    pub(crate) shape: Shape,
+    pub(crate) rng: ChaCha8Rng,
+    pub(crate) agenda: Agenda,
+    pub(crate) root: RootKey,
+    pub(crate) secret: GroupSecret,
+    pub(crate) founding: Directory,
+    pub(crate) series: u8,
+    pub(crate) machines: BTreeMap<ServerId, Machine>,
+    /// Servers that the operator has begun to remove.
+    pub(crate) gone: BTreeSet<ServerId>,
+    pub(crate) network: Network,
+    pub(crate) fleet: Vec<Van>,
+    pub(crate) revoked: BTreeSet<usize>,
+    /// Whether reports fall due by themselves.
+    pub is_reporting: bool,
+    pub(crate) operator: Operator,
+    pub(crate) promises: Promises,
+}
+
+pub(crate) fn site(id: SiteId) -> Site {
+    Site { name: format!("site-{id}"), location: [id.0.into(), 0.0] }
+}
+
+pub(crate) fn member(id: ServerId, site: SiteId) -> Member {
+    let addresses = Addresses { vehicles: String::new(), peers: String::new(), api: String::new() };
+    Member { name: format!("server-{id}"), site, addresses, draining: false }
+}
+
+impl World {
+    pub fn new(seed: u64, shape: Shape) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (root, secret) = (RootKey::from_seed(&rng.random()), GroupSecret::random(&mut rng));
+        let sites = (1..).map(SiteId).zip(&shape.servers_in_sites);
+        let homes = sites.clone().flat_map(|(site, &servers)| (0..servers).map(move |_| site));
+        let machines: BTreeMap<_, _> = (1..).map(ServerId).zip(homes.map(Machine::new)).collect();
+        let members = machines.iter().map(|(&id, machine)| (id, member(id, machine.site))).collect();
+        let layout =
+            Layout::found(sites.map(|(id, _)| (id, site(id))).collect(), members).expect("it is big enough");
+
+        let schedule =
+            Schedule { founded: GroupTime(0) + FOUNDED, period_ms: shape.rekey_period.as_millis() as u64 };
+        let seeds = Seeds::new(
+            HandshakeSeed::new(0, &secret, &root, &mut rng),
+            &schedule,
+            schedule.founded,
+            &mut rng,
+        );
+        let enroll = |nth: usize| {
+            let session =
+                SessionId::new(layout.shard_ids().choose(&mut rng).expect("there are shards"), nth as u64);
+            let credentials = root.enroll(session, Secret::random(&mut rng), *seeds.handshake_key());
+            let vehicle = Vehicle::new(credentials, MemoryOutbox::new(usize::MAX));
+            let period = ms([5000, 1000, 100, 1000, 5000, 300, 30_000, 2000][nth % 8]);
+            Van { vehicle, period, due: 0, route: None, offline_until: Duration::ZERO, wakes_at: None }
+        };
+        let fleet = (0..shape.vehicles).map(enroll).collect();
+
+        let (format, cut_bytes) = (Directory::FORMAT, shape.cut_bytes);
+        let mut world = Self {
+            founding: Directory {
+                format,
+                group: seed,
+                root: root.public(),
+                version: 0,
+                layout,
+                schedule,
+                seeds,
+                cut_bytes,
+            },
+            promises: Promises::default(),
+            agenda: Agenda::default(),
+            network: Network::default(),
+            operator: Operator::default(),
+            gone: BTreeSet::new(),
+            revoked: BTreeSet::new(),
+            is_reporting: false,
+            series: 0,
+            shape,
+            rng,
+            root,
+            secret,
+            machines,
+            fleet,
+        };
+        world.promises.rekey_period = world.shape.rekey_period;
+        for id in world.servers() {
+            let late = ms(world.rng.random_range(0..500));
+            world.inflict_after(late, crate::Fault::Restart(id, crate::OnDisk::Kept));
+        }
+        (0..world.fleet.len()).for_each(|index| world.report_due(index));
+        world.operate();
+        world
+    }
+
+    pub fn now(&self) -> Duration {
+        self.agenda.now
+    }
+
+    /// Those that have not been removed.
+    pub fn servers(&self) -> Vec<ServerId> {
+        self.machines.keys().copied().filter(|id| !self.gone.contains(id)).collect()
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let until = self.agenda.now + span;
+        while let Some(event) = self.agenda.next(until) {
+            match event {
+                Event::Frame { from, to, frame } => self.feed(to, Input::Frame(from, frame)),
+                Event::Input { server, life, .. } | Event::Disk { server, life, .. }
+                    if self.machines[&server].life != life => {}
+                Event::Input { server, input, .. } => self.feed(server, input),
+                Event::Disk { server, work, .. } => self.finish_disk_work(server, work),
+                Event::Turn(server) => self.turn(server),
+                Event::ToServer { server, datagram, replayed } => self.deliver(server, datagram, replayed),
+                Event::ToVehicle { vehicle, datagram } => self.on_reply(vehicle, &datagram),
+                Event::ReportDue(vehicle) => self.report_due(vehicle),
+                Event::VehicleWakes(vehicle) => self.wake(vehicle),
+                Event::Operator => self.operate(),
+                Event::Fault(fault) => self.inflict(fault),
+            }
+        }
+    }
+
+    /// Runs until `ailment` finds none, and returns how long that took.
+    pub fn run_until(&mut self, limit: Duration, ailment: impl Fn(&mut Self) -> Option<String>) -> Duration {
+        let began = self.now();
+        while let Some(ailment) = ailment(self) {
+            assert!(self.now() < began + limit, "after {limit:?}, {ailment}");
+            self.run_for(ms(250));
+        }
+        self.now() - began
+    }
+
+    /// Runs until every report that is due now has been acknowledged to its vehicle.
+    pub fn run_until_acked(&mut self, limit: Duration) -> Duration {
+        let due: Vec<_> = self.fleet.iter().map(|van| van.due).collect();
+        self.run_until(limit, |world| {
+            let mut vans =
+                world.fleet.iter().zip(&due).enumerate().filter(|(index, _)| !world.revoked.contains(index));
+            let (_, (van, _)) =
+                vans.find(|(_, (van, due))| van.due - (van.vehicle.outbox().len() as u64) < **due)?;
+            Some(format!(
+                "session {} still holds {} reports",
+                van.vehicle.session(),
+                van.vehicle.outbox().len()
+            ))
+        })
+    }
+
+    /// Runs until every command is done, every server healthy, and every log whole and trusted again.
+    pub fn run_until_whole(&mut self, limit: Duration) -> Duration {
+        self.operator.status = None;
+        self.run_until(limit, |world| {
+            if let Some(command) = world.operator.commands.values().next() {
+                return Some(format!("{command:?} is unfinished"));
+            }
+            if let Some(id) = world.servers().into_iter().find(|id| !world.machines[id].is_healthy()) {
+                return Some(format!(
+                    "server {id} is {:?}",
+                    world.machines[&id].running().map(|it| it.server.health())
+                ));
+            }
+            world.ask_status();
+            let Some(status) = &world.operator.status else { return Some("status has no answer".into()) };
+            status.logs.iter().find_map(|(log, seen)| {
+                let placement = status.layout.placement(*log).expect("it is in the layout");
+                let is_whole = seen.as_ref().is_some_and(|seen| {
+                    let followers =
+                        seen.replica.followers.iter().filter(|it| it.live && it.trusted && it.caught_up);
+                    seen.replica.trusted
+                        && followers.count() == 4
+                        && placement.holders.is_disjoint(&world.gone)
+                });
+                (!is_whole || placement.is_moving()).then(|| format!("{log} is {placement:?}, {seen:?}"))
+            })
+        })
+    }
+
+    /// Reads every session from its start, and looks for every acknowledged report on the disks.
+    pub fn audit(&mut self) {
+        let sessions = self.fleet.iter().map(|van| van.vehicle.session());
+        let acked: BTreeMap<_, _> = sessions.map(|session| (session, self.promises.acked(session))).collect();
+        let mut copies = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (id, machine) in self.machines.iter().filter(|(id, _)| !self.gone.contains(id)) {
+            for (session, seq, payload) in machine.disk.platter.reports() {
+                assert!(
+                    payload == report(session, seq),
+                    "server {id} holds wrong bytes as report {seq} of {session}"
+                );
+                copies.entry((session, seq)).or_default().insert(*id, machine.site);
+            }
+        }
+        for (session, seq) in
+            acked.iter().flat_map(|(&session, &acked)| (0..acked).map(move |seq| (session, seq)))
+        {
+            let copies = copies.remove(&(session, seq)).unwrap_or_default();
+            assert!(is_saved(&copies), "report {seq} of {session} is now only on {copies:?}");
+        }
+
+        self.operator.audited = acked.keys().map(|&session| (session, 0)).collect();
+        self.run_until(Duration::from_secs(60), |world| {
+            let mut unread = world.operator.audited.clone();
+            unread.retain(|session, read| *read < acked[session]);
+            unread.iter().for_each(|(&session, &read)| world.query(session, Start::From(read)));
+            (!unread.is_empty()).then(|| format!("the audit has read only {unread:?}"))
+        });
+        assert_eq!(
+            self.count(|counters| counters.dropped.get(&Dropped::Forged).copied().unwrap_or(0)),
+            0,
+            "keys split"
+        );
+    }
+
+    /// Adds up a counter over the processes now alive.
+    pub fn count(&self, counter: impl Fn(&Counters) -> u64) -> u64 {
+        self.machines
+            .values()
+            .flat_map(|machine| &machine.process)
+            .map(|process| counter(process.server.counters()))
+            .sum()
+    }
+
+    pub fn hellos_sent(&self) -> u64 {
+        self.promises.hellos
+    }
+
+    /// How many of a vehicle's reports some datagram has said were saved now.
+    pub fn acceptances(&self, vehicle: usize) -> usize {
+        self.promises.acceptances(self.fleet[vehicle].vehicle.session())
+    }
+
+    pub fn route_of(&self, vehicle: usize) -> Option<ServerId> {
+        self.fleet[vehicle].route
+    }
+
+    pub(crate) fn trace(&self, what: fmt::Arguments<'_>) {
+        if self.shape.trace.on {
+            println!("{:9.3} {what}", self.now().as_secs_f64());
+        }
+    }
+}
