@@ -17,6 +17,9 @@ use crate::{
     promises::{Captured, report},
 };
 
+/// How late routes learn that a server has gone.
+const CONVERGE: Duration = Duration::from_secs(1);
+
 pub(crate) struct Van {
     pub vehicle: Vehicle<MemoryOutbox>,
     pub period: Duration,
@@ -95,18 +98,15 @@ impl World {
         }
     }
 
-    /// A route leaves a dead or unhealthy server only after a packet or two has gone there.
+    /// Routes lead to servers that were healthy a moment ago or, if none was, to any that is up.
     fn route(&mut self, index: usize) -> Option<ServerId> {
-        let route = &mut self.fleet[index].route;
-        let chance_of_moving = match route {
-            Some(server) if self.machines[server].is_healthy() => self.shape.route_churn,
-            Some(_) => 0.5,
-            None => 1.0,
-        };
-        if self.rng.random_bool(chance_of_moving) {
-            let healthy =
-                self.machines.iter().filter(|(_, machine)| machine.is_healthy()).choose(&mut self.rng);
-            *route = healthy.or_else(|| self.machines.iter().choose(&mut self.rng)).map(|(id, _)| *id);
+        let (route, now) = (&mut self.fleet[index].route, self.agenda.now);
+        let is_announced = |id: &ServerId| self.machines[id].healthy_at.is_some_and(|at| now < at + CONVERGE);
+        if !route.as_ref().is_some_and(is_announced) || self.rng.random_bool(self.shape.route_churn) {
+            let servers = || self.machines.keys().copied();
+            let up = servers().filter(|id| self.machines[id].running().is_some());
+            *route =
+                servers().filter(is_announced).choose(&mut self.rng).or_else(|| up.choose(&mut self.rng));
         }
         *route
     }

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! cargo run --profile simulation -p wrenfield-simulation -- --seeds 10000
-//! cargo run --profile simulation -p wrenfield-simulation -- --first 4711 --seeds 1 --trace
+//! cargo run --profile simulation -p wrenfield-simulation -- --first 4711 --seeds 1 --trace --vehicle 2
 //! ```
 
 mod agenda;

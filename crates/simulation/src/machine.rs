@@ -34,6 +34,7 @@ pub(crate) struct Machine {
     /// Added to every sync.
     pub disk_delay: Duration,
     pub wall_offset_s: i64,
+    pub healthy_at: Option<Duration>,
 }
 
 pub(crate) struct Process {
@@ -53,7 +54,16 @@ pub(crate) struct Process {
 impl Machine {
     pub fn new(site: SiteId) -> Self {
         let (disk, backup) = Default::default();
-        Self { site, process: None, life: 0, disk, backup, disk_delay: Duration::ZERO, wall_offset_s: 0 }
+        Self {
+            site,
+            process: None,
+            life: 0,
+            disk,
+            backup,
+            disk_delay: Duration::ZERO,
+            wall_offset_s: 0,
+            healthy_at: None,
+        }
     }
 
     /// Its process, unless that is stopped or paused.
@@ -155,6 +165,9 @@ impl World {
         for handshake in out.handshakes {
             self.agenda
                 .after(ms(1), Event::Input { server: id, life, input: Input::Handshake(handshake.work()) });
+        }
+        if self.machines[&id].is_healthy() {
+            self.machine(id).healthy_at = Some(now);
         }
         if has_stopped {
             self.machine(id).kill();

@@ -43,7 +43,9 @@ enum Purpose {
 
 impl Operator {
     pub fn is_adding(&self, server: ServerId) -> bool {
-        self.commands.values().any(|command| matches!(command.request, Request::Add { id, .. } if id == server))
+        self.commands
+            .values()
+            .any(|command| matches!(command.request, Request::Add { id, .. } if id == server))
     }
 }
 
@@ -113,7 +115,9 @@ impl World {
                     self.succeeded(command);
                 }
             }
-            (Purpose::Command(number), Err(Refusal::TooManyRekeys)) => drop(self.operator.commands.remove(&number)),
+            (Purpose::Command(number), Err(Refusal::TooManyRekeys)) => {
+                drop(self.operator.commands.remove(&number))
+            }
             (Purpose::Status, Ok(Answer::Status(status))) => self.operator.status = Some(status),
             // A server with an old directory may refuse what the next one will do.
             _ => {}

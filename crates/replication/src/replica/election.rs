@@ -27,6 +27,13 @@ const FOUNDING_TICKS: usize = 2;
 /// Terms that elect nobody stretch the timeout up to this factor, which outlasts a 2 s sync.
 const MAX_PATIENCE: usize = 4;
 
+/// How long a pre-vote, asked for or granted, keeps a replica from weaker claims and from its own.
+/// It outlasts a round trip, and leaves most of each timeout free in case that claim cannot win.
+const BACKING_TICKS: usize = 3;
+
+/// A candidate's last entry's term and index, with its id to break ties. Greater is stronger.
+type Standing = (u64, u64, Reverse<ServerId>);
+
 /// A vote for no server, which stops `raft` from granting another in that term.
 ///
 /// We cast it in any term where we may have voted for a process that has since died. A candidate
@@ -40,13 +47,15 @@ pub(super) struct Election {
     terms_without_leader: usize,
     /// Who has granted our current request, and whether they were trusted.
     grants: BTreeMap<ServerId, bool>,
+    /// The strongest claim that we have lately made or heard, and the ticks that it has left.
+    backing: Option<(Standing, usize)>,
 }
 
 impl Election {
     pub fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let timeout_ticks = rng.random_range(TIMEOUT_TICKS);
-        Self { rng, timeout_ticks, term: 0, terms_without_leader: 0, grants: BTreeMap::new() }
+        Self { rng, timeout_ticks, term: 0, terms_without_leader: 0, grants: BTreeMap::new(), backing: None }
     }
 
     /// Says whether `term` is new.
@@ -78,13 +87,20 @@ impl Replica {
             self.election.terms_without_leader = 0;
         }
         self.raft.election_elapsed += 1;
-        if self.raft.election_elapsed >= self.timeout_ticks() && self.may_campaign() {
+        let backing = &mut self.election.backing;
+        *backing = backing.and_then(|(standing, ticks)| Some((standing, ticks.checked_sub(1)?)));
+        if backing.is_none() && self.raft.election_elapsed >= self.timeout_ticks() && self.may_campaign() {
             self.raft.election_elapsed = 0;
+            self.election.backing = Some((self.standing(), BACKING_TICKS));
             self.election.start_over();
             let hup = RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() };
             self.raft.step(hup).expect("raft refuses only proposals");
             self.collect();
         }
+    }
+
+    fn standing(&self) -> Standing {
+        (self.raft.raft_log.last_term(), self.log().last(), Reverse(self.setup.me))
     }
 
     fn timeout_ticks(&self) -> usize {
@@ -117,11 +133,16 @@ impl Replica {
         if last.index == 0 && !self.setup.may_found {
             return;
         }
-        // Two replicas that time out together would both pass the pre-vote, and then split the
-        // four votes that a dead leader leaves. So the one with the weaker claim gives way.
-        if ballot == Ballot::PreVote && self.raft.state == StateRole::PreCandidate {
-            let ours = (self.raft.raft_log.last_term(), self.log().last(), Reverse(self.setup.me));
-            if header.term > self.raft.term && (last.term, last.index, Reverse(from)) > ours {
+        // Two replicas that time out together would both pass the pre-vote, and then split the real
+        // one. After a blackout, when it takes all five, any second candidate spoils the term.
+        let (theirs, ours) = ((last.term, last.index, Reverse(from)), self.standing());
+        let is_up_to_date = (last.term, last.index) >= (ours.0, ours.1);
+        if ballot == Ballot::PreVote && header.term > self.raft.term && is_up_to_date {
+            if self.election.backing.is_some_and(|(backed, _)| backed > theirs) {
+                return;
+            }
+            self.election.backing = Some((theirs, BACKING_TICKS));
+            if self.raft.state == StateRole::PreCandidate {
                 self.stand_down();
             }
         }
