@@ -326,10 +326,10 @@ impl Server {
             local.leaders.answered(log, leader, from, local.now);
         }
         match (told, log) {
-            (Told::Verdicts { epoch, verdicts }, _) => {
+            (Told::Verdicts { offer, verdicts }, _) => {
                 verdicts
                     .into_iter()
-                    .for_each(|(id, verdict)| self.receiver.on_verdict(id, verdict, epoch, local, out));
+                    .for_each(|(id, verdict)| self.receiver.on_verdict(id, verdict, offer, local, out));
             }
             (Told::Reply { id, reply: Reply::Nonces { grant } }, LogId::Shard(shard)) => {
                 self.receiver.nonces.granted(id, NonceRange { shard, grant });

@@ -7,7 +7,7 @@ use std::{
 };
 
 use context::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
-use directory::{Addresses, Directory, Layout, Member, ServerId, Site, SiteId};
+use directory::{Addresses, Directory, Layout, LogId, Member, ServerId, Site, SiteId};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use server::{Counters, Dropped, Start};
@@ -310,6 +310,26 @@ impl World {
 
     pub fn route_of(&self, vehicle: usize) -> Option<ServerId> {
         self.fleet[vehicle].route
+    }
+
+    pub fn is_healthy(&self, server: ServerId) -> bool {
+        self.machines[&server].is_healthy()
+    }
+
+    /// As the latest directory on any server has it.
+    pub fn holders(&self, log: LogId) -> Vec<ServerId> {
+        let processes = self.machines.values().flat_map(|machine| &machine.process);
+        let latest =
+            processes.map(|process| process.server.directory()).max_by_key(|directory| directory.version);
+        latest
+            .and_then(|latest| latest.layout.placement(log))
+            .into_iter()
+            .flat_map(|it| it.holders.clone())
+            .collect()
+    }
+
+    pub fn shard_servers(&self, vehicle: usize) -> Vec<ServerId> {
+        self.holders(LogId::Shard(self.fleet[vehicle].vehicle.session().shard()))
     }
 
     pub(crate) fn trace(&self, what: fmt::Arguments<'_>) {

@@ -10,9 +10,12 @@ use bytes::Bytes;
 use context::HandshakeSeed;
 use directory::{Directory, LogId, Member, ServerId, Site};
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, SessionId, ShardId};
+use wire::{SessionId, ShardId};
 
-use crate::{Answer, LogStatus, Refusal, ServerStatus, Start, shard::Verdict};
+use crate::{
+    Answer, LogStatus, Refusal, ServerStatus, Start,
+    shard::{Offer, Verdict},
+};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -76,15 +79,8 @@ pub(crate) struct Tell {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Told {
-    /// `epoch` is the one that the shard's sessions should be on.
-    Verdicts {
-        epoch: Epoch,
-        verdicts: Vec<(u64, Verdict)>,
-    },
-    Reply {
-        id: u64,
-        reply: Reply,
-    },
+    Verdicts { offer: Offer, verdicts: Vec<(u64, Verdict)> },
+    Reply { id: u64, reply: Reply },
 }
 
 /// Any call may arrive twice, or not at all.
@@ -152,7 +148,7 @@ pub(crate) enum Reply {
 impl Told {
     /// Asks the vehicles behind these forwarded packets to try again shortly.
     pub fn no_leader(ids: impl Iterator<Item = u64>) -> Self {
-        Self::Verdicts { epoch: Epoch::default(), verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect() }
+        Self::Verdicts { offer: Offer::default(), verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect() }
     }
 
     /// How many questions it answers.

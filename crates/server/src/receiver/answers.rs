@@ -4,12 +4,16 @@ use context::{AckSealer, Keyring};
 use wire::{Ack, Epoch, Generation, Grant, Greeted, Outcome, Reply, SessionId, Span, Welcome};
 
 use super::pending::ToAnswer;
-use crate::{Dropped, local::Local, shard::Verdict};
+use crate::{
+    Dropped,
+    local::Local,
+    shard::{Offer, Verdict},
+};
 
-/// `current` is the epoch that the shard was on. `None` if this server cannot seal.
+/// `None` if this server cannot seal.
 pub(super) fn to_packet(
     packet: &ToAnswer,
-    (verdict, current): (Verdict, Epoch),
+    (verdict, offer): (Verdict, Offer),
     keyring: &mut Keyring,
     sealer: Option<&mut AckSealer>,
     local: &mut Local,
@@ -30,10 +34,10 @@ pub(super) fn to_packet(
     };
 
     let (saved, used) = (matches!(outcome, Outcome::Saved { .. }), packet.key.epoch);
-    let in_grace = saved && used < current;
-    let offered = if in_grace { current } else { Epoch { period: used.period + 1, step: 0, ..used } };
+    let in_grace = saved && used < offer.current;
+
     let grant = (saved && packet.wants_grant)
-        .then(|| grant(packet.session, packet.key.generation, offered, keyring, local))
+        .then(|| grant(packet.session, packet.key.generation, offer.after(used), keyring, local))
         .flatten();
     let ack =
         Ack { packet_number: packet.packet_number, outcome, collect: in_grace && grant.is_none(), grant };
@@ -42,7 +46,7 @@ pub(super) fn to_packet(
 
 pub(super) fn to_hello(
     greeted: Greeted,
-    (verdict, current): (Verdict, Epoch),
+    (verdict, offer): (Verdict, Offer),
     keyring: &mut Keyring,
     local: &mut Local,
 ) -> Option<Reply> {
@@ -50,7 +54,7 @@ pub(super) fn to_hello(
     let welcome = match verdict {
         Verdict::Known { generation } => {
             let generation = generation.successor(rand::Rng::random(&mut local.rng));
-            let grant = grant(greeted.session(), generation, current, keyring, local)?;
+            let grant = grant(greeted.session(), generation, offer.current, keyring, local)?;
             local.counters.handshakes += 1;
             Welcome::Granted(grant)
         }

@@ -15,13 +15,13 @@ use greeter::Greeter;
 pub use greeter::{Handshake, WorkedHandshake};
 use nonces::Nonces;
 use pending::{About, Pending, SHARE_FOR, Slot, ToAnswer};
-use wire::{Buffer, Datagram, Epoch, Malformed, Reply, SealedPacket, ShardId};
+use wire::{Buffer, Datagram, Malformed, Reply, SealedPacket, ShardId};
 
 use crate::{
     Dropped, Outbox, ReturnPath, encoding,
     local::Local,
     peers::Asked,
-    shard::{Forwarded, KeyName, Packet, Run, Verdict},
+    shard::{Forwarded, KeyName, Offer, Packet, Run, Verdict},
 };
 
 /// The window only saves shards some work, so it is kept small enough to stay in the cache.
@@ -153,7 +153,7 @@ impl Receiver {
         &mut self,
         id: u64,
         verdict: Verdict,
-        current: Epoch,
+        offer: Offer,
         local: &mut Local,
         out: &mut Outbox,
     ) {
@@ -167,11 +167,11 @@ impl Receiver {
                         answers::to_packet(packet, verdict, &mut self.keyring, sealer, local),
                     );
                 };
-                answer(slot.path, (verdict, current));
+                answer(slot.path, (verdict, offer));
                 // Only one datagram ever says "saved now".
                 let for_copies = *kept.insert(match verdict {
-                    Verdict::Saved { position, .. } => (Verdict::Saved { position, now: 0 }, current),
-                    other => (other, current),
+                    Verdict::Saved { position, .. } => (Verdict::Saved { position, now: 0 }, offer),
+                    other => (other, offer),
                 });
                 if !self.copies.is_empty() {
                     let copies = self.copies.extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
@@ -180,9 +180,8 @@ impl Receiver {
             }
             About::Packet { .. } => {}
             About::Hello(greeted) => {
-                let answer = |greeted: Box<_>| {
-                    answers::to_hello(*greeted, (verdict, current), &mut self.keyring, local)
-                };
+                let answer =
+                    |greeted: Box<_>| answers::to_hello(*greeted, (verdict, offer), &mut self.keyring, local);
                 out.replies.push_any(slot.path, greeted.take().and_then(answer));
             }
         }

@@ -2,11 +2,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use wire::{Epoch, Greeted, Secret, SessionId, Tag};
+use wire::{Greeted, Secret, SessionId, Tag};
 
 use crate::{
     ReturnPath,
-    shard::{KeyName, Verdict},
+    shard::{KeyName, Offer, Verdict},
 };
 
 /// For this long a copy of a packet shares its verdict. An attacker's copy may have come first.
@@ -25,8 +25,7 @@ pub(super) struct Slot {
 pub(super) enum About {
     Packet {
         packet: ToAnswer,
-        /// With the epoch that the shard was on.
-        verdict: Option<(Verdict, Epoch)>,
+        verdict: Option<(Verdict, Offer)>,
     },
     /// `None` once answered.
     Hello(Option<Box<Greeted>>),

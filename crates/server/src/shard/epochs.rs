@@ -15,7 +15,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use context::{GroupTime, Schedule};
+use serde::{Deserialize, Serialize};
 use wire::Epoch;
+
+use super::ledger::{FIRST_STEPS, Ledger};
 
 /// A vehicle's clock that is 200 parts in a million fast gains 0.7 s in an hour.
 const EARLY_MS: u64 = 1_000;
@@ -28,32 +31,51 @@ pub(crate) const MOST_FORCED_STEPS: u8 = 200;
 #[derive(Clone, Copy)]
 pub(crate) struct Epochs {
     pub oldest: Epoch,
-    /// The one to hand out.
-    pub current: Epoch,
+    pub offer: Offer,
     pub newest: Epoch,
+}
+
+/// What a receiver needs to hand out a shard's keys.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub current: Epoch,
+    first_step: u8,
+}
+
+impl Offer {
+    /// The epoch for a vehicle now on `used` to collect.
+    pub fn after(self, used: Epoch) -> Epoch {
+        if used < self.current {
+            self.current
+        } else {
+            Epoch { period: used.period + 1, step: self.first_step, ..used }
+        }
+    }
 }
 
 impl Epochs {
     /// `lowest` is the floor, or what grace lowers it to.
-    pub fn new(floor: Epoch, lowest: Epoch, schedule: &Schedule, time: GroupTime) -> Self {
+    pub fn new(ledger: &Ledger, lowest: Epoch, schedule: &Schedule, time: GroupTime) -> Self {
+        let &Ledger { floor, first_step, .. } = ledger;
         let scheduled =
-            |ms| Epoch { series: floor.series, period: schedule.period_at(GroupTime(ms)), step: 0 };
+            |ms| Epoch { series: floor.series, period: schedule.period_at(GroupTime(ms)), step: first_step };
         Self {
             oldest: lowest.max(scheduled(time.0.saturating_sub(GRACE.as_millis() as u64))),
-            current: floor.max(scheduled(time.0)),
+            offer: Offer { current: floor.max(scheduled(time.0)), first_step },
             newest: floor.max(scheduled(time.0 + EARLY_MS)),
         }
     }
 
     pub fn accepts(&self, epoch: Epoch) -> bool {
-        (self.oldest..=self.newest).contains(&epoch)
+        let is_scheduled = epoch.period > self.oldest.period;
+        (self.oldest..=self.newest).contains(&epoch) && (!is_scheduled || epoch.step >= self.offer.first_step)
     }
 
     /// The first epoch that no vehicle can have used yet.
     pub fn unused(&self) -> Epoch {
         match self.newest.step.checked_add(1) {
             Some(step) => Epoch { step, ..self.newest },
-            None => Epoch { period: self.newest.period + 1, step: 0, ..self.newest },
+            None => Epoch { period: self.newest.period + 1, step: FIRST_STEPS, ..self.newest },
         }
     }
 }

@@ -21,6 +21,7 @@ use super::{
     Command, Forwarded, Ledger, Packet, Verdict,
     entry::{Draft, Record},
     epochs::{Epochs, Grace, MOST_FORCED_STEPS},
+    ledger::FIRST_STEPS,
     reorder::{Held, Reorder},
     state::{BySession, Session, State},
 };
@@ -88,8 +89,8 @@ impl Leader {
     }
 
     pub fn epochs(&self, time: GroupTime, local: &Local) -> Epochs {
-        let floor = self.ledger.floor;
-        Epochs::new(floor, self.grace.lowest(floor, local.now), &local.directory().schedule, time)
+        let lowest = self.grace.lowest(self.ledger.floor, local.now);
+        Epochs::new(&self.ledger, lowest, &local.directory().schedule, time)
     }
 
     /// Gives up every key in use, at once, if their age is unknown or their secrets were replaced.
@@ -97,7 +98,8 @@ impl Leader {
         let series = local.directory().seeds.series();
         let epochs = self.epochs(stamp.time(), local);
         let floor = if series > self.ledger.floor.series {
-            Epoch { series, period: epochs.current.period, step: 0 }
+            // Above any first step, so that it is accepted whichever this era has.
+            Epoch { series, period: epochs.offer.current.period, step: FIRST_STEPS }
         } else if stamp.era != self.ledger.era {
             epochs.unused()
         } else {
@@ -165,13 +167,13 @@ impl Leader {
                 },
             }
         }
-        let epoch = bench.epochs.current;
+        let offer = bench.epochs.offer;
         if !verdicts.is_empty() {
-            self.withhold(asker, Told::Verdicts { epoch, verdicts });
+            self.withhold(asker, Told::Verdicts { offer, verdicts });
         }
         // "Not now" promises nothing, so it alone need not wait.
         if !refusals.is_empty() {
-            local.tell(log, asker, Told::Verdicts { epoch, verdicts: refusals });
+            local.tell(log, asker, Told::Verdicts { offer, verdicts: refusals });
         }
     }
 
@@ -256,7 +258,7 @@ impl Leader {
         let verdict = self.judge_packet(held.asker, held.packet(), bench);
         self.withhold(
             held.asker,
-            Told::Verdicts { epoch: bench.epochs.current, verdicts: vec![(held.id, verdict)] },
+            Told::Verdicts { offer: bench.epochs.offer, verdicts: vec![(held.id, verdict)] },
         );
         verdict
     }

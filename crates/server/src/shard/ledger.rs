@@ -11,12 +11,18 @@ use crate::clock::Era;
 /// A rekey that is retried after this many others is carried out again, which does no harm.
 const REKEYS_REMEMBERED: usize = 16;
 
+/// Few, to leave steps for forced rekeys. A key would have to sit out this many blackouts to live again.
+pub(crate) const FIRST_STEPS: u8 = 16;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// No older key is accepted, but for the grace that only a leader's memory holds.
     pub floor: Epoch,
     /// The era of group time in which keys at or above the floor were handed out.
     pub era: Era,
+    /// The step at which each scheduled period begins. It changes with the era, because vehicles may
+    /// have begun to use the next period's key during a blackout that group time then undercounts.
+    pub first_step: u8,
     pub rekeys: VecDeque<u64>,
     /// How many ranges of nonces this shard has granted.
     pub grants: u32,
@@ -49,6 +55,9 @@ impl Ledger {
     pub fn apply(&mut self, command: Command) {
         match command {
             Command::RaiseFloor { floor, era, rekey } => {
+                if era != self.era {
+                    self.first_step = (self.first_step + 1) % FIRST_STEPS;
+                }
                 (self.floor, self.era) = (floor, era);
                 self.rekeys.extend(rekey);
                 if self.rekeys.len() > REKEYS_REMEMBERED {

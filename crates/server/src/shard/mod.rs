@@ -16,6 +16,8 @@ use bytes::Bytes;
 use directory::LogId;
 pub(crate) use entry::Run;
 pub use entry::{LoggedReport, reports_in};
+use epochs::Epochs;
+pub(crate) use epochs::Offer;
 use leader::{Bench, Leader};
 use ledger::{Aim, Command, Ledger};
 use reads::Read;
@@ -190,9 +192,10 @@ impl Shard {
     }
 
     pub fn describe(&self, status: &mut LogStatus, local: &Local) {
-        let (floor, schedule) = (self.state.ledger.floor, &local.directory().schedule);
-        status.epoch =
-            local.stamp().map(|stamp| epochs::Epochs::new(floor, floor, schedule, stamp.time()).current);
+        let (ledger, schedule) = (&self.state.ledger, &local.directory().schedule);
+        status.epoch = local
+            .stamp()
+            .map(|stamp| Epochs::new(ledger, ledger.floor, schedule, stamp.time()).offer.current);
         status.sessions = self.state.sessions.len() as u64;
         status.reports = self.state.reports;
     }

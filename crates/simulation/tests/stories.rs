@@ -1,0 +1,133 @@
+//! The brief's failures, one at a time. The world checks every promise throughout; each story adds
+//! what is special to it.
+
+use std::time::Duration;
+
+use directory::{LogId, ServerId};
+use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// A healthy group whose every vehicle has had a report acknowledged.
+fn running(shape: Shape) -> World {
+    let vehicles = shape.vehicles;
+    let mut world = World::new(1, shape);
+    world.run_until_whole(seconds(10));
+    (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
+    world.run_until_acked(seconds(5));
+    world
+}
+
+#[test]
+fn a_report_sprayed_to_fifty_servers_is_accepted_once_and_written_once() {
+    let mut world = running(Shape::calm(10, 5, 1));
+    let entries = world.count(|counters| counters.entries_proposed);
+
+    world.push_reports(0, 1);
+    for _ in 0..3 {
+        world.inflict(Fault::Spray(0));
+        world.run_for(seconds(6));
+    }
+
+    assert_eq!(world.acceptances(0), 2);
+    assert_eq!(world.count(|counters| counters.entries_proposed), entries + 1);
+    assert!(world.count(|counters| counters.acks) > 50, "the copies were never judged");
+    world.audit();
+}
+
+#[test]
+fn a_session_outlives_the_server_that_ran_its_handshake() {
+    let mut world = running(Shape::calm(3, 2, 1));
+    let hellos = world.hellos_sent();
+
+    world.inflict(Fault::Kill(world.route_of(0).unwrap()));
+    world.push_reports(0, 3);
+    world.run_until_acked(seconds(5));
+
+    assert_eq!(world.hellos_sent(), hellos);
+}
+
+#[test]
+fn routes_that_move_with_every_packet_cause_no_handshake() {
+    let mut world = running(Shape { route_churn: 1.0, ..Shape::calm(5, 3, 16) });
+    let hellos = world.hellos_sent();
+
+    world.is_reporting = true;
+    world.run_for(seconds(20));
+    world.run_until_acked(seconds(1));
+
+    assert_eq!(world.hellos_sent(), hellos);
+}
+
+#[test]
+fn rekeys_cause_no_handshake_from_active_vehicles() {
+    // The first four report at least every 7.5 s, and most of them far more often.
+    let mut world = running(Shape { rekey_period: seconds(30), ..Shape::calm(3, 2, 4) });
+    let hellos = world.hellos_sent();
+
+    world.is_reporting = true;
+    world.run_for(seconds(100));
+    world.inflict(Fault::Rekey);
+    world.run_for(seconds(60));
+    world.run_until_acked(seconds(1));
+
+    assert_eq!(world.hellos_sent(), hellos);
+}
+
+#[test]
+fn reports_are_acknowledged_while_the_control_group_is_down() {
+    let mut world = running(Shape::calm(5, 3, 30));
+    let control = world.holders(LogId::Control);
+    // Shards that share those servers are down too, so only the other vehicles can be served.
+    let served: Vec<_> = (0..30)
+        .filter(|&vehicle| world.shard_servers(vehicle).iter().all(|id| !control.contains(id)))
+        .collect();
+    assert!(!served.is_empty());
+
+    control.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
+    let restarted = world.shard_servers(served[0])[0];
+    world.inflict(Fault::Restart(restarted, OnDisk::Empty));
+    served.iter().for_each(|&vehicle| world.push_reports(vehicle, 1));
+    world.run_for(seconds(15));
+
+    assert!(served.iter().all(|&vehicle| world.acceptances(vehicle) == 2));
+    assert!(world.is_healthy(restarted));
+}
+
+#[test]
+fn a_shard_waits_for_a_dead_server_after_a_blackout_until_it_is_removed() {
+    let mut world = running(Shape::calm(5, 1, 1));
+    let dead = ServerId(3);
+
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world
+        .servers()
+        .into_iter()
+        .filter(|&id| id != dead)
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.push_reports(0, 1);
+    world.run_for(seconds(120));
+    assert_eq!(world.acceptances(0), 1, "no timeout may stand in for the operator");
+
+    world.inflict(Fault::Remove(dead));
+    world.run_until_acked(seconds(10));
+    world.audit();
+}
+
+#[test]
+fn a_server_that_stays_away_is_replaced_by_itself() {
+    let mut world = running(Shape { cut_bytes: 16 << 10, ..Shape::calm(5, 2, 8) });
+    world.is_reporting = true;
+    world.run_for(seconds(20));
+    let away = world.shard_servers(0)[0];
+
+    world.inflict(Fault::Kill(away));
+    world.run_for(seconds(50));
+    assert!(world.shard_servers(0).contains(&away));
+    world.run_for(seconds(25));
+
+    assert!(!world.shard_servers(0).contains(&away));
+    world.audit();
+}

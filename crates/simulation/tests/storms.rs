@@ -1,0 +1,26 @@
+//! Random overlapping faults. `.ci/run` runs several hundred more seeds than this.
+
+use wrenfield_simulation::{Trace, storm, storms};
+
+/// Each of these once broke a promise, or stalled a shard: see `journal/bugs-found.md`.
+const REGRESSIONS: [u64; 2] = [40, 472];
+
+#[test]
+fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
+    let (tally, failures) = storms(0..40, Trace::default());
+
+    assert!(failures.is_empty(), "replay one with `--first SEED --seeds 1 --trace`: {failures:#?}");
+    assert!(tally.faults > 0 && tally.reports > 0 && tally.queries > 0, "nothing was tested: {tally:?}");
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in REGRESSIONS {
+        storm(seed, Trace::default());
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(storm(7, Trace::default()), storm(7, Trace::default()));
+}
