@@ -1,0 +1,39 @@
+# Group time
+
+## The problem
+
+A key's life is measured in time, and wall clocks can be stepped, on one server or on all. A key must never live longer because of
+it. Nor may a wrong clock push the group into the future, because floors in the log never come back down.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Each leader's wall clock | One wrong clock stretches a key's life, or raises a floor by a year |
+| Time for each shard, carried by its log | After a blackout, three wrong clocks out of 480 strand a shard in a period for which nobody has minted a seed |
+| The median of peers, continuously | Stepping most clocks steps the group. It also needs a steady exchange of messages |
+| The control group founds time | After a blackout, every shard would wait for the control group |
+| **Monotonic clocks; take the maximum of what peers say; read wall clocks only when nobody has the time** | |
+
+Taking the maximum is safe because a frame can only be late: it may understate the time, never overstate it. So the time rides on every
+frame's header for nothing. The group runs at the pace of its fastest clock, which can only shorten a key's life.
+
+Three details each close a hole:
+
+- A *starting* server takes the time only from an answer to its own question, within 500 ms. A frame that sat out a pause would set it behind.
+- Stamps have nanoseconds, and are merged at the end of a turn. With milliseconds, rounding at each hop would ratchet the group forward.
+- A new era begins at the latest time that a *majority of all* timekeepers has reached, not the median of those that answered.
+
+## What it costs
+
+After a blackout nobody knows how long it lasted, so every key is given up and every vehicle handshakes. Trusting wall clocks would avoid that
+when they are right, but a step back by less than the blackout's length cannot be detected. The promise outranks the cost.
+
+Group time is never pulled back towards the wall clock. If most timekeepers are wrong at a blackout's end, the times at which reports are
+said to be received stay off by that much.
+
+## Evidence
+
+The simulation steps any number of wall clocks by -25 h to +55 h, around blackouts, and checks every ack against true time.
