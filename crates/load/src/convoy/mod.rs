@@ -11,6 +11,7 @@ use check::record::{Seen, Time, Writer};
 use rand::{
     SeedableRng,
     rngs::{SmallRng, StdRng},
+    seq::SliceRandom,
 };
 use udp::{BATCH, Incoming};
 use wire::Credentials;
@@ -97,7 +98,9 @@ impl<'a> Convoy<'a> {
     /// Connects the vehicles that are running before time 0, each as soon as an earlier one has.
     pub fn warm_up(&mut self) -> Result<(), Error> {
         let running = (0..).zip(&self.members).filter(|(_, member)| member.starts.is_none());
-        let seats: Vec<Seat> = running.map(|(seat, _)| seat).collect();
+        let mut seats: Vec<Seat> = running.map(|(seat, _)| seat).collect();
+        // Seats are in order of home, which would keep one site at a time busy and the rest idle.
+        seats.shuffle(&mut self.chance);
         let mut incoming = Self::buffer();
         let (mut begun, mut last_progress) = (0, (0, Time::now()));
         while self.connected < seats.len() {
