@@ -11,7 +11,7 @@ mod report;
 mod scene;
 mod story;
 
-use std::path::Path;
+use std::{path::Path, sync::Mutex};
 
 use rayon::prelude::*;
 
@@ -29,12 +29,15 @@ use story::Story;
 pub fn judge(dirs: &[impl AsRef<Path>]) -> Result<Verdict, Unreadable> {
     let record = Record::open(dirs)?;
     let scene = Scene::new(&record)?;
-    let (evidence, tally) = (0..PARTS)
-        .into_par_iter()
-        .map(|part| examine(&record, &scene, part))
-        .try_reduce(Default::default, |(evidence, tally), (more_evidence, more_tally)| {
-            Ok((evidence.merge(more_evidence), tally.merge(more_tally)))
-        })?;
+    let totals = Mutex::new((Evidence::default(), Tally::default()));
+    (0..PARTS).into_par_iter().try_for_each(|part| {
+        let (evidence, tally) = examine(&record, &scene, part)?;
+        let mut totals = totals.lock().expect("no part has panicked");
+        totals.0.merge(evidence);
+        totals.1.merge(tally);
+        Ok(())
+    })?;
+    let (evidence, tally) = totals.into_inner().expect("no part has panicked");
     let findings = evidence.conclude(&scene);
     let figures = tally.conclude(&scene, &findings);
     Ok(Verdict::new(&scene, findings, figures))

@@ -79,7 +79,8 @@ impl Epochs {
         self.refusals.extend(other.refusals);
     }
 
-    pub(super) fn conclude(self, scene: &Scene, findings: &mut Findings) {
+    pub(super) fn conclude(mut self, scene: &Scene, findings: &mut Findings) {
+        self.refusals.sort_unstable_by_key(|refusal| (refusal.at, refusal.victim.0));
         for Refusal { at, epoch: key @ (shard, epoch), victim } in self.refusals {
             if let Some(&[first, last]) = self.taken.get(&key)
                 && first < at

@@ -131,6 +131,8 @@ impl Findings {
             ours.examined += theirs.examined;
             ours.failed += theirs.failed;
             ours.failures.extend(theirs.failures);
+            // So that the same few are kept, in whatever order the parts were judged.
+            ours.failures.sort_by(|a, b| (a.vehicle, &a.evidence).cmp(&(b.vehicle, &b.evidence)));
             ours.failures.truncate(FAILURES_KEPT);
         }
     }

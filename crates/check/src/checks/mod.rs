@@ -50,12 +50,11 @@ impl Evidence {
         amplification::check_attacker(scene, attacks, &mut self.findings);
     }
 
-    pub(crate) fn merge(mut self, other: Self) -> Self {
+    pub(crate) fn merge(&mut self, other: Self) {
         self.findings.merge(other.findings);
         self.vehicles += other.vehicles;
         self.nonces.merge(other.nonces);
         self.epochs.merge(other.epochs);
-        self
     }
 
     pub(crate) fn conclude(self, scene: &Scene) -> Vec<Finding> {

@@ -4,6 +4,8 @@
 //! It is stricter, it needs no key, and it catches a counter that restarts at zero with its first datagram.
 //! A repeat under the same key would wait for the same vehicle to draw the same count again by luck.
 
+use std::sync::Mutex;
+
 use rayon::prelude::*;
 use wire::SessionId;
 use workload::Vehicle;
@@ -66,18 +68,16 @@ impl Sealed {
 
     pub(super) fn merge(&mut self, other: Self) {
         self.sessions.extend(other.sessions);
-        self.piles.par_iter_mut().zip(other.piles).for_each(|(ours, theirs)| ours.extend(theirs));
+        self.piles.iter_mut().zip(other.piles).for_each(|(ours, theirs)| ours.extend(theirs));
     }
 
     pub(super) fn conclude(mut self, scene: &Scene, findings: &mut Findings) {
         self.sessions.par_sort_unstable();
-        let search = |pile| search(scene, &self.sessions, pile);
-        self.piles
-            .into_par_iter()
-            .map(search)
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|found| findings.merge(found));
+        let findings = Mutex::new(findings);
+        self.piles.into_par_iter().for_each(|pile| {
+            let found = search(scene, &self.sessions, pile);
+            findings.lock().expect("no search has panicked").merge(found);
+        });
     }
 }
 

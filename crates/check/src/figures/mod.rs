@@ -90,10 +90,9 @@ impl Tally {
         self.traffic.attacker(attacks);
     }
 
-    pub(crate) fn merge(mut self, other: Self) -> Self {
+    pub(crate) fn merge(&mut self, other: Self) {
         self.waits.merge(other.waits);
         self.traffic.merge(other.traffic);
-        self
     }
 
     pub(crate) fn conclude(self, scene: &Scene, findings: &[Finding]) -> Figures {
