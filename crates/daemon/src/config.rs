@@ -65,7 +65,7 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { turn_ms: 2, handshake_threads: 1, repair_mib_per_s: 64, replace_after_s: 300 }
+        Self { turn_ms: 2, handshake_threads: 2, repair_mib_per_s: 64, replace_after_s: 300 }
     }
 }
 
