@@ -19,6 +19,7 @@ mod mesh;
 mod pacer;
 mod process;
 mod service;
+mod signals;
 #[cfg(test)]
 mod test_group;
 mod vehicles;

@@ -14,14 +14,10 @@ use std::{
 };
 
 use api::Credentials;
-use tokio::{
-    runtime,
-    signal::unix::{SignalKind, signal},
-    sync::oneshot,
-};
+use tokio::{runtime, sync::oneshot};
 
 pub use self::call::{Call, Responder, Snapshot};
-use crate::inbox::{self, Input};
+use crate::{inbox, signals};
 
 /// Stops serving when dropped.
 pub struct Api {
@@ -33,14 +29,7 @@ impl Api {
     pub fn start(listener: TcpListener, credentials: &Credentials, inbox: inbox::Sender) -> io::Result<Self> {
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let entered = runtime.enter();
-        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-            let (mut signals, inbox) = (signal(kind)?, inbox.clone());
-            runtime.spawn(async move {
-                while signals.recv().await.is_some() {
-                    inbox.send(Input::Stop);
-                }
-            });
-        }
+        signals::forward(&inbox)?;
         listener.set_nonblocking(true)?;
         runtime.spawn(connections::accept(
             tokio::net::TcpListener::from_std(listener)?,

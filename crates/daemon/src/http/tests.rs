@@ -18,7 +18,10 @@ use server::{Answer, Page, Refusal, Report, Request};
 use wire::SessionId;
 
 use super::*;
-use crate::{inbox::Inbox, test_group::TestGroup};
+use crate::{
+    inbox::{Inbox, Input},
+    test_group::TestGroup,
+};
 
 const SESSION: SessionId = SessionId(0xabc);
 

@@ -8,5 +8,6 @@ mod keys;
 mod main_job;
 mod membership;
 mod mistakes;
+mod outages;
 mod rig;
 mod separate_machines;
