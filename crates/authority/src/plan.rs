@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
@@ -33,7 +33,8 @@ pub struct RouterPlan {
     /// The one address that vehicles send to.
     pub listen: SocketAddr,
     pub control: SocketAddr,
-    /// Where servers will see routers' datagrams come from, if not only from `listen`.
+    /// Servers drop datagrams from anywhere but `listen`'s address and these: those of other routers, or
+    /// of the interface through which this one reaches the servers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub also_from: Vec<IpAddr>,
 }
@@ -183,8 +184,12 @@ fn is_wildcard(address: SocketAddr) -> bool {
 
 impl RouterPlan {
     pub(crate) fn sources(&self) -> Vec<IpAddr> {
-        let listed = [self.listen.ip()].into_iter().chain(self.also_from.iter().copied());
-        listed.filter(|source| !source.is_unspecified()).collect()
+        // The kernel picks the source of what a router forwards, and on loopback it picks 127.0.0.1.
+        let own = match self.listen.ip() {
+            IpAddr::V4(ip) if ip.is_loopback() => Ipv4Addr::LOCALHOST.into(),
+            ip => ip,
+        };
+        [own].into_iter().chain(self.also_from.iter().copied()).filter(|ip| !ip.is_unspecified()).collect()
     }
 }
 

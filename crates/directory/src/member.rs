@@ -13,6 +13,7 @@ pub struct ServerId(pub u16);
 pub struct SiteId(pub u16);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Site {
     pub name: String,
     /// A point on a map, in any unit. It decides only which sites count as near each other.
@@ -39,6 +40,7 @@ pub struct Member {
 
 /// Where others reach a server, each as `host:port`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Addresses {
     pub vehicles: String,
     pub peers: String,

@@ -138,6 +138,7 @@ impl Remove {
             Err(error) => return Err(error.into()),
         }
         println!("removed server {id} ({}); it can never rejoin", member.name);
+        println!("waiting for repair, which needs 5 servers (at most 2 a site) and goes on if you Ctrl-C");
         group.finish(|server| server.remove(id))?;
         println!("every replica that it held has been rebuilt elsewhere");
         Ok(())

@@ -19,11 +19,7 @@ pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: u32) -> anyhow::R
     // The upper half of 127.0.0.0/8 is left for simulated vehicles.
     let own = Ipv4Addr::from_bits(rand::rng().random_range(0x7f02_0000..0x7f40_0000) & !0xff | 1);
     let mut ports = Ports { ip: own.into(), next: FIRST_PORT };
-    let router = RouterPlan {
-        listen: ports.take()?,
-        control: ports.take()?,
-        also_from: vec![Ipv4Addr::LOCALHOST.into()],
-    };
+    let router = RouterPlan { listen: ports.take()?, control: ports.take()?, also_from: vec![] };
     let sites: Vec<_> =
         (1..=sites).map(|number| Site { name: number.to_string(), location: [number.into(), 0.0] }).collect();
     let servers = sites

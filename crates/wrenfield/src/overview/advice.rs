@@ -68,9 +68,15 @@ impl Overview {
         let announced = router.announced();
         let unrouted =
             |it: &&Server| it.health == Some(Health::Healthy) && !announced.contains(it.name.as_str());
-        let names: Vec<_> = self.servers.iter().filter(unrouted).map(|server| &server.name).collect();
-        let first_line = format!("No route leads to {} yet.", text::list(&names));
-        (!names.is_empty()).then(|| first_line + " If that lasts, look at the servers in router.toml.")
+        let unrouted: Vec<_> = self.servers.iter().filter(unrouted).collect();
+        let refuses_it = |it: &&Server| it.counters.as_ref().is_some_and(|it| it.socket.not_from_router > 0);
+        let remedy = if unrouted.iter().any(refuses_it) {
+            "Datagrams are being dropped for their source: list the router's in `behind_router.addresses`."
+        } else {
+            "If that lasts, look at the servers in router.toml."
+        };
+        let names = text::list(unrouted.iter().map(|server| &server.name));
+        (!unrouted.is_empty()).then(|| format!("No route leads to {names} yet. {remedy}"))
     }
 
     fn logs_where(&self, wanted: impl Fn(&Log) -> bool) -> Vec<LogId> {

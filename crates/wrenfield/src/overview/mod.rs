@@ -93,8 +93,8 @@ impl Overview {
         let status = group.ask(api::Client::status)?;
         let pids = Pids::read(paths).unwrap_or_default();
 
-        let mut logs = status.logs.iter().map(|(id, seen)| Log::new(*id, seen.as_ref(), &status));
-        let (control, shards): (Vec<_>, _) = logs.by_ref().partition(|log| log.id == LogId::Control);
+        let logs = status.logs.iter().map(|(id, seen)| Log::new(*id, seen.as_ref(), &status));
+        let (control, shards): (Vec<_>, _) = logs.partition(|log| log.id == LogId::Control);
         let control = control.into_iter().next().unwrap_or_else(|| Log::new(LogId::Control, None, &status));
 
         let members: Vec<_> = status.layout.servers().collect();

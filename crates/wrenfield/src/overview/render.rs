@@ -34,7 +34,11 @@ impl Overview {
         let working = self.shards.iter().filter(|shard| shard.condition != Condition::Stalled).count();
         let total = |field: fn(&Log) -> u64| self.shards.iter().map(field).sum::<u64>();
         let epochs: BTreeSet<_> = self.shards.iter().filter_map(|shard| shard.epoch).collect();
-        let epochs = if epochs.is_empty() { "unknown".into() } else { text::list(epochs) };
+        let epochs = match epochs.first().zip(epochs.last()) {
+            None => "unknown".into(),
+            Some((oldest, newest)) if oldest == newest => oldest.to_string(),
+            Some((oldest, newest)) => format!("{oldest} to {newest}"),
+        };
         let keys_last = self.keys_last_s.map(|left| text::span(Duration::from_secs(left)));
         format!(
             "{:8} {up} of {} up in {}; {working} of {} acknowledging\n\
