@@ -12,4 +12,4 @@ mod planner;
 pub use directory::Directory;
 pub use layout::{Layout, LayoutError};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
-pub use placement::{LogId, MOST_IN_A_SITE, Placement, REPLICAS};
+pub use placement::{LogId, MOST_IN_A_SITE, Milestone, Placement, REPLICAS};

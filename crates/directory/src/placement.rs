@@ -41,11 +41,21 @@ pub struct Placement {
     pub holders: BTreeSet<ServerId>,
     /// Counts changes of target.
     pub revision: u32,
+    /// How far the log had got when it last let holders go.
+    pub settled_at: Milestone,
+}
+
+/// A committed entry of a log. Every later leader's log ends at or after it, in this type's order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Milestone {
+    pub term: u64,
+    pub index: u64,
 }
 
 impl Placement {
     pub(crate) fn found(home: SiteId, founders: [ServerId; REPLICAS]) -> Self {
-        Self { home, founders, target: founders, holders: founders.into(), revision: 0 }
+        let settled_at = Milestone::default();
+        Self { home, founders, target: founders, holders: founders.into(), revision: 0, settled_at }
     }
 
     pub(crate) fn aim(&mut self, target: [ServerId; REPLICAS]) {
@@ -55,9 +65,9 @@ impl Placement {
     }
 
     /// The log reports that it has reached `revision`'s target, so the other holders may let go.
-    pub fn settle(&mut self, revision: u32) {
-        if revision == self.revision {
-            self.holders = self.target.into();
+    pub fn settle(&mut self, revision: u32, at: Milestone) {
+        if revision == self.revision && self.is_moving() {
+            (self.holders, self.settled_at) = (self.target.into(), at);
         }
     }
 

@@ -13,8 +13,10 @@
 //! 5. A server that an operator has removed is not waited for, and no timeout does the same
 //!    (`quorum.rs`).
 //!
-//! Nothing is lost while at most two of a group's servers are removed or have lost what they synced
-//! and are not yet trusted again. Time, randomness and the disk are inputs, so a seed replays a run.
+//! Nothing is lost while at most two of any five that have been voters together are removed, or have
+//! lost what they synced and are not yet trusted again.
+//!
+//! Time, randomness and the disk are inputs, so a seed replays a run.
 
 mod checkpoint;
 mod command;

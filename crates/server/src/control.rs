@@ -98,9 +98,9 @@ impl Control {
                 leader.check_ins.insert(asker.origin.server, (local.now, status));
                 Reply::CheckedIn { directory_version: committed.version }
             }
-            Call::Settled { shard, revision } => {
+            Call::Settled { shard, revision, at } => {
                 if let Some(placement) = leader.draft.layout.placement_mut(LogId::Shard(shard)) {
-                    placement.settle(revision);
+                    placement.settle(revision, at);
                 }
                 Reply::Done
             }
@@ -140,7 +140,7 @@ impl Control {
         let (aim, drafted) = (&committed.layout.control, &mut leader.draft.layout.control);
         if aim.revision != drafted.revision {
         } else if replica.settled_on(aim.target) {
-            drafted.settle(aim.revision);
+            drafted.settle(aim.revision, replica.milestone());
         } else {
             replica.steer(aim.target);
         }

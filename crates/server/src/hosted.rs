@@ -63,11 +63,11 @@ impl Hosted {
             incarnation: Incarnation(local.rng.random()),
             founders: placement.founders,
             may_found: placement.revision == 0,
+            settled_at: placement.settled_at,
             seed: local.rng.random(),
         };
         let checkpoint = saved.checkpoint.as_ref();
-        let mut replica =
-            Replica::new(setup, checkpoint.map(|checkpoint| &checkpoint.at), saved.log, local.now);
+        let mut replica = Replica::new(setup, checkpoint.map(|checkpoint| &checkpoint.at), saved.log);
         replica.set_removed(&local.layout().removed);
         Self {
             log,
@@ -233,9 +233,7 @@ impl Hosted {
 
     pub fn fetched(&mut self, checkpoint: Option<Checkpoint>, local: &mut Local) {
         self.fetching = false;
-        if let Some(checkpoint) =
-            checkpoint.filter(|checkpoint| self.replica.install(&checkpoint.at, local.now))
-        {
+        if let Some(checkpoint) = checkpoint.filter(|checkpoint| self.replica.install(&checkpoint.at)) {
             self.machine = Machine::new(self.log, Some(&checkpoint), self.replace_after, local);
         }
     }

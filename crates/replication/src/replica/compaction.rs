@@ -1,7 +1,5 @@
 //! Trading the log for checkpoints: our own, and those fetched from a peer.
 
-use std::time::Duration;
-
 use super::{Replica, start_raft};
 use crate::memory_log::MemoryLog;
 use crate::{Checkpointed, Discard, HardState, Index};
@@ -21,7 +19,7 @@ impl Replica {
 
     /// Jumps to a peer's checkpoint, which is already durable here. If we have applied as much
     /// already, nothing changes and this returns false.
-    pub fn install(&mut self, fetched: &Checkpointed, _now: Duration) -> bool {
+    pub fn install(&mut self, fetched: &Checkpointed) -> bool {
         if fetched.index <= self.applied.index {
             return false;
         }

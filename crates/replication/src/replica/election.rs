@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use directory::ServerId;
+use directory::{Milestone, ServerId};
 use raft::StateRole;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use rand::{Rng, SeedableRng};
@@ -118,8 +118,15 @@ impl Replica {
     fn may_campaign(&self) -> bool {
         let me = self.setup.me;
         let first_founder = self.setup.founders.into_iter().find(|founder| !self.removed.contains(founder));
-        let has_standing = self.log().last() > 0 || (self.setup.may_found && first_founder == Some(me));
+        let last = EntryId { index: self.log().last(), term: self.raft.raft_log.last_term() };
+        let has_standing = self.could_lead(last) && (last.index > 0 || first_founder == Some(me));
         has_standing && self.term_is_synced() && self.raft.promotable() && !self.removed.contains(&me)
+    }
+
+    /// Whether a log that ends at `last` has all that we were told the group has committed.
+    fn could_lead(&self, last: EntryId) -> bool {
+        let end = Milestone { term: last.term, index: last.index };
+        end >= self.setup.settled_at && (last.index > 0 || self.setup.may_found)
     }
 
     /// An election's time starts when our own part in it is on disk.
@@ -130,7 +137,7 @@ impl Replica {
     }
 
     pub(super) fn on_vote_request(&mut self, from: ServerId, header: &Header, ballot: Ballot, last: EntryId) {
-        if last.index == 0 && !self.setup.may_found {
+        if !self.could_lead(last) {
             return;
         }
         // Two replicas that time out together would both pass the pre-vote, and then split the real

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use directory::ServerId;
+use directory::{Milestone, ServerId};
 use raft::{Raft, StateRole};
 
 use self::durability::Durability;
@@ -42,6 +42,9 @@ pub struct Setup {
     pub founders: [ServerId; 5],
     /// Whether the group may never have run. If not, an empty log is a lost one, and cannot lead.
     pub may_found: bool,
+    /// Where the group last finished a move. A replica that was deleted then and is now made again
+    /// must not help the voters that it left to elect a leader of their own.
+    pub settled_at: Milestone,
     pub seed: u64,
 }
 
@@ -86,7 +89,7 @@ pub struct Replica {
 impl Replica {
     /// Starts from whatever the disk holds. A log that does not fit the checkpoint is discarded,
     /// which is safe for the same reason that an old disk is.
-    pub fn new(setup: Setup, checkpoint: Option<&Checkpointed>, log: SavedLog, _now: Duration) -> Self {
+    pub fn new(setup: Setup, checkpoint: Option<&Checkpointed>, log: SavedLog) -> Self {
         let blank = || Checkpointed { membership: Membership::of(setup.founders), ..Checkpointed::default() };
         let applied = checkpoint.cloned().unwrap_or_else(blank);
         let readable = log.entries.into_iter().take_while(|entry| Command::parse(entry).is_some());

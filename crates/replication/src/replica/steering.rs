@@ -1,6 +1,6 @@
 //! Moving a group to other servers, and its leadership to another replica.
 
-use directory::ServerId;
+use directory::{Milestone, ServerId};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Replica;
@@ -50,6 +50,11 @@ impl Replica {
     /// Whether `target` are the only members, so that every other replica may be deleted.
     pub fn settled_on(&self, target: [ServerId; 5]) -> bool {
         self.applied.membership == Membership::of(target)
+    }
+
+    /// The last applied entry. Taken once [`Self::settled_on`], it is later replicas' `settled_at`.
+    pub fn milestone(&self) -> Milestone {
+        Milestone { term: self.applied.entry_term, index: self.applied.index }
     }
 
     /// Starts to hand our leadership to `to`, or to the best successor. Returns whether such a

@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use directory::ServerId;
+use directory::{Milestone, ServerId};
 use wrenfield_replication::{Event, Incarnation, Message, Output, Replica, SavedLog, Setup, Status};
 
 pub const ALL: [u16; 5] = [1, 2, 3, 4, 5];
 /// Only leases and `Status::waiting_for` read the clock.
-pub const NOW: Duration = Duration::ZERO;
+const NOW: Duration = Duration::ZERO;
 
 #[derive(Default)]
 pub struct Bench {
+    /// What replicas are told when they start.
+    pub settled_at: Milestone,
     servers: BTreeMap<u16, Server>,
     mail: BTreeMap<(u16, u16), Vec<Message>>,
     starts: u64,
@@ -52,8 +54,15 @@ impl Bench {
     pub fn start(&mut self, id: u16, log: SavedLog) {
         self.starts += 1;
         let (incarnation, founders) = (Incarnation(self.starts), ALL.map(ServerId));
-        let setup = Setup { me: ServerId(id), incarnation, founders, may_found: true, seed: self.starts };
-        let replica = Replica::new(setup, None, log.clone(), NOW);
+        let setup = Setup {
+            me: ServerId(id),
+            incarnation,
+            founders,
+            may_found: true,
+            settled_at: self.settled_at,
+            seed: self.starts,
+        };
+        let replica = Replica::new(setup, None, log.clone());
         let server = Server { replica, log, applied: vec![], events: vec![], batch: 0, disk_is_stuck: false };
         self.servers.insert(id, server);
         self.end_turn(id);

@@ -2,10 +2,10 @@
 
 mod bench;
 
-use bench::{ALL, Bench, NOW};
+use bench::{ALL, Bench};
 use bytes::Bytes;
 use directory::ServerId;
-use wrenfield_replication::Event;
+use wrenfield_replication::{Event, SavedLog};
 
 const MIB: usize = 1 << 20;
 
@@ -49,33 +49,50 @@ fn a_voter_that_restarts_does_not_vote_again_in_the_same_term() {
 #[test]
 fn being_elected_does_not_make_a_replica_trusted() {
     let mut bench = Bench::leaderless();
-    let old_disk = bench.server(3).log.clone();
-    // Server 2 stands in term 3, and gets server 3's vote. Its request to server 4 is held up.
+    let old_disk = bench.server(2).log.clone();
+    // Server 3 stands in term 3, and gets server 2's vote. Its request to server 4 is held up.
     for _ in 0..2 {
-        bench.campaign(2);
-        bench.round_trip(2, &[3, 4]);
+        bench.campaign(3);
+        bench.round_trip(3, &[2, 4]);
     }
-    bench.round_trip(2, &[3]);
-    let late_request = bench.intercept(2, 4);
+    bench.round_trip(3, &[2]);
+    let late_request = bench.intercept(3, 4);
 
-    // Server 3 forgets that vote, hears that server 2 is removed, and wins term 2 unanimously.
-    bench.start(3, old_disk);
-    bench.server(3).replica.set_removed(&[ServerId(2)].into());
-    bench.elect(3, &[1, 4, 5]);
-    bench.deliver(2, 4, late_request);
-    bench.round_trip(2, &[4]);
-    assert!(bench.leads(2) && bench.leads(3));
+    // Server 2 forgets that vote, hears that server 3 is removed, and wins term 2 unanimously.
+    bench.start(2, old_disk);
+    bench.server(2).replica.set_removed(&[ServerId(3)].into());
+    bench.elect(2, &[1, 4, 5]);
+    bench.deliver(3, 4, late_request);
+    bench.round_trip(3, &[4]);
+    assert!(bench.leads(3) && bench.leads(2));
 
     // Each leader has two followers' ears in turn. Only the later may commit.
-    bench.work(3, &[1, 5]);
-    bench.propose(3, "overruled");
-    bench.work(3, &[1, 5]);
-    bench.work(2, &[4]);
-    assert!(bench.server(3).applied.is_empty());
-    bench.work(2, &[4, 5]);
-    bench.propose(2, "kept");
-    bench.work(2, &[4, 5]);
+    bench.work(2, &[1, 5]);
+    bench.propose(2, "overruled");
+    bench.work(2, &[1, 5]);
+    bench.work(3, &[4]);
+    assert!(bench.server(2).applied.is_empty());
+    bench.work(3, &[4, 5]);
+    bench.propose(3, "kept");
+    bench.work(3, &[4, 5]);
     assert_eq!(bench.server(5).applied, ["kept"]);
+}
+
+#[test]
+fn a_replica_made_after_a_move_does_not_elect_a_log_from_before_it() {
+    let mut bench = Bench::founded();
+    let old_disk = bench.server(3).log.clone();
+    bench.propose(1, "the end of a move");
+    bench.work(1, &[2, 3]);
+
+    // All three copies go: one is rolled back, one is removed, and one is deleted and made again.
+    bench.start(3, old_disk);
+    bench.server(4).replica.set_removed(&[ServerId(1)].into());
+    bench.settled_at = bench.server(1).replica.milestone();
+    bench.start(2, SavedLog::default());
+    bench.forget_leader(&[5]);
+    bench.elect(4, &ALL);
+    assert!(!bench.leads(4));
 }
 
 #[test]
@@ -124,8 +141,8 @@ fn a_replica_that_installs_a_checkpoint_deposes_a_leader_from_before_it() {
     bench.elect(2, &[3, 4]);
 
     let checkpoint = bench.server(2).replica.checkpoint();
-    assert!(bench.server(5).replica.install(&checkpoint, NOW));
-    assert!(!bench.server(5).replica.install(&checkpoint, NOW));
+    assert!(bench.server(5).replica.install(&checkpoint));
+    assert!(!bench.server(5).replica.install(&checkpoint));
     bench.tick(1, 1);
     bench.round_trip(1, &[5]);
     assert!(!bench.leads(1));

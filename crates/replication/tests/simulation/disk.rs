@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use directory::Milestone;
 use wrenfield_replication::{Checkpointed, LogWrite, SavedLog};
 
 #[derive(Clone)]
@@ -15,6 +16,8 @@ pub struct Checkpoint {
 pub struct Contents {
     pub log: SavedLog,
     pub checkpoint: Option<Checkpoint>,
+    /// From the directory that gave this server its replica.
+    pub settled_at: Milestone,
 }
 
 #[derive(Default)]

@@ -220,11 +220,11 @@ impl World {
     }
 
     /// The limit of the promise: at most two of any five that have been voters together are removed
-    /// or have forgotten what they synced. A deleted replica counts only if it is made again.
+    /// or have forgotten what they synced.
     fn can_lose(&self, more: &[ServerId]) -> bool {
         let is_lost = |id: &&ServerId| {
             let server = &self.servers[id];
-            more.contains(id) || server.is_written_off || (server.has_forgotten && server.has_replica)
+            more.contains(id) || server.is_written_off || server.has_forgotten
         };
         self.targets.iter().all(|voters| voters.iter().filter(is_lost).count() <= 2)
     }
@@ -258,10 +258,8 @@ impl World {
         let staying = current.into_iter().filter(|id| !leaving.contains(id));
         let target = Vec::from_iter(staying.chain(newcomers.iter().copied())).try_into().ok()?;
 
-        let remade = newcomers.into_iter().filter(|id| self.servers[id].has_forgotten);
-        let lost = Vec::from_iter(remade.chain(written_off));
         self.targets.push(target);
-        let is_allowed = self.can_lose(&lost);
+        let is_allowed = self.can_lose(written_off.as_slice());
         self.targets.pop().filter(|_| is_allowed)
     }
 
@@ -269,7 +267,9 @@ impl World {
         self.log(format_args!("the target is {target:?}"));
         self.targets.push(target);
         for id in target {
-            self.server(id).has_replica = true;
+            if !mem::replace(&mut self.server(id).has_replica, true) {
+                self.server(id).disk.durable.settled_at = self.settled_at;
+            }
             self.start(id);
         }
     }
@@ -288,12 +288,14 @@ impl World {
         if !leader.settled_on(target) || leader.applied() < self.checker.applied {
             return;
         }
+        self.settled_at = leader.milestone();
         for id in &BTreeSet::from(SERVERS) - &BTreeSet::from(target) {
             if self.servers[&id].has_replica && self.rng.random() {
                 self.log(format_args!("{id:?} is retired"));
                 self.checker.saw("retirement");
                 self.replace_disk(id, Contents::default());
-                (self.server(id).has_replica, self.server(id).disk) = (false, Disk::default());
+                let server = self.server(id);
+                (server.has_replica, server.has_forgotten, server.disk) = (false, false, Disk::default());
             }
         }
     }

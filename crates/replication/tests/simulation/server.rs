@@ -83,11 +83,18 @@ impl World {
         // A server on an old disk may well believe that the group has never run.
         let may_found = FOUNDERS.contains(&me) && (self.checker.applied == 0 || self.rng.random());
         let incarnation = Incarnation(self.rng.random());
-        let setup = Setup { me, incarnation, founders: FOUNDERS, may_found, seed: self.rng.random() };
+        let setup = Setup {
+            me,
+            incarnation,
+            founders: FOUNDERS,
+            may_found,
+            settled_at: server.disk.durable.settled_at,
+            seed: self.rng.random(),
+        };
         let (checkpoint, log) = (server.disk.durable.checkpoint.as_ref(), server.disk.read_log());
         self.log(format_args!("{me:?} starts as {incarnation:?} on {log:?}"));
         let process = Process {
-            replica: Replica::new(setup, checkpoint.map(|it| &it.replication), log, self.now),
+            replica: Replica::new(setup, checkpoint.map(|it| &it.replication), log),
             incarnation,
             last_proposal: checkpoint.map_or(0, |it| it.last_proposal),
             reads: VecDeque::new(),
@@ -134,7 +141,7 @@ impl World {
                 }
             }
             Input::Install(checkpoint) => {
-                if self.process(me).replica.install(&checkpoint.replication, now) {
+                if self.process(me).replica.install(&checkpoint.replication) {
                     self.log(format_args!("{me:?} installs {:?}", checkpoint.replication));
                     self.process(me).last_proposal = checkpoint.last_proposal;
                     self.checker.saw("install");

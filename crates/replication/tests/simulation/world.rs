@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use directory::ServerId;
+use directory::{Milestone, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wrenfield_replication::{Incarnation, Replica, Status};
@@ -30,6 +30,7 @@ pub struct World {
     pub checker: Checker,
     /// Every set of voters that the operator has asked for. The last is the one wanted now.
     pub targets: Vec<[ServerId; 5]>,
+    pub settled_at: Milestone,
     pub removed: BTreeSet<ServerId>,
     pub workload: Workload,
     pub proposals_made: u64,
@@ -78,6 +79,7 @@ impl World {
             network: Network { delay: ms(35), ..Network::default() },
             checker: Checker::default(),
             targets: vec![FOUNDERS],
+            settled_at: Milestone::default(),
             removed: BTreeSet::new(),
             workload: Workload { chance: 0.8, proposal_bytes: 8, proposals_per_checkpoint: 40 },
             proposals_made: 0,

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use context::HandshakeSeed;
-use directory::{Directory, LogId, Member, ServerId, Site};
+use directory::{Directory, LogId, Member, Milestone, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
@@ -114,6 +114,7 @@ pub(crate) enum Call {
     Settled {
         shard: ShardId,
         revision: u32,
+        at: Milestone,
     },
     Change(Box<Change>),
 }

@@ -170,7 +170,7 @@ impl Shard {
             replica.steer(target);
         } else if looks_moving && local.now >= self.next_settled_report {
             self.next_settled_report = local.now + REPORT_SETTLED_EVERY;
-            local.notify(LogId::Control, Call::Settled { shard: self.id, revision });
+            local.notify(LogId::Control, Call::Settled { shard: self.id, revision, at: replica.milestone() });
         }
     }
 

@@ -264,6 +264,7 @@ pub fn directory(version: u64) -> Directory {
         target: servers,
         holders: servers.into(),
         revision: 0,
+        settled_at: Default::default(),
     };
     let (root, schedule) =
         (RootKey::from_seed(&[1; 32]), Schedule { founded: GroupTime(0), period_ms: 3_600_000 });
