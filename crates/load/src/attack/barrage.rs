@@ -72,10 +72,12 @@ impl<'a> Barrage<'a> {
         self.needs_datagrams() && self.next < self.end && self.workload.matches(&self.vehicles, vehicle)
     }
 
-    pub fn overhear(&mut self, elapsed: Option<Duration>, overheard: Arc<Overheard>) {
+    pub fn overhear(&mut self, overheard: Arc<Overheard>) {
+        let sent = overheard.sent;
+        while sent.is_some_and(|sent| self.load_one(sent, PATIENCE)) {}
         self.latest = Some(overheard);
-        if let Some(elapsed) = elapsed {
-            self.load_one(elapsed, Duration::ZERO);
+        if let Some(sent) = sent {
+            self.load_one(sent, Duration::ZERO);
         }
     }
 
@@ -90,7 +92,8 @@ impl<'a> Barrage<'a> {
     fn load_one(&mut self, elapsed: Duration, patience: Duration) -> bool {
         let is_wanted = self.next < self.end && self.next + patience <= elapsed + self.age;
         if is_wanted {
-            self.loaded.push_back((self.next, self.latest.clone()));
+            let of_age = self.latest.as_ref().and_then(|latest| Some(latest.sent? + self.age));
+            self.loaded.push_back((self.next.max(of_age.unwrap_or_default()), self.latest.clone()));
             self.next = self.next.saturating_add(self.interval);
         }
         is_wanted

@@ -38,6 +38,8 @@ pub struct Attackers<'a> {
 /// A vehicle's datagram, and the means to read what a server says to a copy of it.
 pub struct Overheard {
     vehicle: Vehicle,
+    /// `None` if it was before time 0.
+    sent: Option<Duration>,
     bytes: Vec<u8>,
     ack_key: Option<AckKey>,
 }
@@ -69,8 +71,15 @@ impl<'a> Attackers<'a> {
     ) {
         let mut overheard = None;
         for barrage in self.active.iter_mut().filter(|barrage| barrage.listens_to(vehicle)) {
-            let copy = || Arc::new(Overheard { vehicle, bytes: bytes.to_vec(), ack_key: ack_key.cloned() });
-            barrage.overhear(elapsed, overheard.get_or_insert_with(copy).clone());
+            let copy = || {
+                Arc::new(Overheard {
+                    vehicle,
+                    sent: elapsed,
+                    bytes: bytes.to_vec(),
+                    ack_key: ack_key.cloned(),
+                })
+            };
+            barrage.overhear(overheard.get_or_insert_with(copy).clone());
         }
     }
 
