@@ -30,8 +30,8 @@ enum Lane {
     Directory,
 }
 
-/// The lanes that have a thread. They are short: the server waits for a log's cut or fetch before it
-/// asks for another, and only the newest directory waits.
+/// The lanes that have a thread. Only the newest directory waits and a log has one fetch at a time. A
+/// waiting cut shares its entries with the replica, which keeps them until the cut is done anyway.
 type Lanes = Mutex<BTreeMap<Lane, VecDeque<Job>>>;
 
 pub struct Jobs {

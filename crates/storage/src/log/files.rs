@@ -137,7 +137,8 @@ impl LogFile {
                 "the log is unreadable from byte {offset}, which is usual after a crash and is otherwise \
                  damage; the rest is dropped, and will come back from peers"
             );
-            fs::copy(&self.path, aside)?;
+            // Evidence is not worth keeping a server out for, as it would on a nearly full disk.
+            fs::copy(&self.path, &aside).map(drop).or_else(|_| fs::remove_file(&aside))?;
         }
         Ok(())
     }
@@ -209,9 +210,13 @@ impl WriteExt for Cursor {
         Ok(())
     }
 
-    /// Growing the file in steps spares most syncs from recording its length.
+    /// Writes real zeros, because each sync that reaches a merely reserved block must also record that.
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
-        self.file.set_len(offset + size);
+        static ZEROS: [u8; 32 << 10] = [0; _];
+        let LogFile { file, path, fuse, .. } = &*self.file;
+        let end = offset + size;
+        let fill = |at: usize| file.write_all_at(&ZEROS[..ZEROS.len().min(end - at)], at as u64);
+        fuse.guard(path, || (offset..end).step_by(ZEROS.len()).try_for_each(fill));
         Ok(())
     }
 }
