@@ -12,6 +12,8 @@ use crate::{Name, PlanError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error(transparent)]
+    Founding(#[from] daemon::FoundingError),
     #[error(
         "there is no group in {0}; create one with `wrenfield up` or `wrenfield init`, \
          or point --dir or WRENFIELD_DIR at it"

@@ -77,10 +77,7 @@ impl Paths {
         if !file.exists() {
             return Err(Error::NoGroup(self.dir.clone()));
         }
-        match files::read_json::<serde_json::Value>(&file)?["format"].as_u64() {
-            Some(format) if format == u64::from(Directory::FORMAT) => files::read_json(&file),
-            _ => Err(Error::invalid(&file, "its format is not one that this version of wrenfield knows")),
-        }
+        Ok(daemon::read_founding_file(&file)?)
     }
 
     pub fn read_plan(&self) -> Result<Plan, Error> {

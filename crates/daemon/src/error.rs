@@ -5,6 +5,8 @@ use std::{io, net::SocketAddr, path::PathBuf};
 use api::{CredentialsError, Identity};
 use directory::ServerId;
 
+use crate::FoundingError;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -14,8 +16,8 @@ pub enum Error {
          give each server the credentials that were issued for it"
     )]
     WrongCertificate { id: ServerId, holder: Identity, dir: PathBuf },
-    #[error("cannot use the founding file {file}: {problem}; copy the one that `wrenfield init` wrote")]
-    Founding { file: PathBuf, problem: String },
+    #[error(transparent)]
+    Founding(#[from] FoundingError),
     #[error("cannot listen on {address}: {cause}; {}, or change listen.{key} in the configuration", advice(.cause))]
     Listen { key: &'static str, address: SocketAddr, cause: io::Error },
     #[error(transparent)]

@@ -12,6 +12,7 @@
 mod clock;
 mod config;
 mod error;
+mod founding;
 mod handshakes;
 mod http;
 mod inbox;
@@ -26,6 +27,7 @@ mod vehicles;
 
 pub use config::{Config, ConfigError, Listen, Routers, Tuning};
 pub use error::Error;
+pub use founding::{FoundingError, read_founding_file};
 
 /// Runs one server until the process gets SIGTERM or SIGINT. It outlives failures of its disk.
 pub fn run(config: Config) -> Result<(), Error> {

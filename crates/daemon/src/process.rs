@@ -24,6 +24,7 @@ use crate::{
     inbox::{Inbox, Input},
     mesh::Endpoint,
     pacer::{NextTurn, Pacer},
+    read_founding_file,
     service::{Ended, Service},
     vehicles::VehicleSocket,
 };
@@ -58,8 +59,7 @@ impl Process {
             return Err(Error::WrongCertificate { id, holder, dir });
         }
         let secret = read_secret(&credentials_dir.join(GROUP_SECRET_FILE))?;
-        let founding = read_founding(&config.founding_file)
-            .map_err(|problem| Error::Founding { file: config.founding_file.clone(), problem })?;
+        let founding = read_founding_file(&config.founding_file)?;
         // Before the ports, since it says more about a server that was started twice.
         let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?;
 
@@ -147,22 +147,6 @@ fn read_secret(file: &Path) -> Result<GroupSecret, CredentialsError> {
     hex::decode_to_slice(text.trim(), &mut *bytes)
         .map_err(|_| CredentialsError::new(file.into(), "it is not 64 hex digits"))?;
     Ok(GroupSecret(wire::Secret::new(*bytes)))
-}
-
-fn read_founding(file: &Path) -> Result<Directory, String> {
-    #[derive(serde::Deserialize)]
-    struct AnyVersion {
-        format: u32,
-    }
-    let json = fs::read(file).map_err(|error| error.to_string())?;
-    match serde_json::from_slice(&json).map_err(|error| error.to_string())? {
-        AnyVersion { format: Directory::FORMAT } => {
-            serde_json::from_slice(&json).map_err(|error| error.to_string())
-        }
-        AnyVersion { format } => {
-            Err(format!("it has format {format}, and this version reads only {}", Directory::FORMAT))
-        }
-    }
 }
 
 fn bind(address: SocketAddr) -> io::Result<TcpListener> {

@@ -88,7 +88,7 @@ impl Server {
     fn advice(&self) -> Option<String> {
         let id = self.id;
         let trouble = match (self.health, &self.complaint) {
-            (_, Some(complaint)) => format!("is out of service: {complaint}"),
+            (_, Some(complaint)) => format!("says: {complaint}"),
             (None, _) => {
                 format!("does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`")
             }

@@ -1,0 +1,47 @@
+//! The founding file: version 0 of the directory, as JSON.
+
+use std::{
+    error::Error,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use directory::Directory;
+use serde::Deserialize;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use the founding file {file}: {problem}; copy the one that `wrenfield init` wrote")]
+pub struct FoundingError {
+    file: PathBuf,
+    problem: String,
+}
+
+pub fn read_founding_file(file: &Path) -> Result<Directory, FoundingError> {
+    read(file).map_err(|problem| FoundingError { file: file.into(), problem: problem.to_string() })
+}
+
+fn read(file: &Path) -> Result<Directory, Box<dyn Error>> {
+    #[derive(Deserialize)]
+    struct AnyFormat {
+        format: u32,
+    }
+    let json = fs::read(file)?;
+    match serde_json::from_slice::<AnyFormat>(&json)?.format {
+        Directory::FORMAT => Ok(serde_json::from_slice(&json)?),
+        other => {
+            Err(format!("its format is {other}, and this wrenfield knows only {}", Directory::FORMAT).into())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_format_is_refused_as_such() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, r#"{"format": 9, "novelty": true}"#).unwrap();
+        assert!(read_founding_file(file.path()).unwrap_err().to_string().contains("its format is 9"));
+    }
+}
