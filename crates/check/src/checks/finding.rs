@@ -44,7 +44,7 @@ const CHECKS: [(Check, &str, &str, &str); 12] = [
     (Check::StoredOnce, ONCE, "no report is stored twice", "reports read back"),
     (Check::Nonces, NONCES, "different datagrams have different nonces", "sealed datagrams"),
     (Check::AnyServer, KEYS, "no server refuses a current key", "keys taken by several servers"),
-    (Check::OldKeys, KEYS, "a key is dead 10 s after it is replaced", "packets sent later than that"),
+    (Check::OldKeys, KEYS, "a key is dead 10 s after it is replaced", "packets under dead keys"),
     (Check::InOrder, ORDER, "answers hold what was sent, in sequence", "reports read back"),
     (Check::NoAmplification, HARMLESS, "replies are no longer than what they answer", "exchanges"),
     (Check::AllAcknowledged, FINISHED, "every report is acknowledged in time", "reports"),

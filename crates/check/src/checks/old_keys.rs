@@ -27,12 +27,19 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
         lives.iter().find(|life| life.key == key).filter(|life| reached > life.replaced + GRACE)
     };
 
-    let late = story.seen.iter().filter_map(|item| match &item.what {
-        Seen::Sent(packet) => outlived(packet.key, arrival(item.at, packet)),
-        Seen::Replayed(key) => outlived(*key, item.at),
-        _ => None,
-    });
-    findings.examined(Check::OldKeys, late.count());
+    let mut offline = false;
+    for item in story.seen {
+        let tried = match &item.what {
+            Seen::Sent(packet) if !offline => outlived(packet.key, arrival(item.at, packet)),
+            Seen::Replayed(key) => outlived(*key, item.at),
+            Seen::Offline | Seen::Online => {
+                offline = item.what == Seen::Offline;
+                None
+            }
+            _ => None,
+        };
+        findings.examined(Check::OldKeys, tried.iter().count());
+    }
 
     for answer in story.answers.iter().filter(|answer| answer.position().is_some()) {
         if let Some(reached) = answer.replayed.or(answer.packet.map(|(sent, packet)| arrival(sent, packet)))

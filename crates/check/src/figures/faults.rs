@@ -72,7 +72,7 @@ fn describe(event: &Event, run: &Run) -> String {
     let detail = match &event.action {
         Action::Flap { per_packet: true, .. } => "per packet".to_owned(),
         Action::Pace { factor } => format!("x{factor}"),
-        Action::Replay { copies, age, .. } => format!("x{copies}, {age:?} old"),
+        Action::Replay { copies, age, .. } => format!("x{copies}, {} s old", age.as_secs_f64()),
         Action::Junk { kind, .. } => format!("{kind:?}"),
         Action::Stop { how, disk } => match (disk, event.lasts) {
             (_, None) => format!("{servers} ({how:?}, for good)"),

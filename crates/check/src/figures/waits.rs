@@ -42,6 +42,7 @@ pub(super) struct Waits {
     seconds: Vec<SecondTally>,
     first_return: Option<Time>,
     last_backlog_ack: Option<Time>,
+    backlog_remains: bool,
 }
 
 #[derive(Default)]
@@ -99,6 +100,7 @@ impl Waits {
         }
         // Leaving out the reports that were never acknowledged would flatter the worst runs most.
         queue.due.iter().for_each(|&due| self.add_wait(scene, &queue, due, scene.end));
+        self.backlog_remains |= queue.in_backlog && !queue.due.is_empty();
     }
 
     fn add_wait(&mut self, scene: &Scene, queue: &Queue, due: Time, until: Time) {
@@ -143,10 +145,11 @@ impl Waits {
         }
         self.first_return = earliest(self.first_return, other.first_return);
         self.last_backlog_ack = self.last_backlog_ack.max(other.last_backlog_ack);
+        self.backlog_remains |= other.backlog_remains;
     }
 
     pub(super) fn backlog_cleared(&self) -> Option<Duration> {
-        Some(self.last_backlog_ack?.since(self.first_return?))
+        Some(self.last_backlog_ack.filter(|_| !self.backlog_remains)?.since(self.first_return?))
     }
 
     pub(super) fn per_second(&self) -> Vec<Second> {

@@ -6,7 +6,7 @@ use super::{
     plot::{FaultChart, Line, Plot, Scale, TimeAxis},
     tables::Table,
 };
-use crate::{Verdict, figures::Second};
+use crate::{Finding, Verdict, figures::Second};
 
 pub(super) struct Page<'a>(pub(super) &'a Verdict);
 
@@ -27,6 +27,7 @@ impl Display for Page<'_> {
             if verdict.passed() { "Held" } else { "Failed" },
             Escaped(&headline)
         )?;
+        verdict.caveat().into_iter().try_for_each(|caveat| writeln!(f, "<p>{caveat}"))?;
         self.failures(f)?;
         self.plots(f)?;
         self.promises(f)?;
@@ -86,14 +87,12 @@ impl Page<'_> {
     fn promises(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "<h2>Promises</h2>\n<table class=promises>")?;
         for (promise, findings) in self.0.promises() {
-            for (nth, finding) in findings.iter().enumerate() {
+            writeln!(f, "<tr><th colspan=3>{promise}")?;
+            for finding @ Finding { status, asserts, .. } in findings {
                 writeln!(
                     f,
-                    "<tr><th>{}<td class={:?}>{}<td>{}<td>{}",
-                    if nth == 0 { promise } else { "" },
-                    finding.status,
-                    finding.status.label(),
-                    finding.asserts,
+                    "<tr><td class={status:?}>{}<td>{asserts}<td>{}",
+                    status.label(),
                     finding.tally()
                 )?;
             }

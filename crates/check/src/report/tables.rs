@@ -5,6 +5,9 @@ use crate::{
     figures::{ByClass, Summary},
 };
 
+/// A fifth of the wait that nobody notices.
+const TROUBLING_LAG_MS: f64 = 50.0;
+
 pub(super) struct Table {
     /// The first row is the heading, and the first column the labels.
     pub(super) rows: Vec<Vec<String>>,
@@ -24,6 +27,12 @@ impl Verdict {
             line += &format!(" (on {} of {} vehicles)", whole(self.figures.vehicles), whole(self.fleet));
         }
         line
+    }
+
+    /// Driver lag counts towards the waits, so a reader should know when it may be most of them.
+    pub(super) fn caveat(&self) -> Option<String> {
+        let lag = self.figures.driver_lag_ms.p99.filter(|&lag| lag > TROUBLING_LAG_MS)?;
+        Some(format!("The driver itself ran late (p99 {lag:.0} ms), so the waits measure its machine too."))
     }
 
     /// The checks, by promise.

@@ -22,6 +22,7 @@ impl Display for Verdict {
                 }
             }
         }
+        self.caveat().into_iter().try_for_each(|caveat| writeln!(f, "\n{caveat}"))?;
         writeln!(f, "\n{}", self.headline())
     }
 }

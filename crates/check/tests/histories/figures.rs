@@ -68,6 +68,9 @@ fn a_backlog_is_timed_from_the_return_and_lasts_until_the_queue_empties() {
         "per_second.8.acks": 4, "per_second.8.queued": 0, "per_second.8.queued_offline": 0,
     });
     assert_has(&result(&history), expected);
+
+    history.seen.retain(|seen| *seen != (7_030, 0, Seen::Acked { reports: 1 }) && seen.0 != 7_110);
+    assert_has(&result(&history), json!({ "backlog_cleared_s": null }));
 }
 
 #[test]
