@@ -1,14 +1,16 @@
 //! The faults as they happened, and how soon after each the queue was back to normal.
 
+use std::time::Duration;
+
 use serde::Serialize;
-use workload::{Action, ClockOf, Disk, Event, Run, ServerName};
+use workload::{Action, ClockOf, Disk, Event, Run, ServerName, Workload};
 
 use super::Second;
 use crate::scene::Scene;
 
-/// A queue is normal if it is at most twice the run's usual one, plus the reports of this long, which is the
-/// wait that nobody notices.
-const UNNOTICED_WAIT_S: f64 = 0.25;
+/// A queue is normal if it holds no more than the reports of this long, plus a round trip. The run's own usual
+/// queue would be no yardstick: a group that is behind from start to finish would pass for recovered at once.
+const NORMAL_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Fault {
@@ -26,8 +28,7 @@ pub struct Fault {
 }
 
 pub(super) fn list(scene: &Scene, seconds: &[Second]) -> Vec<Fault> {
-    let normal =
-        normal_queue(&seconds[..seconds.len().min(scene.workload.duration.as_secs_f64().ceil() as usize)]);
+    let normal = normal_queue(scene.workload, seconds);
     let runs = scene.timeline.runs.iter().zip(&scene.spans);
     runs.map(|(run, span)| {
         let event = &scene.workload.events[run.event];
@@ -54,14 +55,13 @@ fn online_queue(second: &Second) -> u64 {
     second.queued.saturating_sub(second.queued_offline)
 }
 
-/// "Usual" is the lower quartile, since faults may fill most of a run.
-fn normal_queue(seconds: &[Second]) -> u64 {
-    let usual = |measure: fn(&Second) -> u64| {
-        let mut values: Vec<u64> = seconds.iter().map(measure).collect();
-        values.sort_unstable();
-        values.get(values.len() / 4).copied().unwrap_or(0)
-    };
-    2 * usual(online_queue) + (usual(|second| second.due) as f64 * UNNOTICED_WAIT_S).ceil() as u64
+fn normal_queue(workload: &Workload, seconds: &[Second]) -> u64 {
+    let mut rates: Vec<u64> = seconds.iter().map(|second| second.due).filter(|&due| due > 0).collect();
+    rates.sort_unstable();
+    let median_rate = rates.get(rates.len() / 2).copied().unwrap_or(0);
+    let round_trip =
+        workload.link.rtt + workload.link.jitter + workload.cluster.rtt(1, workload.cluster.sites);
+    (median_rate as f64 * (NORMAL_WAIT + round_trip).as_secs_f64()).ceil() as u64
 }
 
 fn describe(event: &Event, run: &Run) -> String {

@@ -102,6 +102,13 @@ fn it_says_how_soon_after_a_heal_the_queue_was_normal() {
 }
 
 #[test]
+fn a_queue_that_was_long_all_along_is_not_normal() {
+    let mut history = History::empty();
+    (0..60).for_each(|seq| history.report(seq * 1000, VAN, key(0, 0), seq, 5_020));
+    assert_has(&result(&history), json!({ "faults.0.queue_normal_after_s": 39.0 }));
+}
+
+#[test]
 fn the_page_marks_the_faults_and_fetches_nothing_whatever_a_server_said() {
     let mut history = History::good();
     history.notes.push(Note::Unfinished { command: "<script src=x>".to_owned() });
