@@ -23,7 +23,7 @@ const TIMEOUT_TICKS: RangeInclusive<usize> = 7..=10;
 /// A doubtful replica waits longer, because its own vote is worth less.
 const DOUBTFUL_EXTRA_TICKS: usize = 4;
 /// The first founder keeps asking, so that the group starts as soon as its last server is up.
-const FOUNDING_TICKS: usize = 2;
+const FOUNDING_TICKS: usize = BACKING_TICKS + 1;
 /// Terms that elect nobody stretch the timeout up to this factor, which outlasts a 2 s sync.
 const MAX_PATIENCE: usize = 4;
 

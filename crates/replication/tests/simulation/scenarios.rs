@@ -65,8 +65,23 @@ fn a_dead_leader_is_replaced_in_about_a_second() {
 }
 
 #[test]
+fn two_candidates_that_are_heard_but_cannot_hear_do_not_stop_an_election() {
+    let failovers = (0..300).map(|seed| {
+        // With equal logs the lowest ids have the strongest claims, which others give way to.
+        let mut world = founded(seed);
+        world.workload.chance = 0.0;
+        world.run_for(secs(1));
+        for (from, deaf) in FOUNDERS.into_iter().flat_map(|from| [(from, LEADER), (from, FOLLOWERS[0])]) {
+            world.network.link(from, deaf).cut_until = Duration::MAX;
+        }
+        wait_for_new_leader(&mut world, secs(10))
+    });
+    print_spread("failover past deaf candidates", failovers.collect());
+}
+
+#[test]
 fn a_group_recovers_from_a_blackout_with_two_empty_disks() {
-    let recoveries = (0..100).map(|seed| {
+    let recoveries = (0..500).map(|seed| {
         let mut world = founded(seed);
         FOUNDERS.into_iter().for_each(|id| world.restart(id, 100));
         FOUNDERS[..2].iter().for_each(|&id| world.replace_disk(id, Contents::default()));
