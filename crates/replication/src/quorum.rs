@@ -7,7 +7,7 @@ use directory::ServerId;
 use crate::membership::Membership;
 
 /// A majority of five, and the number of copies that an ack promises.
-const MAJORITY: usize = 3;
+pub(crate) const MAJORITY: usize = 3;
 
 /// How far one replica has said that it has got: in the log, in heartbeat rounds, or 1 for a vote.
 #[derive(Clone, Copy, Debug, Default)]

@@ -84,6 +84,8 @@ pub(crate) enum Ballot {
     Vote,
     /// A vote that the leader asked for, so voters who still hear that leader may grant it.
     HandOver,
+    /// A pre-vote from a candidate that heard from no majority the last time. Nobody gives way to it.
+    LongShot,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]

@@ -48,7 +48,7 @@ impl Body {
             Self::Hello | Self::HeartbeatReply { .. } => return None,
             Self::VoteRequest { ballot, last, commit } => {
                 let (msg_type, context) = match ballot {
-                    Ballot::PreVote => (Type::MsgRequestPreVote, Bytes::new()),
+                    Ballot::PreVote | Ballot::LongShot => (Type::MsgRequestPreVote, Bytes::new()),
                     Ballot::Vote => (Type::MsgRequestVote, Bytes::new()),
                     Ballot::HandOver => (Type::MsgRequestVote, Bytes::from_static(CAMPAIGN_TRANSFER)),
                 };

@@ -1,7 +1,7 @@
 //! When to campaign, whom to vote for, and which votes count.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use directory::{Milestone, ServerId};
@@ -14,7 +14,7 @@ use super::Replica;
 use crate::membership::{raft_id, server_id};
 use crate::memory_log::EntryId;
 use crate::message::{Ballot, Body, Header};
-use crate::quorum::{self, Claim};
+use crate::quorum::{self, Claim, MAJORITY};
 
 /// A voter ignores candidates for this long after it has heard from its leader.
 pub(super) const LOYAL_TICKS: usize = 5;
@@ -49,13 +49,25 @@ pub(super) struct Election {
     grants: BTreeMap<ServerId, bool>,
     /// The strongest claim that we have lately made or heard, and the ticks that it has left.
     backing: Option<(Standing, usize)>,
+    /// Whom we have heard from since we last asked for pre-votes, if no leader has come of that.
+    heard: Option<BTreeSet<ServerId>>,
+    is_long_shot: bool,
 }
 
 impl Election {
     pub fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let timeout_ticks = rng.random_range(TIMEOUT_TICKS);
-        Self { rng, timeout_ticks, term: 0, terms_without_leader: 0, grants: BTreeMap::new(), backing: None }
+        Self {
+            rng,
+            timeout_ticks,
+            term: 0,
+            terms_without_leader: 0,
+            grants: BTreeMap::new(),
+            backing: None,
+            heard: None,
+            is_long_shot: false,
+        }
     }
 
     /// Says whether `term` is new.
@@ -67,6 +79,22 @@ impl Election {
             self.start_over();
         }
         is_new
+    }
+
+    pub fn hear(&mut self, server: ServerId) {
+        if let Some(heard) = &mut self.heard {
+            heard.insert(server);
+        }
+    }
+
+    /// Two candidates that can speak but not hear would otherwise hold off everyone else by turns.
+    pub fn mark_long_shot(&self, mut body: Body) -> Body {
+        if let Body::VoteRequest { ballot: ballot @ Ballot::PreVote, .. } = &mut body
+            && self.is_long_shot
+        {
+            *ballot = Ballot::LongShot;
+        }
+        body
     }
 
     fn start_over(&mut self) {
@@ -84,7 +112,7 @@ impl Replica {
 
     pub(super) fn tick_election(&mut self) {
         if self.leader().is_some() {
-            self.election.terms_without_leader = 0;
+            (self.election.terms_without_leader, self.election.heard) = (0, None);
         }
         self.raft.election_elapsed += 1;
         let backing = &mut self.election.backing;
@@ -92,6 +120,8 @@ impl Replica {
         if backing.is_none() && self.raft.election_elapsed >= self.timeout_ticks() && self.may_campaign() {
             self.raft.election_elapsed = 0;
             self.election.backing = Some((self.standing(), BACKING_TICKS));
+            let heard = self.election.heard.replace(BTreeSet::new());
+            self.election.is_long_shot = heard.is_some_and(|others| others.len() + 1 < MAJORITY);
             self.election.start_over();
             let hup = RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() };
             self.raft.step(hup).expect("raft refuses only proposals");

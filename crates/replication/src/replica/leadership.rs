@@ -239,6 +239,9 @@ impl Replica {
                     progress.snapshot_failure();
                     progress.become_probe();
                 }
+                // A late refusal can push this below what the follower has acked, and the only
+                // answer to such an append is that same ack again.
+                progress.next_idx = progress.next_idx.max(progress.matched + 1);
                 progress.recent_active = true;
                 progress.resume();
                 self.raft.send_append(raft_id(server));

@@ -187,7 +187,7 @@ impl Replica {
         }
         let mut sent = mem::take(&mut self.raft.msgs);
         for mut message in sent.drain(..) {
-            let body = Body::from_raft(&message, self.round);
+            let body = self.election.mark_long_shot(Body::from_raft(&message, self.round));
             self.send(server_id(message.to), message.term, body, message.take_entries().into());
         }
         self.raft.msgs = sent;

@@ -45,6 +45,7 @@ impl Replica {
             self.forget_voter(from);
             self.forget_follower(from);
         }
+        self.election.hear(from);
         match header.body {
             Body::Hello => false,
             // It assumes nothing about us. Followers do not talk to each other, so to insist on the

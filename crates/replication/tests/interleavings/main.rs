@@ -149,6 +149,30 @@ fn a_replica_that_installs_a_checkpoint_deposes_a_leader_from_before_it() {
 }
 
 #[test]
+fn a_refusal_that_arrives_again_much_later_does_not_strand_the_follower() {
+    let mut bench = Bench::founded();
+    bench.propose(1, "a");
+    bench.intercept(1, 5);
+    bench.tick(1, 2);
+    bench.round_trip(1, &[5]);
+    let probe = bench.intercept(1, 5);
+    bench.deliver(1, 5, probe);
+    let refusal = bench.intercept(5, 1);
+    bench.deliver(5, 1, refusal.clone());
+    bench.work(1, &ALL);
+
+    // The leader is probing again, from where it was then, when the copy arrives.
+    bench.propose(1, "b");
+    bench.intercept(1, 5);
+    bench.propose(1, "c");
+    bench.round_trip(1, &[5]);
+    bench.intercept(1, 5);
+    bench.deliver(5, 1, refusal);
+    (0..2).for_each(|_| bench.work(1, &ALL));
+    assert_eq!(bench.server(5).applied, ["a", "b", "c"]);
+}
+
+#[test]
 fn a_follower_takes_no_more_than_its_disk_may_owe() {
     let mut bench = Bench::founded();
     bench.server(5).disk_is_stuck = true;

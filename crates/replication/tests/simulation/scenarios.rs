@@ -46,6 +46,7 @@ fn the_first_founder_leads_a_new_group_within_a_second() {
 #[test]
 fn a_group_that_has_run_is_not_founded_again_on_empty_disks() {
     let mut world = founded(0);
+    world.refounding_chance = 0.0;
     for id in FOUNDERS {
         world.replace_disk(id, Contents::default());
         world.start(id);

@@ -80,8 +80,8 @@ impl World {
         if server.process.is_some() || server.is_dead || !server.has_replica {
             return;
         }
-        // A server on an old disk may well believe that the group has never run.
-        let may_found = FOUNDERS.contains(&me) && (self.checker.applied == 0 || self.rng.random());
+        let may_found = FOUNDERS.contains(&me)
+            && (self.checker.applied == 0 || self.rng.random_bool(self.refounding_chance));
         let incarnation = Incarnation(self.rng.random());
         let setup = Setup {
             me,

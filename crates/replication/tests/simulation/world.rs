@@ -32,6 +32,8 @@ pub struct World {
     pub targets: Vec<[ServerId; 5]>,
     pub settled_at: Milestone,
     pub removed: BTreeSet<ServerId>,
+    /// That a founder starts in the belief that the group has never run, as on an old disk it may.
+    pub refounding_chance: f64,
     pub workload: Workload,
     pub proposals_made: u64,
     queue: BTreeMap<(Duration, u64), Happening>,
@@ -82,6 +84,7 @@ impl World {
             settled_at: Milestone::default(),
             removed: BTreeSet::new(),
             workload: Workload { chance: 0.8, proposal_bytes: 8, proposals_per_checkpoint: 40 },
+            refounding_chance: 0.5,
             proposals_made: 0,
             queue: BTreeMap::new(),
             scheduled: 0,
