@@ -22,7 +22,7 @@ use crate::{
     host::{PrivateMounts, Scratch},
     logbook::Logbook,
     needs::Needs,
-    survey::Surveys,
+    survey::{Surveys, cut_history},
 };
 
 /// The exit code for a run that says nothing about the servers, either way.
@@ -32,9 +32,6 @@ pub const CANNOT_RUN: u8 = 2;
 pub const LEAD_IN: Duration = Duration::from_millis(500);
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
-
-/// How long the last cut may take. Without it the run only lacks a figure for bytes on disk.
-const CUT_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Drill {
     pub workload: Workload,
@@ -172,16 +169,4 @@ impl Drill {
             thread::sleep(WATCH_EVERY);
         }
     }
-}
-
-/// Moves every report from the logs into history, so that its size can be measured.
-fn cut_history(group: &Group) {
-    let deadline = Instant::now() + CUT_PATIENCE;
-    for server in group.running().iter().cycle().take_while(|_| Instant::now() < deadline) {
-        if server.api.cut().is_ok_and(|progress| progress.is_done()) {
-            return;
-        }
-        thread::sleep(5 * WATCH_EVERY);
-    }
-    eprintln!("not every shard cut its log, so bytes on disk are measured on fewer reports");
 }

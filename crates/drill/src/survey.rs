@@ -3,7 +3,14 @@
 //! By the end of a run stragglers have caught up, which would hide an ack given too early. So when an
 //! event stops nearly every server, their disks are copied as they lie, and those are read too.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::OnceLock};
+use std::{
+    collections::BTreeMap,
+    mem,
+    path::PathBuf,
+    sync::OnceLock,
+    thread,
+    time::{Duration, Instant},
+};
 
 use check::record::{Note, Time};
 use rayon::prelude::*;
@@ -21,6 +28,10 @@ const MOST_UNREAD: usize = 2;
 
 /// Each costs a copy of every disk.
 const MOST_SURVEYS: usize = 8;
+
+/// How long the last cut may take. The size of history is a ratio, which holds on fewer reports too.
+const CUT_PATIENCE: Duration = Duration::from_secs(30);
+const CUT_POLL: Duration = Duration::from_millis(400);
 
 /// For each run whose disks are worth a look, the time just before its first server stopped.
 pub struct Surveys(BTreeMap<usize, OnceLock<Time>>);
@@ -76,6 +87,32 @@ impl Surveys {
         let mut last = disks(&|machine| machine.disk.data_dir());
         last.retain(|_, data_dir| data_dir.exists());
         Ok(read(0, at, last, logbook))
+    }
+}
+
+/// Moves every report from the logs into history, so that its size can be measured.
+pub fn cut_history(group: &Group) {
+    let (servers, deadline) = (group.running(), Instant::now() + CUT_PATIENCE);
+    let mut in_turn = servers.iter().cycle().take_while(|_| Instant::now() < deadline);
+    let is_decided = in_turn.any(|server| {
+        thread::sleep(CUT_POLL);
+        server.api.cut().is_ok_and(|progress| progress.is_done())
+    });
+    if !is_decided {
+        eprintln!("not every shard cut its log, so bytes on disk are measured on fewer reports");
+    }
+    // Each replica writes its segment some time after the cut is decided, and tells nobody.
+    let written = || -> u64 {
+        let disks = servers.par_iter().filter_map(|server| server.api.counters().ok());
+        disks.flat_map_iter(|counters| counters.storage.replicas).map(|replica| replica.cuts).sum()
+    };
+    let mut before = None;
+    while Instant::now() < deadline {
+        thread::sleep(CUT_POLL);
+        let now = Some(written());
+        if mem::replace(&mut before, now) == now {
+            break;
+        }
     }
 }
 

@@ -26,7 +26,7 @@ pub enum Note {
         run: usize,
         what: String,
     },
-    /// `issued` is when the attempt that succeeded was begun. A rekey that never did is `Unfinished`.
+    /// `issued` is when its first attempt was begun. A rekey that never succeeded is `Unfinished`.
     Rekeyed {
         issued: Time,
         succeeded: Time,

@@ -1,0 +1,150 @@
+//! A drill in progress, and ways to look at its servers that do not rely on what it says of them.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Lines},
+    path::{Path, PathBuf},
+    process::{Child, ChildStderr, Command, ExitStatus, Stdio},
+    thread,
+};
+
+use authority::Paths;
+use directory::ServerId;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+/// Three sites of two, so server 2.1 has id 3. Whatever follows it in a file is in `[cluster]`.
+const SMALL_GROUP: &str = "[[group]]\nname = 'vans'\ncount = 30\nperiod_s = 0.5\n\
+                           [[query]]\nper_s = 5\n\
+                           [cluster]\nsites = 3\nservers_per_site = 2\n";
+
+pub struct Running {
+    drill: Child,
+    progress: Lines<BufReader<ChildStderr>>,
+    dir: TempDir,
+}
+
+pub fn workload(duration_s: u32, rest: &str) -> String {
+    format!("name = 'test'\nseed = 1\nduration_s = {duration_s}\n{SMALL_GROUP}{rest}")
+}
+
+/// Writes `workload.toml` in `dir`, and returns the command that runs it with `program`.
+pub fn command(program: &Path, dir: &Path, duration_s: u32, rest: &str) -> Command {
+    let file = dir.join("workload.toml");
+    fs::write(&file, workload(duration_s, rest)).unwrap();
+    let mut command = Command::new(program);
+    command.arg("drill").arg(file).arg("--out").arg(dir.join("out"));
+    command
+}
+
+pub fn program() -> &'static Path {
+    Path::new(env!("CARGO_BIN_EXE_wrenfield"))
+}
+
+/// An `[[event]]`, from keys with commas between them.
+pub fn event(keys: &str) -> String {
+    format!("\n[[event]]\n{}\n", keys.replace(", ", "\n"))
+}
+
+impl Running {
+    /// Returns just before time 0.
+    pub fn start(duration_s: u32, rest: &str) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut drill = command(program(), dir.path(), duration_s, rest)
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let progress = BufReader::new(drill.stderr.take().unwrap()).lines();
+        let mut running = Self { drill, progress, dir };
+        running.until("playing");
+        running
+    }
+
+    /// Waits for the drill to say this.
+    pub fn until(&mut self, words: &str) {
+        let mut lines = self.progress.by_ref().map(Result::unwrap).inspect(|line| println!("{line}"));
+        assert!(lines.any(|line| line.contains(words)), "the drill ended without saying {words:?}");
+    }
+
+    pub fn wait(&mut self) -> ExitStatus {
+        self.progress.by_ref().for_each(|line| println!("{}", line.unwrap()));
+        self.drill.wait().unwrap()
+    }
+
+    /// Waits for the verdict, which must be a pass, and returns `result.json`.
+    pub fn passes(&mut self) -> serde_json::Value {
+        let status = self.wait();
+        assert!(status.success(), "{status}: {}", self.result()["failures"]);
+        self.assert_nothing_is_left();
+        self.result()
+    }
+
+    pub fn result(&self) -> serde_json::Value {
+        serde_json::from_slice(&fs::read(self.out().join("result.json")).unwrap()).unwrap()
+    }
+
+    pub fn assert_nothing_is_left(&self) {
+        assert_eq!(self.processes(), []);
+        assert!(!self.scratch().exists());
+    }
+
+    pub fn out(&self) -> PathBuf {
+        self.dir.path().join("out")
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.drill), signal).unwrap();
+    }
+
+    /// The servers and the router, with their command lines.
+    pub fn processes(&self) -> Vec<(Pid, String)> {
+        let ours = |entry: fs::DirEntry| {
+            let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+            let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+            line.contains(self.scratch().to_str()?).then_some((pid, line))
+        };
+        fs::read_dir("/proc").unwrap().flatten().filter_map(ours).collect()
+    }
+
+    pub fn pid(&self, id: u16) -> Option<Pid> {
+        let config = self.group().server_config(ServerId(id));
+        self.processes()
+            .into_iter()
+            .find(|(_, line)| line.contains(config.to_str().unwrap()))
+            .map(|(pid, _)| pid)
+    }
+
+    /// Seen through the drill's own mounts, which are private.
+    pub fn data_dir(&self, server: &str) -> PathBuf {
+        format!("/proc/{}/root{}/disk-{server}/data", self.drill.id(), self.scratch().display()).into()
+    }
+
+    pub fn api(&self, id: u16) -> api::Client {
+        let address = self.group().read_plan().unwrap().servers[usize::from(id) - 1].listen.api;
+        api::Client::new(&api::Credentials::load(&self.group().reader()).unwrap(), address)
+    }
+
+    fn group(&self) -> Paths {
+        Paths::new(self.scratch().join("group"))
+    }
+
+    fn scratch(&self) -> PathBuf {
+        self.out().join("drill-scratch")
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.drill.kill().and_then(|()| self.drill.wait());
+    }
+}
+
+/// Says which test is skipped, if this process is not root.
+pub fn is_root() -> bool {
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root {
+        println!("skipped, as it needs root: {}", thread::current().name().unwrap_or_default());
+    }
+    is_root
+}
