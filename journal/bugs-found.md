@@ -1,0 +1,8 @@
+# Bugs that the fault tests found
+
+| Found by | What happened | Cause | Fix |
+|---|---|---|---|
+| Simulation, seed 40 | A shard had no leader for 7 s after all five replicas were back | When a quorum is all five, any second candidate spoils the term. Pre-votes were granted to everyone, and each spoilt term lengthened the timeout | A pre-vote, asked for or granted, holds off weaker claims for 300 ms |
+| Simulation, seed 472 | A key was accepted 11.5 s after its period's end | After a blackout with wall clocks stepped back, the next period's key, collected ahead, was still good | The step at which periods begin changes with each era ([who-decides-the-epoch](who-decides-the-epoch.md)) |
+| Storage's test that flips every byte of the log | The server would not start | A flipped compression flag | See [log-and-damage](log-and-damage.md) |
+| Storage's tests | One log's entries were handed to the reader of another | `raft-engine`'s cache is per thread, not per engine | See [log-and-damage](log-and-damage.md) |
