@@ -12,6 +12,9 @@ use std::{io, path::PathBuf, process::ExitCode};
 use authority::Paths;
 use clap::Parser;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Saves and acknowledges a fleet's reports, at whichever server of an anycast group they reach.
 #[derive(Parser)]
 #[command(name = "wrenfield", version, after_help = "New here? Run `wrenfield up`.", max_term_width = 110)]
