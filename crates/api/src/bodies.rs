@@ -5,7 +5,7 @@ use context::{GroupTime, Schedule};
 use directory::{Directory, Layout, LogId, Member, Site};
 use serde::{Deserialize, Serialize};
 use server::{Refusal, Start};
-use wire::RootPublic;
+use wire::{RootPublic, SessionId};
 
 /// The query string of a call for reports. With neither `from` nor `last`, it starts at the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,13 @@ impl From<server::Page> for Page {
         let convert = |server::Report { seq, received, payload }| Report { seq, received, payload };
         Self { reports: page.reports.into_iter().map(convert).collect(), end: page.end }
     }
+}
+
+/// What a vehicle's name stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vehicle {
+    #[serde(with = "as_text")]
+    pub session: SessionId,
 }
 
 /// A [`Directory`] without its key seeds.
@@ -124,6 +131,21 @@ pub struct Problem {
     /// The same for programs, if it was the group that refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refusal: Option<Refusal>,
+}
+
+/// For what goes into URLs, or has too many bits for JavaScript's numbers.
+pub(crate) mod as_text {
+    use std::{fmt::Display, str::FromStr};
+
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(value: &impl Display, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(value)
+    }
+
+    pub fn deserialize<'de, T: FromStr<Err: Display>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+        String::deserialize(from)?.parse().map_err(D::Error::custom)
+    }
 }
 
 mod as_base64 {

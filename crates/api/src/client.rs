@@ -10,7 +10,7 @@ use wire::SessionId;
 
 use crate::{
     Counters, Credentials, GroupStatus, Health, NewServer, Page, Problem, Progress, PublicDirectory, Refusal,
-    Rekey, Report, ReportsQuery, Start, Summary, any_server::AnyServer,
+    Rekey, Report, ReportsQuery, Start, Summary, Vehicle, any_server::AnyServer,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -113,6 +113,12 @@ impl Client {
     /// `None` if the session has never connected, nor been revoked.
     pub fn summary(&self, session: SessionId) -> Result<Option<Summary>, Error> {
         self.call(self.request(Method::GET, &format!("sessions/{session}")))
+    }
+
+    /// The session of the vehicle enrolled as `name`. `None` if it has never connected, nor been revoked.
+    pub fn find(&self, name: &str) -> Result<Option<SessionId>, Error> {
+        let found: Option<Vehicle> = self.call(self.request(Method::GET, &format!("vehicles/{name}")))?;
+        Ok(found.map(|vehicle| vehicle.session))
     }
 
     pub fn status(&self) -> Result<GroupStatus, Error> {

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | `GET /v1/sessions/{session}/reports` | [`ReportsQuery`] | [`Page`] |
 //! | `GET /v1/sessions/{session}` | | [`Summary`], or `null` if it has never connected |
+//! | `GET /v1/vehicles/{name}` | | [`Vehicle`], or `null` if it has never connected |
 //! | `GET /v1/status` | | [`GroupStatus`] |
 //! | `GET /v1/directory` | | [`PublicDirectory`] |
 //! | `GET /v1/counters` | | this server's [`Counters`] |
@@ -28,7 +29,7 @@ mod counters;
 pub mod credentials;
 mod identity;
 
-pub use bodies::{NewServer, Page, Problem, Progress, PublicDirectory, Rekey, Report, ReportsQuery};
+pub use bodies::{NewServer, Page, Problem, Progress, PublicDirectory, Rekey, Report, ReportsQuery, Vehicle};
 pub use client::{Client, Error};
 pub use counters::{Counters, PeerCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};

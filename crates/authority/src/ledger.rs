@@ -1,7 +1,8 @@
 //! The record of every vehicle enrolled: one `name,session` line each, only ever appended to.
 //!
-//! A session id holds 48 bits of a name's hash, so two of 2 million names in one shard could collide.
-//! They would then fence each other's keys for ever. The ledger is what refuses the second of them.
+//! A session id holds 48 bits of a name's hash, and one fleet of 2 million in 140 has two names that
+//! collide. A look-up by name could then find either, and in one shard they would fence each other's
+//! keys for ever. The ledger is what refuses the second of them.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -10,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use wire::SessionId;
+use wire::{SessionId, ShardId};
 
 use crate::{Error, Name};
 
@@ -19,6 +20,7 @@ pub(crate) struct Ledger {
     path: PathBuf,
     file: File,
     by_name: HashMap<Name, SessionId>,
+    /// Without their shards.
     sessions: HashSet<SessionId>,
     unwritten: String,
 }
@@ -48,7 +50,7 @@ impl Ledger {
                     .ok_or_else(|| Error::invalid(path, format!("line {number} is not `name,session`")))
             })
             .collect::<Result<_, _>>()?;
-        let sessions = by_name.values().copied().collect();
+        let sessions = by_name.values().copied().map(in_any_shard).collect();
         Ok(Self { path: path.into(), file, by_name, sessions, unwritten: String::new() })
     }
 
@@ -61,12 +63,12 @@ impl Ledger {
         if self.by_name.contains_key(name) {
             return Err(Error::NameTaken(name.clone()));
         }
-        if self.sessions.contains(&session) {
+        if self.sessions.contains(&in_any_shard(session)) {
             return Err(Error::SessionTaken(name.clone(), session));
         }
         self.unwritten += &format!("{name},{session}\n");
         self.by_name.insert(name.clone(), session);
-        self.sessions.insert(session);
+        self.sessions.insert(in_any_shard(session));
         Ok(())
     }
 
@@ -74,6 +76,10 @@ impl Ledger {
         let appended = self.file.write_all(self.unwritten.as_bytes()).and_then(|()| self.file.sync_data());
         appended.map_err(Error::io("write", &self.path))
     }
+}
+
+fn in_any_shard(session: SessionId) -> SessionId {
+    SessionId::new(ShardId(0), session.0)
 }
 
 #[cfg(test)]
@@ -98,6 +104,8 @@ mod tests {
         let mut ledger = Ledger::lock(file.path()).unwrap();
         assert!(matches!(ledger.record(&name("van"), SessionId(2)), Err(Error::NameTaken(..))));
         assert!(matches!(ledger.record(&name("bike"), SessionId(1)), Err(Error::SessionTaken(..))));
+        let elsewhere = SessionId::new(ShardId(3), 1);
+        assert!(matches!(ledger.record(&name("bike"), elsewhere), Err(Error::SessionTaken(..))));
         assert_eq!(ledger.session(&name("van")), Some(SessionId(1)));
     }
 

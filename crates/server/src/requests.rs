@@ -7,7 +7,7 @@ use std::{
 };
 
 use directory::{Directory, LogId, ServerId};
-use wire::SessionId;
+use wire::{SessionId, ShardId};
 
 use crate::{
     Answer, GroupStatus, LogStatus, Outbox, Refusal, Request, RequestId, ServerStatus,
@@ -104,6 +104,10 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             to_shard(session, Call::Reports { session, start, limit })
         }
         Request::Summary { session } => to_shard(session, Call::Summary { session }),
+        // A name gives all of a session's id but its shard. Enrolment keeps those bits unique.
+        Request::Find { name } => {
+            to_all_shards(Call::Find { within_shard: SessionId::of_name(ShardId(0), &name).0 })
+        }
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
         Request::Status => Ok((Call::Status, layout.placements().map(|(log, _)| log).collect())),
         Request::Rekey { id } => to_all_shards(Call::Rekey { id }),
@@ -146,7 +150,10 @@ impl Open {
                 servers: self.servers,
                 logs: directory.layout.placements().map(|(log, _)| (log, self.logs.remove(&log))).collect(),
             }))),
-            (Call::Reports { .. } | Call::Summary { .. }, Some(&log)) => Err(Refusal::Unavailable(log)),
+            (Call::Reports { .. } | Call::Summary { .. } | Call::Find { .. }, Some(&log)) => {
+                Err(Refusal::Unavailable(log))
+            }
+            (Call::Find { .. }, None) => Ok(Answer::Found(None)),
             _ => Ok(Answer::WaitingFor(self.unanswered.into_iter().collect())),
         }
     }

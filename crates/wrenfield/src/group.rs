@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail};
 use api::{Client, Credentials, Health, Progress};
-use authority::Paths;
+use authority::{Name, Paths};
 use directory::{Member, ServerId};
 use wire::SessionId;
 
@@ -91,6 +91,17 @@ impl Group {
         }
     }
 
+    /// `wanted` is a session id, or the name of a vehicle. Only the files here can know of a vehicle
+    /// that has never connected; of any other, so does the group.
+    pub fn find_session(&mut self, paths: &Paths, wanted: &Name) -> anyhow::Result<SessionId> {
+        let as_id = wanted.as_str().parse().ok().filter(|id: &SessionId| id.to_string() == wanted.as_str());
+        match paths.look_up(wanted).or_else(|unknown| as_id.ok_or(unknown)) {
+            Ok(session) => Ok(session),
+            Err(unknown) => (self.ask(|server| server.find(wanted.as_str()))?)
+                .with_context(|| format!("no vehicle called {wanted} has connected, and {unknown}")),
+        }
+    }
+
     /// Repeats a command until every log has carried it out, and meanwhile says which have not.
     pub fn finish(
         &mut self,
@@ -167,12 +178,6 @@ pub fn find_server(members: &BTreeMap<ServerId, Member>, wanted: &str) -> anyhow
     found
         .map(|(&id, _)| id)
         .with_context(|| format!("there is no server {wanted}; `wrenfield status` lists them"))
-}
-
-/// `wanted` is the name of a vehicle enrolled here or, failing that, a session id.
-pub fn find_session(paths: &Paths, wanted: &authority::Name) -> anyhow::Result<SessionId> {
-    let as_id = || wanted.as_str().parse().ok().filter(|id: &SessionId| id.to_string() == wanted.as_str());
-    paths.look_up(wanted).or_else(|unknown| as_id().ok_or(unknown.into()))
 }
 
 pub fn router_control(paths: &Paths) -> anyhow::Result<SocketAddr> {

@@ -1,6 +1,6 @@
 //! The calls that the `api` crate lists, and who may make them.
 
-use api::{Identity, NewServer, Page, Problem, Progress, PublicDirectory, Rekey, ReportsQuery};
+use api::{Identity, NewServer, Page, Problem, Progress, PublicDirectory, Rekey, ReportsQuery, Vehicle};
 use axum::{
     Extension, Json, Router,
     extract::{self, DefaultBodyLimit, FromRequestParts, Path, Query, State},
@@ -29,6 +29,7 @@ pub fn router(caller: Caller) -> Router {
             "/v1/sessions/{session}",
             get(async |api, Session(session)| ask(api, Request::Summary { session }).await),
         )
+        .route("/v1/vehicles/{name}", get(async |api, Path(name)| ask(api, Request::Find { name }).await))
         .route("/v1/status", get(async |api| ask(api, Request::Status).await))
         .route(
             "/v1/directory",
@@ -92,6 +93,7 @@ async fn ask(State(caller): Api, request: Request) -> Reply {
     Ok(match caller.call(|responder| Call::Ask(request, responder)).await?? {
         Answer::Reports(page) => Json(Page::from(page)).into_response(),
         Answer::Summary(summary) => Json(summary).into_response(),
+        Answer::Found(session) => Json(session.map(|session| Vehicle { session })).into_response(),
         Answer::Status(status) => Json(status).into_response(),
         Answer::WaitingFor(waiting_for) => Json(Progress { waiting_for }).into_response(),
     })

@@ -25,6 +25,10 @@ pub enum Request {
     Summary {
         session: SessionId,
     },
+    /// The session of the vehicle enrolled under `name`.
+    Find {
+        name: String,
+    },
     Status,
     /// Moves every shard to a new key, once for each `id`.
     Rekey {
@@ -68,6 +72,8 @@ pub enum Answer {
     Reports(Page),
     /// `None` if the session has never connected, nor been revoked.
     Summary(Option<Summary>),
+    /// Likewise. Enrolment is offline, so the group knows a vehicle only from then on.
+    Found(Option<SessionId>),
     Status(Box<GroupStatus>),
     /// The logs that have yet to carry out a command. Empty means done.
     WaitingFor(Vec<LogId>),

@@ -99,6 +99,10 @@ pub(crate) enum Call {
     Summary {
         session: SessionId,
     },
+    /// Whether the shard has a session whose id ends in these bits. [`Reply::Done`] means no.
+    Find {
+        within_shard: u64,
+    },
     Rekey {
         id: u64,
     },

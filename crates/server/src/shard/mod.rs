@@ -20,13 +20,13 @@ use epochs::Epochs;
 pub(crate) use epochs::Offer;
 use leader::{Bench, Leader};
 use ledger::{Aim, Command, Ledger};
-use reads::Read;
 pub(crate) use reads::Reads;
+use reads::{Read, Wanted};
 use recent::Recent;
 use replication::Replica;
 use state::State;
 pub(crate) use verdict::{Forwarded, KeyName, Packet, Verdict};
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 
 use crate::{
     Checkpoint, Job, LogStatus, Outbox,
@@ -117,7 +117,7 @@ impl Shard {
         replica: &mut Replica,
         local: &mut Local,
     ) -> Result<(), Asked> {
-        let log = self.log();
+        let (shard, log) = (self.id, self.log());
         let Some((leader, bench)) = self.preside(replica, local) else { return Err(asked) };
         let (id, call) = match asked {
             Asked::Call { id, call } => (id, call),
@@ -129,17 +129,22 @@ impl Shard {
                 return Ok(());
             }
         };
-        let read = |session, page| Read { asker, call: id, session, page };
-        match call {
-            Call::Ping => local.reply(log, asker, id, Reply::Done),
-            Call::Reports { session, start, limit } => self.reads.push(read(session, Some((start, limit)))),
-            Call::Summary { session } => self.reads.push(read(session, None)),
+        let wanted = match call {
+            Call::Reports { session, start, limit } => Wanted::Reports { session, start, limit },
+            Call::Summary { session } => Wanted::Summary(session),
+            Call::Find { within_shard } => Wanted::Presence(SessionId::new(shard, within_shard)),
+            Call::Ping => {
+                local.reply(log, asker, id, Reply::Done);
+                return Ok(());
+            }
             call => {
                 if let Some(reply) = leader.carry_out(&call, &bench, local) {
                     leader.withhold(asker, Told::Reply { id, reply });
                 }
+                return Ok(());
             }
-        }
+        };
+        self.reads.push(Read { asker, call: id, wanted });
         Ok(())
     }
 

@@ -24,9 +24,14 @@ const MOST_ON_DISK: usize = 256;
 pub(crate) struct Read {
     pub asker: Asker,
     pub call: u64,
-    pub session: SessionId,
-    /// Where to start and how many at most, or `None` for a summary.
-    pub page: Option<(Start, u32)>,
+    pub wanted: Wanted,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Wanted {
+    Reports { session: SessionId, start: Start, limit: u32 },
+    Summary(SessionId),
+    Presence(SessionId),
 }
 
 /// A read whose first reports are being fetched from segments.
@@ -87,12 +92,23 @@ impl Reads {
         while let Some((_, read)) =
             self.waiting.pop_front_if(|(token, _)| *token <= confirmed && index <= applied)
         {
-            let session = state.sessions.get(&read.session);
-            let Some((start, limit)) = read.page else {
-                self.answer(&read, Answer::Summary(session.map(|session| session.summary())), local);
-                continue;
+            let (session_id, start, limit) = match read.wanted {
+                Wanted::Reports { session, start, limit } => (session, start, limit),
+                Wanted::Summary(id) => {
+                    let summary = state.sessions.get(&id).map(|session| session.summary());
+                    self.answer(&read, Answer::Summary(summary), local);
+                    continue;
+                }
+                Wanted::Presence(id) if state.sessions.contains_key(&id) => {
+                    self.answer(&read, Answer::Found(Some(id)), local);
+                    continue;
+                }
+                Wanted::Presence(_) => {
+                    local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done);
+                    continue;
+                }
             };
-            let session = session.copied().unwrap_or_default();
+            let session = state.sessions.get(&session_id).copied().unwrap_or_default();
             let end = session.position.next;
             let from = match start {
                 Start::From(seq) => seq.min(end),
@@ -105,7 +121,7 @@ impl Reads {
                 self.answer_page(&read, rest, local);
             } else if self.on_disk.len() < MOST_ON_DISK {
                 let id = u64::from(self.shard.0) << 48 | rand::Rng::random::<u64>(&mut local.rng) >> 16;
-                let (shard, session) = (self.shard, read.session);
+                let (shard, session) = (self.shard, session_id);
                 self.on_disk.insert(id, OnDisk { read, wanted_from_disk: seqs.end - seqs.start, rest });
                 out.jobs.push(Job::Read { id, shard, session, seqs, most_bytes: PAGE_BYTES });
             }

@@ -3,7 +3,7 @@
 use anyhow::Context;
 use authority::{Authority, Name, Paths};
 
-use crate::group::{Target, find_session};
+use crate::group::Target;
 
 /// Move every session to a new key now, ahead of the schedule
 ///
@@ -53,7 +53,7 @@ pub struct Revoke {
 impl Revoke {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
-        let session = find_session(paths, &self.name)?;
+        let session = group.find_session(paths, &self.name)?;
         group.finish(|server| server.revoke(session))?;
         println!("revoked {}: no more of its reports will be saved", self.name);
         Ok(())

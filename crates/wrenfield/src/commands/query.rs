@@ -6,7 +6,7 @@ use api::{Report, Start};
 use authority::{Name, Paths};
 use serde::Serialize;
 
-use crate::group::{Target, find_session};
+use crate::group::Target;
 
 /// Print a vehicle's reports in order: all that were acknowledged before the query began
 #[derive(clap::Args)]
@@ -44,7 +44,7 @@ struct JsonReport<'a> {
 impl Query {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
-        let session = find_session(paths, &self.name)?;
+        let session = group.find_session(paths, &self.name)?;
         let mut printer =
             Printer { out: BufWriter::new(io::stdout().lock()), format: self.format, printed: false };
 

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod commands;
+mod data;
 mod drill;
 mod keys;
 mod main_job;
