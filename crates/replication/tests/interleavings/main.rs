@@ -27,23 +27,24 @@ fn a_candidate_on_an_old_disk_is_not_elected_twice_in_one_term() {
 #[test]
 fn a_voter_that_restarts_does_not_vote_again_in_the_same_term() {
     let mut bench = Bench::leaderless();
-    bench.campaign(2);
-    bench.round_trip(2, &[4, 5]);
-    let first_request = bench.intercept(2, 4);
     bench.campaign(3);
     bench.round_trip(3, &[4, 5]);
-    let second_request = bench.intercept(3, 4);
-    bench.deliver(2, 4, first_request);
+    let first_request = bench.intercept(3, 4);
+    bench.campaign(2);
+    bench.round_trip(2, &[4, 5]);
+    let second_request = bench.intercept(2, 4);
+    assert!(!first_request.is_empty() && !second_request.is_empty());
+    bench.deliver(3, 4, first_request);
 
     for id in [4, 5] {
         let disk = bench.server(id).log.clone();
         bench.start(id, disk);
     }
-    // With server 2 gone and server 5 doubtful, this election turns on server 4's vote.
-    bench.server(3).replica.set_removed(&[ServerId(2)].into());
-    bench.deliver(3, 4, second_request);
-    bench.round_trip(3, &[1, 4, 5]);
-    assert!(!bench.leads(3));
+    // With server 3 gone and server 5 doubtful, this election turns on server 4's vote.
+    bench.server(2).replica.set_removed(&[ServerId(3)].into());
+    bench.deliver(2, 4, second_request);
+    bench.round_trip(2, &[1, 4, 5]);
+    assert!(!bench.leads(2));
 }
 
 #[test]
