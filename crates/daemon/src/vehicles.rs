@@ -34,8 +34,9 @@ impl VehicleSocket {
     pub fn bind(address: SocketAddr, routers: Option<&Routers>) -> io::Result<Self> {
         // Bound to one address, we can reply from no other.
         let packet_info = address.ip().is_unspecified() && routers.is_none();
+        let options = udp::Options { packet_info, send_trains: routers.is_some(), ..udp::Options::default() };
         Ok(Self {
-            socket: udp::Socket::bind(address, udp::Options { packet_info, ..udp::Options::default() })?,
+            socket: udp::Socket::bind(address, options)?,
             routers: routers.map(|routers| routers.addresses.iter().map(IpAddr::to_canonical).collect()),
             incoming: Incoming::new(SLOT_BYTES),
             outgoing: Outgoing::default(),

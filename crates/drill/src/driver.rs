@@ -12,7 +12,7 @@ use load::{Phase, Progress, Remote};
 use workload::{Site, Vehicle, Workload};
 
 /// What one of the router's threads forwards, acks included, with room for bursts.
-const REPORTS_PER_S_PER_ROUTER_THREAD: f64 = 60_000.0;
+const REPORTS_PER_S_PER_ROUTER_THREAD: f64 = 80_000.0;
 const MOST_ROUTER_THREADS: usize = 8;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);

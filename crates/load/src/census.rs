@@ -14,7 +14,7 @@ use workload::{Vehicle, Workload};
 
 use crate::Slice;
 
-/// Linux takes all of 127.0.0.0/8 for its own, so these are real addresses that need no set-up.
+/// Loopback, so that a reply that went astray could reach nobody else.
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(127, 128, 0, 0).to_bits();
 
 pub struct Census {

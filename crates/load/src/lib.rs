@@ -4,7 +4,7 @@
 //! time 0 to the end of the drain, and [`Drained::audit`] reads sessions back. Each blocks, while a
 //! [`Remote`] watches from another thread. Events that befall servers are the caller's to perform.
 //!
-//! The vehicles are the real library. Each sends from a loopback address of its own to a router on this
+//! The vehicles are the real library. Each has a source address of its own, and sends to a router on this
 //! machine, so several machines need only the same files and the same time 0.
 
 mod attack;
@@ -13,6 +13,7 @@ mod convoy;
 mod draws;
 mod flaps;
 mod fleet;
+mod front;
 mod link;
 mod outbox;
 mod queries;

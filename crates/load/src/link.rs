@@ -1,33 +1,15 @@
-//! The network between a convoy's vehicles and the router: sockets, and the delays and losses before them.
+//! The network between a convoy's vehicles and the router: its delays and losses.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    net::{IpAddr, Ipv4Addr, SocketAddr},
-    time::Duration,
-};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use check::record::Time;
 use rand::{Rng, rngs::SmallRng};
-use udp::{Incoming, Options, Outgoing, Socket};
 use workload::Link;
 
 use crate::census::Seat;
 
-/// A rebound vehicle keeps its IP address and takes the next of this many ports, as behind a NAT.
-const PORTS: u8 = 32;
 /// A second of a convoy's traffic at 15 times the fleet's load, each way. The link drops any more.
 const MAX_IN_FLIGHT: usize = 1 << 20;
-
-/// Which port a vehicle is on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Binding(u8);
-
-impl Binding {
-    pub fn next(self) -> Self {
-        Self((self.0 + 1) % PORTS)
-    }
-}
 
 /// The delay of each copy of a datagram that arrives: none if it is lost, two if it is duplicated.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -54,8 +36,8 @@ impl Fate {
 
 #[derive(Clone, Copy)]
 pub enum Way {
-    ToRouter { from: IpAddr, binding: Binding },
-    ToVehicle { seat: Seat, binding: Binding },
+    ToRouter { from: SocketAddr },
+    ToVehicle { seat: Seat, at: SocketAddr },
 }
 
 /// Datagrams that the link is holding.
@@ -76,47 +58,6 @@ impl InFlight {
 
     pub fn pop(&mut self, now: Time) -> Option<(Way, Vec<u8>)> {
         self.datagrams.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
-    }
-}
-
-/// One socket for each binding in use. Each serves all of a convoy's addresses, through packet info.
-pub struct Ports {
-    router: SocketAddr,
-    sockets: Vec<(Socket, Outgoing)>,
-}
-
-impl Ports {
-    pub fn new(router: SocketAddr) -> io::Result<Self> {
-        let mut ports = Self { router, sockets: Vec::new() };
-        ports.open(Binding::default())?;
-        Ok(ports)
-    }
-
-    pub fn open(&mut self, binding: Binding) -> io::Result<()> {
-        while self.sockets.len() <= binding.0.into() {
-            let options = Options { packet_info: true, loopback_only: true, ..Options::default() };
-            self.sockets
-                .push((Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), options)?, Outgoing::default()));
-        }
-        Ok(())
-    }
-
-    pub fn bindings(&self) -> impl Iterator<Item = Binding> + use<> {
-        (0..self.sockets.len() as u8).map(Binding)
-    }
-
-    pub fn push(&mut self, from: IpAddr, binding: Binding, bytes: &[u8]) {
-        self.sockets[usize::from(binding.0)].1.push(self.router, Some(from), &[bytes]);
-    }
-
-    pub fn flush(&mut self) {
-        for (socket, outgoing) in &mut self.sockets {
-            socket.send(outgoing);
-        }
-    }
-
-    pub fn receive(&self, binding: Binding, incoming: &mut Incoming) -> io::Result<usize> {
-        self.sockets[usize::from(binding.0)].0.receive(incoming)
     }
 }
 

@@ -62,7 +62,7 @@ pub enum Error {
     #[error(transparent)]
     Router(#[from] router::ControlError),
     #[error(
-        "the router listens on {0}, but emulated vehicles send from loopback addresses; \
+        "the router listens on {0}, but takes emulated vehicles only over loopback; \
          run a router on this machine that listens on 127.0.0.1"
     )]
     RouterNotLocal(SocketAddr),

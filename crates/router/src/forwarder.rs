@@ -1,5 +1,8 @@
 //! One forwarding thread. It has a share of the vehicles' address, and a port of its own towards
 //! the servers, so a reply comes back to the thread that carried the request.
+//!
+//! A *front* is a program on this machine that speaks for many vehicles, as the drill does. It writes the
+//! PROXY header itself, with its own address as the destination, and gets replies there with theirs on.
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +27,7 @@ const MAX_DATAGRAM_BYTES: usize = 1500 + proxy::MAX_HEADER_BYTES;
 /// Over half a second of a thread's 100,000 datagrams each way.
 const MAX_DETOURED: usize = 1 << 17;
 /// Under load, a nap this long turns a wake-up for each datagram into one for each batch.
-const GATHER: Duration = Duration::from_micros(250);
+const GATHER: Duration = Duration::from_micros(500);
 /// How soon an idle thread notices that the router is stopping.
 const LONGEST_SLEEP: Duration = Duration::from_millis(200);
 
@@ -68,14 +71,14 @@ impl Forwarder {
             rng: SmallRng::from_os_rng(),
             counters: Counters::default(),
         };
-        Ok(Self { vehicles, servers, poll, incoming: Incoming::new(MAX_DATAGRAM_BYTES), switch })
+        Ok(Self { vehicles, servers, poll, incoming: Incoming::for_trains(MAX_DATAGRAM_BYTES), switch })
     }
 
     pub fn run(mut self, shared: &Shared) -> io::Result<()> {
         let mut events = Events::with_capacity(2);
         while !shared.is_stopping() {
             match self.turn(shared)? {
-                BATCH => {}
+                BATCH.. => {}
                 2.. => thread::sleep(GATHER),
                 _ => {
                     let next_due = self.switch.detoured.first_key_value().map(|((due, _), _)| *due);
@@ -117,24 +120,39 @@ impl Switch {
             self.counters.oversized += 1;
             return;
         }
-        let Some(entry) = table.route(datagram.from, now, &mut self.rng) else {
+        let (header, payload) = self.ends_of(datagram);
+        let Some(entry) = table.route(header.source, now, &mut self.rng) else {
             self.counters.no_route += 1;
             return;
         };
         entry.forwarded.fetch_add(1, Ordering::Relaxed);
+        let detour = table.detour(header.source.ip(), entry.server.site);
+        self.forward(Hop::Server(entry.server.address), &[&header.encode(), payload], detour, now);
+    }
+
+    fn ends_of<'a>(&self, datagram: Datagram<'a>) -> (Header, &'a [u8]) {
+        if datagram.from.ip().is_loopback()
+            && let Ok(Message::Relayed { header, payload }) = proxy::parse(datagram.bytes)
+        {
+            return (header, payload);
+        }
         let destination = SocketAddr::new(datagram.to.unwrap_or(self.listen.ip()), self.listen.port());
-        let header = Header { source: datagram.from, destination }.encode();
-        let detour = table.detour(datagram.from.ip(), entry.server.site);
-        self.forward(Hop::Server(entry.server.address), &[&header, datagram.bytes], detour, now);
+        (Header { source: datagram.from, destination }, datagram.bytes)
     }
 
     fn on_reply(&mut self, datagram: Datagram<'_>, table: &Table, now: Duration) {
         match (table.site_of_server(datagram.from), proxy::parse(datagram.bytes)) {
             _ if datagram.truncated => self.counters.oversized += 1,
-            (Some(site), Ok(Message::Relayed { header, payload })) => {
-                let from = self.listen.ip().is_unspecified().then_some(header.source.ip());
-                let detour = table.detour(header.destination.ip(), site);
-                self.forward(Hop::Vehicle { address: header.destination, from }, &[payload], detour, now);
+            (Some(site), Ok(Message::Relayed { header: Header { source, destination }, payload })) => {
+                let is_wildcard = self.listen.ip().is_unspecified();
+                let is_ours =
+                    source.port() == self.listen.port() && (is_wildcard || source.ip() == self.listen.ip());
+                let (hop, bytes) = if is_ours || !source.ip().is_loopback() {
+                    (Hop::Vehicle { address: destination, from: is_wildcard.then_some(source.ip()) }, payload)
+                } else {
+                    (Hop::Vehicle { address: source, from: None }, datagram.bytes)
+                };
+                self.forward(hop, &[bytes], table.detour(destination.ip(), site), now);
             }
             _ => self.counters.stray += 1,
         }

@@ -54,7 +54,8 @@ pub enum StartError {
 impl Router {
     pub fn start(config: Config) -> Result<Self, StartError> {
         config.check()?;
-        let options = Options { packet_info: config.listen.ip().is_unspecified(), ..Options::default() };
+        let packet_info = config.listen.ip().is_unspecified();
+        let options = Options { packet_info, send_trains: true, receive_trains: true, ..Options::default() };
         let vehicle_sockets = Socket::bind_shared(config.listen, options, config.threads)
             .map_err(|cause| StartError::Bind { key: "listen", address: config.listen, cause })?;
         let listener = TcpListener::bind(config.control).map_err(|cause| StartError::Bind {
@@ -79,10 +80,10 @@ impl Router {
         let control_address = listener.local_addr()?;
         let mut router = Self { shared, control_address, threads: Vec::new(), failed, failures };
         for socket in vehicle_sockets {
-            let forwarder = Forwarder::new(socket, router.shared.socket_towards_servers()?)?;
+            let forwarder = Forwarder::new(socket, router.shared.socket_towards_servers(true)?)?;
             router.spawn("forward", move |shared| forwarder.run(shared))?;
         }
-        let socket = router.shared.socket_towards_servers()?;
+        let socket = router.shared.socket_towards_servers(false)?;
         let timing = Timing { converge: Duration::from_millis(config.converge_ms) };
         router.spawn("probe", move |shared| prober::run(&socket, timing, shared))?;
         router.spawn("control", move |shared| control::serve(&listener, shared))?;
@@ -164,9 +165,12 @@ impl Shared {
         self.table_mut().add_server(server)
     }
 
-    fn socket_towards_servers(&self) -> io::Result<Socket> {
+    fn socket_towards_servers(&self, trains: bool) -> io::Result<Socket> {
         let any: IpAddr =
             if self.servers_use_ipv4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-        Socket::bind((any, 0).into(), Options::default())
+        Socket::bind(
+            (any, 0).into(),
+            Options { send_trains: trains, receive_trains: trains, ..Options::default() },
+        )
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use udp::proxy::{self, Header, Message};
-use wrenfield_router::{Client, Config, Detour, Geography, Home, Router, Server, Shift, Site};
+use wrenfield_router::{Client, Config, Detour, Geography, Home, Route, Router, Server, Shift, Site};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 
@@ -185,5 +185,21 @@ fn a_taken_port_or_an_open_control_port_is_explained() {
     assert!(
         complaint(Config::new(any_port(), "0.0.0.0:0".parse().unwrap(), Vec::new()))
             .contains("allow_remote_control")
+    );
+}
+
+#[test]
+fn a_front_s_vehicles_are_routed_by_their_own_addresses() {
+    let mut network = Network::start(Vec::new());
+    let source: SocketAddr = "10.0.0.7:4000".parse().unwrap();
+    network.control.pin(&[source.ip()], Some(&Route::Site(Site(2)))).unwrap();
+    let header = Header { source, destination: network.vehicle.local_addr().unwrap() };
+
+    network.vehicle.send(&[&header.encode(), &b" heard"[..]].concat()).unwrap();
+    let mut buffer = [0; 100];
+    let length = network.vehicle.recv(&mut buffer).unwrap();
+    assert_eq!(
+        proxy::parse(&buffer[..length]),
+        Ok(Message::Relayed { header: header.reversed(), payload: b"2 heard" })
     );
 }

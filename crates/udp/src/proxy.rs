@@ -10,8 +10,8 @@ use std::{
     ops::Deref,
 };
 
-/// The longest header that we write: one with IPv6 addresses.
-pub const MAX_HEADER_BYTES: usize = FIXED_BYTES + 2 * (16 + 2);
+/// The longest header that we write, padding aside: IPv6 addresses, and the start of an extension.
+pub const MAX_HEADER_BYTES: usize = FIXED_BYTES + 2 * (16 + 2) + 3;
 
 /// A router's question. It is padded, so that the answer is no longer.
 pub const PROBE: [u8; FIXED_BYTES + 1] = probe_answer(false);
@@ -22,6 +22,7 @@ const LOCAL: u8 = 0x20;
 const PROXY: u8 = 0x21;
 const UDP_V4: u8 = 0x12;
 const UDP_V6: u8 = 0x22;
+const NO_OP: u8 = 0x04;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Message<'a> {
@@ -131,6 +132,13 @@ pub struct Encoded {
 }
 
 impl Encoded {
+    /// Ends the header with a no-op extension, whose value is `zeros` bytes that the caller must add.
+    pub fn pad(&mut self, zeros: u8) {
+        self.append(&[&[NO_OP, 0, zeros]]);
+        let length = (self.length - FIXED_BYTES) as u16 + u16::from(zeros);
+        self.bytes[FIXED_BYTES - 2..FIXED_BYTES].copy_from_slice(&length.to_be_bytes());
+    }
+
     fn append(&mut self, parts: &[&[u8]]) {
         for part in parts {
             self.bytes[self.length..][..part.len()].copy_from_slice(part);
@@ -178,8 +186,9 @@ mod tests {
     #[test]
     fn extensions_are_skipped_and_other_versions_refused() {
         let header = header("192.0.2.1:1", "192.0.2.2:2");
-        let mut datagram = [&header.encode(), &b"\x04\0\0report"[..]].concat();
-        datagram[15] += 3;
+        let mut padded = header.encode();
+        padded.pad(255);
+        let mut datagram = [&padded, &[0; 255][..], b"report"].concat();
         assert_eq!(parse(&datagram), Ok(Message::Relayed { header, payload: b"report" }));
         datagram[12] = 0x31;
         assert_eq!(parse(&datagram), Err(Error::UnknownVersion));

@@ -10,7 +10,7 @@ use std::{
 use mio::{Interest, Registry, Token, event::Source, unix::SourceFd};
 use socket2::{Domain, Type};
 
-use crate::{BATCH, Incoming, Outgoing, sys};
+use crate::{BATCH, Incoming, Outgoing, batch::Departure, sys};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -21,12 +21,23 @@ pub struct Options {
     pub packet_info: bool,
     /// Hear only the loopback interface, even when bound to every address.
     pub loopback_only: bool,
+    /// Hand the kernel datagrams of one size and destination as one *train* (`UDP_SEGMENT`). They are
+    /// still separate on the wire. Worth it towards a few peers, such as routers.
+    pub send_trains: bool,
+    /// Take trains from the kernel whole (`UDP_GRO`), into an [`Incoming::for_trains`]. Not with `packet_info`.
+    pub receive_trains: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
         // The kernel doubles this, and charges about 1 KiB for a small datagram: 32,000 of them.
-        Self { buffer_bytes: 16 << 20, packet_info: false, loopback_only: false }
+        Self {
+            buffer_bytes: 16 << 20,
+            packet_info: false,
+            loopback_only: false,
+            send_trains: false,
+            receive_trains: false,
+        }
     }
 }
 
@@ -42,6 +53,7 @@ pub struct Sent {
 pub struct Socket {
     inner: socket2::Socket,
     address: SocketAddr,
+    send_trains: bool,
 }
 
 impl Socket {
@@ -71,20 +83,23 @@ impl Socket {
         sys::never_fragment_ipv4(inner.as_fd())?;
         if options.packet_info {
             sys::ask_for_packet_info(inner.as_fd(), address)?;
+        } else if options.receive_trains {
+            // A kernel that cannot do this delivers the same datagrams one by one.
+            sys::ask_for_trains(inner.as_fd()).ok();
         }
         if options.loopback_only {
             inner.bind_device(Some(b"lo"))?;
         }
         inner.bind(&address.into())?;
         let address = inner.local_addr()?.as_socket().expect("an IP socket has an IP address");
-        Ok(Self { inner, address })
+        Ok(Self { inner, address, send_trains: options.send_trains })
     }
 
     pub fn local_addr(&self) -> SocketAddr {
         self.address
     }
 
-    /// Replaces the contents of `incoming` with up to [`BATCH`] waiting datagrams, and says how many.
+    /// Replaces the contents of `incoming` with a batch of waiting datagrams, and says how many.
     pub fn receive(&self, incoming: &mut Incoming) -> io::Result<usize> {
         incoming.arrivals.clear();
         match sys::receive(self.as_fd(), incoming) {
@@ -96,19 +111,39 @@ impl Socket {
     /// Sends and empties `outgoing`. What the kernel refuses is dropped, as the network might have
     /// done, so one bad destination never holds up the others.
     pub fn send(&self, outgoing: &mut Outgoing) -> Sent {
-        let mut sent = Sent::default();
-        let mut rest = &outgoing.departures[..];
-        while !rest.is_empty() {
-            match sys::send(self.as_fd(), &rest[..rest.len().min(BATCH)], &outgoing.bytes) {
-                Ok(count) => sent.datagrams += count,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => sent.dropped += rest.len(),
-                Err(_) => sent.dropped += 1,
-            }
-            rest = &outgoing.departures[sent.datagrams + sent.dropped..];
+        if self.send_trains && outgoing.len() > 1 {
+            outgoing.couple();
         }
+        let mut sent = Sent::default();
+        self.send_all(&outgoing.departures, &outgoing.bytes, &mut sent);
         outgoing.departures.clear();
         outgoing.bytes.clear();
         sent
+    }
+
+    fn send_all(&self, mut departures: &[Departure], bytes: &[u8], sent: &mut Sent) {
+        let datagrams = |departures: &[Departure]| departures.iter().map(|it| it.datagrams).sum::<usize>();
+        while let [first, rest @ ..] = departures {
+            departures = match sys::send(self.as_fd(), &departures[..departures.len().min(BATCH)], bytes) {
+                Ok(count) => {
+                    sent.datagrams += datagrams(&departures[..count]);
+                    &departures[count..]
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    sent.dropped += datagrams(departures);
+                    &[]
+                }
+                // Some network devices take no trains.
+                Err(_) if first.datagrams > 1 => {
+                    self.send_all(&first.uncoupled(), bytes, sent);
+                    rest
+                }
+                Err(_) => {
+                    sent.dropped += 1;
+                    rest
+                }
+            };
+        }
     }
 
     /// Sleeps until a datagram is waiting, a signal arrives or `timeout` has passed. To wait on

@@ -27,13 +27,14 @@ pub fn receive(socket: BorrowedFd<'_>, incoming: &mut Incoming) -> io::Result<()
         libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), BATCH as _, 0, ptr::null_mut())
     })?;
     for (index, (header, envelope)) in headers.iter().zip(envelopes.iter()).take(count).enumerate() {
-        let start = index * incoming.slot_bytes;
-        incoming.arrivals.push(Arrival {
+        let (start, length) = (index * incoming.slot_bytes, header.msg_len as usize);
+        let each = envelope.control.train_datagram_bytes().unwrap_or(length).max(1);
+        incoming.arrivals.extend((0..length.max(1)).step_by(each).map(|offset| Arrival {
             from: envelope.address.read(),
-            to: envelope.control.read(),
-            bytes: start..start + header.msg_len as usize,
+            to: envelope.control.destination(),
+            bytes: start + offset..start + length.min(offset + each),
             truncated: header.msg_hdr.msg_flags & libc::MSG_TRUNC != 0,
-        });
+        }));
     }
     Ok(())
 }
@@ -47,7 +48,13 @@ pub fn send(socket: BorrowedFd<'_>, departures: &[Departure], bytes: &[u8]) -> i
         envelope.payload =
             libc::iovec { iov_base: payload.as_ptr().cast_mut().cast(), iov_len: payload.len() };
         let address_bytes = envelope.address.write(departure.to);
-        let control_bytes = departure.from.map_or(0, |from| envelope.control.write(from));
+        let control_bytes = match departure.from {
+            Some(from) => envelope.control.write_source(from),
+            None if departure.datagrams > 1 => {
+                envelope.control.write_train(departure.datagram_bytes() as u16)
+            }
+            None => 0,
+        };
         envelope.attach(header, address_bytes, control_bytes);
     }
     // SAFETY: the first `departures.len()` headers point to envelopes and payloads that outlive the
@@ -78,6 +85,10 @@ pub fn ask_for_packet_info(socket: BorrowedFd<'_>, family_of: SocketAddr) -> io:
         SocketAddr::V4(_) => set_option(socket, libc::IPPROTO_IP, libc::IP_PKTINFO, 1),
         SocketAddr::V6(_) => set_option(socket, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, 1),
     }
+}
+
+pub fn ask_for_trains(socket: BorrowedFd<'_>) -> io::Result<()> {
+    set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
 }
 
 /// Our datagrams are small enough for any path. Promising so spares the kernel a contended counter for
@@ -173,24 +184,32 @@ impl Address {
     }
 }
 
-/// Room for the only control message that we ask for or send: packet info, see `ip(7)` and `ipv6(7)`.
+/// Room for one control message, which is all that we ask for or send. See `ip(7)`, `ipv6(7)` and `udp(7)`.
 #[repr(C)]
 struct Control {
     header: libc::cmsghdr,
-    info: PacketInfo,
+    info: ControlData,
 }
 
 #[repr(C)]
-union PacketInfo {
+union ControlData {
     v4: libc::in_pktinfo,
     v6: libc::in6_pktinfo,
+    received_train: c_int,
+    sent_train: u16,
 }
 
 // SAFETY: `CMSG_LEN` is only arithmetic.
 const _: () = assert!(offset_of!(Control, info) == unsafe { libc::CMSG_LEN(0) } as usize);
 
 impl Control {
-    fn read(&self) -> Option<IpAddr> {
+    fn train_datagram_bytes(&self) -> Option<usize> {
+        let is_train = (self.header.cmsg_level, self.header.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
+        // SAFETY: every variant is plain integers, and every byte began as zero.
+        is_train.then_some(unsafe { self.info.received_train } as usize)
+    }
+
+    fn destination(&self) -> Option<IpAddr> {
         // SAFETY: both variants are plain integers, and every byte began as zero.
         let (v4, v6) = unsafe { (self.info.v4, self.info.v6) };
         match (self.header.cmsg_level, self.header.cmsg_type) {
@@ -203,7 +222,7 @@ impl Control {
     }
 
     /// Returns the length written.
-    fn write(&mut self, source: IpAddr) -> usize {
+    fn write_source(&mut self, source: IpAddr) -> usize {
         let (level, kind, info_bytes) = match source {
             IpAddr::V4(source) => {
                 let (ipi_spec_dst, ipi_addr) = (in_addr(source), in_addr(Ipv4Addr::UNSPECIFIED));
@@ -216,6 +235,15 @@ impl Control {
                 (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, size_of::<libc::in6_pktinfo>())
             }
         };
+        self.write_header(level, kind, info_bytes)
+    }
+
+    fn write_train(&mut self, datagram_bytes: u16) -> usize {
+        self.info.sent_train = datagram_bytes;
+        self.write_header(libc::SOL_UDP, libc::UDP_SEGMENT, size_of::<u16>())
+    }
+
+    fn write_header(&mut self, level: c_int, kind: c_int, info_bytes: usize) -> usize {
         let length = offset_of!(Self, info) + info_bytes;
         self.header.cmsg_level = level;
         self.header.cmsg_type = kind;

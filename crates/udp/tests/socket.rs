@@ -77,3 +77,28 @@ fn shared_sockets_do_not_join_those_already_on_the_port() {
     let second = Socket::bind_shared(first[1].local_addr(), Options::default(), 2);
     assert_eq!(second.unwrap_err().kind(), ErrorKind::AddrInUse);
 }
+
+#[test]
+fn trains_change_nothing_that_a_receiver_sees() {
+    let any_port = "127.0.0.1:0".parse().unwrap();
+    let sender = Socket::bind(any_port, Options { send_trains: true, ..Options::default() }).unwrap();
+    let receivers = [false, true].map(|receive_trains| {
+        Socket::bind(any_port, Options { receive_trains, ..Options::default() }).unwrap()
+    });
+    let lengths = [[48; 70].as_slice(), &[0, 0, 47, 48, 48, 96, 48, 48]].concat();
+    let datagrams = Vec::from_iter((0..).zip(lengths).map(|(number, length)| vec![number; length]));
+    let mut outgoing = Outgoing::default();
+    for datagram in &datagrams {
+        receivers.iter().for_each(|receiver| outgoing.push(receiver.local_addr(), None, &[datagram]));
+        outgoing.push(any_port, None, &[datagram]);
+    }
+    assert_eq!(sender.send(&mut outgoing), Sent { datagrams: 2 * datagrams.len(), dropped: datagrams.len() });
+
+    for receiver in receivers {
+        let (mut incoming, mut received) = (Incoming::for_trains(100), Vec::new());
+        while received.len() < datagrams.len() && receive(&receiver, &mut incoming) > 0 {
+            received.extend(incoming.iter().map(|datagram| datagram.bytes.to_vec()));
+        }
+        assert_eq!(received, datagrams);
+    }
+}

@@ -8,13 +8,10 @@ use std::{
 };
 
 use check::record::{Attack, AttackKind, Datagram, Seen, Time, Writer};
-use udp::{
-    Incoming, Options, Outgoing, Socket,
-    proxy::{self, Header, Message},
-};
+use udp::{Incoming, Options, Outgoing, Socket, proxy::Header};
 
 use super::Overheard;
-use crate::fleet::World;
+use crate::{fleet::World, front};
 
 /// Sources are numbered through this block of loopback addresses, and then through the ports.
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(127, 192, 0, 0).to_bits();
@@ -70,10 +67,8 @@ impl Gun {
         }
         self.socket.send(&mut self.outgoing);
         let count = self.socket.receive(incoming)?;
-        for datagram in incoming.iter() {
-            if let Ok(Message::Relayed { header, payload }) = proxy::parse(datagram.bytes)
-                && let Some(source) = number_of(header.destination)
-            {
+        for (address, payload) in front::replies(incoming) {
+            if let Some(source) = number_of(address) {
                 self.on_answer(source, payload, record);
             }
         }

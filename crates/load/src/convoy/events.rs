@@ -3,8 +3,6 @@
 //! A `flap` is the router's doing. A `clock` event has nothing to act on: the library is given monotonic
 //! time as an argument, and reads no wall clock.
 
-use std::io;
-
 use check::record::{Seen, Time};
 use workload::{Action, Event, Newest, Phase, Step, Target};
 
@@ -19,9 +17,9 @@ pub fn befalls_vehicles(event: &Event) -> bool {
 }
 
 impl Convoy<'_> {
-    pub(super) fn take(&mut self, step: Step, zero: Time) -> io::Result<()> {
-        let (Target::Vehicle(vehicle), census) = (step.target, &self.world.census) else { return Ok(()) };
-        let Some(seat) = census.seat(self.number, census.address(vehicle)) else { return Ok(()) };
+    pub(super) fn take(&mut self, step: Step, zero: Time) {
+        let (Target::Vehicle(vehicle), census) = (step.target, &self.world.census) else { return };
+        let Some(seat) = census.seat(self.number, census.address(vehicle)) else { return };
         let at = zero + step.at;
         self.catch_up(seat, at);
 
@@ -36,16 +34,15 @@ impl Convoy<'_> {
                 apply(step, factor, pace);
                 member.schedule.set_pace(pace.current().copied().unwrap_or(1.0), step.at);
             }
-            Action::Offline { backlog } => self.go_or_return(seat, step, backlog, at)?,
-            Action::Rebind => self.rebind(seat)?,
-            Action::Reboot => self.reboot(seat, at)?,
+            Action::Offline { backlog } => self.go_or_return(seat, step, backlog, at),
+            Action::Rebind => member.rebind(),
+            Action::Reboot => self.reboot(seat, at),
             ref other => unreachable!("{other:?} does not befall vehicles"),
         }
         self.set_alarm(seat);
-        Ok(())
     }
 
-    fn go_or_return(&mut self, seat: Seat, step: Step, backlog: u32, at: Time) -> io::Result<()> {
+    fn go_or_return(&mut self, seat: Seat, step: Step, backlog: u32, at: Time) {
         let member = &mut self.members[seat as usize];
         let (was_offline, has_started) = (member.is_offline(), member.starts.is_none());
         apply(step, (), &mut member.events.get_or_insert_default().offline);
@@ -53,30 +50,22 @@ impl Convoy<'_> {
             (false, true) => self.record.vehicle(at, member.number, &Seen::Offline),
             (true, false) => {
                 self.record.vehicle(at, member.number, &Seen::Online);
-                self.rebind(seat)?;
+                member.rebind();
             }
             _ => {}
         }
         if step.phase == Phase::Undo && has_started {
             (0..backlog).for_each(|_| self.make_report(seat, at));
         }
-        Ok(())
     }
 
-    fn rebind(&mut self, seat: Seat) -> io::Result<()> {
-        let binding = &mut self.members[seat as usize].binding;
-        *binding = binding.next();
-        self.ports.open(*binding)
-    }
-
-    fn reboot(&mut self, seat: Seat, at: Time) -> io::Result<()> {
+    fn reboot(&mut self, seat: Seat, at: Time) {
         // A reboot consumes the vehicle, so it leaves its seat for a moment.
         let member = self.members.swap_remove(seat as usize).rebooted();
         self.record.vehicle(at, member.number, &Seen::Rebooted);
         let last = self.members.len();
         self.members.push(member);
         self.members.swap(seat as usize, last);
-        self.rebind(seat)
     }
 }
 

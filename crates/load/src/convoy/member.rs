@@ -1,22 +1,25 @@
 //! One emulated vehicle: the real library, and the circumstances that it is in.
 
-use std::{net::IpAddr, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use wire::Credentials;
 use workload::{Link, Newest, Workload};
 
 use crate::{
-    link::Binding,
     outbox::CountingOutbox,
     schedule::{self, Schedule},
     witness::Witness,
 };
 
+const FIRST_PORT: u16 = 1024;
+
 pub struct Member<'a> {
     pub number: workload::Vehicle,
     pub vehicle: vehicle::Vehicle<CountingOutbox<'a>>,
-    pub address: IpAddr,
-    pub binding: Binding,
+    pub address: SocketAddr,
     /// When it starts, until it has.
     pub starts: Option<Duration>,
     pub has_connected: bool,
@@ -43,8 +46,7 @@ impl<'a> Member<'a> {
         Self {
             number,
             vehicle: vehicle::Vehicle::new(credentials, CountingOutbox::new(workload, number)),
-            address,
-            binding: Binding::default(),
+            address: SocketAddr::new(address, FIRST_PORT),
             starts: schedule::start(workload, number),
             has_connected: false,
             schedule: Schedule::new(workload, number),
@@ -61,7 +63,13 @@ impl<'a> Member<'a> {
         self.events.as_ref().is_some_and(|events| events.offline.current().is_some())
     }
 
-    pub fn rebooted(self) -> Self {
+    /// It keeps its IP address, by which the router knows its home and flaps, and changes port as behind a NAT.
+    pub fn rebind(&mut self) {
+        self.address.set_port(self.address.port().checked_add(1).unwrap_or(FIRST_PORT));
+    }
+
+    pub fn rebooted(mut self) -> Self {
+        self.rebind();
         let (credentials, outbox) = self.vehicle.into_parts();
         let mut vehicle = vehicle::Vehicle::new(credentials, outbox);
         if self.starts.is_none() {

@@ -24,7 +24,8 @@ use crate::{
     census::Seat,
     draws::Stream,
     fleet::World,
-    link::{InFlight, Ports},
+    front::{self, Front},
+    link::InFlight,
     wheel::{TICK, Wheel},
 };
 
@@ -44,7 +45,7 @@ pub struct Convoy<'a> {
     /// The workload's time 0, once it has come.
     zero: Option<Time>,
     wheel: Wheel,
-    ports: Ports,
+    front: Front,
     in_flight: InFlight,
     attackers: Attackers<'a>,
     chance: SmallRng,
@@ -78,7 +79,7 @@ impl<'a> Convoy<'a> {
         }
         Ok(Self {
             wheel: Wheel::new(origin, members.len()),
-            ports: Ports::new(world.router)?,
+            front: Front::new(world.router)?,
             in_flight: InFlight::default(),
             attackers: Attackers::new(&world, number, handshake_key)?,
             chance: Stream::Link.rng(workload, world.lane(number).into()),
@@ -143,7 +144,7 @@ impl<'a> Convoy<'a> {
             while taken < STEPS_PER_TURN
                 && let Some(step) = steps.next_if(|step| zero + step.at <= now)
             {
-                self.take(step, zero)?;
+                self.take(step, zero);
                 taken += 1;
             }
             if self.turn(&mut incoming)? || taken == STEPS_PER_TURN {
@@ -165,11 +166,8 @@ impl<'a> Convoy<'a> {
     /// Does a batch of each kind of work, so that none starves another. Says whether any was left over.
     fn turn(&mut self, incoming: &mut Incoming) -> Result<bool, Error> {
         self.world.remote.carry_on()?;
-        let mut largest = 0;
-        for binding in self.ports.bindings() {
-            largest = largest.max(self.ports.receive(binding, incoming)?);
-            incoming.iter().for_each(|datagram| self.on_reply(datagram, binding));
-        }
+        let mut largest = self.front.receive(incoming)?;
+        front::replies(incoming).for_each(|(address, datagram)| self.on_reply(address, datagram));
         let now = Time::now();
         let arrivals =
             (0..BATCH).map_while(|_| self.in_flight.pop(now).map(|(way, bytes)| self.arrive(way, &bytes)));
@@ -180,7 +178,7 @@ impl<'a> Convoy<'a> {
         // Attackers go first, so that their copy can win the race with its original.
         let elapsed = self.elapsed(now);
         largest = largest.max(self.attackers.turn(elapsed, incoming, &mut self.record)?);
-        self.ports.flush();
+        self.front.flush();
         self.world.remote.count(mem::take(&mut self.tally));
         Ok(largest >= BATCH)
     }
@@ -197,6 +195,6 @@ impl<'a> Convoy<'a> {
 
     /// Longer than any server's datagram should be, so that the record shows one that is not.
     fn buffer() -> Incoming {
-        Incoming::new(2048)
+        Incoming::for_trains(2048)
     }
 }

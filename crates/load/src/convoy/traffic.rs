@@ -1,6 +1,6 @@
 //! A report's way through a convoy: it falls due, is sent across the link, and its ack comes back.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use check::record::{Datagram, Key, Packet, Seen, Time};
 use vehicle::{Event, Sent, Transmit};
@@ -9,7 +9,7 @@ use wire::{MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES};
 use super::Convoy;
 use crate::{
     census::Seat,
-    link::{Binding, Fate, Way},
+    link::{Fate, Way},
 };
 
 impl Convoy<'_> {
@@ -69,7 +69,7 @@ impl Convoy<'_> {
 
     fn send(&mut self, seat: Seat, sent: Sent, datagram: &[u8], now: Time) {
         let member = &self.members[seat as usize];
-        let way = Way::ToRouter { from: member.address, binding: member.binding };
+        let way = Way::ToRouter { from: member.address };
         let fate = self.cross_link(seat, way, datagram, now);
 
         let elapsed = self.elapsed(now);
@@ -95,13 +95,12 @@ impl Convoy<'_> {
     }
 
     /// A server's datagram has come from the router, to the far end of the link.
-    pub(super) fn on_reply(&mut self, datagram: udp::Datagram<'_>, binding: Binding) {
-        let from_router = datagram.to.filter(|_| datagram.from == self.world.router);
-        let Some(seat) = from_router.and_then(|to| self.world.census.seat(self.number, to)) else { return };
+    pub(super) fn on_reply(&mut self, address: SocketAddr, datagram: &[u8]) {
+        let Some(seat) = self.world.census.seat(self.number, address.ip()) else { return };
         let (member, now) = (&self.members[seat as usize], Time::now());
-        let seen = Seen::Reply(Datagram::new(datagram.bytes), member.witness.read(datagram.bytes));
+        let seen = Seen::Reply(Datagram::new(datagram), member.witness.read(datagram));
         self.record.vehicle(now, member.number, &seen);
-        self.cross_link(seat, Way::ToVehicle { seat, binding }, datagram.bytes, now);
+        self.cross_link(seat, Way::ToVehicle { seat, at: address }, datagram, now);
     }
 
     fn cross_link(&mut self, seat: Seat, way: Way, datagram: &[u8], now: Time) -> Fate {
@@ -125,10 +124,10 @@ impl Convoy<'_> {
 
     pub(super) fn arrive(&mut self, way: Way, datagram: &[u8]) {
         match way {
-            Way::ToRouter { from, binding } => self.ports.push(from, binding, datagram),
-            Way::ToVehicle { seat, binding } => {
+            Way::ToRouter { from } => self.front.push(from, datagram),
+            Way::ToVehicle { seat, at } => {
                 let member = &self.members[seat as usize];
-                if member.binding == binding && !member.is_offline() {
+                if member.address == at && !member.is_offline() {
                     self.deliver(seat, datagram);
                 }
             }
