@@ -5,3 +5,4 @@ mod endings;
 mod faults;
 mod operations;
 mod running;
+mod vehicles;

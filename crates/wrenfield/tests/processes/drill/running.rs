@@ -125,6 +125,10 @@ impl Running {
         api::Client::new(&api::Credentials::load(&self.group().reader()).unwrap(), address)
     }
 
+    pub fn router(&self) -> router::Client {
+        router::Client::connect(self.group().read_plan().unwrap().router.unwrap().control).unwrap()
+    }
+
     fn group(&self) -> Paths {
         Paths::new(self.scratch().join("group"))
     }
