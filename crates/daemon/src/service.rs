@@ -89,10 +89,15 @@ impl<'p> Service<'p> {
     pub fn run(mut self) -> io::Result<Ended> {
         loop {
             let due = self.turn()?;
-            if let Some(ended) = self.ended() {
+            let ended = self.ended();
+            // Whoever has the socket next must be woken by it.
+            let doze_until = if ended.is_some() { Duration::ZERO } else { self.server.takes_datagrams_at() };
+            let Process { pacer, vehicles, .. } = self.process;
+            vehicles.doze(doze_until, clock::now(), pacer.registry(), VEHICLES)?;
+            if let Some(ended) = ended {
                 return Ok(ended);
             }
-            let next = self.next_turn(due);
+            let next = self.next_turn(due.min(self.process.vehicles.dozes_until.unwrap_or(due)));
             let Process { pacer, vehicles, .. } = self.process;
             pacer.wait(next, |event| match event.token() {
                 INBOX => {}

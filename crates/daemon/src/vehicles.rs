@@ -1,7 +1,7 @@
 //! The UDP socket that vehicles reach, directly or through a router.
 
 use std::{
-    io,
+    io, mem,
     net::{IpAddr, SocketAddr},
     time::Duration,
 };
@@ -16,8 +16,11 @@ use udp::{
 
 use crate::{Routers, clock};
 
-/// A turn takes no more than about 1,000 datagrams, so that a flood cannot keep peers waiting.
-const BATCHES_PER_TURN: usize = 16;
+/// A turn takes no more than about 4,000 datagrams, a few milliseconds' work, so that a flood cannot
+/// keep peers waiting.
+const BATCHES_PER_TURN: usize = 64;
+/// What the kernel charges its buffer for a datagram, with room for the traffic to double.
+const BUFFER_BYTES_A_DATAGRAM: usize = 4096;
 /// Longer than any valid datagram with its PROXY header, so that a longer one is seen to be too long.
 const SLOT_BYTES: usize = 1500;
 
@@ -27,6 +30,14 @@ pub struct VehicleSocket {
     incoming: Incoming,
     outgoing: Outgoing,
     readable: bool,
+    /// While set, arrivals wake nobody, and the socket is read when this time comes.
+    pub dozes_until: Option<Duration>,
+    /// How many datagrams can safely gather in the kernel.
+    doze_limit: usize,
+    /// When the present beat ends, how many have come during it, and whether the last had too many.
+    beat: Duration,
+    arrivals: usize,
+    is_flooded: bool,
     counters: SocketCounters,
 }
 
@@ -35,8 +46,14 @@ impl VehicleSocket {
         // Bound to one address, we can reply from no other.
         let packet_info = address.ip().is_unspecified() && routers.is_none();
         let options = udp::Options { packet_info, send_trains: routers.is_some(), ..udp::Options::default() };
+        let socket = udp::Socket::bind(address, options)?;
         Ok(Self {
-            socket: udp::Socket::bind(address, options)?,
+            dozes_until: None,
+            doze_limit: socket.receive_buffer_bytes()? / BUFFER_BYTES_A_DATAGRAM,
+            beat: Duration::ZERO,
+            arrivals: 0,
+            is_flooded: false,
+            socket,
             routers: routers.map(|routers| routers.addresses.iter().map(IpAddr::to_canonical).collect()),
             incoming: Incoming::new(SLOT_BYTES),
             outgoing: Outgoing::default(),
@@ -47,6 +64,26 @@ impl VehicleSocket {
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE)
+    }
+
+    /// Lets datagrams gather in the kernel `until` the server would take them, unless that time has
+    /// come or they arrive so fast that its buffer might overflow.
+    pub fn doze(
+        &mut self,
+        until: Duration,
+        now: Duration,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<()> {
+        if mem::replace(&mut self.beat, until) != until {
+            self.is_flooded = mem::take(&mut self.arrivals) > self.doze_limit;
+        }
+        let dozes_until = (until > now && !self.is_flooded).then_some(until);
+        match (mem::replace(&mut self.dozes_until, dozes_until), dozes_until) {
+            (None, Some(_)) => registry.deregister(&mut self.socket),
+            (Some(_), None) => self.register(registry, token),
+            _ => Ok(()),
+        }
     }
 
     pub fn note_readable(&mut self) {
@@ -68,11 +105,13 @@ impl VehicleSocket {
         healthy: bool,
         mut deliver: impl FnMut(Duration, ReturnPath, &[u8]),
     ) -> io::Result<()> {
+        self.readable |= self.dozes_until.is_some_and(|until| clock::now() >= until);
         for _ in 0..BATCHES_PER_TURN {
             if !self.readable {
                 break;
             }
-            self.readable = self.socket.receive(&mut self.incoming)? == udp::BATCH;
+            let count = self.socket.receive(&mut self.incoming)?;
+            (self.readable, self.arrivals) = (count == udp::BATCH, self.arrivals + count);
             let (now, local) = (clock::now(), self.socket.local_addr());
             for udp::Datagram { from, to, bytes, .. } in self.incoming.iter() {
                 let Some(routers) = &self.routers else {

@@ -33,6 +33,10 @@ pub(crate) struct Stamp {
 }
 
 impl Stamp {
+    pub fn since_1970(self) -> Duration {
+        Duration::from_nanos(self.since_1970_ns)
+    }
+
     pub fn time(self) -> GroupTime {
         GroupTime(self.since_1970_ns / 1_000_000)
     }

@@ -151,7 +151,7 @@ impl Hosted {
         match &mut self.machine {
             Machine::Shard(shard) => {
                 shard.tick(&self.replica, local);
-                // A hand-over refuses proposals, so what has been accepted goes first.
+                // A hand-over refuses proposals, so what has been accepted goes first. Ticks are on the beat.
                 shard.propose(&mut self.replica, local);
                 shard.steer(&mut self.replica, local);
             }
@@ -185,7 +185,18 @@ impl Hosted {
         }
     }
 
-    /// Proposes, sends and answers all that the turn has made ready. Returns what to write in `batch`.
+    pub fn has_proposal(&self) -> bool {
+        matches!(&self.machine, Machine::Shard(shard) if shard.has_proposal())
+    }
+
+    pub fn propose(&mut self, local: &mut Local, out: &mut Outbox) {
+        self.catch_up(local, out);
+        if let Machine::Shard(shard) = &mut self.machine {
+            shard.propose(&mut self.replica, local);
+        }
+    }
+
+    /// Sends and answers all that the turn has made ready. Returns what to write in `batch`.
     pub fn end_turn(
         &mut self,
         batch: u64,
@@ -193,10 +204,6 @@ impl Hosted {
         local: &mut Local,
         out: &mut Outbox,
     ) -> Option<LogChange> {
-        self.catch_up(local, out);
-        if let Machine::Shard(shard) = &mut self.machine {
-            shard.propose(&mut self.replica, local);
-        }
         self.replica.drain(local.now, batch, output);
         for (to, message) in output.messages.drain(..) {
             local.post.send_raft(to, self.log, &message);

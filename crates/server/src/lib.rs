@@ -8,6 +8,7 @@
 //!
 //! To follow a report, read `receiver`, then `shard::leader`, then `hosted`.
 
+mod beat;
 mod clock;
 mod control;
 mod encoding;

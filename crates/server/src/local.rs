@@ -28,6 +28,8 @@ pub(crate) struct Local {
     pub leaders: Leaders,
     pub post: Post,
     pub counters: Counters,
+    /// By all of this process's replicas: the measure of its load.
+    pub reports_applied: u64,
     pub rng: ChaCha12Rng,
 }
 

@@ -1,8 +1,8 @@
 //! A whole server, as a state machine: inputs in, an [`Outbox`] out.
 //!
 //! It works in *turns*. The caller feeds it everything that has arrived, and then ends the turn,
-//! which makes at most one entry for each shard, one write to the log, and one frame for each peer.
-//! Wake-ups, sends and syncs cost far more than cryptography, and a turn shares them out.
+//! which makes at most one write to the log and one frame for each peer. Which turns forward and
+//! propose is decided by the [`Beat`].
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,11 +11,11 @@ use context::{GroupSecret, NonceRange};
 use directory::{Directory, LogId, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use replication::TICK;
 
 use crate::{
     Counters, Done, Dropped, Health, Job, LogBatch, LogChange, Outbox, Request, RequestId, ReturnPath, Saved,
     SavedReplica, ServerStatus, WorkedHandshake,
+    beat::Beat,
     clock::{self, Clock, Stamp},
     hosted::Hosted,
     local::Local,
@@ -50,7 +50,9 @@ pub struct Server {
     replace_after: Duration,
     /// The wall clock as of the last turn, and when that was.
     wall: Option<(Duration, Duration)>,
-    next_tick: Duration,
+    beat: Beat,
+    /// The log write that has been begun.
+    changes: Vec<(LogId, LogChange)>,
     last_batch: u64,
     stopping_since: Option<Duration>,
     output: replication::Output,
@@ -64,7 +66,18 @@ impl Server {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (clock, leaders, post, counters) =
             (Clock::default(), Leaders::default(), Post::new(me), Counters::default());
-        let local = Local { me, run: rng.random(), now, clock, gossip, leaders, post, counters, rng };
+        let local = Local {
+            me,
+            run: rng.random(),
+            now,
+            clock,
+            gossip,
+            leaders,
+            post,
+            counters,
+            reports_applied: 0,
+            rng,
+        };
         let mut server = Self {
             receiver: Receiver::new(secret, local.directory()),
             local,
@@ -73,7 +86,8 @@ impl Server {
             vitals: Vitals::new(now),
             replace_after,
             wall: None,
-            next_tick: now,
+            beat: Beat::new(now),
+            changes: Vec::new(),
             last_batch: 0,
             stopping_since: None,
             output: replication::Output::default(),
@@ -155,27 +169,24 @@ impl Server {
         self.follow_directory(out);
         self.local.refresh_header();
 
-        let mut changes = Vec::new();
-        if now >= self.next_tick {
-            self.next_tick = now + TICK;
-            self.tick(&mut changes, out);
+        if self.receiver.has_forwards() && (self.beat.forward.is_open(now) || self.receiver.is_brimming()) {
+            self.receiver.forward(&mut self.local);
+            self.beat.forwarded(&self.local);
         }
-        self.receiver.end_turn(&mut self.local);
+        self.receiver.forget_the_old(&mut self.local);
         self.read_own_post(out);
-        let number = self.last_batch + 1;
-        for (&log, hosted) in &mut self.hosted {
-            changes.extend(
-                hosted.end_turn(number, &mut self.output, &mut self.local, out).map(|change| (log, change)),
-            );
+        if self.beat.propose.is_open(now) && self.has_proposal() {
+            self.hosted.values_mut().for_each(|hosted| hosted.propose(&mut self.local, out));
+            self.beat.proposed(&self.local);
         }
-        // Verdicts for our own receiver go out in this turn. Anything else would need another.
-        let asks_itself = self.local.post.to_self.iter().any(|message| !matches!(message, Message::Tell(_)));
+        if self.beat.ticks(&self.local) {
+            self.tick(out);
+            self.read_own_post(out);
+        }
+        self.replicate(out);
+        // Verdicts for our own receiver go out in this turn.
         self.read_own_post(out);
 
-        if !changes.is_empty() {
-            self.last_batch = number;
-            out.log = Some(LogBatch { number, changes });
-        }
         let Local { post, gossip, counters, .. } = &mut self.local;
         for (to, frame) in
             post.take_frames().filter(|(to, _)| !gossip.directory().layout.removed.contains(to))
@@ -184,7 +195,17 @@ impl Server {
             counters.frame_bytes_sent += frame.len() as u64;
             out.frames.push((to, frame));
         }
-        if asks_itself { now } else { self.next_tick }
+        let forward_at = self.receiver.has_forwards().then_some(self.beat.forward.opens_at);
+        let propose_at = self.has_proposal().then_some(self.beat.propose.opens_at);
+        [forward_at, propose_at, self.beat.write_by]
+            .into_iter()
+            .flatten()
+            .fold(self.beat.next_tick, Duration::min)
+    }
+
+    /// A datagram that arrives before this would only wait, so it need not wake anyone.
+    pub fn takes_datagrams_at(&self) -> Duration {
+        self.beat.forward.opens_at
     }
 
     pub fn health(&self) -> Health {
@@ -219,7 +240,26 @@ impl Server {
         ServerStatus { health, fetching: fetching.collect() }
     }
 
-    fn tick(&mut self, changes: &mut Vec<(LogId, LogChange)>, out: &mut Outbox) {
+    fn has_proposal(&self) -> bool {
+        self.hosted.values().any(Hosted::has_proposal)
+    }
+
+    /// Sends and writes what every replica has made ready.
+    fn replicate(&mut self, out: &mut Outbox) {
+        let (number, now) = (self.last_batch + 1, self.local.now);
+        for (&log, hosted) in &mut self.hosted {
+            if let Some(change) = hosted.end_turn(number, &mut self.output, &mut self.local, out) {
+                self.changes.push((log, change));
+                self.beat.wrote(hosted.replica.leading().is_some(), now);
+            }
+        }
+        if self.beat.write_by.take_if(|by| now >= *by).is_some() {
+            self.last_batch = number;
+            out.log = Some(LogBatch { number, changes: std::mem::take(&mut self.changes) });
+        }
+    }
+
+    fn tick(&mut self, out: &mut Outbox) {
         let status = self.status();
         let local = &mut self.local;
         if local.stamp().is_none() {
@@ -237,7 +277,8 @@ impl Server {
                 local.layout().placement(log).is_some_and(|placement| placement.holders.contains(&local.me))
             };
             for (log, _) in self.hosted.extract_if(.., |&log, hosted| !is_held(log) && hosted.is_at_rest()) {
-                changes.push((log, LogChange::Discard));
+                self.changes.push((log, LogChange::Discard));
+                self.beat.wrote(false, local.now);
                 out.jobs.push(Job::Discard { log });
             }
         }

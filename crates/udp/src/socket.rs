@@ -99,6 +99,11 @@ impl Socket {
         self.address
     }
 
+    /// The size of the kernel's buffer, which may be less than was asked for.
+    pub fn receive_buffer_bytes(&self) -> io::Result<usize> {
+        self.inner.recv_buffer_size()
+    }
+
     /// Replaces the contents of `incoming` with a batch of waiting datagrams, and says how many.
     pub fn receive(&self, incoming: &mut Incoming) -> io::Result<usize> {
         incoming.arrivals.clear();

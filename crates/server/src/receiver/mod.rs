@@ -30,6 +30,8 @@ const WINDOW_SPAN: Duration = Duration::from_secs(5);
 /// Copies that wait for their original's verdict. Beyond this they are dropped.
 const MOST_COPIES: usize = 16_384;
 
+const FULL_ASK_BYTES: usize = 256 << 10;
+
 pub(crate) struct Receiver {
     secret: GroupSecret,
     keyring: Keyring,
@@ -40,7 +42,7 @@ pub(crate) struct Receiver {
     pending: Pending,
     /// By the id of the original, then in order of arrival.
     copies: BTreeMap<(u64, u64), ReturnPath>,
-    /// This turn's questions for each shard.
+    /// This beat's questions for each shard.
     forwards: BTreeMap<ShardId, Vec<u8>>,
     plaintext: Box<Buffer>,
     run: Vec<u8>,
@@ -187,11 +189,23 @@ impl Receiver {
         }
     }
 
-    /// Puts this turn's datagrams to their shards, one ask for each.
-    pub fn end_turn(&mut self, local: &mut Local) {
+    pub fn has_forwards(&self) -> bool {
+        !self.forwards.is_empty()
+    }
+
+    /// More is waiting than there is any gain in batching.
+    pub fn is_brimming(&self) -> bool {
+        self.forwards.values().any(|batch| batch.len() >= FULL_ASK_BYTES)
+    }
+
+    /// Puts the datagrams that have come since the last time to their shards, one ask for each.
+    pub fn forward(&mut self, local: &mut Local) {
         for (shard, batch) in mem::take(&mut self.forwards) {
             local.ask(LogId::Shard(shard), Asked::Verdicts(batch.into()));
         }
+    }
+
+    pub fn forget_the_old(&mut self, local: &mut Local) {
         let unanswered = self.pending.expire(local.now);
         if unanswered > 0 {
             *local.counters.dropped.entry(Dropped::Unanswered).or_default() += unanswered;

@@ -1,4 +1,4 @@
-//! A shard's log entry: all that its leader accepted in one turn.
+//! A shard's log entry: all that its leader accepted in one beat.
 //!
 //! Every replica reads every entry twice, to apply it and to cut it, so the layout is fixed-width
 //! and written by hand. It is a version byte and the group time, and then records to the end.

@@ -279,11 +279,15 @@ impl Leader {
         self.drafted.tells.push((asker, told));
     }
 
+    pub fn has_draft(&self) -> bool {
+        !self.draft.is_empty() || !self.drafted.tells.is_empty()
+    }
+
     pub fn has_full_draft(&self) -> bool {
         self.draft.bytes() >= FULL_ENTRY_BYTES
     }
 
-    /// Proposes the draft. If the replica cannot take it just now, it stays for the next turn.
+    /// Proposes the draft. If the replica cannot take it just now, it stays for the next beat.
     pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
         let index = if !self.draft.is_empty() {
             let Some(index) = replica.propose(self.draft.to_entry()) else { return };

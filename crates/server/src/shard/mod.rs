@@ -66,7 +66,9 @@ impl Shard {
     }
 
     pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        let reports_before = self.state.reports;
         let asked_to_cut = self.state.apply(entry, &mut self.recent);
+        local.reports_applied += self.state.reports - reports_before;
         local.clock.recall(self.state.time);
         if asked_to_cut && self.recent.has_uncut_reports() || self.recent.is_due_for_a_cut(self.state.time) {
             let entries = self.recent.cut();
@@ -179,7 +181,12 @@ impl Shard {
         }
     }
 
-    /// Hands the replica all that this turn has accepted, as one entry.
+    /// Whether [`Self::propose`] would send anything.
+    pub fn has_proposal(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.has_draft() || self.reads.need_confirming())
+    }
+
+    /// Hands the replica all that has been accepted since the last time, as one entry.
     pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
         if let Some(leader) = &mut self.leader {
             leader.propose(replica, local);

@@ -64,9 +64,13 @@ impl Reads {
         }
     }
 
-    /// One confirmation serves all the reads of a turn.
+    pub fn need_confirming(&self) -> bool {
+        self.waiting.back().is_some_and(|(token, _)| *token > self.token)
+    }
+
+    /// One confirmation serves all the reads of a beat.
     pub fn ask_to_confirm(&mut self, replica: &mut Replica) {
-        if self.waiting.back().is_some_and(|(token, _)| *token > self.token) {
+        if self.need_confirming() {
             self.token += 1;
             replica.confirm(self.token);
         }

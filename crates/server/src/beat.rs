@@ -1,0 +1,114 @@
+//! When work moves on to its next server.
+//!
+//! A wake-up, a frame and a sync cost as much as dozens of reports, so reports travel in batches.
+//! Waiting for a batch at each of a report's six hops would make it wait six times. Instead the whole
+//! group keeps one beat, by group time: receivers forward on it, leaders propose just after it, and
+//! every later step happens at once. A report waits once, and a follower gets all its leaders' entries
+//! together and syncs them once.
+//!
+//! Nothing but cost depends on servers agreeing about the beat.
+
+use std::time::Duration;
+
+use replication::TICK;
+
+use crate::local::Local;
+
+/// From the beat until leaders propose: time for the servers of a site to open and forward a batch.
+const PROPOSE_AFTER: Duration = Duration::from_millis(5);
+/// A leader's own write waits this long to share a sync with those it makes as a follower. A commit
+/// does not need it while three followers are well.
+const OWN_WRITE_WAITS: Duration = Duration::from_millis(10);
+
+/// Beats divide the tick, so that heartbeats share frames with entries, and divide each other, so
+/// that a quiet server is still in step with a busy one.
+const SLOW_BEAT: Duration = Duration::from_millis(50);
+const QUICK_BEAT: Duration = Duration::from_millis(25);
+/// At this load a quick beat holds 200 reports, and its fixed costs no longer matter much. The two
+/// thresholds differ so that a server near them does not keep changing.
+const QUICK_ABOVE_A_SECOND: u64 = 8_000;
+const SLOW_BELOW_A_SECOND: u64 = 6_000;
+
+pub(crate) struct Beat {
+    length: Duration,
+    pub forward: Gate,
+    pub propose: Gate,
+    pub next_tick: Duration,
+    /// Until when the log write that has been begun may wait for more.
+    pub write_by: Option<Duration>,
+    /// When the load was last measured, and the count of reports then.
+    measured: (Duration, u64),
+}
+
+/// Lets work through once a beat. If none came it stays open, so a quiet group adds no wait at all.
+pub(crate) struct Gate {
+    pub opens_at: Duration,
+    offset: Duration,
+}
+
+impl Gate {
+    pub fn is_open(&self, now: Duration) -> bool {
+        now >= self.opens_at
+    }
+}
+
+impl Beat {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            length: SLOW_BEAT,
+            forward: Gate { opens_at: now, offset: Duration::ZERO },
+            propose: Gate { opens_at: now, offset: PROPOSE_AFTER },
+            next_tick: now,
+            write_by: None,
+            measured: (now, 0),
+        }
+    }
+
+    pub fn forwarded(&mut self, local: &Local) {
+        self.forward.opens_at = next(self.length, self.forward.offset, local);
+    }
+
+    pub fn proposed(&mut self, local: &Local) {
+        self.propose.opens_at = next(self.length, self.propose.offset, local);
+    }
+
+    /// `is_own` says that this server leads the log.
+    pub fn wrote(&mut self, is_own: bool, now: Duration) {
+        let by = if is_own { now + OWN_WRITE_WAITS } else { now };
+        self.write_by = Some(self.write_by.map_or(by, |earlier| earlier.min(by)));
+    }
+
+    /// Whether a tick is due. If so, it is taken to have been made.
+    pub fn ticks(&mut self, local: &Local) -> bool {
+        if local.now < self.next_tick {
+            return false;
+        }
+        // Never two ticks close together, after a late one: they count towards timeouts.
+        let next = next(TICK, PROPOSE_AFTER, local);
+        self.next_tick = if next < local.now + TICK / 2 { next + TICK } else { next };
+        self.adapt(local);
+        true
+    }
+
+    fn adapt(&mut self, local: &Local) {
+        let (since, reports_then) = self.measured;
+        let span = local.now - since;
+        if span >= Duration::from_secs(1) {
+            // Each report is applied by five servers. Counting those makes a shard's servers agree.
+            let reports = local.reports_applied / directory::REPLICAS as u64;
+            self.measured = (local.now, reports);
+            match (reports - reports_then) * 1000 / span.as_millis() as u64 {
+                QUICK_ABOVE_A_SECOND.. => self.length = QUICK_BEAT,
+                ..SLOW_BELOW_A_SECOND => self.length = SLOW_BEAT,
+                _ => {}
+            }
+        }
+    }
+}
+
+/// The next moment that is `offset` past a whole number of `every`, in group time.
+fn next(every: Duration, offset: Duration, local: &Local) -> Duration {
+    let time = local.stamp().map_or(local.now, |stamp| stamp.since_1970());
+    let past = (time + every - offset).as_nanos() % every.as_nanos();
+    local.now + every - Duration::from_nanos(past as u64)
+}
