@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use directory::{LogId, Placement, ServerId};
+use directory::{LogId, Milestone, Placement, ServerId};
 use rand::Rng;
 use replication::{Checkpointed, Event, Incarnation, Output, Replica, Setup};
 
@@ -62,7 +62,7 @@ impl Hosted {
             // One for each replica, not each process: a replica that moves away and back has forgotten all.
             incarnation: Incarnation(local.rng.random()),
             founders: placement.founders,
-            may_found: placement.revision == 0,
+            may_found: placement.settled_at == Milestone::default(),
             settled_at: placement.settled_at,
             seed: local.rng.random(),
         };
