@@ -35,7 +35,7 @@ Measured on a made-up record of `surge.toml`'s size, on 32 cores that were share
   after two copies (`planted-bugs.md`).
 - **Sends are dated before, and receipts after.** A lagging driver can then miss a violation, but cannot invent one. In runs whose
   driver was up to 8 s late, no check of safety failed.
-- **Each check counts its evidence.** `disks.toml` and `churn.toml` replace no key, and say "no evidence" for old keys.
+- **Each check counts its evidence.** `disks.toml` and `churn.toml` send nothing under a dead key, and say "no evidence".
 
 ## What went wrong
 

@@ -7,6 +7,8 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
@@ -20,6 +22,7 @@ const CAPACITY_BYTES: u64 = 256 << 30;
 /// flush the file that it moves. The last option stops it zeroing gigabytes of inode tables.
 const MOUNT_OPTIONS: &str = "loop,commit=3600,noauto_da_alloc,noinit_itable";
 
+const UNMOUNT_PATIENCE: Duration = Duration::from_secs(5);
 const IMAGE_EXTENSION: &str = "ext4";
 
 pub struct Volume {
@@ -55,7 +58,12 @@ impl Volume {
     /// Undoes whatever was not synced. Nothing may have a file open in it.
     pub fn lose_power(&self) -> anyhow::Result<()> {
         sys::halt_file_system(&File::open(&self.mount_point)?)?;
-        run(Command::new("umount").arg(&self.mount_point))?;
+        // A child that another thread spawned just then holds a copy of that descriptor until it execs.
+        let give_up_at = Instant::now() + UNMOUNT_PATIENCE;
+        while let Err(error) = run(Command::new("umount").arg(&self.mount_point)) {
+            ensure!(Instant::now() < give_up_at, error);
+            thread::sleep(UNMOUNT_PATIENCE / 500);
+        }
         self.mount()
     }
 
