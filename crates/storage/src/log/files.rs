@@ -174,8 +174,23 @@ pub struct Cursor {
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let read = self.file.file.read_at(buffer, self.offset)?;
+        if self.offset == 0 {
+            clear_alignment(&mut buffer[..read]);
+        }
         self.offset += read as u64;
         Ok(read)
+    }
+}
+
+/// A header of the engine's version 2 ends by saying how writes are aligned, which ours never are. No
+/// checksum covers that, and the engine would allocate as many bytes as a flipped bit said.
+fn clear_alignment(header: &mut [u8]) {
+    const MAGIC_BYTES: usize = 53;
+    if let Some(fields) = header.get_mut(MAGIC_BYTES..)
+        && let ([version, alignment, ..], _) = fields.as_chunks_mut()
+        && u64::from_be_bytes(*version) == 2
+    {
+        *alignment = [0; 8];
     }
 }
 

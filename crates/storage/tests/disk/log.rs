@@ -111,6 +111,20 @@ fn a_log_torn_or_flipped_at_any_byte_keeps_what_came_before() {
 }
 
 #[test]
+fn a_flip_in_the_header_of_a_log_that_was_never_closed_loses_nothing() {
+    let mut disk = Disk::alone();
+    let path = disk.path("log/0000000000000001.raftlog");
+    disk.write(SHARD, append(1, 1..4, filled(8)));
+    disk.stop();
+    // A crash leaves the zeros that the file was grown with.
+    fs::File::options().write(true).open(&path).unwrap().set_len(MIB as u64).unwrap();
+    let alignments_highest_byte = 61;
+    flip(&path, alignments_highest_byte);
+
+    assert_eq!(surviving(&mut disk, 8), 3);
+}
+
+#[test]
 fn damage_to_an_older_log_file_keeps_what_came_before() {
     let mut disk = Disk::alone();
     // Four entries fill a file.
