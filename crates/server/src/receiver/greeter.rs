@@ -3,12 +3,8 @@
 use context::{Refusal, Responder};
 use wire::{Greeted, Hello, Secret, Unwelcome};
 
+use super::admission::{Admission, Place};
 use crate::{Dropped, Outbox, ReturnPath, local::Local};
-
-/// With this many being worked on, a hello must prove its address before it costs any more.
-const COOKIES_ABOVE: usize = 128;
-/// About a third of a second of one core's work. More are dropped.
-const MOST_OUT: usize = 2048;
 
 /// The curve arithmetic of one handshake, for another thread to do.
 pub struct Handshake {
@@ -16,11 +12,13 @@ pub struct Handshake {
     hello: Hello,
     ephemeral: Secret,
     path: ReturnPath,
+    place: Place,
 }
 
 pub struct WorkedHandshake {
     greeted: Result<Box<Greeted>, Refusal>,
     path: ReturnPath,
+    place: Place,
 }
 
 impl Handshake {
@@ -28,13 +26,14 @@ impl Handshake {
         WorkedHandshake {
             greeted: self.responder.greet(&self.hello, self.ephemeral).map(Box::new),
             path: self.path,
+            place: self.place,
         }
     }
 }
 
 #[derive(Default)]
 pub(super) struct Greeter {
-    out: usize,
+    admission: Admission,
 }
 
 impl Greeter {
@@ -53,22 +52,19 @@ impl Greeter {
             }
             return Err(reason(refusal));
         }
-        if self.out >= COOKIES_ABOVE && !responder.has_cookie(&hello, path.vehicle, time) {
+        let admitted =
+            self.admission.admit(path.vehicle.ip(), || responder.has_cookie(&hello, path.vehicle, time));
+        if admitted == Err(Dropped::NeedsCookie) {
             out.replies.push(path, &responder.demand_cookie(&hello, path.vehicle, time));
-            return Err(Dropped::NeedsCookie);
         }
-        if self.out >= MOST_OUT {
-            return Err(Dropped::Busy);
-        }
-        self.out += 1;
+        let place = admitted?;
         let (responder, ephemeral) = (responder.clone(), Secret::random(&mut local.rng));
-        out.handshakes.push(Handshake { responder, hello, ephemeral, path });
+        out.handshakes.push(Handshake { responder, hello, ephemeral, path, place });
         Ok(())
     }
 
     pub fn on_worked(&mut self, worked: WorkedHandshake) -> Result<(Box<Greeted>, ReturnPath), Dropped> {
-        // A handshake may outlive the server that gave it out, if that was started afresh meanwhile.
-        self.out = self.out.saturating_sub(1);
+        self.admission.release(worked.place);
         Ok((worked.greeted.map_err(reason)?, worked.path))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! It knows nothing about any session, so it makes no difference which server a route leads to.
 
+mod admission;
 mod answers;
 mod greeter;
 mod nonces;
@@ -105,7 +106,9 @@ impl Receiver {
             return Err(Dropped::NotReady);
         }
         let id = self.pending.next_id();
-        if let Sighting::CopyOf(original) = self.window.sight(sealed.tag, id, local.now) {
+        if let Sighting::CopyOf(original) = self.window.sight(sealed.tag, id, local.now)
+            && !self.pending.get_mut(original).is_some_and(|slot| slot.only_shares_a_tag_with(&opened))
+        {
             return self.on_copy(original, path, local, out);
         }
 

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use context::Opened;
 use wire::{Greeted, Secret, SessionId, Tag};
 
 use crate::{
@@ -42,6 +43,13 @@ pub(super) struct ToAnswer {
 }
 
 impl Slot {
+    /// The holder of a key can give its packet any tag. Taken for a copy, such a packet could shadow
+    /// another vehicle's, or draw a grant that it was not padded for.
+    pub fn only_shares_a_tag_with(&self, other: &Opened<'_>) -> bool {
+        matches!(&self.about, About::Packet { packet, .. }
+            if (packet.session, packet.wants_grant) != (other.session, other.body.wants_grant))
+    }
+
     fn is_answered(&self) -> bool {
         matches!(self.about, About::Packet { verdict: Some(_), .. } | About::Hello(None))
     }
