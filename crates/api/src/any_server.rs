@@ -1,4 +1,5 @@
-//! A client knows a server by its address alone, and will take an answer from any of the group's.
+//! A client knows a server by its address alone, and will take an answer from any of the group's
+//! that has not been revoked.
 
 use std::sync::Arc;
 
@@ -11,11 +12,14 @@ use rustls::{
     pki_types::{CertificateDer, ServerName, UnixTime},
 };
 
-use crate::Identity;
+use crate::{Identity, Revoked};
 
 /// Makes every usual check, against whichever server's name the certificate gives.
 #[derive(Debug)]
-pub struct AnyServer(pub Arc<WebPkiServerVerifier>);
+pub struct AnyServer {
+    pub verifier: Arc<WebPkiServerVerifier>,
+    pub revoked: Revoked,
+}
 
 impl ServerCertVerifier for AnyServer {
     fn verify_server_cert(
@@ -26,11 +30,14 @@ impl ServerCertVerifier for AnyServer {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let name = Identity::of(certificate)
-            .filter(|identity| matches!(identity, Identity::Server(_)))
+        let server = Identity::of(certificate).filter(|identity| matches!(identity, Identity::Server(_)));
+        if server.as_ref().is_some_and(|server| self.revoked.contains(server)) {
+            return Err(CertificateError::Revoked.into());
+        }
+        let name = server
             .and_then(|server| ServerName::try_from(server.to_string()).ok())
             .ok_or(CertificateError::NotValidForName)?;
-        self.0.verify_server_cert(certificate, intermediates, &name, ocsp_response, now)
+        self.verifier.verify_server_cert(certificate, intermediates, &name, ocsp_response, now)
     }
 
     fn verify_tls12_signature(
@@ -39,7 +46,7 @@ impl ServerCertVerifier for AnyServer {
         certificate: &CertificateDer<'_>,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls12_signature(message, certificate, signed)
+        self.verifier.verify_tls12_signature(message, certificate, signed)
     }
 
     fn verify_tls13_signature(
@@ -48,10 +55,10 @@ impl ServerCertVerifier for AnyServer {
         certificate: &CertificateDer<'_>,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls13_signature(message, certificate, signed)
+        self.verifier.verify_tls13_signature(message, certificate, signed)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_verify_schemes()
+        self.verifier.supported_verify_schemes()
     }
 }

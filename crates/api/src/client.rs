@@ -56,7 +56,8 @@ impl Client {
     /// `address` is a server's API address, as `host:port`. Nothing is dialled until the first call.
     pub fn new(credentials: &Credentials, address: impl ToString) -> Self {
         let mut tls = credentials.dialling();
-        tls.dangerous().set_certificate_verifier(Arc::new(AnyServer(credentials.server_verifier())));
+        let (verifier, revoked) = (credentials.server_verifier(), credentials.revoked().clone());
+        tls.dangerous().set_certificate_verifier(Arc::new(AnyServer { verifier, revoked }));
         let http = reqwest::blocking::Client::builder()
             .use_preconfigured_tls(tls)
             .no_proxy()

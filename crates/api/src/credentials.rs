@@ -1,6 +1,7 @@
 //! A credentials directory, and the TLS settings that follow from it.
 
 use std::{
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -23,6 +24,11 @@ pub const ROOT_FILE: &str = "root.pem";
 pub const CERTIFICATE_FILE: &str = "cert.pem";
 /// The holder's private key.
 pub const KEY_FILE: &str = "key.pem";
+/// The holders whose certificates no longer count, one [`Identity`] a line. It may be absent.
+///
+/// Running servers hear of a removal from each other. This is for those who cannot: an operator's
+/// commands, and a server that starts on an empty disk.
+pub const REVOKED_FILE: &str = "revoked.txt";
 /// The group secret, in hex. Only servers have it.
 pub const GROUP_SECRET_FILE: &str = "group.secret";
 
@@ -32,6 +38,7 @@ pub struct Credentials {
     provider: Arc<CryptoProvider>,
     roots: Arc<RootCertStore>,
     key: Arc<CertifiedKey>,
+    revoked: Revoked,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -62,14 +69,25 @@ impl Credentials {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let key = CertifiedKey::from_der(vec![certificate], key, &provider)
             .map_err(|problem| CredentialsError::new(dir.join(KEY_FILE), problem))?;
-        Ok(Self { identity, provider, roots: Arc::new(roots), key: Arc::new(key) })
+        Ok(Self {
+            identity,
+            provider,
+            roots: Arc::new(roots),
+            key: Arc::new(key),
+            revoked: Revoked::load(dir)?,
+        })
     }
 
     pub fn identity(&self) -> &Identity {
         &self.identity
     }
 
-    /// For accepting: any certificate from the root passes, so the caller must check its [`Identity`].
+    pub fn revoked(&self) -> &Revoked {
+        &self.revoked
+    }
+
+    /// For accepting: any certificate from the root passes, so the caller must check its [`Identity`],
+    /// and that it is not [`revoked`](Self::revoked).
     pub fn accepting(&self) -> ServerConfig {
         let verifier = WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone())
             .build()
@@ -100,6 +118,29 @@ impl Credentials {
         WebPkiServerVerifier::builder_with_provider(self.roots.clone(), self.provider.clone())
             .build()
             .expect("there is a root")
+    }
+}
+
+/// What a credentials directory's [`REVOKED_FILE`] lists.
+#[derive(Clone, Debug, Default)]
+pub struct Revoked(pub Vec<Identity>);
+
+impl Revoked {
+    pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
+        let file = dir.join(REVOKED_FILE);
+        let text = match fs::read_to_string(&file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            read => read.map_err(|problem| CredentialsError::new(file.clone(), problem))?,
+        };
+        let unknown =
+            |name| CredentialsError::new(file.clone(), format!("{name} names no server, admin or reader"));
+        let identities =
+            text.split_whitespace().map(|name| Identity::from_dns_name(name).ok_or_else(|| unknown(name)));
+        identities.collect::<Result<_, _>>().map(Self)
+    }
+
+    pub fn contains(&self, identity: &Identity) -> bool {
+        self.0.contains(identity)
     }
 }
 

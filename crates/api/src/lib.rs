@@ -32,6 +32,6 @@ mod identity;
 pub use bodies::{NewServer, Page, Problem, Progress, PublicDirectory, Rekey, Report, ReportsQuery, Vehicle};
 pub use client::{Client, Error};
 pub use counters::{Counters, PeerCounters, SocketCounters};
-pub use credentials::{Credentials, CredentialsError};
+pub use credentials::{Credentials, CredentialsError, Revoked};
 pub use identity::Identity;
 pub use server::{Dropped, GroupStatus, Health, LogStatus, Refusal, ServerStatus, Start, Summary};

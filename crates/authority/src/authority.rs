@@ -1,13 +1,17 @@
 //! The holder of the root key: founding a group, and changing who belongs to it.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::ErrorKind,
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
-use api::{Identity, credentials::GROUP_SECRET_FILE};
+use api::{
+    Identity, Revoked,
+    credentials::{GROUP_SECRET_FILE, REVOKED_FILE},
+};
 use context::{GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{Directory, Layout, LayoutError, Member, ServerId, Site, SiteId};
 use rand::Rng;
@@ -108,15 +112,22 @@ impl Authority {
         plan.check()?;
         let (id, member) = plan.members()?.pop_last().expect("one was just added");
         self.write_server(id, &server)?;
+        revoke_retired(&plan, &self.paths.server_folder(id))?;
         self.save_plan(plan)?;
         Ok((id, member))
     }
 
-    /// Notes that the group has removed a server, so that nothing starts it or routes to it again.
+    /// Notes that the group has removed a server, so that nothing starts it or routes to it again,
+    /// and lists it as revoked in every credentials folder here.
     pub fn retire(&mut self, id: ServerId) -> Result<(), Error> {
         let (_lock, mut plan) = self.lock_plan()?;
         let server = usize::from(id.0).checked_sub(1).and_then(|index| plan.servers.get_mut(index));
         server.ok_or(LayoutError::UnknownServer(id))?.retired = true;
+        // A folder that has been moved to its machine is not made again.
+        let servers = plan.in_service().map(|(id, _)| self.paths.server_folder(id));
+        for folder in servers.chain([self.paths.admin(), self.paths.reader()]).filter(|it| it.exists()) {
+            revoke_retired(&plan, &folder)?;
+        }
         self.save_plan(plan)
     }
 
@@ -218,6 +229,16 @@ impl Authority {
         };
         write_toml(&self.paths.server_config(id), config.to_toml())
     }
+}
+
+/// Adds the retired servers to what `folder` lists as revoked, and keeps any that an operator has listed.
+fn revoke_retired(plan: &Plan, folder: &Path) -> Result<(), Error> {
+    let file = folder.join(REVOKED_FILE);
+    let Revoked(listed) = Revoked::load(folder).map_err(|problem| Error::invalid(&file, problem))?;
+    let retired = (1..).map(ServerId).zip(&plan.servers).filter(|(_, server)| server.retired);
+    let revoked = retired.map(|(id, _)| Identity::Server(id)).chain(listed);
+    let lines: BTreeSet<_> = revoked.map(|identity| format!("{identity}\n")).collect();
+    files::write_public(&file, &String::from_iter(lines))
 }
 
 fn first_directory(root: &Root, layout: Layout, rekey_period_s: u32) -> Directory {

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use api::Identity;
+use api::{Credentials, Identity, Revoked};
 use axum::{Router, extract::Request};
 use hyper::{
     body::Incoming,
@@ -32,8 +32,20 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds a request's head.
 const BUFFER_BYTES: usize = 64 << 10;
 
-pub async fn accept(listener: TcpListener, tls: TlsAcceptor, router: Router) {
-    let kept = Arc::new(Semaphore::new(MAX_KEPT));
+pub struct Gate {
+    tls: TlsAcceptor,
+    revoked: Revoked,
+    kept: Arc<Semaphore>,
+}
+
+impl Gate {
+    pub fn new(credentials: &Credentials) -> Arc<Self> {
+        let (tls, revoked) = (Arc::new(credentials.accepting()).into(), credentials.revoked().clone());
+        Arc::new(Self { tls, revoked, kept: Arc::new(Semaphore::new(MAX_KEPT)) })
+    }
+}
+
+pub async fn accept(listener: TcpListener, gate: Arc<Gate>, router: Router) {
     let mut unproven = VecDeque::<JoinHandle<_>>::new();
     loop {
         let socket = match listener.accept().await {
@@ -51,18 +63,19 @@ pub async fn accept(listener: TcpListener, tls: TlsAcceptor, router: Router) {
         {
             oldest.abort();
         }
-        let admission = admit(socket, tls.clone(), router.clone(), kept.clone());
+        let admission = admit(socket, gate.clone(), router.clone());
         unproven.push_back(tokio::spawn(time::timeout(UNPROVEN_FOR, admission)));
     }
 }
 
-async fn admit(socket: TcpStream, tls: TlsAcceptor, router: Router, kept: Arc<Semaphore>) -> Option<()> {
+async fn admit(socket: TcpStream, gate: Arc<Gate>, router: Router) -> Option<()> {
     socket.set_nodelay(true).ok()?;
     let stream =
-        tls.accept(socket).await.inspect_err(|error| debug!(%error, "refused an API caller")).ok()?;
-    let identity = Identity::of(stream.get_ref().1.peer_certificates()?.first()?)?;
+        gate.tls.accept(socket).await.inspect_err(|error| debug!(%error, "refused an API caller")).ok()?;
+    let identity = Identity::of(stream.get_ref().1.peer_certificates()?.first()?)
+        .filter(|who| !gate.revoked.contains(who))?;
     let permit = match identity {
-        Identity::Admin(_) | Identity::Reader(_) => kept.try_acquire_owned().ok(),
+        Identity::Admin(_) | Identity::Reader(_) => gate.kept.clone().try_acquire_owned().ok(),
         Identity::Server(_) => None,
     };
 

@@ -9,7 +9,6 @@ mod tests;
 use std::{
     io,
     net::TcpListener,
-    sync::Arc,
     thread::{self, JoinHandle},
 };
 
@@ -33,7 +32,7 @@ impl Api {
         listener.set_nonblocking(true)?;
         runtime.spawn(connections::accept(
             tokio::net::TcpListener::from_std(listener)?,
-            Arc::new(credentials.accepting()).into(),
+            connections::Gate::new(credentials),
             routes::router(call::Caller::new(inbox)),
         ));
         drop(entered);

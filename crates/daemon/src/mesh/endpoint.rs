@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, RwLock},
 };
 
-use api::{Credentials, Identity};
+use api::{Credentials, Identity, Revoked};
 use directory::{Layout, ServerId};
 use rustls::{ClientConfig, ClientConnection, CommonState, ServerConfig, ServerConnection};
 use socket2::{Domain, Socket, Type};
@@ -50,6 +50,7 @@ pub struct Endpoint {
     dial_from: Option<IpAddr>,
     accepting: Arc<ServerConfig>,
     dialling: Arc<ClientConfig>,
+    revoked: Revoked,
     members: RwLock<Arc<Members>>,
 }
 
@@ -58,7 +59,14 @@ impl Endpoint {
         let mut accepting = credentials.accepting();
         accepting.alpn_protocols = Protocol::ALL.map(Protocol::alpn).into();
         let (accepting, dialling) = (Arc::new(accepting), Arc::new(credentials.dialling()));
-        Self { me, dial_from, accepting, dialling, members: RwLock::default() }
+        Self {
+            me,
+            dial_from,
+            accepting,
+            dialling,
+            revoked: credentials.revoked().clone(),
+            members: RwLock::default(),
+        }
     }
 
     pub(super) fn members(&self) -> Arc<Members> {
@@ -102,7 +110,7 @@ impl Endpoint {
         if id == self.me {
             return refuse("it holds this server's own certificate");
         }
-        if self.members().removed.contains(&id) {
+        if self.members().removed.contains(&id) || self.revoked.contains(&Identity::Server(id)) {
             return refuse("it has been removed");
         }
         match Protocol::ALL.into_iter().find(|protocol| tls.alpn_protocol() == Some(&protocol.alpn())) {

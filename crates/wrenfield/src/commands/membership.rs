@@ -2,6 +2,7 @@
 
 use anyhow::{Context, anyhow, ensure};
 use api::Health;
+use api::credentials::REVOKED_FILE;
 use authority::{Authority, Paths, Plan, ServerPlan};
 use daemon::Listen;
 use directory::{Addresses, Member, ServerId, Site};
@@ -138,6 +139,10 @@ impl Remove {
             Err(error) => return Err(error.into()),
         }
         println!("removed server {id} ({}); it can never rejoin", member.name);
+        println!(
+            "if it was stolen, see that {} is in the {REVOKED_FILE} of every server and operator",
+            api::Identity::Server(id)
+        );
         println!("waiting for repair, which needs 5 servers (at most 2 a site) and goes on if you Ctrl-C");
         group.finish(|server| server.remove(id))?;
         println!("every replica that it held has been rebuilt elsewhere");

@@ -72,10 +72,11 @@ fn a_fresh_rekey_locks_out_a_removed_server_that_kept_all_it_knew() {
     let group = Group::new();
     let mut van = group.enroll("van");
     van.report(group.server(6));
+    let stolen = group.api(6);
     group.kill(6);
 
     group.run("remove 6");
-    let (_thief, stolen) = (group.start_server(6), group.api(6));
+    let _thief = group.start_server(6);
     wait_until("the stolen server to start", || stolen.directory().is_ok());
     group.run("rekey --fresh");
     wait_until("a key of the new series", || {

@@ -2,10 +2,12 @@
 //!
 //! Nothing here asserts how fast anything is. Tests poll, and give up only after [`rig::DEADLINE`].
 
+mod attacks;
 mod bad_input;
 mod commands;
 mod data;
 mod drill;
+mod floods;
 mod keys;
 mod main_job;
 mod membership;
