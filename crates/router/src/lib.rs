@@ -14,6 +14,8 @@ mod router;
 mod table;
 
 pub use config::{Config, ConfigError, Server, Site};
+#[cfg(fuzzing)]
+pub use control::obey_offline;
 pub use control::{Client, ControlError, ServerStatus, Status};
 pub use counters::Counters;
 pub use liveness::Health;

@@ -64,14 +64,9 @@ impl Router {
             cause,
         })?;
 
-        let shared = Arc::new(Shared {
-            address: vehicle_sockets[0].local_addr(),
-            servers_use_ipv4: config.servers.first().map_or(config.listen, |server| server.address).is_ipv4(),
-            started: Instant::now(),
-            table: RwLock::default(),
-            counters: Mutex::default(),
-            stopping: false.into(),
-        });
+        let servers_use_ipv4 =
+            config.servers.first().map_or(config.listen, |server| server.address).is_ipv4();
+        let shared = Arc::new(Shared::new(vehicle_sockets[0].local_addr(), servers_use_ipv4));
         for server in config.servers {
             shared.add_server(server).map_err(|refusal| StartError::Servers(refusal.to_string()))?;
         }
@@ -138,6 +133,11 @@ pub struct Shared {
 const NOT_POISONED: &str = "no thread of the router has panicked";
 
 impl Shared {
+    pub fn new(address: SocketAddr, servers_use_ipv4: bool) -> Self {
+        let (table, counters, stopping) = Default::default();
+        Self { address, servers_use_ipv4, started: Instant::now(), table, counters, stopping }
+    }
+
     pub fn now(&self) -> Duration {
         self.started.elapsed()
     }

@@ -12,6 +12,8 @@ mod beat;
 mod clock;
 mod control;
 mod encoding;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod hosted;
 mod interface;
 mod local;

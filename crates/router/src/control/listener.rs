@@ -50,6 +50,24 @@ fn obey(command: Command, shared: &Shared) -> Result<Answer, Refusal> {
     Ok(Answer::Done)
 }
 
+/// For `fuzz/`: obeys each of `lines` as a router with no sockets, routing a datagram after each.
+#[cfg(fuzzing)]
+pub fn obey_offline(lines: &[u8]) {
+    let vehicle = ([127, 0, 0, 1], 1).into();
+    let shared = Shared::new(vehicle, true);
+    for line in lines.split(|&byte| byte == b'\n') {
+        serde_json::from_slice::<Answer>(line).ok();
+        let Ok(Request { command, .. }) = serde_json::from_slice(line) else { continue };
+        obey(command, &shared).ok();
+        let mut table = shared.table_mut();
+        if let Some(newest) = table.servers().last().map(|entry| entry.server.clone()) {
+            table.set_health(newest.address, crate::Health::Healthy);
+            table.detour(vehicle.ip(), newest.site);
+        }
+        table.route(vehicle, shared.now(), &mut rand::rng());
+    }
+}
+
 fn status(shared: &Shared) -> Status {
     let counters = *shared.counters();
     let table = shared.table();

@@ -16,6 +16,8 @@ use std::{
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+#[cfg(fuzzing)]
+pub use self::listener::obey_offline;
 pub use self::{
     client::{Client, ControlError},
     listener::serve,

@@ -24,7 +24,7 @@ pub(crate) use reads::Reads;
 use reads::{Read, Wanted};
 use recent::Recent;
 use replication::Replica;
-use state::State;
+pub(crate) use state::State;
 pub(crate) use verdict::{Forwarded, KeyName, Packet, Verdict};
 use wire::{SessionId, ShardId};
 

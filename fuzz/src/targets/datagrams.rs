@@ -1,0 +1,199 @@
+//! What anyone can send over UDP, and what the holder of a key can put behind a true tag.
+
+use std::{
+    sync::{LazyLock, Mutex},
+    time::Duration,
+};
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use context::Responder;
+use udp::proxy;
+use vehicle::{MemoryOutbox, Sent, Vehicle};
+use wire::{Cookie, Datagram, Grant, Header, Position, Reply, Secret, Tag, Welcome};
+
+use super::{Target, join, split};
+use crate::group::{FOUNDING, Group, header, rng};
+
+const PACKET_HEADER_BYTES: usize = 26;
+const ACK_HEADER: [u8; 11] = [0x12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+/// The flags and first sequence number of a packet, and then one report, or two with lengths.
+const PACKET_BODIES: [&[u8]; 3] =
+    [b"\0\0\0\0\0\0", b"\0\0\0\0\0\0north", b"\x03\0\0\0\0\x01\0\x01a\0\x02bc\0\0"];
+
+static GRANT: LazyLock<Grant> = LazyLock::new(|| Group::start().1);
+/// It lives on from one input to the next, so an input that breaks it may need its predecessors.
+static GROUP: LazyLock<Mutex<Group>> = LazyLock::new(|| Mutex::new(Group::start().0));
+
+pub const DATAGRAM: Target =
+    Target { name: "datagram", run: |input| _ = Datagram::parse(input), seeds: every_kind_of_datagram };
+
+pub const PACKET_BODY: Target = Target {
+    name: "packet-body",
+    run: |input| {
+        let bytes = seal_packet(header(&GRANT, 0), input);
+        let Ok(Datagram::Packet(packet)) = Datagram::parse(&bytes) else { return };
+        match packet.open(&GRANT.packet_key, &mut [0; _]) {
+            Ok(body) => assert_eq!(body.reports.len(), body.reports.count()),
+            Err(error) => assert_ne!(error, wire::Unreadable::Forged),
+        }
+    },
+    seeds: packet_bodies,
+};
+
+pub const ACK_BODY: Target = Target {
+    name: "ack-body",
+    run: |input| {
+        if let Ok(Datagram::Ack(ack)) = Datagram::parse(&seal_ack(&GRANT.ack_key, input)) {
+            assert_ne!(ack.open(&GRANT.ack_key).err(), Some(wire::Unreadable::Forged));
+        }
+    },
+    seeds: ack_bodies,
+};
+
+pub const DATAGRAM_TO_GROUP: Target =
+    Target { name: "datagram-to-group", run: draws_no_more_than_itself, seeds: every_kind_of_datagram };
+
+pub const PACKET_TO_GROUP: Target = Target {
+    name: "packet-to-group",
+    run: |input| draws_no_more_than_itself(&seal_packet(header(&GRANT, 0), input)),
+    seeds: packet_bodies,
+};
+
+pub const REPLIES_TO_VEHICLE: Target = Target {
+    name: "replies-to-vehicle",
+    run: answer_a_vehicle,
+    seeds: || {
+        let mut scripts: Vec<_> = every_kind_of_datagram().iter().map(|it| join(&[&[RAW], it])).collect();
+        for ack in ack_bodies() {
+            scripts.push(join(&[&[WELCOME], &[], &[ACK], &ack_bodies()[0], &[ACK], &ack, &[HINT], &[]]));
+        }
+        scripts
+    },
+};
+
+pub const PROXY: Target = Target {
+    name: "proxy",
+    run: |input| {
+        if let Ok(proxy::Message::Relayed { header, payload }) = proxy::parse(input) {
+            let again = [&header.encode(), payload].concat();
+            assert!(again.len() <= input.len());
+            assert_eq!(proxy::parse(&again), proxy::parse(input));
+        }
+    },
+    seeds: || {
+        let header = |address: &str| {
+            let address = address.parse().unwrap();
+            proxy::Header { source: address, destination: address }.encode().to_vec()
+        };
+        vec![header("127.0.0.1:1"), header("[::1]:1"), proxy::PROBE.into()]
+    },
+};
+
+fn draws_no_more_than_itself(datagram: &[u8]) {
+    let replies = GROUP.lock().unwrap().exchange(datagram);
+    assert!(replies.iter().map(Vec::len).sum::<usize>() <= datagram.len());
+}
+
+const RAW: u8 = 0;
+const WELCOME: u8 = 1;
+const ACK: u8 = 2;
+const HINT: u8 = 3;
+
+/// The input is pairs of an action and its bytes. The action's high bits are a wait.
+fn answer_a_vehicle(input: &[u8]) {
+    static RESPONDER: LazyLock<Responder> = LazyLock::new(|| {
+        Responder::new(&FOUNDING.secret, &FOUNDING.directory.seeds, FOUNDING.directory.root)
+    });
+    let mut vehicle = Vehicle::new(FOUNDING.vehicle.clone(), MemoryOutbox::new(usize::MAX));
+    let (mut now, mut rng, mut buffer) = (Duration::ZERO, rng(), [0; _]);
+    let (mut hello, mut ack_key, mut echo) = (None, GRANT.ack_key.clone(), Tag([0; 16]));
+
+    let mut pieces = split(input);
+    while let (Some(&[action, ..]), Some(bytes)) = (pieces.next(), pieces.next()) {
+        now += Duration::from_millis(u64::from(action >> 2).pow(4));
+        vehicle.push(b"north").unwrap();
+        while let Some(transmit) = vehicle.poll_transmit(now, &mut rng, &mut buffer) {
+            match (Datagram::parse(&buffer[..transmit.len]).unwrap(), transmit.sent) {
+                (Datagram::Hello(sent), _) => hello = Some(sent),
+                (Datagram::Packet(sent), Sent::Packet { header, .. }) => {
+                    (ack_key, echo) = (vehicle.ack_key(&header).unwrap().clone(), sent.tag);
+                }
+                (other, _) => panic!("a vehicle sent {other:?}"),
+            }
+        }
+        let reply = match action & 3 {
+            RAW => bytes.to_vec(),
+            WELCOME => {
+                let Some(hello) = hello.take() else { continue };
+                let welcome = match *bytes {
+                    [] => Welcome::Granted(GRANT.clone()),
+                    [_] => Welcome::Revoked,
+                    [high, low, ..] => Welcome::Busy { retry_ms: u16::from_be_bytes([high, low]) },
+                };
+                RESPONDER.greet(&hello, Secret::random(&mut rng)).unwrap().welcome(&welcome).to_vec()
+            }
+            ACK => seal_ack(&ack_key, bytes),
+            _ => Reply::expired(echo).to_vec(),
+        };
+        vehicle.handle_datagram(now, &mut rng, &reply).unwrap();
+    }
+}
+
+fn every_kind_of_datagram() -> Vec<Vec<u8>> {
+    let (echo, key) = (Tag([0; 16]), &FOUNDING.vehicle.handshake_key);
+    let unsealed = [Reply::expired(echo), Reply::cookie(echo, Cookie::default()), Reply::new_key(key)];
+    Group::transcript().datagrams.into_iter().chain(unsealed.map(|reply| reply.to_vec())).collect()
+}
+
+fn packet_bodies() -> Vec<Vec<u8>> {
+    let asks_for_a_grant = [PACKET_BODIES[2], &[0; 100]].concat();
+    PACKET_BODIES.map(Vec::from).into_iter().chain([asks_for_a_grant]).collect()
+}
+
+/// The answer to an opening packet comes first.
+fn ack_bodies() -> Vec<Vec<u8>> {
+    use wire::Outcome::{Busy, Gap, Revoked, Saved, Superseded};
+    let (start, saved_now) = (Position::default(), wire::Span::EMPTY);
+    let mut next = GRANT.clone();
+    next.epoch.period += 1;
+    let acks = [
+        (0, Saved { position: start, saved_now }, None),
+        (1, Saved { position: start.after(b"north"), saved_now }, Some(next)),
+        (1, Gap { position: start }, None),
+        (1, Busy { retry_ms: 500 }, None),
+        (1, Superseded, None),
+        (1, Revoked, None),
+    ];
+    let body = |(packet_number, outcome, grant)| {
+        let nonce = wire::AckNonce { shard: wire::ShardId(0), grant: 0, counter: 0 };
+        let ack = wire::Ack { packet_number, outcome, collect: false, grant }.seal(&GRANT.ack_key, nonce);
+        let mut sealed = ack[ACK_HEADER.len()..].to_vec();
+        cipher(&GRANT.ack_key).open_in_place(zeros(), Aad::from(ACK_HEADER), &mut sealed).unwrap().to_vec()
+    };
+    acks.map(body).into()
+}
+
+/// Only for packet number 0, whose nonce is zeros.
+fn seal_packet(header: Header, body: &[u8]) -> Vec<u8> {
+    let mut buffer = [0; _];
+    wire::PacketWriter::new(&mut buffer, 0).seal(header, false, &GRANT.packet_key);
+    seal(&GRANT.packet_key, &buffer[..PACKET_HEADER_BYTES], body)
+}
+
+fn seal_ack(key: &Secret, body: &[u8]) -> Vec<u8> {
+    seal(key, &ACK_HEADER, body)
+}
+
+fn seal(key: &Secret, header: &[u8], body: &[u8]) -> Vec<u8> {
+    let mut sealed = body.to_vec();
+    cipher(key).seal_in_place_append_tag(zeros(), Aad::from(header), &mut sealed).unwrap();
+    [header, &sealed].concat()
+}
+
+fn cipher(key: &Secret) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.expose()).unwrap())
+}
+
+fn zeros() -> Nonce {
+    Nonce::assume_unique_for_key([0; 12])
+}

@@ -1,0 +1,204 @@
+//! A server's data directory, copies between two of them, and a vehicle's outbox.
+
+use std::{
+    fs,
+    io::{self, Cursor, ErrorKind, Read, Write},
+    sync::{Arc, LazyLock, Mutex, mpsc},
+};
+
+use directory::{LogId, ServerId};
+use history::{CutRange, History};
+use serde::Serialize;
+use server::{Checkpoint, Done, Job};
+use storage::{DataDir, Dial, Event, OpenError, Storage};
+use tempfile::TempDir;
+use vehicle::{DiskOutbox, Outbox};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Target, join, scratch, segments, split, write_in};
+use crate::group::{FOUNDING, Group, SHARD};
+
+const LOG_FILE: &str = "log/0000000000000001.raftlog";
+
+pub const COPY_REQUEST: Target = Target {
+    name: "copy-request",
+    run: |input| {
+        static SOURCE: LazyLock<Mutex<(Storage, TempDir)>> = LazyLock::new(|| {
+            let (folder, data_dir) = data_dir();
+            write_in(&folder, "shards/0/checkpoint", &seal(&postcard(&checkpoint())));
+            write_in(&folder, &format!("shards/0/{}", segments::FILE), &segments::VALID);
+            Mutex::new((open(&data_dir, no_peers()).unwrap().0, folder))
+        });
+        SOURCE.lock().unwrap().0.copy_source().serve(Script::of(split(input).flat_map(message)));
+    },
+    seeds: || {
+        let request = |kind: u8| postcard(&(kind, LogId::Shard(SHARD), 0u64));
+        vec![join(&[&request(0)]), join(&[&request(1), &postcard(&200u64)])]
+    },
+};
+
+pub const COPY_REPLY: Target = Target {
+    name: "copy-reply",
+    // Each connection gets two pieces of the input: a message, and the file that follows it.
+    run: |input| {
+        let (mut pieces, mut scripts) = (split(input), Vec::new());
+        while let Some(reply) = pieces.next() {
+            scripts.insert(0, Script::of([&message(reply), pieces.next().unwrap_or_default()].concat()));
+        }
+        let scripts = Mutex::new(scripts);
+        let dial: Dial =
+            Arc::new(move |_| Ok(Box::new(scripts.lock().unwrap().pop().ok_or(ErrorKind::NotFound)?)));
+        let (_folder, data_dir) = data_dir();
+        let (storage, events) = open(&data_dir, dial).unwrap();
+        storage.submit(Job::Fetch { log: LogId::Shard(SHARD), from: ServerId(2) });
+        assert!(
+            matches!(events.recv(), Ok(Event::Done(Done::Fetched { .. }))),
+            "a peer took us out of service"
+        );
+    },
+    seeds: || {
+        let folder = scratch();
+        write_in(&folder, segments::FILE, &segments::VALID);
+        let segment = History::open(folder.path(), SHARD).unwrap().pin(CutRange::single(0)).unwrap().unwrap();
+        let (checkpoint, segment) = (postcard(&(0u8, checkpoint())), postcard(&(1u8, segment.description())));
+        vec![join(&[&checkpoint, &[], &segment, &segments::VALID, &[2], &[]]), join(&[&[3]])]
+    },
+};
+
+pub const SEALED_FILES: Target = Target {
+    name: "sealed-files",
+    run: |input| {
+        let (folder, data_dir) = data_dir();
+        write_in(&folder, "directory", &seal(input));
+        write_in(&folder, "shards/0/checkpoint", &seal(input));
+        write_in(&folder, "control/checkpoint", input);
+        open(&data_dir, no_peers()).ok();
+    },
+    seeds: || vec![postcard(&FOUNDING.directory), postcard(&checkpoint()), seal(&postcard(&checkpoint()))],
+};
+
+pub const WRITE_AHEAD_LOG: Target = Target {
+    name: "write-ahead-log",
+    // This is damage: the checksums here are `raft-engine`'s, and are left as they fall.
+    run: |input| {
+        let (folder, data_dir) = data_dir();
+        write_in(&folder, LOG_FILE, input);
+        open(&data_dir, no_peers()).ok();
+    },
+    seeds: || {
+        let (folder, data_dir) = data_dir();
+        let (storage, events) = open(&data_dir, no_peers()).unwrap();
+        for batch in Group::transcript().batches.into_iter().take(8) {
+            storage.write(batch);
+            events.recv().unwrap();
+        }
+        drop(storage);
+        let mut log = fs::read(folder.path().join(LOG_FILE)).unwrap();
+        log.truncate(log.iter().rposition(|&byte| byte != 0).unwrap() + 64);
+        vec![log]
+    },
+};
+
+const OUTBOX_HEADER: &[u8] = b"wrenfield outbox\x01";
+
+pub const OUTBOX: Target = Target {
+    name: "outbox",
+    // Every piece is a record, but the last, which is the file's torn end.
+    run: |input| {
+        let pieces: Vec<_> = split(input).collect();
+        let Some((end, records)) = pieces.split_last() else { return };
+        let mut file = OUTBOX_HEADER.to_vec();
+        for record in records {
+            let record = [&(record.len() as u16).to_be_bytes(), *record].concat();
+            file.extend([&record[..], &xxh3_64(&record).to_be_bytes()].concat());
+        }
+        let folder = scratch();
+        write_in(&folder, "reports", &[&file, *end].concat());
+        if let Ok(outbox) = DiskOutbox::open(folder.path(), usize::MAX) {
+            vehicle::Vehicle::new(FOUNDING.vehicle.clone(), outbox).push(b"north").unwrap();
+        }
+    },
+    seeds: || {
+        let folder = scratch();
+        let mut outbox = DiskOutbox::open(folder.path(), 9).unwrap();
+        outbox.number_from(wire::Position::default()).unwrap();
+        outbox.save_handshake_key(FOUNDING.vehicle.handshake_key).unwrap();
+        outbox.push(b"north").and_then(|()| outbox.push(b"east")).unwrap();
+        outbox.release(1, wire::Position::default().after(b"north")).unwrap();
+        drop(outbox);
+        let file = fs::read(folder.path().join("reports")).unwrap();
+        let (mut rest, mut pieces) = (&file[OUTBOX_HEADER.len()..], Vec::new());
+        while let Some((length, after)) = rest.split_first_chunk() {
+            let (record, after) = after.split_at(u16::from_be_bytes(*length).into());
+            pieces.push(record);
+            rest = &after[8..];
+        }
+        pieces.push(&file[OUTBOX_HEADER.len()..]);
+        vec![join(&pieces)]
+    },
+};
+
+fn data_dir() -> (TempDir, DataDir) {
+    let folder = scratch();
+    let data_dir = DataDir::lock(folder.path(), 1, ServerId(1)).unwrap();
+    (folder, data_dir)
+}
+
+fn open(data_dir: &DataDir, dial: Dial) -> Result<(Storage, mpsc::Receiver<Event>), OpenError> {
+    let (notify, events) = mpsc::channel();
+    let (storage, _) = Storage::open(data_dir, 1 << 40, dial, move |event| _ = notify.send(event))?;
+    Ok((storage, events))
+}
+
+fn no_peers() -> Dial {
+    Arc::new(|_| Err(ErrorKind::NotFound.into()))
+}
+
+/// A shard's, with one cut under it.
+fn checkpoint() -> Checkpoint {
+    Group::transcript().checkpoints.into_iter().find(|checkpoint| checkpoint.cuts == 1).unwrap()
+}
+
+fn postcard(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).unwrap()
+}
+
+/// Puts storage's version and checksum around `value`.
+fn seal(value: &[u8]) -> Vec<u8> {
+    let checked = [&1u32.to_le_bytes(), value].concat();
+    [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()
+}
+
+/// One of the copy protocol's. A `value` that starts with 255 is no message, and goes out bare.
+fn message(value: &[u8]) -> Vec<u8> {
+    if let [255, bare @ ..] = value {
+        return bare.into();
+    }
+    let sealed = seal(value);
+    [&(sealed.len() as u32).to_le_bytes(), &sealed[..]].concat()
+}
+
+/// A peer that says its piece, whatever it is told.
+struct Script(Cursor<Vec<u8>>);
+
+impl Script {
+    fn of(bytes: impl IntoIterator<Item = u8>) -> Self {
+        Self(Cursor::new(bytes.into_iter().collect()))
+    }
+}
+
+impl Read for Script {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer)
+    }
+}
+
+impl Write for Script {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
