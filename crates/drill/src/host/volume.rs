@@ -55,7 +55,7 @@ impl Volume {
         Ok(volume)
     }
 
-    /// Undoes whatever was not synced. Nothing may have a file open in it.
+    /// Undoes whatever was not synced. The process that used it must be gone.
     pub fn lose_power(&self) -> anyhow::Result<()> {
         sys::halt_file_system(&File::open(&self.mount_point)?)?;
         // A child that another thread spawned just then holds a copy of that descriptor until it execs.
@@ -117,6 +117,11 @@ mod tests {
         fs::rename(root.join("renamed"), root.join("new name")).unwrap();
         fs::remove_file(root.join("deleted")).unwrap();
         fs::write(root.join("created"), "not synced").unwrap();
+        let lingering = File::open(&root).unwrap();
+        thread::spawn(move || {
+            thread::sleep(Duration::from_millis(200));
+            drop(lingering);
+        });
         volume.lose_power().unwrap();
 
         for name in ["appended", "renamed", "deleted"] {

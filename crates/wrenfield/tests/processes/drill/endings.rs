@@ -52,6 +52,13 @@ fn an_interrupted_drill_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_drill_that_panics_leaves_nothing_behind() {
+    let mut drill = Running::start(60, "");
+    assert_eq!(drill.crash().code(), Some(2));
+    drill.assert_nothing_is_left();
+}
+
+#[test]
 fn a_killed_drill_takes_even_its_paused_servers_with_it() {
     let mut drill = Running::start(60, &event("at_s = 0, do = 'pause', servers = 'site:1', for_s = 50"));
     drill.until("paused");

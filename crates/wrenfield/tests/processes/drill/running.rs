@@ -2,9 +2,10 @@
 
 use std::{
     fs,
-    io::{BufRead, BufReader, Lines},
+    io::{self, BufRead, BufReader},
+    iter,
     path::{Path, PathBuf},
-    process::{Child, ChildStderr, Command, ExitStatus, Stdio},
+    process::{Child, Command, ExitStatus, Stdio},
     thread,
 };
 
@@ -20,7 +21,7 @@ const SMALL_GROUP: &str = "[[group]]\nname = 'vans'\ncount = 30\nperiod_s = 0.5\
 
 pub struct Running {
     drill: Child,
-    progress: Lines<BufReader<ChildStderr>>,
+    progress: Box<dyn Iterator<Item = io::Result<String>>>,
     dir: TempDir,
 }
 
@@ -55,7 +56,7 @@ impl Running {
             .stderr(Stdio::piped())
             .spawn()
             .unwrap();
-        let progress = BufReader::new(drill.stderr.take().unwrap()).lines();
+        let progress = Box::new(BufReader::new(drill.stderr.take().unwrap()).lines());
         let mut running = Self { drill, progress, dir };
         running.until("playing");
         running
@@ -70,6 +71,12 @@ impl Running {
     pub fn wait(&mut self) -> ExitStatus {
         self.progress.by_ref().for_each(|line| println!("{}", line.unwrap()));
         self.drill.wait().unwrap()
+    }
+
+    /// Closes the pipe that it prints its progress to, which makes its next line a panic.
+    pub fn crash(&mut self) -> ExitStatus {
+        self.progress = Box::new(iter::empty());
+        self.wait()
     }
 
     /// Waits for the verdict, which must be a pass, and returns `result.json`.
