@@ -21,8 +21,8 @@ impl Overview {
         let log_headings = [">SHARD", "HOME", "STATE", ">LEADER", "COPIES", "EPOCH", ">SESSIONS", ">REPORTS"];
         let parts = [
             self.summary(),
-            abridged(server_headings, servers.collect(), all_rows),
-            abridged(log_headings, logs.collect(), all_rows),
+            abridged("servers", server_headings, servers.collect(), all_rows),
+            abridged("logs", log_headings, logs.collect(), all_rows),
             self.advice.iter().map(|advice| format!("* {advice}\n")).collect(),
         ];
         parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n")
@@ -119,12 +119,18 @@ impl Log {
 }
 
 /// Each row comes with whether it is troubled.
-fn abridged<const N: usize>(headings: [&str; N], rows: Vec<(bool, [String; N])>, all: bool) -> String {
+fn abridged<const N: usize>(
+    plural: &str,
+    headings: [&str; N],
+    rows: Vec<(bool, [String; N])>,
+    all: bool,
+) -> String {
     let (total, keep_all) = (rows.len(), all || rows.len() <= LONGEST_TABLE);
     let kept: Vec<_> =
         rows.into_iter().filter(|(troubled, _)| keep_all || *troubled).map(|(_, row)| row).collect();
     match total - kept.len() {
         0 => text::table(headings, &kept),
+        _ if kept.is_empty() => format!("all {total} {plural} are healthy; --all lists them\n"),
         healthy => text::table(headings, &kept) + &format!("({healthy} healthy ones; --all lists them)\n"),
     }
 }
