@@ -166,21 +166,20 @@ impl<'a> Convoy<'a> {
     /// Does a batch of each kind of work, so that none starves another. Says whether any was left over.
     fn turn(&mut self, incoming: &mut Incoming) -> Result<bool, Error> {
         self.world.remote.carry_on()?;
-        let mut largest = self.front.receive(incoming)?;
+        let replies = self.front.receive(incoming)?;
         front::replies(incoming).for_each(|(address, datagram)| self.on_reply(address, datagram));
-        let now = Time::now();
-        let arrivals =
-            (0..BATCH).map_while(|_| self.in_flight.pop(now).map(|(way, bytes)| self.arrive(way, &bytes)));
-        largest = largest.max(arrivals.count());
-        let alarms = (0..BATCH).map_while(|_| self.wheel.pop(now).map(|seat| self.on_alarm(seat)));
-        largest = largest.max(alarms.count());
+        // One receive can yield thousands, in trains. Falling behind on reports would close the loop.
+        let (now, batch) = (Time::now(), 0..replies.max(BATCH));
+        let arrive = |_| self.in_flight.pop(now).map(|(way, bytes)| self.arrive(way, &bytes));
+        let arrivals = batch.clone().map_while(arrive).count();
+        let alarms = batch.map_while(|_| self.wheel.pop(now).map(|seat| self.on_alarm(seat))).count();
 
         // Attackers go first, so that their copy can win the race with its original.
         let elapsed = self.elapsed(now);
-        largest = largest.max(self.attackers.turn(elapsed, incoming, &mut self.record)?);
+        let attacks = self.attackers.turn(elapsed, incoming, &mut self.record)?;
         self.front.flush();
         self.world.remote.count(mem::take(&mut self.tally));
-        Ok(largest >= BATCH)
+        Ok([replies, arrivals, alarms, attacks].iter().any(|&done| done >= BATCH))
     }
 
     /// Sleeping through arrivals adds up to a tick to a wait, but waking for each would double the CPU.
