@@ -11,6 +11,17 @@ pub struct Counters {
     /// Includes how far each repair has got.
     pub storage: storage::Status,
     pub turns: u64,
+    pub process: ProcessCounters,
+}
+
+/// The whole process, through any failures of its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessCounters {
+    /// Since 1970, by the server's wall clock. It changes only with a restart.
+    pub started_ms: u64,
+    /// User and system.
+    pub cpu_us: u64,
+    pub peak_rss_bytes: u64,
 }
 
 /// The vehicles' UDP socket.

@@ -31,7 +31,7 @@ mod identity;
 
 pub use bodies::{NewServer, Page, Problem, Progress, PublicDirectory, Rekey, Report, ReportsQuery, Vehicle};
 pub use client::{Client, Error};
-pub use counters::{Counters, PeerCounters, SocketCounters};
+pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError, Revoked};
 pub use identity::Identity;
 pub use server::{Dropped, GroupStatus, Health, LogStatus, Refusal, ServerStatus, Start, Summary};

@@ -66,6 +66,10 @@ impl<'a> Scene<'a> {
             return Err(Unreadable::Inconsistent("does not say when the run began and ended".to_owned()));
         };
 
+        // On separate machines each disk is read where it lies, and each reading notes the same survey.
+        surveys.sort_by_key(|survey| (survey.id, survey.at));
+        surveys.dedup_by_key(|survey| survey.id);
+
         let timeline = workload.timeline();
         let planned = |run: usize| zero + timeline.runs[run].at..zero + timeline.last_change(run);
         let mut spans: Vec<_> = (0..timeline.runs.len()).map(planned).collect();

@@ -1,4 +1,4 @@
-//! The two clocks that a server is told of.
+//! The two clocks that a server is told of, and the one that it is charged by.
 
 use std::time::{Duration, SystemTime};
 
@@ -8,6 +8,11 @@ use rustix::time::{ClockId, clock_gettime};
 /// that its lease and a key's grace were still running.
 pub fn now() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().expect("time since boot is not negative")
+}
+
+/// User and system time of all this process's threads.
+pub fn cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("time spent is not negative")
 }
 
 /// Since 1970. It may be wrong, and may step.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use api::{Credentials, CredentialsError, Identity, credentials::GROUP_SECRET_FILE};
+use api::{Credentials, CredentialsError, Identity, ProcessCounters, credentials::GROUP_SECRET_FILE};
 use context::GroupSecret;
 use directory::Directory;
 use mio::{Token, Waker};
@@ -47,6 +47,7 @@ pub struct Process {
     pub vehicles: VehicleSocket,
     pub pacer: Pacer,
     pub inbox: Inbox,
+    started_wall: Duration,
     _api: http::Api,
 }
 
@@ -76,7 +77,19 @@ impl Process {
         let _api = http::Api::start(api_listener, &credentials, inbox.sender())?;
         let endpoint = Arc::new(Endpoint::new(id, &credentials, config.dial_from));
         info!(server = %id, vehicles = %listen.vehicles, peers = %listen.peers, api = %listen.api, "listening");
-        Ok(Self { config, secret, founding, data_dir, endpoint, peer_listener, vehicles, pacer, inbox, _api })
+        Ok(Self {
+            config,
+            secret,
+            founding,
+            data_dir,
+            endpoint,
+            peer_listener,
+            vehicles,
+            pacer,
+            inbox,
+            started_wall: clock::wall(),
+            _api,
+        })
     }
 
     pub fn run(mut self) -> Result<(), Error> {
@@ -100,6 +113,14 @@ impl Process {
         }
         info!("stopped");
         Ok(())
+    }
+
+    pub fn counters(&self) -> ProcessCounters {
+        ProcessCounters {
+            started_ms: self.started_wall.as_millis() as u64,
+            cpu_us: clock::cpu().as_micros() as u64,
+            peak_rss_bytes: peak_rss_bytes().unwrap_or(0),
+        }
     }
 
     /// Tells routers and callers that this server is out, until its disk is worth another try.
@@ -139,6 +160,12 @@ enum AfterOutage {
 /// At the first start, anything else is more likely an operator's mistake, and is best said by exiting.
 fn may_pass(error: &OpenError) -> bool {
     matches!(error, OpenError::Failed(Failure::Full { .. } | Failure::Write { .. } | Failure::Log(_)))
+}
+
+fn peak_rss_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
+    kib.parse::<u64>().ok().map(|kib| kib << 10)
 }
 
 fn read_secret(file: &Path) -> Result<GroupSecret, CredentialsError> {

@@ -172,6 +172,7 @@ impl<'p> Service<'p> {
                     peers: self.mesh.counters(),
                     storage: self.storage.status(),
                     turns: self.turns,
+                    process: self.process.counters(),
                 },
             }),
         }

@@ -26,7 +26,7 @@ mod survey;
 
 use std::sync::{Mutex, MutexGuard};
 
-pub use elsewhere::Load;
+pub use elsewhere::{Load, record_disk};
 pub use network::serve_standard_input as relay;
 pub use run::{CANNOT_RUN, Drill};
 

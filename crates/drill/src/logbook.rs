@@ -11,8 +11,8 @@ use crate::Locked;
 pub struct Logbook(Mutex<Writer>);
 
 impl Logbook {
-    pub fn create(record: &Path, workload: &Workload) -> io::Result<Self> {
-        Writer::create(record, "servers", workload).map(Mutex::new).map(Self)
+    pub fn create(record: &Path, name: &str, workload: &Workload) -> io::Result<Self> {
+        Writer::create(record, name, workload).map(Mutex::new).map(Self)
     }
 
     pub fn note(&self, note: Note) {

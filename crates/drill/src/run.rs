@@ -93,7 +93,7 @@ impl Drill {
         surveys: Surveys,
         record: &Path,
     ) -> anyhow::Result<()> {
-        let logbook = Logbook::create(record, &self.workload)?;
+        let logbook = Logbook::create(record, "servers", &self.workload)?;
         logbook.note(Note::Founded);
         let remote = Remote::default();
         let setup = load::Setup {

@@ -1,10 +1,12 @@
 //! Where each vehicle is: its source address, and which driver and thread move it.
 //!
 //! Vehicles are lined up by home site and given consecutive addresses, so the router learns two million
-//! homes as one range a site. They are dealt from that line to drivers, and then to each driver's convoys.
+//! homes as one range a site. Each driver takes one stretch of that line, so that it can be placed near
+//! its vehicles' homes, and deals it out to its convoys.
 
 use std::{
     net::{IpAddr, Ipv4Addr},
+    ops::Range,
     sync::OnceLock,
 };
 
@@ -21,7 +23,8 @@ pub struct Census {
     line: Vec<Vehicle>,
     /// By vehicle: its index in `line`.
     places: Vec<u32>,
-    slice: Slice,
+    /// This driver's places.
+    ours: Range<u32>,
     convoys: u32,
     /// By vehicle, once it has had a session.
     sessions: Vec<OnceLock<SessionId>>,
@@ -38,7 +41,8 @@ impl Census {
         for (place, &vehicle) in (0..).zip(&line) {
             places[vehicle as usize] = place;
         }
-        Self { sessions: vec![OnceLock::new(); line.len()], line, places, slice, convoys }
+        let ours = slice.share_of(workload.vehicle_count());
+        Self { sessions: vec![OnceLock::new(); line.len()], line, places, ours, convoys }
     }
 
     pub fn geography(&self, workload: &Workload) -> Geography {
@@ -63,29 +67,20 @@ impl Census {
 
     /// A convoy's vehicles and their addresses, by seat.
     pub fn convoy(&self, convoy: u32) -> impl Iterator<Item = (Vehicle, IpAddr)> {
-        let dealt = self.line.iter().skip(self.first_place(convoy) as usize).step_by(self.stride() as usize);
-        dealt.map(|&vehicle| (vehicle, self.address(vehicle)))
+        let dealt = self.ours.clone().skip(convoy as usize).step_by(self.convoys as usize);
+        dealt.map(|place| self.line[place as usize]).map(|vehicle| (vehicle, self.address(vehicle)))
     }
 
     pub fn is_ours(&self, vehicle: Vehicle) -> bool {
-        self.places[vehicle as usize] % self.slice.of == self.slice.index
+        self.ours.contains(&self.places[vehicle as usize])
     }
 
     /// `None` if the address is not one of this convoy's.
     pub fn seat(&self, convoy: u32, address: IpAddr) -> Option<Seat> {
         let IpAddr::V4(address) = address else { return None };
         let place = address.to_bits().wrapping_sub(FIRST_ADDRESS);
-        let is_member =
-            (place as usize) < self.line.len() && place % self.stride() == self.first_place(convoy);
-        is_member.then(|| place / self.stride())
-    }
-
-    fn first_place(&self, convoy: u32) -> u32 {
-        convoy * self.slice.of + self.slice.index
-    }
-
-    fn stride(&self) -> u32 {
-        self.convoys * self.slice.of
+        let nth = self.ours.contains(&place).then(|| place - self.ours.start)?;
+        (nth % self.convoys == convoy).then(|| nth / self.convoys)
     }
 
     pub fn session(&self, vehicle: Vehicle) -> &OnceLock<SessionId> {
@@ -121,6 +116,16 @@ mod tests {
         }
         driven.sort_unstable();
         assert_eq!(driven, Vec::from_iter(0..500));
+    }
+
+    #[test]
+    fn an_earlier_slice_has_earlier_homes() {
+        let workload = workload();
+        let homes = |slice: &str| {
+            let census = Census::new(&workload, slice.parse().unwrap(), 1);
+            Vec::from_iter(census.convoy(0).map(|(vehicle, _)| workload.home(vehicle)))
+        };
+        assert!([homes("1/3"), homes("2/3"), homes("3/3")].concat().is_sorted());
     }
 
     #[test]

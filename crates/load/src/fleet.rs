@@ -164,7 +164,7 @@ fn steer(
 impl World<'_> {
     /// A stream of the record, named so that several drivers can share a directory.
     pub fn writer(&self, name: &str) -> io::Result<Writer> {
-        Writer::create(self.record, &format!("slice-{}-{name}", self.slice.index + 1), self.workload)
+        Writer::create(self.record, &format!("slice-{}-{name}", self.slice.nth()), self.workload)
     }
 
     /// A number below [`Self::lanes`] that no other convoy has, in any driver.

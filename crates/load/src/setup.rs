@@ -1,6 +1,6 @@
 //! What the caller supplies, and what can go wrong.
 
-use std::{io, net::SocketAddr, path::Path, str::FromStr};
+use std::{io, net::SocketAddr, ops::Range, path::Path, str::FromStr};
 
 use wire::Credentials;
 use workload::{ServerName, Site, Timeline, Vehicle, Workload};
@@ -30,7 +30,8 @@ pub struct Server {
     pub api: api::Client,
 }
 
-/// One driver's even share of the vehicles, and of their queries and attacks. Written `2/8`.
+/// One driver's even share of the vehicles, in order of home site, and of their queries and attacks.
+/// Written `2/8`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slice {
     /// From 0.
@@ -40,6 +41,17 @@ pub struct Slice {
 
 impl Slice {
     pub const WHOLE: Self = Self { index: 0, of: 1 };
+
+    /// From 1, as it is written.
+    pub fn nth(self) -> u32 {
+        self.index + 1
+    }
+
+    /// This slice's stretch of `count` things in a row.
+    pub fn share_of(self, count: u32) -> Range<u32> {
+        let boundary = |nth| (u64::from(count) * u64::from(nth) / u64::from(self.of)) as u32;
+        boundary(self.index)..boundary(self.nth())
+    }
 }
 
 impl FromStr for Slice {

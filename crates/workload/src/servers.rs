@@ -1,6 +1,6 @@
 //! Servers as a workload names them.
 
-use std::{fmt, ops::RangeInclusive};
+use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,17 @@ pub struct ServerName {
 impl fmt::Display for ServerName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.site, self.number)
+    }
+}
+
+impl FromStr for ServerName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(site, number): (&str, &str)| {
+            Some(Self { site: site.parse().ok()?, number: number.parse().ok()? })
+        };
+        text.split_once('.').and_then(parse).ok_or("a server is written like 3.2, for the second in site 3")
     }
 }
 
@@ -80,10 +91,7 @@ impl Selector {
                 let sites = first.parse().ok()?..=last.parse().ok()?;
                 (!sites.is_empty()).then_some(Self::Sites(sites))
             }
-            ("server", name) => {
-                let (site, number) = name.split_once('.')?;
-                Some(Self::Server(ServerName { site: site.parse().ok()?, number: number.parse().ok()? }))
-            }
+            ("server", name) => name.parse().ok().map(Self::Server),
             ("random", count) => count.parse().ok().filter(|&count| count > 0).map(Self::Random),
             _ => None,
         }

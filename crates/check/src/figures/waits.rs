@@ -27,12 +27,14 @@ pub struct Second {
     pub count: u64,
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
+    pub max_ms: Option<f64>,
     /// Reports that fell due, and that were acknowledged, in this second.
     pub due: u64,
     pub acks: u64,
     /// Reports waiting at its end, and how many of those were on vehicles that were offline.
     pub queued: u64,
     pub queued_offline: u64,
+    pub handshakes: u64,
 }
 
 #[derive(Default)]
@@ -52,6 +54,7 @@ struct SecondTally {
     due: u64,
     acks: u64,
     offline_growth: i64,
+    handshakes: u64,
 }
 
 /// One vehicle's queue, as its story is replayed.
@@ -86,6 +89,7 @@ impl Waits {
                         self.add_wait(scene, &queue, due, at);
                     }
                 }
+                Seen::Welcomed if at >= scene.zero => self.second(scene, at).handshakes += 1,
                 Seen::Lost => queue.last_loss = Some(at),
                 Seen::Offline => (queue.offline, queue.in_backlog) = (true, true),
                 Seen::Online => {
@@ -141,6 +145,7 @@ impl Waits {
             ours.waits.merge(&theirs.waits);
             ours.due += theirs.due;
             ours.acks += theirs.acks;
+            ours.handshakes += theirs.handshakes;
             ours.offline_growth += theirs.offline_growth;
         }
         self.first_return = earliest(self.first_return, other.first_return);
@@ -155,11 +160,11 @@ impl Waits {
     pub(super) fn per_second(&self) -> Vec<Second> {
         let (mut queued, mut queued_offline) = (0, 0u64);
         let seconds = self.seconds.iter().enumerate().map(|(second, tally)| {
-            let &SecondTally { due, acks, offline_growth, .. } = tally;
-            let Summary { count, p99: p99_ms, p999: p999_ms, .. } = tally.waits.summary();
+            let &SecondTally { due, acks, offline_growth, handshakes, .. } = tally;
+            let Summary { count, p99: p99_ms, p999: p999_ms, max: max_ms, .. } = tally.waits.summary();
             queued = queued + due - acks;
             queued_offline = queued_offline.saturating_add_signed(offline_growth);
-            Second { second, count, p99_ms, p999_ms, due, acks, queued, queued_offline }
+            Second { second, count, p99_ms, p999_ms, max_ms, due, acks, queued, queued_offline, handshakes }
         });
         seconds.collect()
     }

@@ -17,6 +17,7 @@ use workload::{Action, ClockOf, Event, Phase, ServerName, Step, Target, Timeline
 
 use crate::{Locked, group::Group, logbook::Logbook, network::Cut, survey::Surveys};
 pub use clock::Clock;
+pub use commands::Operator;
 
 /// Everything that a step may act on.
 pub struct Stage<'a> {

@@ -31,12 +31,12 @@ pub struct Drill {
 /// Drive a workload's vehicles against the running group in --dir, and write a record for `check`
 #[derive(clap::Args)]
 pub struct Load {
-    /// The workload. What it does to servers is left to whoever runs them
+    /// The workload. What it does to servers, rekeys aside, is left to whoever runs them
     file: PathBuf,
     /// Where the record goes
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// This machine's share of the vehicles: 2/8 is the second of eight
+    /// This machine's share of the vehicles, in order of home site: 2/8 is the second of eight
     #[arg(long, value_name = "N/OF", requires = "start_at")]
     slice: Option<Slice>,
     /// The workload's time 0, the same for every slice [default: when the vehicles are ready]

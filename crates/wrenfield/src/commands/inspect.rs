@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde_json::json;
+use workload::{ServerName, Workload};
 
 use crate::text::{count, number};
 
@@ -16,11 +17,30 @@ pub struct Inspect {
     /// Print one JSON object a session: {shard, session, next, hash}
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    evidence: Option<Evidence>,
+}
+
+#[derive(clap::Args)]
+#[group(requires_all = ["record", "workload", "server"], conflicts_with = "json")]
+struct Evidence {
+    /// Print nothing, and write what the disk holds as a record, for `check` to judge with those of `load`
+    #[arg(long, value_name = "DIR", required = false)]
+    record: PathBuf,
+    /// The workload that `load` has played
+    #[arg(long, value_name = "FILE", required = false)]
+    workload: PathBuf,
+    /// Whose disk it is, as the workload names servers: 3.2 is the second in site 3
+    #[arg(long, value_name = "SITE.NUMBER", required = false)]
+    server: ServerName,
 }
 
 impl Inspect {
     pub fn run(self) -> anyhow::Result<()> {
         let disk = storage::inspect(&self.data_dir)?;
+        if let Some(Evidence { record, workload, server }) = self.evidence {
+            return drill::record_disk(&record, &Workload::read(&workload)?, server, disk.sessions);
+        }
         let mut out = BufWriter::new(io::stdout().lock());
         for (session, position) in &disk.sessions {
             let (shard, next, hash) = (session.shard(), position.next, position.hash);

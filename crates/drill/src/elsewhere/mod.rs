@@ -1,21 +1,30 @@
 //! A slice of a workload's load, against a group that is already running on other machines.
+//!
+//! A driver does to the servers all that their API allows: it reads what they use, and it rekeys. Faults
+//! are left to whoever has the machines, who also reads each disk afterwards with [`record_disk`].
+
+mod meter;
 
 use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, ToSocketAddrs},
-    path::PathBuf,
+    path::{Path, PathBuf},
+    thread,
     time::{Instant, SystemTime},
 };
 
 use anyhow::{Context, ensure};
 use authority::Authority;
-use check::record::Time;
-use load::{Fleet, Remote, Slice};
-use workload::{ServerName, Workload};
+use check::record::{Note, Time};
+use load::{Drained, Fleet, Remote, Slice};
+use wire::{Position, SessionId};
+use workload::{Action, ServerName, Timeline, Workload};
 
+use self::meter::Meter;
 use crate::{
     driver::{enroller, fit_router, with_progress},
-    events::befalls_servers,
+    events::{Clock, Operator, befalls_servers},
+    logbook::Logbook,
     run::LEAD_IN,
 };
 
@@ -34,7 +43,12 @@ impl Load {
     pub fn run(&self) -> anyhow::Result<()> {
         let authority = Authority::open(&self.group)?;
         let servers = self.find_servers(&authority)?;
-        for event in self.workload.events.iter().filter(|event| befalls_servers(event)) {
+        for event in self
+            .workload
+            .events
+            .iter()
+            .filter(|event| befalls_servers(event) && event.action != Action::Rekey)
+        {
             eprintln!("left to whoever runs the servers: the {} at {:?}", event.kind, event.at);
         }
         let anywhere = (Ipv4Addr::LOCALHOST, 0).into();
@@ -51,7 +65,7 @@ impl Load {
             timeline: &timeline,
             slice: self.slice,
             router_control: router.control_address(),
-            servers,
+            servers: servers.clone(),
             enroll: &enroller(&authority, format!("load-{run_id}")),
             record: &self.record,
             remote: remote.clone(),
@@ -61,13 +75,50 @@ impl Load {
         let wait = self.start_at.map_or(Ok(LEAD_IN), |at| at.duration_since(SystemTime::now()));
         let zero =
             Instant::now() + wait.context("the vehicles were not ready by --start-at; give a later time")?;
-        Ok(with_progress(&remote, zero, || fleet.run(zero.into())?.audit())?)
+        let logbook =
+            Logbook::create(&self.record, &format!("slice-{}-servers", self.slice.nth()), &self.workload)?;
+        let operator = Operator { clock: &Clock::starting_at(zero), logbook: &logbook };
+        with_progress(&remote, zero, || self.play(fleet, &timeline, &servers, &operator)?.audit())?;
+        Ok(logbook.finish()?)
+    }
+
+    /// From time 0 to the end of the drain. Every driver meters a share of the servers, and the first rekeys.
+    fn play<'a>(
+        &self,
+        fleet: Fleet<'a>,
+        timeline: &Timeline,
+        servers: &[load::Server],
+        operator: &Operator,
+    ) -> Result<Drained<'a>, load::Error> {
+        let Operator { clock, logbook } = operator;
+        let is_our_rekey =
+            |&run: &usize| self.slice.nth() == 1 && timeline.event_of(run).action == Action::Rekey;
+        thread::scope(|scope| {
+            for nth in self.slice.share_of(servers.len() as u32) {
+                scope.spawn(move || Meter::new(&servers[nth as usize], timeline).run(clock, logbook));
+            }
+            for run in (0..timeline.runs.len()).filter(is_our_rekey) {
+                let (at, name) = (timeline.runs[run].at, timeline.runs[run].servers[0]);
+                match servers.iter().find(|server| server.name == name) {
+                    Some(server) => {
+                        scope.spawn(move || {
+                            clock.sleep_until(at).then(|| operator.rekey(run, name, &server.api))
+                        });
+                    }
+                    None => logbook
+                        .note(Note::Unfinished { command: format!("rekey: there is no server {name}") }),
+                }
+            }
+            let drained = fleet.run(clock.zero.into());
+            clock.end();
+            drained
+        })
     }
 
     /// Asks the group who its members are now. A site's servers are numbered in the order of their ids.
     fn find_servers(&self, authority: &Authority) -> anyhow::Result<Vec<load::Server>> {
-        let reader = api::Client::new(&api::Credentials::load(&authority.paths().reader())?, "");
-        let mut known = authority.plan().in_service().map(|(_, server)| reader.at(server.addresses().api));
+        let admin = api::Client::new(&api::Credentials::load(&authority.paths().admin())?, "");
+        let mut known = authority.plan().in_service().map(|(_, server)| admin.at(server.addresses().api));
         let directory = known.find_map(|server| server.directory().ok());
         let layout = directory.context("no server of the group answers; try `wrenfield status`")?.layout;
         ensure!(
@@ -86,10 +137,23 @@ impl Load {
                 servers.push(load::Server {
                     name: ServerName { site: member.site.0, number },
                     vehicles: resolved.with_context(|| format!("cannot resolve {vehicles}"))?,
-                    api: reader.at(api),
+                    api: admin.at(api),
                 });
             }
         }
         Ok(servers)
     }
+}
+
+/// Adds what one server's disk held after a run to a record. A disk that nobody adds counts as lost.
+pub fn record_disk(
+    record: &Path,
+    workload: &Workload,
+    server: ServerName,
+    held: Vec<(SessionId, Position)>,
+) -> anyhow::Result<()> {
+    let logbook = Logbook::create(record, &format!("disk-{server}"), workload)?;
+    logbook.note(Note::Survey { survey: 0, at: Time::now(), unread: Vec::new() });
+    logbook.disk(0, server, held);
+    Ok(logbook.finish()?)
 }
