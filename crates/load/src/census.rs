@@ -36,7 +36,8 @@ pub type Seat = u32;
 impl Census {
     pub fn new(workload: &Workload, slice: Slice, convoys: u32) -> Self {
         let mut line: Vec<Vehicle> = (0..workload.vehicle_count()).collect();
-        line.sort_by_cached_key(|&vehicle| workload.home(vehicle));
+        // Groups are mixed within a home, or a slice's edge could cut off all of that home's busiest vehicles.
+        line.sort_by_cached_key(|&vehicle| (workload.home(vehicle), vehicle.reverse_bits()));
         let mut places = vec![0; line.len()];
         for (place, &vehicle) in (0..).zip(&line) {
             places[vehicle as usize] = place;
