@@ -13,8 +13,9 @@ use socket2::{SockRef, TcpKeepalive};
 
 use super::framing::{self, Deframer};
 
-/// Keeps a warm but unused connection alive in the firewalls between sites.
-const TCP_KEEPALIVE: Duration = Duration::from_secs(120);
+/// Keeps the path of a warm but unused connection open too. Firewalls and on-demand tunnels between sites
+/// may forget a path after half a minute, and a flap would then wait for them instead of for TLS.
+const TCP_KEEPALIVE: Duration = Duration::from_secs(20);
 
 pub struct Link {
     pub socket: TcpStream,
