@@ -17,7 +17,7 @@ use crate::{Error, files};
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     #[serde(default = "Plan::hourly")]
-    pub rekey_period_s: u32,
+    pub rekey_period_s: f64,
     /// Left out, servers answer vehicles directly, as they do on a real anycast address.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub router: Option<RouterPlan>,
@@ -77,15 +77,15 @@ pub enum PlanError {
     Unroutable(String, String),
     #[error("servers would not know the router by {0}; list its real addresses in `router.also_from`")]
     AnonymousRouter(IpAddr),
-    #[error("the rekey period is 0; make it a second or more")]
-    NoRekeyPeriod,
+    #[error("the rekey period is out of range; make it a second or more")]
+    BadRekeyPeriod,
     #[error("a group has at most {} servers and as many sites", u16::MAX)]
     TooLarge,
 }
 
 impl Plan {
-    fn hourly() -> u32 {
-        3600
+    fn hourly() -> f64 {
+        3600.0
     }
 
     pub fn load(file: &Path) -> Result<Self, Error> {
@@ -134,8 +134,8 @@ impl Plan {
         if self.servers.len().max(self.sites.len()) > usize::from(u16::MAX) {
             return Err(PlanError::TooLarge);
         }
-        if self.rekey_period_s == 0 {
-            return Err(PlanError::NoRekeyPeriod);
+        if !(1.0..=f64::from(u32::MAX)).contains(&self.rekey_period_s) {
+            return Err(PlanError::BadRekeyPeriod);
         }
         for (id, site) in self.numbered_sites() {
             if self.site_id(&site.name)? != id {

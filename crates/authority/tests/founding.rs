@@ -21,7 +21,7 @@ fn server(site: u8, host: u8) -> ServerPlan {
 fn plan(sites: u8) -> Plan {
     let (listen, control) = ("10.0.0.1:1".parse().unwrap(), "127.0.0.1:2".parse().unwrap());
     Plan {
-        rekey_period_s: 3600,
+        rekey_period_s: 3600.0,
         router: Some(RouterPlan { listen, control, also_from: vec![] }),
         sites: (1..=sites).map(site).collect(),
         servers: (1..=sites).flat_map(|site| [server(site, 1), server(site, 2)]).collect(),

@@ -8,7 +8,6 @@ use std::{
     sync::Mutex,
 };
 
-use anyhow::ensure;
 use authority::{Authority, Plan, ServerPlan};
 use directory::Site;
 use workload::{ServerName, Workload};
@@ -39,10 +38,6 @@ impl Founding<'_> {
         addresses: &Addresses,
     ) -> anyhow::Result<(Authority, BTreeMap<ServerName, Server>)> {
         let cluster = &self.workload.cluster;
-        ensure!(
-            cluster.rekey_period.subsec_nanos() == 0,
-            "the product rekeys every whole number of seconds; round `rekey_period_s`"
-        );
         let disks = self.needs.servers.iter().map(|name| {
             let mounts = self.mounts.filter(|_| self.needs.volumes.contains(name));
             Disk::create(self.scratch.dir().join(format!("disk-{name}")), mounts)
@@ -55,7 +50,7 @@ impl Founding<'_> {
 
         let in_a_row = |site: u16| Site { name: site.to_string(), location: [site.into(), 0.0] };
         let plan = Plan {
-            rekey_period_s: cluster.rekey_period.as_secs().try_into().unwrap_or(u32::MAX),
+            rekey_period_s: cluster.rekey_period.as_secs_f64(),
             router: Some(addresses.router()),
             sites: (1..=cluster.sites).map(in_a_row).collect(),
             servers: plans,

@@ -74,7 +74,7 @@ impl<'a> Group<'a> {
 
         let founders = Vec::from_iter(workload.cluster.servers().map(|name| &group.servers[&name]));
         founders.iter().try_for_each(|server| server.machine.locked().start(scratch))?;
-        group.wait_until_ready(&founders)?;
+        group.wait_until_ready(&founders, START_PATIENCE + workload.cluster.converge)?;
         for server in founders {
             ensure!(
                 server.dials.as_ref().is_none_or(Dials::is_attached),
@@ -135,15 +135,15 @@ impl<'a> Group<'a> {
         Ok(exits)
     }
 
-    fn wait_until_ready(&self, founders: &[&Server]) -> anyhow::Result<()> {
-        let deadline = Instant::now() + START_PATIENCE;
+    fn wait_until_ready(&self, founders: &[&Server], patience: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + patience;
         loop {
             if let Some((server, how)) = self.unasked_exits()?.first() {
                 bail!("server {server} did not start: {how}");
             }
             match self.ensure_ready(founders) {
                 Err(_) if Instant::now() < deadline => thread::sleep(START_POLL),
-                Err(why) => bail!("the group was not ready after {START_PATIENCE:?}: {why}; see logs/"),
+                Err(why) => bail!("the group was not ready after {patience:?}: {why}; see logs/"),
                 Ok(()) => return Ok(()),
             }
         }

@@ -31,7 +31,7 @@ use crate::{
 
 const DEFAULT_SITES: u16 = 3;
 const DEFAULT_SERVERS_PER_SITE: u16 = 2;
-const DEFAULT_REKEY_PERIOD_S: u32 = 3600;
+const DEFAULT_REKEY_PERIOD_S: f64 = 3600.0;
 /// How long to hold out for a group with nothing at all amiss, when it can already acknowledge.
 const SETTLE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
@@ -50,7 +50,7 @@ pub struct Up {
     servers_per_site: Option<u16>,
     /// How often it moves to a new key [default: 3600]
     #[arg(long, value_name = "SECONDS")]
-    rekey_period: Option<u32>,
+    rekey_period: Option<f64>,
     /// Demo vehicles, named demo-1 onwards, each making a report a second
     #[arg(long, value_name = "V", default_value_t = 100, value_parser = clap::value_parser!(u32).range(..=100_000))]
     vehicles: u32,
