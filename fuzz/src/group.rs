@@ -42,8 +42,17 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let seeds = Seeds::new(handshake, &schedule, schedule.founded, &mut rng());
     let vehicle = root.enroll(SESSION, Secret::new([3; 32]), *seeds.handshake_key());
     let (format, root) = (Directory::FORMAT, root.public());
-    let directory =
-        Directory { format, group: 1, root, version: 0, layout, schedule, seeds, cut_bytes: 4096 };
+    let directory = Directory {
+        format,
+        group: 1,
+        root,
+        version: 0,
+        layout,
+        schedule,
+        seeds,
+        cut_bytes: 4096,
+        retention: None,
+    };
     Founding { secret, directory, vehicle }
 });
 
@@ -89,6 +98,11 @@ impl Group {
         let requests = [
             Request::Reports { session, start, limit: 10 },
             Request::Summary { session },
+            Request::Find { name: "van".into() },
+            Request::Feed {
+                cursor: server::Cursor::new(session.shard(), Default::default()),
+                most_bytes: 100,
+            },
             Request::Status,
             Request::Rekey { id: 1 },
             Request::Revoke { session },

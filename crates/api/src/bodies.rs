@@ -1,8 +1,10 @@
 //! The JSON of requests and answers, where it is not simply the server's own type.
 
+use std::num::NonZeroU64;
+
 use bytes::Bytes;
 use context::{GroupTime, Schedule};
-use directory::{Directory, Layout, LogId, Member, Site};
+use directory::{Directory, Layout, LogId, Member, Retention, Site};
 use serde::{Deserialize, Serialize};
 use server::{Refusal, Start};
 use wire::{RootPublic, SessionId};
@@ -15,7 +17,9 @@ pub struct ReportsQuery {
     pub from: Option<u64>,
     /// Start this many before the end.
     pub last: Option<u64>,
-    /// The most reports in the page. A page also ends at about 256 KiB.
+    /// Stop before this sequence number.
+    pub until: Option<u64>,
+    /// The most reports in all. A page also ends at about 256 KiB.
     pub limit: Option<u32>,
 }
 
@@ -45,6 +49,9 @@ pub struct Page {
     pub reports: Vec<Report>,
     /// How many reports the session had saved. There is another page if this one stops short of it.
     pub end: u64,
+    /// Where the session's history now starts, if the reports first asked for have expired.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +66,11 @@ pub struct Report {
 impl From<server::Page> for Page {
     fn from(page: server::Page) -> Self {
         let convert = |server::Report { seq, received, payload }| Report { seq, received, payload };
-        Self { reports: page.reports.into_iter().map(convert).collect(), end: page.end }
+        Self {
+            reports: page.reports.into_iter().map(convert).collect(),
+            end: page.end,
+            kept_from: page.kept_from,
+        }
     }
 }
 
@@ -80,6 +91,7 @@ pub struct PublicDirectory {
     pub schedule: Schedule,
     /// How many fresh rekeys there have been.
     pub series: u8,
+    pub retention: Option<Retention>,
 }
 
 impl From<&Directory> for PublicDirectory {
@@ -91,6 +103,7 @@ impl From<&Directory> for PublicDirectory {
             layout: directory.layout.clone(),
             schedule: directory.schedule,
             series: directory.seeds.series(),
+            retention: directory.retention,
         }
     }
 }
@@ -100,6 +113,13 @@ impl From<&Directory> for PublicDirectory {
 pub struct Rekey {
     /// Chosen by the caller, at random. Calls with the same id are one rekey.
     pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retain {
+    /// `None` keeps reports for ever.
+    pub age_s: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -148,12 +168,12 @@ pub(crate) mod as_text {
     }
 }
 
-mod as_base64 {
+pub(crate) mod as_base64 {
     use base64::{Engine, display::Base64Display, engine::general_purpose::STANDARD};
     use bytes::Bytes;
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
-    pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(&Base64Display::new(bytes, &STANDARD))
     }
 

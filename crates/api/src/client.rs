@@ -1,16 +1,18 @@
 //! A blocking client.
 
-use std::{iter, sync::Arc, time::Duration};
+use std::{iter, num::NonZeroU64, sync::Arc, time::Duration};
 
-use context::HandshakeSeed;
+use bytes::Bytes;
+use context::{GroupTime, HandshakeSeed};
 use directory::{Member, ServerId, Site};
-use reqwest::{Method, StatusCode, blocking::RequestBuilder};
-use serde::de::DeserializeOwned;
-use wire::SessionId;
+use reqwest::{Method, StatusCode, blocking::RequestBuilder, header::ACCEPT};
+use serde::de::{DeserializeOwned, Error as _};
+use wire::{SessionId, ShardId};
 
 use crate::{
-    Counters, Credentials, GroupStatus, Health, NewServer, Page, Problem, Progress, PublicDirectory, Refusal,
-    Rekey, Report, ReportsQuery, Start, Summary, Vehicle, any_server::AnyServer,
+    Counters, Credentials, Cursor, FeedPage, GroupStatus, Health, NewServer, Page, Problem, Progress,
+    PublicDirectory, Refusal, Rekey, Report, ReportsQuery, Retain, Start, Summary, Vehicle,
+    any_server::AnyServer, feed,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -122,6 +124,18 @@ impl Client {
         Ok(found.map(|vehicle| vehicle.session))
     }
 
+    /// The page of a shard's feed that follows `cursor`.
+    pub fn feed(&self, cursor: Cursor) -> Result<FeedPage, Error> {
+        let request = self.request(Method::GET, &format!("feed/{cursor}")).header(ACCEPT, feed::BINARY_PAGE);
+        feed::decode_binary(self.fetch(request)?).map_err(|cause| self.unreadable(cause))
+    }
+
+    /// A cursor that has reached this time is past every report acknowledged before the call.
+    pub fn feed_end(&self, shard: ShardId) -> Result<GroupTime, Error> {
+        let page = self.feed(Cursor::new(shard, GroupTime(u64::MAX)))?;
+        page.end.ok_or_else(|| self.unreadable(serde_json::Error::missing_field("end_ms")))
+    }
+
     pub fn status(&self) -> Result<GroupStatus, Error> {
         self.call(self.request(Method::GET, "status"))
     }
@@ -159,6 +173,11 @@ impl Client {
         self.call(self.request(Method::POST, "cut"))
     }
 
+    /// Lets reports go once they are this old, or with `None` keeps them for ever.
+    pub fn retain(&self, age_s: Option<NonZeroU64>) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "retention").json(&Retain { age_s }))
+    }
+
     /// `site` describes the member's site, if it is a new one.
     pub fn add(&self, id: ServerId, member: Member, site: Option<Site>) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, &format!("servers/{id}")).json(&NewServer { member, site }))
@@ -179,6 +198,14 @@ impl Client {
     }
 
     fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        serde_json::from_slice(&self.fetch(request)?).map_err(|cause| self.unreadable(cause))
+    }
+
+    fn unreadable(&self, cause: serde_json::Error) -> Error {
+        Error::Unreadable { address: self.address.to_string(), cause }
+    }
+
+    fn fetch(&self, request: RequestBuilder) -> Result<Bytes, Error> {
         let address = || self.address.to_string();
         let (status, body) =
             request
@@ -186,8 +213,7 @@ impl Client {
                 .and_then(|response| Ok((response.status(), response.bytes()?)))
                 .map_err(|error| Error::Unreachable { address: address(), cause: root_cause(&error) })?;
         if status.is_success() {
-            return serde_json::from_slice(&body)
-                .map_err(|cause| Error::Unreadable { address: address(), cause });
+            return Ok(body);
         }
         let message = match serde_json::from_slice(&body) {
             Ok(Problem { refusal: Some(refusal), .. }) => return Err(Error::Refused(refusal)),

@@ -19,7 +19,7 @@ use wire::{Credentials, PublicKey, Secret, SessionId, SignedHandshakeKey};
 use zeroize::Zeroizing;
 
 use crate::{
-    Enroller, Error, Name, Paths, Plan, ServerPlan, files,
+    Batch, Enroller, Error, Name, Paths, Plan, ServerPlan, files,
     ledger::Ledger,
     paths::{DATA_DIR, FOUNDING_FILE},
     root::Root,
@@ -170,6 +170,11 @@ impl Authority {
         Ok(session)
     }
 
+    /// For a fleet, whose credentials would be too many files. Other enrolments wait until it is over.
+    pub fn begin_batch(&self) -> Result<Batch, Error> {
+        Ok(Batch { enroller: self.enroller(), ledger: Ledger::lock(&self.paths.ledger())? })
+    }
+
     /// Like [`Enroller::derive`], but the names go into the ledger, so that they can be looked up.
     /// A name that was simulated before keeps its session.
     pub fn enroll_simulated(&self, vehicles: &[(Name, SiteId)]) -> Result<Vec<Credentials>, Error> {
@@ -254,6 +259,7 @@ fn first_directory(root: &Root, layout: Layout, rekey_period_s: f64) -> Director
         schedule,
         seeds: Seeds::new(root.handshake_seed(0), &schedule, now, &mut rng),
         cut_bytes: Directory::USUAL_CUT_BYTES,
+        retention: None,
     }
 }
 

@@ -4,6 +4,7 @@
 //! group about a new server or handshake key is the API's job.
 
 mod authority;
+mod batch;
 mod enroller;
 mod error;
 mod files;
@@ -14,6 +15,7 @@ mod plan;
 mod root;
 
 pub use authority::Authority;
+pub use batch::{Applicant, Batch};
 pub use enroller::Enroller;
 pub use error::Error;
 pub use name::{BadName, Name};

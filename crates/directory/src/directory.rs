@@ -4,7 +4,12 @@ use context::{Schedule, Seeds};
 use serde::{Deserialize, Serialize};
 use wire::RootPublic;
 
-use crate::Layout;
+use crate::{Layout, Retention};
+
+/// Cuts are merged in aligned blocks of these sizes, largest first. With cuts of 32 MiB a report is
+/// written three times at most, and a segment is 4 GiB at most: half a minute's copying when a bit in
+/// it flips.
+pub const CUTS_IN_A_SEGMENT: [u64; 3] = [128, 16, 1];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
@@ -22,6 +27,8 @@ pub struct Directory {
     /// A shard cuts a segment after about this much log. It never changes, since all of a shard's
     /// replicas must cut at the same entries.
     pub cut_bytes: usize,
+    /// `None` keeps every report for ever.
+    pub retention: Option<Retention>,
 }
 
 impl Directory {

@@ -8,8 +8,10 @@ mod layout;
 mod member;
 mod placement;
 mod planner;
+mod retention;
 
-pub use directory::Directory;
+pub use directory::{CUTS_IN_A_SEGMENT, Directory};
 pub use layout::{Layout, LayoutError};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, MOST_IN_A_SITE, Milestone, Placement, REPLICAS};
+pub use retention::Retention;

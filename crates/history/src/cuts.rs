@@ -2,11 +2,8 @@
 
 use std::{fmt, ops::Range};
 
+use directory::CUTS_IN_A_SEGMENT;
 use serde::{Deserialize, Serialize};
-
-/// Cuts in a segment, largest first. With cuts of 32 MiB a report is written three times at most, and
-/// a segment is 4 GiB at most: half a minute's copying when a bit in it flips.
-const SIZES: [u64; 3] = [128, 16, 1];
 
 /// An aligned block of cuts. Two blocks are either disjoint, or one contains the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,10 +32,12 @@ impl CutRange {
 
     /// The blocks that this one can be merged into, largest first.
     pub(crate) fn enclosing(self) -> impl Iterator<Item = Self> {
-        SIZES.into_iter().filter(move |size| *size > self.last - self.first + 1).map(move |size| {
-            let first = self.first - self.first % size;
-            Self { first, last: first + (size - 1) }
-        })
+        CUTS_IN_A_SEGMENT.into_iter().filter(move |size| *size > self.last - self.first + 1).map(
+            move |size| {
+                let first = self.first - self.first % size;
+                Self { first, last: first + (size - 1) }
+            },
+        )
     }
 
     pub(crate) fn file_name(self) -> String {
@@ -58,7 +57,9 @@ impl TryFrom<(u64, u64)> for CutRange {
     fn try_from((first, last): (u64, u64)) -> Result<Self, Self::Error> {
         let size = last.checked_add(1).and_then(|end| end.checked_sub(first));
         match size {
-            Some(size) if SIZES.contains(&size) && first.is_multiple_of(size) => Ok(Self { first, last }),
+            Some(size) if CUTS_IN_A_SEGMENT.contains(&size) && first.is_multiple_of(size) => {
+                Ok(Self { first, last })
+            }
             _ => Err("not an aligned block of cuts"),
         }
     }

@@ -17,6 +17,9 @@ pub enum Error {
     /// Ask a peer, or try again after repair.
     #[error("the segments here lack some of the reports asked of session {0}")]
     Incomplete(SessionId),
+    /// Likewise.
+    #[error("no segment here holds cut {0}")]
+    Missing(u64),
     /// Try again: the fault is not the file's, as when the process is out of descriptors.
     #[error("cannot read {path}: {source}")]
     Read { path: PathBuf, source: io::Error },

@@ -6,8 +6,9 @@
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
+    convert::Infallible,
     fs, io,
-    ops::Range,
+    ops::{ControlFlow, Range},
     path::{Path, PathBuf},
     sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard},
 };
@@ -16,7 +17,8 @@ use bytes::Bytes;
 use wire::{SessionId, ShardId};
 
 use crate::{
-    CutRange, Error, NewFile, Pace, Report, Segment, WriteError, create_folder, merge::merge, segment::Writer,
+    CutRange, Error, FIRST_KEY, Key, NewFile, Pace, Report, Segment, WriteError, create_folder,
+    merge::interleave, segment::Writer,
 };
 
 const PREFETCH_REPORTS: usize = 64;
@@ -116,6 +118,55 @@ impl History {
         Ok(newest_first.into_iter().rev().flatten().collect())
     }
 
+    /// Shows `visit` the reports of the segments that hold `cuts`, in order of key from `from` on, and
+    /// returns what it stops with. A merged segment brings the reports of its other cuts along.
+    pub fn visit<T>(
+        &self,
+        cuts: Range<u64>,
+        from: Key,
+        mut visit: impl FnMut(Report<&[u8]>) -> ControlFlow<T>,
+    ) -> Result<Option<T>, Error> {
+        let inputs: Result<Vec<_>, _> = {
+            let segments = self.segments();
+            if let Some(gap) = gaps(&segments, cuts.clone()).first() {
+                return Err(Error::Missing(gap.start));
+            }
+            overlapping(&segments, cuts).map(|cuts| self.open_segment(cuts)).collect()
+        };
+        let visited = inputs.and_then(|inputs| interleave(inputs, from, |report| Ok(visit(report))));
+        self.noting(visited).map(ControlFlow::break_value)
+    }
+
+    /// The sequence number of the first report of `session` in `cuts` received at `since_ms` or later.
+    pub fn first_since(
+        &self,
+        session: SessionId,
+        mut cuts: Range<u64>,
+        since_ms: u64,
+    ) -> Result<Option<u64>, Error> {
+        while !cuts.is_empty() {
+            let holder =
+                around(&self.segments(), CutRange::single(cuts.start)).ok_or(Error::Missing(cuts.start))?;
+            let found =
+                self.visit(holder.cuts(), (session, 0), |report| match report.session == session {
+                    true if report.received_ms < since_ms => ControlFlow::Continue(()),
+                    is_ours => ControlFlow::Break(is_ours.then_some(report.seq)),
+                })?;
+            if let Some(seq) = found.flatten() {
+                return Ok(Some(seq));
+            }
+            cuts.start = holder.cuts().end;
+        }
+        Ok(None)
+    }
+
+    /// Deletes the segments that hold nothing after the first `cuts` cuts.
+    pub fn expire(&self, cuts: u64) -> Result<(), WriteError> {
+        let _changing = self.changing.lock().expect(POISONED);
+        let expired: Vec<_> = self.segments_mut().extract_if(.., |held, _| held.cuts().end <= cuts).collect();
+        expired.into_iter().try_for_each(|(cuts, _)| self.delete(cuts))
+    }
+
     /// The segments that are ready to be merged into, oldest first: every block whose cuts are all here.
     pub fn merges_due(&self) -> Vec<CutRange> {
         let segments = self.segments();
@@ -139,7 +190,15 @@ impl History {
             inputs.into_iter().map(|cuts| self.open_segment(cuts)).collect()
         };
         let mut writer = Writer::create(&self.folder)?;
-        self.noting(inputs.and_then(|inputs| merge(inputs, &mut writer, pace)))?;
+        let write = |report: Report<&[u8]>| {
+            let written = writer.push(report)?;
+            if written > 0 {
+                pace(written)?;
+            }
+            Ok(ControlFlow::<Infallible>::Continue(()))
+        };
+        let ControlFlow::Continue(()) =
+            self.noting(inputs.and_then(|inputs| interleave(inputs, FIRST_KEY, write)))?;
         let (file, bytes) = writer.finish(self.shard, block)?;
         Ok(self.add(block, file, bytes)?)
     }
@@ -252,7 +311,7 @@ pub fn scan(folder: &Path, shard: ShardId, mut visit: impl FnMut(Report<&[u8]>))
     for cuts in segments {
         let segment = Segment::open(&folder.join(cuts.file_name()), shard, cuts)?;
         bytes += segment.description().bytes;
-        let mut pages = segment.into_pages()?;
+        let mut pages = segment.into_pages(FIRST_KEY)?;
         while let Some(page) = pages.next_page()? {
             page.reports().for_each(&mut visit);
         }
@@ -290,12 +349,16 @@ fn within(segments: &BTreeMap<CutRange, u64>, block: CutRange) -> impl Iterator<
     from_first.take_while(move |cuts| block.contains(*cuts))
 }
 
-fn gaps(segments: &BTreeMap<CutRange, u64>, wanted: Range<u64>) -> Vec<Range<u64>> {
+fn overlapping(segments: &BTreeMap<CutRange, u64>, wanted: Range<u64>) -> impl Iterator<Item = CutRange> {
     let first = CutRange::single(wanted.start);
-    let held = segments.range(around(segments, first).unwrap_or(first)..).map(|(cuts, _)| cuts.cuts());
+    let from_first = segments.range(around(segments, first).unwrap_or(first)..).map(|(cuts, _)| *cuts);
+    from_first.take_while(move |held| held.first() < wanted.end)
+}
+
+fn gaps(segments: &BTreeMap<CutRange, u64>, wanted: Range<u64>) -> Vec<Range<u64>> {
     let mut gaps = Vec::new();
     let mut next = wanted.start;
-    for held in held.take_while(|held| held.start < wanted.end) {
+    for held in overlapping(segments, wanted.clone()).map(CutRange::cuts) {
         gaps.push(next..held.start);
         next = held.end;
     }

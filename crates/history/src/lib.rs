@@ -12,6 +12,7 @@
 
 mod cuts;
 mod error;
+mod export;
 mod folder;
 mod incoming;
 mod merge;
@@ -20,11 +21,16 @@ mod segment;
 
 pub use cuts::CutRange;
 pub use error::{Error, WriteError};
+pub use export::Export;
 pub use folder::{History, scan};
 pub use incoming::Incoming;
 pub use new_file::{NewFile, create_folder, sync_folder};
 pub use segment::{Description, Segment};
 use wire::SessionId;
+
+/// What segments are sorted by: a session, and a sequence number.
+pub type Key = (SessionId, u64);
+pub const FIRST_KEY: Key = (SessionId(0), 0);
 
 /// One saved report, whose payload `P` is borrowed or owned.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,23 +1,32 @@
-//! Merges consecutive segments into one, holding a page of each.
+//! Reads consecutive segments as if they were one, holding a page of each.
 
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, binary_heap::PeekMut},
+    ops::ControlFlow,
 };
 
 use crate::{
-    Error, Pace, Segment,
-    segment::{Page, Pages, Writer},
+    Error, Key, Report, Segment,
+    segment::{Page, Pages},
 };
 
-pub fn merge(inputs: Vec<Segment>, output: &mut Writer<'_>, pace: Pace<'_>) -> Result<(), Error> {
+/// Shows `visit` the reports of `inputs`, which are oldest first, in order of key from `from` on.
+pub fn interleave<T>(
+    inputs: Vec<Segment>,
+    from: Key,
+    mut visit: impl FnMut(Report<&[u8]>) -> Result<ControlFlow<T>, Error>,
+) -> Result<ControlFlow<T>, Error> {
     let mut cursors = Vec::new();
     let mut heads = BinaryHeap::new();
     for input in inputs {
-        let mut pages = input.into_pages()?;
-        let page = pages.next_page()?.unwrap_or_default();
-        heads.extend(page.key(0).map(|(session, _)| Reverse((session, cursors.len()))));
-        cursors.push(Cursor { pages, page, row: 0 });
+        let mut pages = input.into_pages(from)?;
+        let mut cursor = Cursor { page: pages.next_page()?.unwrap_or_default(), pages, row: 0 };
+        while cursor.page.key(cursor.row).is_some_and(|key| key < from) {
+            cursor.advance()?;
+        }
+        heads.extend(cursor.page.key(cursor.row).map(|(session, _)| Reverse((session, cursors.len()))));
+        cursors.push(cursor);
     }
     // An older input holds a session's earlier reports, so the input's number stands in for `seq` and
     // the heap is touched once a session rather than once a report.
@@ -25,9 +34,8 @@ pub fn merge(inputs: Vec<Segment>, output: &mut Writer<'_>, pace: Pace<'_>) -> R
         let Reverse((session, input)) = *head;
         let cursor = &mut cursors[input];
         while let Some(report) = cursor.page.report(cursor.row).filter(|report| report.session == session) {
-            let written = output.push(report)?;
-            if written > 0 {
-                pace(written)?;
+            if let stop @ ControlFlow::Break(_) = visit(report)? {
+                return Ok(stop);
             }
             cursor.advance()?;
         }
@@ -36,7 +44,7 @@ pub fn merge(inputs: Vec<Segment>, output: &mut Writer<'_>, pace: Pace<'_>) -> R
             None => drop(PeekMut::pop(head)),
         }
     }
-    Ok(())
+    Ok(ControlFlow::Continue(()))
 }
 
 struct Cursor {

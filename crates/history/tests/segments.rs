@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    ops::ControlFlow,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -15,7 +16,7 @@ use parquet::{
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use tempfile::TempDir;
 use wire::{SessionId, ShardId};
-use wrenfield_history::{CutRange, Error, History, Report, scan};
+use wrenfield_history::{CutRange, Error, FIRST_KEY, History, Report, scan};
 
 /// Its sessions have their top bit set, which would break an order that took them as signed.
 const SHARD: ShardId = ShardId(40_000);
@@ -247,4 +248,42 @@ fn a_copy_damaged_on_the_way_is_refused_and_starts_again() {
     assert!(matches!(incoming.finish(&mut |_| Ok(())), Err(Error::Damaged { .. })));
     assert_eq!(copy.history.list(), []);
     assert_eq!(copy.history.receive(description).unwrap().received_bytes(), 0);
+}
+
+#[test]
+fn a_visit_resumes_at_any_key_whether_or_not_its_cuts_were_merged_meanwhile() {
+    let mut shard = Shard::new(40);
+    (0..16).for_each(|cut| shard.cut([0, 1, 513, 5000][cut % 4]));
+    let all: Vec<_> = shard.sent.values().flatten().map(|report| (report.session, report.seq)).collect();
+
+    let (mut seen, mut from) = (Vec::new(), Some(FIRST_KEY));
+    while let Some(key) = from {
+        let mut left = shard.rng.random_range(1..1200);
+        let visit = |report: Report<&[u8]>| {
+            seen.push((report.session, report.seq));
+            left -= 1;
+            if left == 0 {
+                ControlFlow::Break((report.session, report.seq + 1))
+            } else {
+                ControlFlow::Continue(())
+            }
+        };
+        from = shard.history.visit(0..16, key, visit).unwrap();
+        if seen.len() > all.len() / 2 {
+            shard.merge().unwrap();
+        }
+    }
+
+    assert_eq!(shard.names(), ["0-15"]);
+    assert!(seen == all);
+}
+
+#[test]
+fn a_visit_is_an_error_rather_than_short_when_a_cut_is_missing() {
+    let mut shard = Shard::new(4);
+    (0..3).for_each(|_| shard.cut(10));
+    fs::remove_file(shard.file(1, 1)).unwrap();
+
+    let visit = || shard.history.visit(0..3, FIRST_KEY, |_| ControlFlow::<()>::Continue(()));
+    assert!(matches!((visit(), visit()), (Err(Error::Damaged { .. }), Err(Error::Missing(1)))));
 }

@@ -9,8 +9,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use context::Seeds;
-use directory::{Directory, LogId, ServerId};
+use context::{GroupTime, Seeds};
+use directory::{Directory, LogId, Retention, ServerId};
 use replication::{Index, Replica};
 
 use crate::{
@@ -61,7 +61,8 @@ impl Control {
     /// Each entry is checkpointed at once, so that the log lets go of seeds that have been erased.
     pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local, out: &mut Outbox) {
         self.learn(entry.clone(), local);
-        let checkpoint = Checkpoint { at: replica.checkpoint(), cuts: 0, state: entry.clone() };
+        let checkpoint =
+            Checkpoint { at: replica.checkpoint(), expired_cuts: 0, cuts: 0, state: entry.clone() };
         out.jobs.push(Job::Cut { log: LogId::Control, entries: Vec::new(), checkpoint });
     }
 
@@ -125,6 +126,7 @@ impl Control {
         if local.now >= leader.next_plan {
             leader.next_plan = local.now + PLAN_EVERY;
             leader.plan(self.replace_after, local.now);
+            local.stamp().into_iter().for_each(|stamp| leader.age_reports(stamp.time(), local.now));
         }
         if replica.applied() >= leader.proposed && self.committed.as_ref() != Some(&leader.draft) {
             let next = Directory { version: leader.draft.version + 1, ..leader.draft.clone() };
@@ -171,6 +173,20 @@ impl Leader {
         self.draft.layout.plan(&present, &away);
     }
 
+    fn age_reports(&mut self, time: GroupTime, now: Duration) {
+        let Some(mut retention) = self.draft.retention else { return };
+        let layout = &self.draft.layout;
+        let members = self
+            .present(now)
+            .filter(|(id, _)| layout.members.contains_key(id) && !layout.removed.contains(id));
+        retention.advance(
+            time,
+            members.map(|(_, status)| status.wall_clock).collect(),
+            layout.servers().count(),
+        );
+        self.draft.retention = Some(retention);
+    }
+
     /// Every change can be made twice.
     fn change(&mut self, change: &Change, local: &mut Local) -> Result<(), Refusal> {
         let draft = &mut self.draft;
@@ -178,6 +194,8 @@ impl Leader {
             Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
             Change::Drain(id) => draft.layout.drain(*id)?,
             Change::Remove(id) => draft.layout.remove(*id)?,
+            Change::Retain { age_s } if retained_s(draft) == *age_s => {}
+            Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
             Change::FreshRekey(handshake) if draft.seeds.handshake_key() == handshake.handshake_key() => {}
             Change::FreshRekey(handshake) => {
                 let expected = u16::from(draft.seeds.series()) + 1;
@@ -194,6 +212,10 @@ impl Leader {
     }
 }
 
+fn retained_s(directory: &Directory) -> Option<u64> {
+    directory.retention.map(|retention| retention.age_s)
+}
+
 /// The logs that have yet to carry out `change`.
 fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> {
     let layout = &committed.layout;
@@ -203,6 +225,7 @@ fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> {
             layout.logs_held_by(*id).collect()
         }
         Change::Remove(id) if layout.removed.contains(id) => layout.logs_held_by(*id).collect(),
+        Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
         // A fresh rekey is the shards' business once the asker's own directory has the new seeds.
         _ => vec![LogId::Control],
     }

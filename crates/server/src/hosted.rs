@@ -10,7 +10,7 @@ use rand::Rng;
 use replication::{Checkpointed, Event, Incarnation, Output, Replica, Setup};
 
 use crate::{
-    Checkpoint, Job, LogChange, LogStatus, Outbox, Report, SavedReplica,
+    Checkpoint, Found, Job, LogChange, LogStatus, Outbox, SavedReplica,
     control::Control,
     local::Local,
     peers::{Asked, Asker, Call, Reply, Told},
@@ -245,9 +245,9 @@ impl Hosted {
         }
     }
 
-    pub fn read_from_disk(&mut self, id: u64, reports: Option<Vec<Report>>, local: &mut Local) {
+    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
         if let Machine::Shard(shard) = &mut self.machine {
-            shard.reads.read_from_disk(id, reports, local);
+            shard.reads.read_from_disk(id, found, local);
         }
     }
 

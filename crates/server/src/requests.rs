@@ -108,6 +108,10 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Find { name } => {
             to_all_shards(Call::Find { within_shard: SessionId::of_name(ShardId(0), &name).0 })
         }
+        Request::Feed { cursor, most_bytes } => {
+            let call = Call::Feed { cursor, most_bytes };
+            to_shard(SessionId::new(cursor.shard, 0), call).map_err(|_| Refusal::ForeignCursor)
+        }
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
         Request::Status => Ok((Call::Status, layout.placements().map(|(log, _)| log).collect())),
         Request::Rekey { id } => to_all_shards(Call::Rekey { id }),
@@ -119,6 +123,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         }
         Request::FreshRekey { handshake } => to_control(Change::FreshRekey(handshake)),
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
+        Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::Remove { id } => {
             // It takes effect here and spreads by gossip, because the control group may be unable to
@@ -150,9 +155,10 @@ impl Open {
                 servers: self.servers,
                 logs: directory.layout.placements().map(|(log, _)| (log, self.logs.remove(&log))).collect(),
             }))),
-            (Call::Reports { .. } | Call::Summary { .. } | Call::Find { .. }, Some(&log)) => {
-                Err(Refusal::Unavailable(log))
-            }
+            (
+                Call::Reports { .. } | Call::Summary { .. } | Call::Find { .. } | Call::Feed { .. },
+                Some(&log),
+            ) => Err(Refusal::Unavailable(log)),
             (Call::Find { .. }, None) => Ok(Answer::Found(None)),
             _ => Ok(Answer::WaitingFor(self.unanswered.into_iter().collect())),
         }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use context::{GroupSecret, NonceRange};
+use context::{GroupSecret, GroupTime, NonceRange};
 use directory::{Directory, LogId, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -155,7 +155,7 @@ impl Server {
         match (self.hosted.get_mut(&log), done) {
             (Some(hosted), Done::Cut { at, cuts, .. }) => hosted.cut_written(&at, cuts),
             (Some(hosted), Done::Fetched { checkpoint, .. }) => hosted.fetched(checkpoint, &mut self.local),
-            (Some(hosted), Done::Read { id, reports }) => hosted.read_from_disk(id, reports, &mut self.local),
+            (Some(hosted), Done::Read { id, found }) => hosted.read_from_disk(id, found, &mut self.local),
             _ => {}
         }
     }
@@ -237,7 +237,8 @@ impl Server {
             None => self.vitals.health(self.receiver.nonces.sealer.is_some(), &self.local),
         };
         let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.fetching).map(|(&log, _)| log);
-        ServerStatus { health, fetching: fetching.collect() }
+        let wall_clock = GroupTime(0) + self.wall.map_or(Duration::ZERO, |(wall, _)| wall);
+        ServerStatus { health, fetching: fetching.collect(), wall_clock }
     }
 
     fn has_proposal(&self) -> bool {

@@ -2,14 +2,21 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::Arc,
 };
 
 use bytes::Bytes;
 use directory::{Directory, LogId};
 use replication::SavedLog;
-use server::{Checkpoint, Done, Job, LogBatch, LogChange, Report, Saved, SavedReplica, reports_in};
-use wire::SessionId;
+use server::{
+    Batch, Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, LoggedReport, Report, ReportKey, Saved,
+    SavedReplica, Scan, reports_in,
+};
+use wire::{SessionId, ShardId};
+
+/// How many cuts a simulated segment stands for, where that makes a difference.
+const MERGED: u64 = 4;
 
 /// What takes a while.
 pub(crate) enum DiskWork {
@@ -27,7 +34,9 @@ pub(crate) enum Queue {
     Directory,
 }
 
-type Segment = Arc<BTreeMap<(SessionId, u64), Report>>;
+type Segment = Arc<BTreeMap<ReportKey, Report>>;
+/// By cut.
+type Segments = BTreeMap<u64, Segment>;
 
 /// What a power cut leaves.
 #[derive(Clone, Default)]
@@ -35,7 +44,7 @@ pub(crate) struct Platter {
     directory: Option<Arc<Directory>>,
     logs: BTreeMap<LogId, SavedLog>,
     /// Each checkpoint with the segments under it.
-    cuts: BTreeMap<LogId, (Checkpoint, Vec<Segment>)>,
+    cuts: BTreeMap<LogId, (Checkpoint, Segments)>,
 }
 
 #[derive(Default)]
@@ -59,20 +68,25 @@ impl Platter {
     /// Every report that it holds, in segments or in a log.
     pub fn reports(&self) -> impl Iterator<Item = (SessionId, u64, &[u8])> {
         let segments =
-            self.cuts.values().flat_map(|(_, segments)| segments).flat_map(|segment| segment.iter());
+            self.cuts.values().flat_map(|(_, segments)| segments.values()).flat_map(|segment| segment.iter());
         let logs = self.logs.iter().flat_map(|(log, saved)| logged(*log, &saved.entries));
         segments.map(|(&(session, seq), report)| (session, seq, &report.payload[..])).chain(logs)
     }
 
-    fn adopt(&mut self, log: LogId, checkpoint: &Checkpoint, segments: Vec<Segment>) {
+    fn adopt(&mut self, log: LogId, checkpoint: &Checkpoint, mut segments: Segments) {
         let held = self.cuts.get(&log);
-        for (ours, theirs) in held.iter().flat_map(|(_, ours)| ours.iter().zip(&segments)) {
+        for (ours, theirs) in held
+            .iter()
+            .flat_map(|(_, ours)| ours.iter().filter_map(|(cut, ours)| Some((ours, segments.get(cut)?))))
+        {
             assert!(
                 Arc::ptr_eq(ours, theirs) || ours == theirs,
                 "two replicas of {log} cut different segments"
             );
         }
         if held.is_none_or(|(held, _)| held.at.index < checkpoint.at.index) {
+            // Expired reports stay for as long as they would in a merged segment, where reads must hide them.
+            segments.retain(|cut, _| cut / MERGED >= checkpoint.expired_cuts / MERGED);
             self.cuts.insert(log, (checkpoint.clone(), segments));
         }
     }
@@ -91,23 +105,21 @@ impl Platter {
         match job {
             Job::Cut { log, entries, checkpoint } => {
                 let mut segments =
-                    self.cuts.get(&log).map_or_else(Vec::new, |(_, segments)| segments.clone());
+                    self.cuts.get(&log).map_or_else(Segments::new, |(_, segments)| segments.clone());
                 if log != LogId::Control {
-                    assert!(segments.len() as u64 + 1 >= checkpoint.cuts, "{log} skipped a cut");
-                    segments.truncate(checkpoint.cuts as usize - 1);
-                    segments.push(segment_of(&entries));
+                    let held = self.cuts.get(&log).map_or(0, |(held, _)| held.cuts);
+                    assert!(held + 1 >= checkpoint.cuts, "{log} skipped a cut");
+                    segments.insert(checkpoint.cuts - 1, segment_of(&entries));
                 }
                 self.adopt(log, &checkpoint, segments);
                 Some(Done::Cut { log, at: checkpoint.at, cuts: checkpoint.cuts })
             }
-            Job::Read { id, shard, session, seqs, .. } => {
-                let segments =
-                    self.cuts.get(&LogId::Shard(shard)).into_iter().flat_map(|(_, segments)| segments);
-                let found =
-                    segments.flat_map(|segment| segment.range((session, seqs.start)..(session, seqs.end)));
-                // A real read stops early only after many bytes. This one does so often, to test paging.
-                let reports = found.take(1 + id as usize % 200).map(|(_, report)| report.clone()).collect();
-                Some(Done::Read { id, reports: Some(reports) })
+            // A real read or scan stops early only after very many reports. These do so often, to test paging.
+            Job::Read { id, shard, session, seqs, kept, .. } => {
+                Some(Done::Read { id, found: self.read(shard, session, seqs, kept, 1 + id as usize % 200) })
+            }
+            Job::Scan { id, shard, scan } => {
+                Some(Done::Read { id, found: self.scan(shard, scan, 1 + id as usize % 500) })
             }
             Job::Discard { log } => {
                 self.cuts.remove(&log);
@@ -119,6 +131,47 @@ impl Platter {
             }
             Job::Fetch { .. } => unreachable!("a fetch needs a peer"),
         }
+    }
+
+    /// The segments of `cuts` and of those merged with them, or `None` if one has gone.
+    fn segments(&self, shard: ShardId, cuts: Range<u64>) -> Option<impl Iterator<Item = &Segment>> {
+        let (_, segments) = self.cuts.get(&LogId::Shard(shard))?;
+        let merged =
+            segments.range(cuts.start / MERGED * MERGED..cuts.end.max(cuts.start).next_multiple_of(MERGED));
+        cuts.clone().all(|cut| segments.contains_key(&cut)).then(|| merged.map(|(_, segment)| segment))
+    }
+
+    fn read(
+        &self,
+        shard: ShardId,
+        session: SessionId,
+        seqs: Range<u64>,
+        kept: Kept,
+        most: usize,
+    ) -> Option<Found> {
+        let held = self
+            .segments(shard, kept.cuts)?
+            .flat_map(|segment| segment.range((session, seqs.start)..(session, u64::MAX)));
+        let mut reports =
+            held.map(|(_, report)| report).filter(|report| report.received >= kept.since).peekable();
+        Some(match reports.peek().map(|first| first.seq) {
+            first_kept if first_kept != Some(seqs.start) => Found::Expired { first_kept },
+            _ => Found::Reports(reports.take(most.min((seqs.end - seqs.start) as usize)).cloned().collect()),
+        })
+    }
+
+    fn scan(&self, shard: ShardId, scan: Scan, most: usize) -> Option<Found> {
+        let held = self.segments(shard, scan.cuts)?.flat_map(|segment| segment.iter());
+        let unread: BTreeMap<_, _> = held.filter(|(key, _)| Some(**key) > scan.after).collect();
+        let mut reports = Vec::new();
+        let stopped_after =
+            (1..).zip(unread).find_map(|(scanned, (&(session, seq), Report { received, payload, .. }))| {
+                if scan.received.contains(received) {
+                    Batch::put(&LoggedReport { session, seq, received: *received, payload }, &mut reports);
+                }
+                (reports.len() >= scan.most_bytes || scanned == most).then_some((session, seq))
+            });
+        Some(Found::Scanned { reports: Batch(reports.into()), stopped_after })
     }
 }
 
@@ -152,7 +205,7 @@ impl Disk {
     pub fn submit(&mut self, job: Job) -> Option<Queue> {
         let queue = match job {
             Job::Cut { log, .. } | Job::Fetch { log, .. } | Job::Discard { log } => Queue::Log(log),
-            Job::Read { .. } => Queue::Reads,
+            Job::Read { .. } | Job::Scan { .. } => Queue::Reads,
             Job::SaveDirectory(_) => Queue::Directory,
         };
         let jobs = self.jobs.entry(queue).or_default();

@@ -102,7 +102,10 @@ impl World {
             }
             Fault::Resume(id) => self.resume(id),
             Fault::SlowDisk(id, delay) => self.machine(id).disk_delay = delay,
-            Fault::WallClock(id, offset_s) => self.machine(id).wall_offset_s = offset_s,
+            Fault::WallClock(id, offset_s) => {
+                self.machine(id).wall_offset_s = offset_s;
+                self.promises.clock_stepped(id, offset_s);
+            }
             Fault::Partition { from, to, lasts, one_way, stalls } => {
                 let cut = Cut { from, to, until: now + lasts, stalls };
                 if !one_way {

@@ -45,6 +45,7 @@ impl World {
         for _ in 0..count {
             van.vehicle.push(&report(van.vehicle.session(), van.due)).expect("the outbox is never full");
             van.due += 1;
+            self.promises.fell_due(van.vehicle.session(), self.agenda.now);
         }
         self.transmit(index);
     }

@@ -17,6 +17,7 @@ mod machine;
 mod network;
 mod operator;
 mod promises;
+mod readers;
 mod storm;
 mod world;
 

@@ -203,7 +203,7 @@ impl World {
         let machine = &self.machines[&server];
         let (most_ms, syncs) = match machine.disk.jobs[&queue].front() {
             Some(Job::Fetch { .. }) => (1500, 2),
-            Some(Job::Read { .. }) => (5, 0),
+            Some(Job::Read { .. } | Job::Scan { .. }) => (5, 0),
             Some(_) => (200, 1),
             None => return,
         };

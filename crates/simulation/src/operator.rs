@@ -12,6 +12,7 @@ use crate::{
     Fault, World,
     agenda::{Event, ms},
     machine::Input,
+    readers,
 };
 
 const ROUND: Duration = ms(100);
@@ -26,6 +27,7 @@ pub(crate) struct Operator {
     /// How far each session has been read from its start, while an audit is on.
     pub audited: BTreeMap<SessionId, u64>,
     pub queries_answered: u64,
+    pub reports_fed: u64,
 }
 
 #[derive(Debug)]
@@ -35,7 +37,8 @@ pub(crate) struct Command {
     repeat_at: Duration,
 }
 
-enum Purpose {
+pub(crate) enum Purpose {
+    Feed(readers::Asked),
     Query { session: SessionId, start: Start, acked: u64 },
     Command(u64),
     Status,
@@ -76,6 +79,7 @@ impl World {
             };
             self.query(van.vehicle.session(), start);
         }
+        self.stir_readers();
         self.agenda.after(ROUND, Event::Operator);
     }
 
@@ -89,7 +93,7 @@ impl World {
     }
 
     /// Paused servers are asked too: one that wakes up still believing that it leads is the hard case.
-    fn ask(&mut self, request: Request, purpose: Purpose) {
+    pub(crate) fn ask(&mut self, request: Request, purpose: Purpose) {
         let up =
             self.machines.iter().filter(|(id, machine)| machine.process.is_some() && !self.gone.contains(id));
         let Some((&server, _)) = up.choose(&mut self.rng) else { return };
@@ -102,14 +106,16 @@ impl World {
     pub(crate) fn on_answer(&mut self, id: RequestId, answer: Result<Answer, Refusal>) {
         match (self.operator.asked.remove(&id).expect("a request is answered once"), answer) {
             (Purpose::Query { session, start, acked }, Ok(Answer::Reports(page))) => {
-                self.promises.check_page(session, start, acked, &page);
+                self.promises.check_page(session, start, acked, &page, self.agenda.now);
                 self.operator.queries_answered += 1;
                 if let Some(read) =
                     self.operator.audited.get_mut(&session).filter(|read| start == Start::From(**read))
                 {
-                    *read += page.reports.len() as u64;
+                    *read = page.kept_from.unwrap_or(*read) + page.reports.len() as u64;
                 }
             }
+            (Purpose::Feed(asked), Ok(Answer::Feed(page))) => self.on_feed(asked, Ok(page)),
+            (Purpose::Feed(asked), Err(refusal)) => self.on_feed(asked, Err(refusal)),
             (Purpose::Command(number), Ok(Answer::WaitingFor(logs))) if logs.is_empty() => {
                 if let Some(command) = self.operator.commands.remove(&number) {
                     self.succeeded(command);

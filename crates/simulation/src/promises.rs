@@ -7,11 +7,14 @@ use std::{
     time::Duration,
 };
 
+use context::GroupTime;
 use directory::{ServerId, SiteId};
 use server::{Page, Start};
 use wire::{AckNonce, Datagram, Header, Outcome, Position, Secret, SessionId};
 
 const OLD_KEY_LIMIT: Duration = Duration::from_secs(10);
+/// A server that has just learnt the time may be behind by the answer's delay.
+const GROUP_TIME_ERROR: Duration = Duration::from_millis(500);
 
 pub(crate) fn report(session: SessionId, seq: u64) -> Vec<u8> {
     let length = if seq % 37 == 5 { 1024 } else { 1 + (seq * 29 % 120) as usize };
@@ -49,6 +52,8 @@ struct Session {
     /// In order of first use.
     keys: Vec<Key>,
     revoked_at: Option<Duration>,
+    /// When each report fell due.
+    due: Vec<Duration>,
 }
 
 struct Key {
@@ -67,6 +72,13 @@ pub(crate) struct Promises {
     /// Every disk that each report has ever been durable on.
     synced: HashMap<(SessionId, u64), BTreeMap<ServerId, SiteId>>,
     pub hellos: u64,
+    pub retention: Option<Duration>,
+    /// Those whose wall clocks have ever been ahead.
+    clocks_ahead: BTreeSet<ServerId>,
+    /// Group time may then lose the length of a blackout, and make it up after the next.
+    a_clock_was_behind: bool,
+    received: HashMap<(SessionId, u64), GroupTime>,
+    pub expiries_seen: u64,
 }
 
 impl Promises {
@@ -159,7 +171,7 @@ impl Promises {
     }
 
     /// `acked` is how many of the session's reports had been acknowledged when the query began.
-    pub fn check_page(&self, session: SessionId, start: Start, acked: u64, page: &Page) {
+    pub fn check_page(&mut self, session: SessionId, start: Start, acked: u64, page: &Page, now: Duration) {
         assert!(
             page.end >= acked,
             "a query saw {} reports of {session} after {acked} were acknowledged",
@@ -169,12 +181,46 @@ impl Promises {
             Start::From(seq) => seq,
             Start::Last(count) => page.end.saturating_sub(count),
         };
+        page.kept_from.into_iter().for_each(|first| self.has_expired(session, first, now));
+        let from = page.kept_from.unwrap_or(from);
         assert!(!page.reports.is_empty() || from >= page.end, "a query of {session} returned nothing");
         for (seq, found) in (from..).zip(&page.reports) {
             assert!(
                 found.seq == seq && found.payload == report(session, seq),
                 "a query of {session} is wrong at {seq}"
             );
+            self.was_read(session, seq, found.received);
+        }
+    }
+
+    pub fn was_read(&mut self, session: SessionId, seq: u64, received: GroupTime) {
+        let copies = self.synced.get(&(session, seq)).cloned().unwrap_or_default();
+        assert!(is_saved(&copies), "report {seq} of {session} was read while only on {copies:?}");
+        let first_said = *self.received.entry((session, seq)).or_insert(received);
+        assert_eq!(received, first_said, "report {seq} of {session} has changed its time");
+    }
+
+    pub fn fell_due(&mut self, session: SessionId, now: Duration) {
+        self.sessions.entry(session).or_default().due.push(now);
+    }
+
+    pub fn clock_stepped(&mut self, server: ServerId, offset_s: i64) {
+        self.clocks_ahead.extend((offset_s > 0).then_some(server));
+        self.a_clock_was_behind |= offset_s < 0;
+    }
+
+    /// Two clocks that are ahead are a minority of the smallest group, and so excuse nothing.
+    pub fn may_have_expired(&self, session: SessionId, seq: u64, now: Duration) -> bool {
+        let is_excused = self.clocks_ahead.len() > 2 || self.a_clock_was_behind;
+        let due = self.sessions[&session].due[seq as usize];
+        self.retention.is_some_and(|age| is_excused || now + GROUP_TIME_ERROR >= due + age)
+    }
+
+    /// A server has said that the session's first `reports` have expired.
+    pub fn has_expired(&mut self, session: SessionId, reports: u64, now: Duration) {
+        if let Some(last) = reports.checked_sub(1) {
+            assert!(self.may_have_expired(session, last, now), "report {last} of {session} expired too soon");
+            self.expiries_seen += 1;
         }
     }
 }

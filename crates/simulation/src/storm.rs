@@ -33,6 +33,8 @@ pub struct Tally {
     pub faults: u64,
     pub reports: u64,
     pub queries: u64,
+    pub reports_fed: u64,
+    pub expiries_seen: u64,
     pub frames: u64,
     pub slowest_recovery: Duration,
 }
@@ -48,6 +50,8 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
                 total.faults += tally.faults;
                 total.reports += tally.reports;
                 total.queries += tally.queries;
+                total.reports_fed += tally.reports_fed;
+                total.expiries_seen += tally.expiries_seen;
                 total.frames += tally.frames;
                 total.slowest_recovery = total.slowest_recovery.max(tally.slowest_recovery);
             }
@@ -65,7 +69,9 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
 /// If a promise is broken, or the group does not heal.
 pub fn storm(seed: u64, trace: Trace) -> Tally {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
-    let shape = random_shape(&mut rng, trace);
+    // Most runs keep everything, so that nothing excuses a report that has gone.
+    let retention = (seed % 4 == 3).then(|| Duration::from_secs([3, 10, 30][(seed / 4 % 3) as usize]));
+    let shape = Shape { retention, ..random_shape(&mut rng, trace) };
     let mut world = World::new(seed, shape.clone());
     world.trace(format_args!("{shape:?}"));
     world.is_reporting = true;
@@ -95,7 +101,14 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         world.audit();
     }
     let reports = world.fleet.iter().map(|van| world.promises.acked(van.vehicle.session())).sum();
-    Tally { reports, queries: world.operator.queries_answered, frames: world.network.frames_sent, ..tally }
+    Tally {
+        reports,
+        queries: world.operator.queries_answered,
+        reports_fed: world.operator.reports_fed,
+        expiries_seen: world.promises.expiries_seen,
+        frames: world.network.frames_sent,
+        ..tally
+    }
 }
 
 fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
@@ -108,6 +121,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         vehicles: rng.random_range(4..=12),
         rekey_period: Duration::from_secs(pick(rng, &[5, 12, 30, 3600])),
         cut_bytes: pick(rng, &[16 << 10, 64 << 10, 32 << 20]),
+        retention: None,
         replace_after: Duration::from_secs(pick(rng, &[6, 60])),
         turn: ms(pick(rng, &[1, 2, 10])),
         longest_sync_ms: pick(rng, &[1, 5, 60]),

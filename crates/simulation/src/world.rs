@@ -10,7 +10,7 @@ use context::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{Addresses, Directory, Layout, LogId, Member, ServerId, Site, SiteId};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use server::{Counters, Dropped, Start};
+use server::{Counters, Dropped, Request, Start};
 use vehicle::{MemoryOutbox, Outbox, Vehicle};
 use wire::{RootKey, Secret, SessionId};
 
@@ -21,6 +21,7 @@ use crate::{
     network::Network,
     operator::Operator,
     promises::{Promises, is_saved, report},
+    readers::Reader,
 };
 
 /// The true time at which every world begins.
@@ -32,6 +33,7 @@ pub struct Shape {
     pub vehicles: usize,
     pub rekey_period: Duration,
     pub cut_bytes: usize,
+    pub retention: Option<Duration>,
     pub replace_after: Duration,
     pub turn: Duration,
     pub longest_sync_ms: u64,
@@ -64,6 +66,7 @@ impl Shape {
             vehicles,
             rekey_period: Duration::from_secs(3600),
             cut_bytes: Directory::USUAL_CUT_BYTES,
+            retention: None,
             replace_after: Duration::from_secs(60),
             turn: ms(2),
             longest_sync_ms: 3,
@@ -93,6 +96,7 @@ pub struct World {
     /// Whether reports fall due by themselves.
     pub is_reporting: bool,
     pub(crate) operator: Operator,
+    pub(crate) readers: Vec<Reader>,
     pub(crate) promises: Promises,
 }
 
@@ -132,7 +136,8 @@ impl World {
             let period = ms([5000, 1000, 100, 1000, 5000, 300, 30_000, 2000][nth % 8]);
             Van { vehicle, period, due: 0, route: None, offline_until: Duration::ZERO, wakes_at: None }
         };
-        let fleet = (0..shape.vehicles).map(enroll).collect();
+        let fleet: Vec<Van> = (0..shape.vehicles).map(enroll).collect();
+        let readers = fleet.iter().map(|van| Reader::new(van.vehicle.session().shard())).collect();
 
         let (format, cut_bytes) = (Directory::FORMAT, shape.cut_bytes);
         let mut world = Self {
@@ -145,6 +150,7 @@ impl World {
                 schedule,
                 seeds,
                 cut_bytes,
+                retention: None,
             },
             promises: Promises::default(),
             agenda: Agenda::default(),
@@ -160,8 +166,13 @@ impl World {
             secret,
             machines,
             fleet,
+            readers,
         };
         world.promises.rekey_period = world.shape.rekey_period;
+        world.promises.retention = world.shape.retention;
+        if let Some(age) = world.shape.retention {
+            world.command(Request::Retain { age_s: Some(age.as_secs()) });
+        }
         for id in world.servers() {
             let late = ms(world.rng.random_range(0..500));
             world.inflict_after(late, crate::Fault::Restart(id, crate::OnDisk::Kept));
@@ -201,7 +212,11 @@ impl World {
     }
 
     /// Runs until `ailment` finds none, and returns how long that took.
-    pub fn run_until(&mut self, limit: Duration, ailment: impl Fn(&mut Self) -> Option<String>) -> Duration {
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        mut ailment: impl FnMut(&mut Self) -> Option<String>,
+    ) -> Duration {
         let began = self.now();
         while let Some(ailment) = ailment(self) {
             assert!(self.now() < began + limit, "after {limit:?}, {ailment}");
@@ -255,7 +270,7 @@ impl World {
         })
     }
 
-    /// Reads every session from its start, and looks for every acknowledged report on the disks.
+    /// Reads every session and the whole feed, and looks for every acknowledged report on the disks.
     pub fn audit(&mut self) {
         let sessions = self.fleet.iter().map(|van| van.vehicle.session());
         let acked: BTreeMap<_, _> = sessions.map(|session| (session, self.promises.acked(session))).collect();
@@ -273,7 +288,10 @@ impl World {
             acked.iter().flat_map(|(&session, &acked)| (0..acked).map(move |seq| (session, seq)))
         {
             let copies = copies.remove(&(session, seq)).unwrap_or_default();
-            assert!(is_saved(&copies), "report {seq} of {session} is now only on {copies:?}");
+            assert!(
+                is_saved(&copies) || self.promises.may_have_expired(session, seq, self.now()),
+                "report {seq} of {session} is now only on {copies:?}"
+            );
         }
 
         self.operator.audited = acked.keys().map(|&session| (session, 0)).collect();
@@ -283,6 +301,7 @@ impl World {
             unread.iter().for_each(|(&session, &read)| world.query(session, Start::From(read)));
             (!unread.is_empty()).then(|| format!("the audit has read only {unread:?}"))
         });
+        self.audit_feed();
         assert_eq!(
             self.count(|counters| counters.dropped.get(&Dropped::Forged).copied().unwrap_or(0)),
             0,
@@ -297,6 +316,11 @@ impl World {
             .flat_map(|machine| &machine.process)
             .map(|process| counter(process.server.counters()))
             .sum()
+    }
+
+    /// How many reports are on the disks, counting each copy.
+    pub fn reports_on_disks(&self) -> usize {
+        self.machines.values().map(|machine| machine.disk.platter.reports().count()).sum()
     }
 
     pub fn hellos_sent(&self) -> u64 {

@@ -131,3 +131,25 @@ fn a_server_that_stays_away_is_replaced_by_itself() {
     assert!(!world.shard_servers(0).contains(&away));
     world.audit();
 }
+
+#[test]
+fn retention_frees_the_disks_but_one_wrong_clock_cannot_hurry_it() {
+    let mut world = running(Shape { retention: Some(seconds(60)), ..Shape::calm(5, 1, 8) });
+    let control_leader = world.holders(LogId::Control)[0];
+    world.inflict(Fault::WallClock(control_leader, 10 * 365 * 86_400));
+    // A blackout is the one time that wall clocks set the group's.
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_until_whole(seconds(15));
+
+    world.run_for(seconds(30));
+    world.audit();
+    assert!(world.reports_on_disks() >= 5 * 8);
+
+    // The simulated disks let go of four cuts at a time.
+    for _ in 0..4 {
+        world.push_reports(0, 1);
+        world.run_for(seconds(80));
+    }
+    world.audit();
+    assert!(world.reports_on_disks() < 5 * 8);
+}

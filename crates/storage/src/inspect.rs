@@ -4,9 +4,10 @@ use std::{collections::HashMap, path::Path};
 
 use directory::LogId;
 use history::Report;
+use server::Checkpoint;
 use wire::{Position, SessionId};
 
-use crate::{Failure, OpenError, data_dir, jobs::reports_in, log::Log};
+use crate::{Failure, OpenError, data_dir, jobs::reports_in, log::Log, replica::CHECKPOINT, sealed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inspection {
@@ -17,11 +18,17 @@ pub struct Inspection {
     pub history_reports: u64,
 }
 
-/// Changes nothing, and takes no checkpoint's word for anything. Damage is an error, bar a torn log.
+/// Changes nothing. It takes a checkpoint's word only for a shard whose first reports have expired, since
+/// their hash cannot be worked out again. Damage is an error, bar a torn log.
 pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
     let _lock = data_dir::lock_for_reading(path)?;
     let mut inspection = Inspection::default();
     let mut positions = HashMap::<SessionId, Position>::new();
+    for log in data_dir::replica_folders(path)? {
+        let checkpoint = sealed::peek::<Checkpoint>(&data_dir::replica_folder(path, log).join(CHECKPOINT));
+        let past_expiry = checkpoint.filter(|checkpoint| checkpoint.expired_cuts > 0);
+        positions.extend(past_expiry.as_ref().and_then(server::positions_at).into_iter().flatten());
+    }
     let mut follow = |report: Report<&[u8]>| {
         let position = positions.entry(report.session).or_default();
         if report.seq == position.next {

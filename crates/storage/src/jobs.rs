@@ -6,23 +6,20 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
     sync::{Arc, Mutex, mpsc},
 };
 
 use bytes::Bytes;
-use context::GroupTime;
 use directory::LogId;
-use server::{Checkpoint, Done, Job, Report};
-use wire::{SessionId, ShardId};
+use history::History;
+use server::{Checkpoint, Done, Found, Job};
+use wire::ShardId;
 
-use crate::{Failure, Threads, copy, lock, replica::Replica, sealed, shared::Shared};
+use crate::{Failure, Threads, copy, lock, reads, replica::Replica, sealed, shared::Shared};
 
 const READ_THREADS: usize = 2;
 /// Over a second's work. Further reads fail at once, and the server may ask another replica.
 const MOST_READS_WAITING: usize = 1024;
-/// One pass over the segments: a full page of 64-byte reports, and 4 MiB of the longest.
-const READ_BATCH_REPORTS: u64 = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Lane {
@@ -56,9 +53,9 @@ impl Jobs {
 
     pub fn submit(&self, job: Job) {
         match job {
-            Job::Read { id, .. } => {
+            Job::Read { id, .. } | Job::Scan { id, .. } => {
                 if self.reads.try_send(job).is_err() {
-                    self.shared.done(Done::Read { id, reports: None });
+                    self.shared.done(Done::Read { id, found: None });
                 }
             }
             Job::Cut { log, .. } | Job::Fetch { log, .. } => self.queue(Lane::Log(log), job),
@@ -124,9 +121,10 @@ fn carry_out(shared: &Shared, job: Job) -> Result<Option<Done>, Failure> {
         Job::Fetch { log, from } => {
             Some(Done::Fetched { log, checkpoint: copy::fetch(shared, &*replica(log)?, from)? })
         }
-        Job::Read { id, shard, session, seqs, most_bytes } => {
-            Some(Done::Read { id, reports: read(shared, shard, session, seqs, most_bytes) })
+        Job::Read { id, shard, session, seqs, kept, most_bytes } => {
+            Some(read(shared, id, shard, |history| reads::read(history, session, seqs, kept, most_bytes)))
         }
+        Job::Scan { id, shard, scan } => Some(read(shared, id, shard, |history| reads::scan(history, scan))),
         Job::Discard { log } => {
             shared.remove_replica(log).map_or(Ok(()), |replica| replica.delete()).map(|()| None)?
         }
@@ -139,6 +137,7 @@ fn carry_out(shared: &Shared, job: Job) -> Result<Option<Done>, Failure> {
 /// A crash between the two writes leaves a segment that the replayed cut will find already there.
 fn cut(replica: &Replica, entries: &[Bytes], checkpoint: Checkpoint) -> Result<(), Failure> {
     if let (Some(history), Some(cut)) = (&replica.history, checkpoint.cuts.checked_sub(1))
+        && cut >= checkpoint.expired_cuts
         && !history.missing(cut..checkpoint.cuts).is_empty()
     {
         history.write_cut(cut, entries.iter().flat_map(|entry| reports_in(entry)))?;
@@ -157,28 +156,13 @@ pub fn reports_in(entry: &[u8]) -> impl Iterator<Item = history::Report<&[u8]>> 
 
 fn read(
     shared: &Shared,
+    id: u64,
     shard: ShardId,
-    session: SessionId,
-    mut seqs: Range<u64>,
-    most_bytes: usize,
-) -> Option<Vec<Report>> {
-    let replica = shared.replica(LogId::Shard(shard))?;
-    let (_held, history) = (replica.hold()?, replica.history.as_ref()?);
-    let (mut reports, mut bytes) = (Vec::new(), 0);
-    while !seqs.is_empty() {
-        let batch = seqs.start..seqs.end.min(seqs.start.saturating_add(READ_BATCH_REPORTS));
-        seqs.start = batch.end;
-        for report in history.read(session, batch).map_err(|error| shared.put_up_with(error)).ok()? {
-            bytes += report.payload.len();
-            reports.push(Report {
-                seq: report.seq,
-                received: GroupTime(report.received_ms),
-                payload: report.payload,
-            });
-            if bytes >= most_bytes {
-                return Some(reports);
-            }
-        }
-    }
-    Some(reports)
+    find: impl FnOnce(&History) -> Result<Found, history::Error>,
+) -> Done {
+    let found = shared.replica(LogId::Shard(shard)).and_then(|replica| {
+        let (_held, history) = (replica.hold()?, replica.history.as_ref()?);
+        find(history).map_err(|error| shared.put_up_with(error)).ok()
+    });
+    Done::Read { id, found }
 }

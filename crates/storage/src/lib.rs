@@ -19,6 +19,7 @@ mod error;
 mod inspect;
 mod jobs;
 mod log;
+mod reads;
 mod replica;
 mod sealed;
 mod shared;

@@ -16,7 +16,7 @@ use server::Checkpoint;
 
 use crate::{CopyProgress, Failure, data_dir::replica_folder, lock, sealed};
 
-const CHECKPOINT: &str = "checkpoint";
+pub const CHECKPOINT: &str = "checkpoint";
 
 pub struct Replica {
     pub log: LogId,
@@ -45,7 +45,7 @@ impl Replica {
                 None
             }
         };
-        Ok(Self {
+        let replica = Self {
             log,
             history,
             copying: Mutex::default(),
@@ -55,7 +55,9 @@ impl Replica {
             folder,
             retired: AtomicBool::new(false),
             users: RwLock::default(),
-        })
+        };
+        replica.delete_expired()?;
+        Ok(replica)
     }
 
     pub fn checkpoint(&self) -> Option<Checkpoint> {
@@ -69,7 +71,12 @@ impl Replica {
             sealed::save(&self.folder.join(CHECKPOINT), &checkpoint)?;
             *lock(&self.checkpoint) = Some(checkpoint);
         }
-        Ok(())
+        self.delete_expired()
+    }
+
+    /// Goes by the durable checkpoint, so that no restart finds one whose segments are gone.
+    fn delete_expired(&self) -> Result<(), Failure> {
+        Ok(self.history.as_ref().map_or(Ok(()), |history| history.expire(self.cuts().start))?)
     }
 
     /// Rewrites the checkpoint's file if it is damaged or gone.
@@ -84,9 +91,9 @@ impl Replica {
         }
     }
 
-    /// How many cuts the checkpoint stands on.
-    pub fn cuts(&self) -> u64 {
-        lock(&self.checkpoint).as_ref().map_or(0, |checkpoint| checkpoint.cuts)
+    /// The cuts that the checkpoint stands on.
+    pub fn cuts(&self) -> Range<u64> {
+        lock(&self.checkpoint).as_ref().map_or(0..0, Checkpoint::kept_cuts)
     }
 
     /// The runs within `cuts` that no segment here holds.

@@ -70,6 +70,11 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
     Ok(None)
 }
 
+/// Like [`load`], but it changes nothing, and takes a damaged file for none.
+pub fn peek<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    unseal(&fs::read(path).ok()?).ok()
+}
+
 /// Keeps a damaged file for whoever investigates, under a name that nothing here reads.
 pub fn set_aside(path: &Path, why: &str) -> Result<(), Failure> {
     let aside = path.with_added_extension("damaged");

@@ -62,7 +62,9 @@ impl Shared {
     pub fn put_up_with(&self, error: history::Error) {
         match error {
             history::Error::Write(error) => self.fail(error.into()),
-            history::Error::Damaged { .. } | history::Error::Incomplete(_) => self.wake_upkeep(),
+            history::Error::Damaged { .. } | history::Error::Incomplete(_) | history::Error::Missing(_) => {
+                self.wake_upkeep()
+            }
             history::Error::Stopped => {}
             other => tracing::warn!("{other}"),
         }

@@ -42,10 +42,10 @@ impl Status {
             let cuts = replica.cuts();
             ReplicaStatus {
                 log: replica.log,
-                cuts,
+                cuts: cuts.end,
                 segments: segments.len(),
                 history_bytes: segments.iter().map(|(_, bytes)| bytes).sum(),
-                missing_cuts: count(&replica.missing(0..cuts)),
+                missing_cuts: count(&replica.missing(cuts)),
                 copy: *lock(&replica.progress),
             }
         });

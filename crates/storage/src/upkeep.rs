@@ -139,7 +139,12 @@ mod tests {
         let replica = shared.add_replica(Replica::open(folder.path(), LogId::Shard(ShardId(0))).unwrap());
         replica.history.as_ref().unwrap().write_cut(0, []).unwrap();
         replica
-            .save_checkpoint(Checkpoint { at: Checkpointed::default(), cuts: 1, state: "state".into() })
+            .save_checkpoint(Checkpoint {
+                at: Checkpointed::default(),
+                expired_cuts: 0,
+                cuts: 1,
+                state: "state".into(),
+            })
             .unwrap();
         let [checkpoint, _] = ["checkpoint", "0000000000-0000000000.parquet"].map(|name| {
             let path = folder.path().join("shards/0").join(name);

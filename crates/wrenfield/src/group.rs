@@ -72,6 +72,14 @@ impl Group {
         self.servers[0].at(&member.addresses.api)
     }
 
+    /// The same servers, with `member` first if it is one of them.
+    pub fn preferring(&self, member: &Member) -> Self {
+        let mut servers = self.servers.clone();
+        let position = servers.iter().position(|server| server.address() == member.addresses.api);
+        servers.rotate_left(position.unwrap_or(0));
+        Self { servers }
+    }
+
     /// Asks `member` no more, unless it is the only one to ask.
     pub fn avoid(&mut self, member: &Member) {
         if self.servers.len() > 1 {
@@ -87,6 +95,21 @@ impl Group {
                 Ok(answer) => return Ok(answer),
                 Err(Setback::NotNow(_)) if Instant::now() < deadline => thread::sleep(RETRY_AFTER),
                 Err(setback) => return Err(self.explain(setback)),
+            }
+        }
+    }
+
+    /// Like [`Self::ask`], but it outlasts any outage, and says so now and then.
+    pub fn insist<T>(&mut self, mut call: impl FnMut(&Client) -> Result<T, api::Error>) -> anyhow::Result<T> {
+        let mut said_at = Instant::now();
+        loop {
+            match self.try_each(&mut call)? {
+                Ok(answer) => return Ok(answer),
+                Err(setback) if said_at.elapsed() > PATIENCE => {
+                    eprintln!("still trying: {}", self.explain(setback));
+                    said_at = Instant::now();
+                }
+                Err(_) => thread::sleep(RETRY_AFTER),
             }
         }
     }

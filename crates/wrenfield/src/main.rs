@@ -1,10 +1,12 @@
 //! The command line: every part of Wrenfield Ingest in one binary.
 
 mod commands;
+mod draft;
 mod group;
 mod local;
 mod logging;
 mod overview;
+mod readers;
 mod text;
 
 use std::{io, path::PathBuf, process::ExitCode};

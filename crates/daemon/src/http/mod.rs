@@ -2,6 +2,7 @@
 
 mod call;
 mod connections;
+mod reports;
 mod routes;
 #[cfg(test)]
 mod tests;

@@ -1,61 +1,77 @@
-//! The calls that the `api` crate lists, and who may make them.
+//! The calls that the `api` crate's `openapi.yaml` describes, and who may make them.
 
-use api::{Identity, NewServer, Page, Problem, Progress, PublicDirectory, Rekey, ReportsQuery, Vehicle};
+use api::{Identity, NewServer, Problem, Progress, PublicDirectory, Rekey, Retain, Vehicle};
 use axum::{
     Extension, Json, Router,
-    extract::{self, DefaultBodyLimit, FromRequestParts, Path, Query, State},
-    http::{Method, StatusCode, request::Parts},
+    extract::{self, DefaultBodyLimit, FromRequestParts, Path, State},
+    http::{Method, StatusCode, header::CONTENT_TYPE, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
-    routing::{get, post, put},
+    routing::{MethodRouter, get, post, put},
 };
 use directory::ServerId;
 use server::{Answer, Refusal, Request};
 use tracing::info;
 use wire::SessionId;
 
-use super::call::{Call, Caller, Snapshot, Unavailable};
+use super::{
+    call::{Call, Caller, Snapshot, Unavailable},
+    reports,
+};
 
 /// The longest real body describes one server.
 const MAX_BODY_BYTES: usize = 16 << 10;
 
-type Api = State<Caller>;
-type Reply = Result<Response, Failure>;
+pub type Api = State<Caller>;
+pub type Reply = Result<Response, Failure>;
 
 pub fn router(caller: Caller) -> Router {
-    Router::new()
-        .route("/v1/sessions/{session}/reports", get(reports))
-        .route(
-            "/v1/sessions/{session}",
-            get(async |api, Session(session)| ask(api, Request::Summary { session }).await),
-        )
-        .route("/v1/vehicles/{name}", get(async |api, Path(name)| ask(api, Request::Find { name }).await))
-        .route("/v1/status", get(async |api| ask(api, Request::Status).await))
-        .route(
-            "/v1/directory",
-            get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await),
-        )
-        .route("/v1/counters", get(async |api| look(api, |seen| seen.counters).await))
-        .route("/v1/health", get(async |api| look(api, |seen| seen.health).await))
-        .route("/v1/rekey", post(async |api, Json(Rekey { id })| ask(api, Request::Rekey { id }).await))
-        .route(
-            "/v1/rekey/fresh",
-            post(async |api, Json(handshake)| ask(api, Request::FreshRekey { handshake }).await),
-        )
-        .route(
-            "/v1/sessions/{session}/revoke",
-            post(async |api, Session(session)| ask(api, Request::Revoke { session }).await),
-        )
-        .route("/v1/cut", post(async |api| ask(api, Request::Cut).await))
-        .route(
-            "/v1/servers/{id}",
-            put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await),
-        )
-        .route("/v1/servers/{id}/drain", post(async |api, Path(id)| ask(api, Request::Drain { id }).await))
-        .fallback(async || Failure::new(StatusCode::NOT_FOUND, "there is no such call; all start with /v1/"))
+    let routed =
+        routes().into_iter().fold(Router::new(), |router, (path, methods)| router.route(path, methods));
+    routed
+        .fallback(async || {
+            Failure::new(StatusCode::NOT_FOUND, "there is no such call; /v1/openapi.yaml lists them")
+        })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn(authorise))
         .with_state(caller)
+}
+
+/// A test holds this list to `openapi.yaml`.
+pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
+    vec![
+        ("/v1/openapi.yaml", get(async || ([(CONTENT_TYPE, "application/yaml")], api::OPENAPI))),
+        ("/v1/sessions/{session}/reports", get(reports::of_session)),
+        ("/v1/feed", get(reports::feed_cursors)),
+        ("/v1/feed/{cursor}", get(reports::feed_page)),
+        (
+            "/v1/retention",
+            put(async |api, Json(Retain { age_s })| {
+                ask(api, Request::Retain { age_s: age_s.map(u64::from) }).await
+            }),
+        ),
+        (
+            "/v1/sessions/{session}",
+            get(async |api, Session(session)| ask(api, Request::Summary { session }).await),
+        ),
+        ("/v1/vehicles/{name}", get(async |api, Path(name)| ask(api, Request::Find { name }).await)),
+        ("/v1/status", get(async |api| ask(api, Request::Status).await)),
+        ("/v1/directory", get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await)),
+        ("/v1/counters", get(async |api| look(api, |seen| seen.counters).await)),
+        ("/v1/health", get(async |api| look(api, |seen| seen.health).await)),
+        ("/v1/rekey", post(async |api, Json(Rekey { id })| ask(api, Request::Rekey { id }).await)),
+        (
+            "/v1/rekey/fresh",
+            post(async |api, Json(handshake)| ask(api, Request::FreshRekey { handshake }).await),
+        ),
+        (
+            "/v1/sessions/{session}/revoke",
+            post(async |api, Session(session)| ask(api, Request::Revoke { session }).await),
+        ),
+        ("/v1/cut", post(async |api| ask(api, Request::Cut).await)),
+        ("/v1/servers/{id}", put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await)),
+        ("/v1/servers/{id}/drain", post(async |api, Path(id)| ask(api, Request::Drain { id }).await)),
+    ]
 }
 
 /// Goes by the method alone, so that a new route cannot forget to ask.
@@ -76,22 +92,15 @@ async fn authorise(Extension(who): Extension<Identity>, request: extract::Reques
     ))
 }
 
-async fn reports(api: Api, Session(session): Session, Query(query): Query<ReportsQuery>) -> Reply {
-    let invalid = |why| Failure::new(StatusCode::BAD_REQUEST, why);
-    let start = query.start().ok_or_else(|| invalid("give `from` or `last`, but not both"))?;
-    match query.limit.unwrap_or(u32::MAX) {
-        0 => Err(invalid("give a `limit` of 1 or more")),
-        limit => ask(api, Request::Reports { session, start, limit }).await,
-    }
-}
-
 async fn add(api: Api, Path(id): Path<ServerId>, Json(NewServer { member, site }): Json<NewServer>) -> Reply {
     ask(api, Request::Add { id, member, site }).await
 }
 
 async fn ask(State(caller): Api, request: Request) -> Reply {
     Ok(match caller.call(|responder| Call::Ask(request, responder)).await?? {
-        Answer::Reports(page) => Json(Page::from(page)).into_response(),
+        Answer::Reports(_) | Answer::Feed(_) => {
+            unreachable!("the calls that read reports take their own answers")
+        }
         Answer::Summary(summary) => Json(summary).into_response(),
         Answer::Found(session) => Json(session.map(|session| Vehicle { session })).into_response(),
         Answer::Status(status) => Json(status).into_response(),
@@ -104,7 +113,7 @@ async fn look<T: serde::Serialize>(State(caller): Api, pick: fn(Snapshot) -> T) 
 }
 
 /// A session in a path, where it is in hex.
-struct Session(SessionId);
+pub struct Session(pub SessionId);
 
 impl FromRequestParts<Caller> for Session {
     type Rejection = Failure;
@@ -118,10 +127,12 @@ impl FromRequestParts<Caller> for Session {
     }
 }
 
-struct Failure(StatusCode, Problem);
+#[derive(Debug, thiserror::Error)]
+#[error("{}", .1.error)]
+pub struct Failure(StatusCode, Problem);
 
 impl Failure {
-    fn new(status: StatusCode, error: impl ToString) -> Self {
+    pub fn new(status: StatusCode, error: impl ToString) -> Self {
         Self(status, Problem { error: error.to_string(), refusal: None })
     }
 }
@@ -137,6 +148,8 @@ impl From<Refusal> for Failure {
         let status = match refusal {
             Refusal::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
             Refusal::NoSuchShard(_) => StatusCode::NOT_FOUND,
+            Refusal::Expired { .. } => StatusCode::GONE,
+            Refusal::ForeignCursor => StatusCode::BAD_REQUEST,
             _ => StatusCode::CONFLICT,
         };
         Self(status, Problem { error: refusal.to_string(), refusal: Some(refusal) })

@@ -1,6 +1,7 @@
 //! The API on a real socket, called by the real client. Each test takes the loop's place at the inbox.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
     time::Duration,
@@ -56,6 +57,21 @@ impl Served {
         })
     }
 
+    /// Sends a request line as another language's client might, and returns the answer's head and body.
+    fn raw(&self, credentials: &Credentials, line: &str, on_call: impl FnMut(Call)) -> (String, String) {
+        let tls =
+            ClientConnection::new(credentials.dialling().into(), "1.server.wrenfield".try_into().unwrap());
+        let mut stream = StreamOwned::new(tls.unwrap(), TcpStream::connect(self.address).unwrap());
+        let call = || {
+            let mut answer = String::new();
+            write!(stream, "{line} HTTP/1.0\r\nAccept: application/x-ndjson\r\n\r\n").unwrap();
+            stream.read_to_string(&mut answer).unwrap();
+            answer
+        };
+        let answer = self.during(call, on_call);
+        answer.split_once("\r\n\r\n").map(|(head, body)| (head.into(), body.into())).unwrap()
+    }
+
     /// How many of the client's reads, and how many of its commands, get as far as the loop.
     fn reached_by(&self, credentials: &Credentials, group: &TestGroup) -> (usize, usize) {
         let client = Client::new(credentials, self.address);
@@ -65,6 +81,8 @@ impl Served {
             [
                 client.reports(SESSION, Start::Last(1)).err(),
                 client.summary(SESSION).err(),
+                client.find("van").err(),
+                client.feed_end(SESSION.shard()).err(),
                 client.status().err(),
                 client.directory().err(),
                 client.counters().err(),
@@ -77,6 +95,7 @@ impl Served {
                 client.rekey_fresh(&authority.fresh_handshake_key(1)),
                 client.revoke(SESSION),
                 client.cut(),
+                client.retain(None),
                 client.add(ServerId(6), member, None),
                 client.drain(ServerId(1)),
                 client.remove(ServerId(1)),
@@ -98,8 +117,8 @@ fn a_reader_may_read_an_admin_may_do_all_and_nobody_else_anything() {
     let (group, other) = (TestGroup::found(), TestGroup::found());
     let served = Served::by(&group.server(1));
 
-    assert_eq!(served.reached_by(&group.admin(), &group), (6, 7));
-    assert_eq!(served.reached_by(&group.reader(), &group), (6, 0));
+    assert_eq!(served.reached_by(&group.admin(), &group), (8, 8));
+    assert_eq!(served.reached_by(&group.reader(), &group), (8, 0));
     assert_eq!(served.reached_by(&group.server(2), &group), (0, 0));
     assert_eq!(served.reached_by(&group.posing_with(&other.paths.admin()), &group), (0, 0));
 
@@ -157,8 +176,11 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
             Start::Last(last) => end - last,
         };
         let report = |seq| Report { seq, received: GroupTime(seq), payload: vec![seq as u8].into() };
-        responder
-            .answer(Ok(Answer::Reports(Page { reports: (first..first + 2).map(report).collect(), end })));
+        responder.answer(Ok(Answer::Reports(Page {
+            reports: (first..first + 2).map(report).collect(),
+            end,
+            kept_from: None,
+        })));
     };
     let reports = served.during(|| client.reports(SESSION, Start::Last(6)), two_a_page).unwrap();
 
@@ -182,4 +204,54 @@ fn a_refusal_reaches_the_caller_as_it_was_given() {
         assert_eq!(error.is_transient(), transient);
         assert!(matches!(error, Error::Refused(given) if given == refusal));
     }
+}
+
+#[test]
+fn the_description_that_is_served_lists_exactly_the_calls_that_are() {
+    let group = TestGroup::found();
+    let served = Served::by(&group.server(1));
+    let call = |line: String| served.raw(&group.admin(), &line, |_| panic!("it reached the loop"));
+
+    let description = yaml_rust2::YamlLoader::load_from_str(&call("GET /v1/openapi.yaml".into()).1).unwrap();
+    let described = description[0]["paths"].as_hash().unwrap().iter().map(|(path, item)| {
+        let keys = item.as_hash().unwrap().keys().map(|key| key.as_str().unwrap().to_uppercase());
+        (path.as_str().unwrap(), keys.filter(|key| key != "PARAMETERS").collect::<BTreeSet<_>>())
+    });
+    let routed = routes::routes().into_iter().map(|(path, _)| {
+        let (head, _) = call(format!("OPTIONS {}", path.replace(['{', '}'], "")));
+        let allowed = head.lines().find_map(|line| line.strip_prefix("allow: ")).unwrap();
+        (path, allowed.split(',').filter(|method| *method != "HEAD").map(String::from).collect())
+    });
+
+    assert_eq!(BTreeMap::from_iter(described), BTreeMap::from_iter(routed));
+}
+
+#[test]
+fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
+    let group = TestGroup::found();
+    let served = Served::by(&group.server(1));
+    let three_a_page = |call| {
+        let Call::Ask(Request::Reports { start, limit, .. }, responder) = call else { panic!() };
+        let asked = match start {
+            Start::From(first) => first,
+            Start::Last(last) => 10 - last,
+        };
+        let (first, kept_from) = (asked.max(2), (asked < 2).then_some(2));
+        let report = |seq| Report { seq, received: GroupTime(0), payload: "x".into() };
+        let reports = (first..10).take(limit.clamp(1, 3) as usize).map(report).collect();
+        responder.answer(Ok(Answer::Reports(Page { reports, end: 10, kept_from })));
+    };
+    let stream = |query| {
+        served.raw(&group.reader(), &format!("GET /v1/sessions/{SESSION}/reports?{query}"), three_a_page).1
+    };
+    let lines = |seqs: std::ops::Range<u64>| {
+        String::from_iter(
+            seqs.map(|seq| format!("{{\"seq\":{seq},\"received_ms\":0,\"payload\":\"eA==\"}}\n")),
+        )
+    };
+
+    assert_eq!(stream(""), "{\"kept_from\":2}\n".to_owned() + &lines(2..10));
+    assert_eq!(stream("from=3&until=8"), lines(3..8));
+    assert_eq!(stream("last=7&limit=5"), lines(3..8));
+    assert_eq!(stream("from=5&until=5"), "");
 }

@@ -28,8 +28,7 @@ use parquet::{
 };
 use wire::SessionId;
 
-use super::index::Key;
-use crate::Report;
+use crate::{Key, Report};
 
 pub const COLUMNS: usize = 4;
 pub const PAYLOAD_COLUMN: usize = 3;

@@ -1,11 +1,11 @@
 //! The header and the two levels of index. The indexes are `postcard` lists of the entries below.
 
 use serde::{Deserialize, Serialize};
-use wire::{SessionId, ShardId};
+use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::COLUMNS;
-use crate::CutRange;
+use crate::{CutRange, Key};
 
 pub const VERSION: u32 = 1;
 pub const MAGIC: &[u8; 4] = b"PAR1";
@@ -13,8 +13,6 @@ pub const MAGIC: &[u8; 4] = b"PAR1";
 /// The magic, then the version, the fields padded with zeros, and a checksum of all those. Every
 /// version keeps this frame, so that a newer format can be told from a flipped bit.
 pub const HEADER_BYTES: usize = 160;
-
-pub type Key = (SessionId, u64);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Header {

@@ -17,9 +17,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     columns::{COLUMNS, Page},
-    index::{BadHeader, Extent, HEADER_BYTES, Header, Key, PageEntry, RowGroupEntry},
+    index::{BadHeader, Extent, HEADER_BYTES, Header, PageEntry, RowGroupEntry},
 };
-use crate::{CutRange, Error, Pace, Report};
+use crate::{CutRange, Error, Key, Pace, Report};
 
 /// An open segment. It stays readable even if a merge deletes the file.
 pub struct Segment {
@@ -88,9 +88,15 @@ impl Segment {
         Ok(found)
     }
 
-    pub(crate) fn into_pages(self) -> Result<Pages, Error> {
-        let row_groups = self.read_index(self.header.root)?.into_iter();
-        Ok(Pages { segment: self, row_groups, pages: Vec::new().into_iter() })
+    /// Starts at the page where `from` is, or would be.
+    pub(crate) fn into_pages(self, from: Key) -> Result<Pages, Error> {
+        let mut row_groups: Vec<RowGroupEntry> = self.read_index(self.header.root)?;
+        row_groups.drain(..position(&row_groups, from, |row_group| row_group.first));
+        let mut row_groups = row_groups.into_iter();
+        let mut pages: Vec<PageEntry> =
+            row_groups.next().map_or(Ok(Vec::new()), |first| self.read_index(first.index))?;
+        pages.drain(..position(&pages, from, |page| page.first));
+        Ok(Pages { segment: self, row_groups, pages: pages.into_iter() })
     }
 
     /// Hands the file's bytes from `offset` on to `sink`, a checked piece at a time.
@@ -172,9 +178,13 @@ impl Pages {
 
 /// The entries that may hold any of `keys`, given that each runs up to the next one's first key.
 fn overlapping<'a, T>(entries: &'a [T], keys: &Range<Key>, first: impl Fn(&T) -> Key) -> &'a [T] {
-    let start = entries.partition_point(|entry| first(entry) <= keys.start).saturating_sub(1);
+    let start = position(entries, keys.start, &first);
     let end = entries.partition_point(|entry| first(entry) < keys.end);
     entries.get(start..end).unwrap_or_default()
+}
+
+fn position<T>(entries: &[T], key: Key, first: impl Fn(&T) -> Key) -> usize {
+    entries.partition_point(|entry| first(entry) <= key).saturating_sub(1)
 }
 
 fn damaged(cuts: CutRange, why: impl fmt::Display) -> Error {

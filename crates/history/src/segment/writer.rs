@@ -13,9 +13,9 @@ use wire::{SessionId, ShardId};
 
 use super::{
     columns::{self, PAGE_ROWS, PAYLOAD_COLUMN, PROPERTIES, SCHEMA},
-    index::{Extent, HEADER_BYTES, Header, Key, MAGIC, PageEntry, RowGroupEntry},
+    index::{Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry},
 };
-use crate::{CutRange, NewFile, Report, WriteError};
+use crate::{CutRange, Key, NewFile, Report, WriteError};
 
 /// Half a megabyte of typical reports, which stays in the processor's cache while it is encoded.
 const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;

@@ -3,12 +3,13 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use context::GroupTime;
 use directory::{Directory, LogId, ServerId};
 use replication::{Checkpointed, LogWrite, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use crate::Report;
+use crate::{Batch, Report, ReportKey};
 
 /// What a starting server found on its disk. Any part may be old or missing.
 #[derive(Default)]
@@ -23,14 +24,22 @@ pub struct SavedReplica {
     pub log: SavedLog,
 }
 
-/// Stands in for a log up to some index, together with the segments of cuts `0..cuts`.
+/// Stands in for a log up to some index, together with the segments of `expired_cuts..cuts`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub at: Checkpointed,
+    /// Segments that hold no later cuts than these may be deleted, once this checkpoint is durable.
+    pub expired_cuts: u64,
     /// Always 0 for the control group, which has no history.
     pub cuts: u64,
     /// The state machine, encoded: about 40 bytes a session.
     pub state: Bytes,
+}
+
+impl Checkpoint {
+    pub fn kept_cuts(&self) -> Range<u64> {
+        self.expired_cuts..self.cuts
+    }
 }
 
 /// One turn's changes to the write-ahead log. Batches are written in order.
@@ -57,9 +66,26 @@ pub enum Job {
     /// Deletes a log's checkpoint and segments.
     Discard { log: LogId },
     /// Reads reports from segments, starting at `seqs.start`. Having read `most_bytes` it may stop.
-    Read { id: u64, shard: ShardId, session: SessionId, seqs: Range<u64>, most_bytes: usize },
+    Read { id: u64, shard: ShardId, session: SessionId, seqs: Range<u64>, kept: Kept, most_bytes: usize },
+    /// Reads every session's reports from segments, for the feed.
+    Scan { id: u64, shard: ShardId, scan: Scan },
     /// Replaces the saved directory. If several wait, only the last matters.
     SaveDirectory(Arc<Directory>),
+}
+
+/// The segments whose reports have not expired, and the time that says the same within a merged one.
+pub struct Kept {
+    pub cuts: Range<u64>,
+    pub since: GroupTime,
+}
+
+/// The reports `received` in a span of time, which all lie in `cuts`, in order of key from `after` on.
+pub struct Scan {
+    pub cuts: Range<u64>,
+    pub received: Range<GroupTime>,
+    pub after: Option<ReportKey>,
+    /// Having found this much, or having looked at very many reports, it stops.
+    pub most_bytes: usize,
 }
 
 pub enum Done {
@@ -70,6 +96,15 @@ pub enum Done {
     /// The checkpoint and its segments are durable here. `None` if no peer could be copied from this
     /// time; the server asks again if it still needs one, and what was copied is kept for then.
     Fetched { log: LogId, checkpoint: Option<Checkpoint> },
-    /// Consecutive reports from the first asked for. `None` if a segment is damaged or missing.
-    Read { id: u64, reports: Option<Vec<Report>> },
+    /// Answers `Read` and `Scan`. `None` if a segment is damaged or missing.
+    Read { id: u64, found: Option<Found> },
+}
+
+pub enum Found {
+    /// Consecutive, from the first asked for.
+    Reports(Vec<Report>),
+    /// The first asked for has expired. `first_kept` is `None` if all in the segments have.
+    Expired { first_kept: Option<u64> },
+    /// `stopped_after` is the last key looked at, or `None` if the scan reached the end.
+    Scanned { reports: Batch, stopped_after: Option<ReportKey> },
 }

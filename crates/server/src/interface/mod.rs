@@ -2,12 +2,15 @@
 
 mod counters;
 mod disk;
+mod feed;
 mod outbox;
 mod request;
 mod status;
 
 pub use counters::{Counters, Dropped};
-pub use disk::{Checkpoint, Done, Job, LogBatch, LogChange, Saved, SavedReplica};
+pub use disk::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Saved, SavedReplica, Scan};
+pub(crate) use feed::PartlyRead;
+pub use feed::{BadCursor, Batch, Cursor, FeedPage, ReportKey};
 pub use outbox::{Outbox, Replies, ReturnPath};
 pub use request::{Answer, Page, Refusal, Report, Request, RequestId, Start, Summary};
 pub use status::{GroupStatus, Health, LogStatus, ServerStatus};

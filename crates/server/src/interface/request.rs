@@ -4,9 +4,9 @@ use bytes::Bytes;
 use context::GroupTime;
 use directory::{LayoutError, LogId, Member, ServerId, Site};
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, SessionId};
+use wire::{Epoch, SessionId, ShardId};
 
-use crate::GroupStatus;
+use crate::{Cursor, FeedPage, GroupStatus};
 
 /// Chosen by the caller, to match an answer to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,6 +29,11 @@ pub enum Request {
     Find {
         name: String,
     },
+    /// One page of a shard's feed, of about `most_bytes`, which counts as 256 KiB if it is more.
+    Feed {
+        cursor: Cursor,
+        most_bytes: u32,
+    },
     Status,
     /// Moves every shard to a new key, once for each `id`.
     Rekey {
@@ -43,6 +48,10 @@ pub enum Request {
     },
     /// Moves all reports saved so far from the log into segments.
     Cut,
+    /// Lets reports go once they are this old, or with `None` keeps them for ever.
+    Retain {
+        age_s: Option<u64>,
+    },
     /// `site` describes the member's site if it is a new one.
     Add {
         id: ServerId,
@@ -74,6 +83,7 @@ pub enum Answer {
     Summary(Option<Summary>),
     /// Likewise. Enrolment is offline, so the group knows a vehicle only from then on.
     Found(Option<SessionId>),
+    Feed(FeedPage),
     Status(Box<GroupStatus>),
     /// The logs that have yet to carry out a command. Empty means done.
     WaitingFor(Vec<LogId>),
@@ -85,6 +95,8 @@ pub struct Page {
     pub reports: Vec<Report>,
     /// How many reports the session had saved. There is another page if this one stops short of it.
     pub end: u64,
+    /// Where the session's history now starts, if the reports first asked for have expired.
+    pub kept_from: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +123,14 @@ pub enum Refusal {
     Unavailable(LogId),
     #[error("session {0} names a shard that this group does not have; was it enrolled in another group?")]
     NoSuchShard(SessionId),
+    #[error(
+        "reports after this cursor have expired unread: the history of shard {shard} now starts at {} ms since 1970; \
+         start again from then, or with no cursor",
+        history_starts.0
+    )]
+    Expired { shard: ShardId, history_starts: GroupTime },
+    #[error("this group never gave out that cursor; use one from its own feed, exactly as it was given")]
+    ForeignCursor,
     #[error("this period has had too many forced rekeys; wait for the next scheduled one")]
     TooManyRekeys,
     #[error("the handshake key is not signed by this group's root for series {expected}; make a new one")]

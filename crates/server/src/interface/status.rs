@@ -41,6 +41,8 @@ pub struct ServerStatus {
     pub health: Health,
     /// The logs that it is copying from peers.
     pub fetching: Vec<LogId>,
+    /// Retention waits until most of these agree that a report is old.
+    pub wall_clock: GroupTime,
 }
 
 /// A log as its leader sees it or, while it has none, as one of its replicas does.

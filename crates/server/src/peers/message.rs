@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Answer, LogStatus, Refusal, ServerStatus, Start,
+    Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
     shard::{Offer, Verdict},
 };
 
@@ -103,6 +103,10 @@ pub(crate) enum Call {
     Find {
         within_shard: u64,
     },
+    Feed {
+        cursor: Cursor,
+        most_bytes: u32,
+    },
     Rekey {
         id: u64,
     },
@@ -130,6 +134,7 @@ pub(crate) enum Change {
     Drain(ServerId),
     Remove(ServerId),
     FreshRekey(HandshakeSeed),
+    Retain { age_s: Option<u64> },
 }
 
 #[derive(Serialize, Deserialize)]

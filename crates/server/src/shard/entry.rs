@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Epoch, Generation, SessionId};
 
 use super::{Command, KeyName};
-use crate::encoding;
+use crate::{ReportKey, encoding};
 
 const VERSION: u8 = 1;
 const HEADER_BYTES: usize = 9;
@@ -75,23 +75,31 @@ fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 }
 
 /// The entry that a leader is filling.
-#[derive(Default)]
-pub(crate) struct Draft(Vec<u8>);
+pub(crate) struct Draft {
+    bytes: Vec<u8>,
+    not_before: GroupTime,
+}
 
 impl Draft {
+    /// An earlier leader may have told the feed that the log's `last` millisecond is complete, and our
+    /// clock may be a little behind that leader's.
+    pub fn after(last: GroupTime) -> Self {
+        Self { bytes: Vec::new(), not_before: GroupTime(last.0 + 1) }
+    }
+
     pub fn bytes(&self) -> usize {
-        self.0.len()
+        self.bytes.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.bytes.is_empty()
     }
 
     pub fn push(&mut self, record: &Record<'_>, time: GroupTime) {
-        let out = &mut self.0;
+        let out = &mut self.bytes;
         if out.is_empty() {
             out.put_u8(VERSION);
-            out.put_u64_le(time.0);
+            out.put_u64_le(time.max(self.not_before).0);
         }
         match record {
             Record::Reports { session, first_seq, via, reports } => {
@@ -121,12 +129,20 @@ impl Draft {
 
     /// A copy with no spare capacity, since entries stay in memory until the next cut.
     pub fn to_entry(&self) -> Bytes {
-        Bytes::copy_from_slice(&self.0)
+        Bytes::copy_from_slice(&self.bytes)
     }
 
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.bytes.clear();
     }
+}
+
+/// `entry` itself or, in the rare case that it is dated before `earliest`, a copy dated then.
+pub(crate) fn dated_from(earliest: GroupTime, entry: &Bytes) -> Bytes {
+    if Records::of(entry).is_none_or(|records| records.time >= earliest) {
+        return entry.clone();
+    }
+    [&[VERSION][..], &earliest.0.to_le_bytes(), &entry[HEADER_BYTES..]].concat().into()
 }
 
 /// Reads an entry's records in order. It stops early at anything that it cannot read.
@@ -190,6 +206,12 @@ pub struct LoggedReport<'a> {
     pub seq: u64,
     pub received: GroupTime,
     pub payload: &'a [u8],
+}
+
+impl LoggedReport<'_> {
+    pub fn key(&self) -> ReportKey {
+        (self.session, self.seq)
+    }
 }
 
 /// The reports in one of a shard's log entries, in the order that they were accepted.

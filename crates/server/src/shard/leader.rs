@@ -81,7 +81,7 @@ impl Leader {
             sessions: BySession::default(),
             grace: Grace::default(),
             reorder: Reorder::default(),
-            draft: Draft::default(),
+            draft: Draft::after(state.time),
             drafted: Withheld::default(),
             proposed: VecDeque::new(),
             withheld_count: 0,
@@ -281,6 +281,11 @@ impl Leader {
 
     pub fn has_draft(&self) -> bool {
         !self.draft.is_empty() || !self.drafted.tells.is_empty()
+    }
+
+    /// Whether all that it has accepted has been applied.
+    pub fn is_at_rest(&self) -> bool {
+        self.draft.is_empty() && self.proposed.is_empty()
     }
 
     pub fn has_full_draft(&self) -> bool {

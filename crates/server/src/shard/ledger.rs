@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use context::GroupTime;
 use directory::{REPLICAS, ServerId};
 use serde::{Deserialize, Serialize};
 use wire::Epoch;
@@ -29,6 +30,8 @@ pub(crate) struct Ledger {
     /// The placement that the shard is moving to. Because it is in the log, a new leader with an
     /// older directory cannot move it back onto a server that has since deleted its replica.
     pub aim: Option<Aim>,
+    /// Each cut lets go of the cuts whose reports were all received before this.
+    pub expire_before: GroupTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +52,10 @@ pub(crate) enum Command {
     Aim(Aim),
     /// Ends the present cut with this entry.
     Cut,
+    /// Likewise, having raised [`Ledger::expire_before`].
+    Expire {
+        before: GroupTime,
+    },
 }
 
 impl Ledger {
@@ -67,6 +74,7 @@ impl Ledger {
             Command::GrantNonces => self.grants += 1,
             Command::Aim(aim) => self.aim = Some(aim),
             Command::Cut => {}
+            Command::Expire { before } => self.expire_before = before,
         }
     }
 }

@@ -2,29 +2,34 @@
 
 mod entry;
 mod epochs;
+mod feed;
 mod leader;
 mod ledger;
 mod reads;
 mod recent;
 mod reorder;
 mod state;
+mod timeline;
 mod verdict;
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use context::GroupTime;
 use directory::LogId;
 pub(crate) use entry::Run;
 pub use entry::{LoggedReport, reports_in};
 use epochs::Epochs;
 pub(crate) use epochs::Offer;
+use feed::Feed;
 use leader::{Bench, Leader};
 use ledger::{Aim, Command, Ledger};
 pub(crate) use reads::Reads;
-use reads::{Read, Wanted};
+use reads::{Query, Read, Wanted};
 use recent::Recent;
 use replication::Replica;
 pub(crate) use state::State;
+pub use state::positions_at;
 pub(crate) use verdict::{Forwarded, KeyName, Packet, Verdict};
 use wire::{SessionId, ShardId};
 
@@ -70,10 +75,16 @@ impl Shard {
         let asked_to_cut = self.state.apply(entry, &mut self.recent);
         local.reports_applied += self.state.reports - reports_before;
         local.clock.recall(self.state.time);
-        if asked_to_cut && self.recent.has_uncut_reports() || self.recent.is_due_for_a_cut(self.state.time) {
+        let expire_before = self.state.ledger.expire_before;
+        if asked_to_cut
+            && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
+            || self.recent.is_due_for_a_cut(self.state.time)
+        {
             let entries = self.recent.cut();
+            self.state.timeline.cut(expire_before);
+            let (expired_cuts, cuts) = (self.state.timeline.expired_cuts, self.recent.cuts);
             let checkpoint =
-                Checkpoint { at: replica.checkpoint(), cuts: self.recent.cuts, state: self.state.encode() };
+                Checkpoint { at: replica.checkpoint(), expired_cuts, cuts, state: self.state.encode() };
             out.jobs.push(Job::Cut { log: self.log(), entries, checkpoint });
         }
     }
@@ -132,9 +143,12 @@ impl Shard {
             }
         };
         let wanted = match call {
-            Call::Reports { session, start, limit } => Wanted::Reports { session, start, limit },
+            Call::Reports { session, start, limit } => {
+                Wanted::Reports(Query { session, start, limit, kept_from: None })
+            }
             Call::Summary { session } => Wanted::Summary(session),
             Call::Find { within_shard } => Wanted::Presence(SessionId::new(shard, within_shard)),
+            Call::Feed { cursor, most_bytes } => Wanted::Feed { cursor, most_bytes },
             Call::Ping => {
                 local.reply(log, asker, id, Reply::Done);
                 return Ok(());
@@ -146,7 +160,7 @@ impl Shard {
                 return Ok(());
             }
         };
-        self.reads.push(Read { asker, call: id, wanted });
+        self.reads.admit(Read { asker, call: id, wanted }, self.state.timeline.end);
         Ok(())
     }
 
@@ -154,6 +168,12 @@ impl Shard {
         let log = self.log();
         let Some((leader, bench)) = self.preside(replica, local) else { return };
         leader.judge_overdue(&bench, local);
+        if let Some(before) = local.directory().retention.map(|retention| retention.expire_before)
+            && before > leader.ledger.expire_before
+            && bench.state.timeline.holds_reports()
+        {
+            leader.command(Command::Expire { before }, bench.time);
+        }
         let Some(placement) = local.layout().placement(log) else { return };
         let (revision, target) = (placement.revision, placement.target);
         if revision > leader.ledger.aim.map_or(0, |aim| aim.revision) {
@@ -199,7 +219,17 @@ impl Shard {
         let log = self.log();
         if let Some(leader) = &mut self.leader {
             leader.release(replica.applied(), log, local);
-            self.reads.serve(replica.applied(), &self.state, &self.recent, local, out);
+            let State { time, timeline, .. } = &self.state;
+            // More may yet be dated in the last entry's millisecond, unless our clock has left it
+            // with nothing on its way. A later leader starts after it.
+            let is_over = leader.is_at_rest() && local.stamp().is_some_and(|stamp| stamp.time() > *time);
+            let feed = Feed {
+                timeline,
+                recent: &self.recent,
+                closed_before: GroupTime(time.0 + u64::from(is_over)),
+                end: None,
+            };
+            self.reads.serve(replica.applied(), &self.state, &feed, local, out);
         }
     }
 

@@ -1,15 +1,22 @@
 //! Linearizable queries. A read is served only after a quorum has confirmed, since the read arrived,
 //! that this replica still leads; so it sees every report acknowledged before it began.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
+use context::GroupTime;
 use directory::LogId;
 use replication::{Index, Replica};
 use wire::{SessionId, ShardId};
 
-use super::{recent::Recent, state::State};
+use super::{
+    feed::{Feed, Next, Window},
+    state::State,
+};
 use crate::{
-    Answer, Job, Outbox, Page, Report, Start,
+    Answer, Cursor, Found, Job, Kept, Outbox, Page, Refusal, Start,
     local::Local,
     peers::{Asker, Reply},
 };
@@ -20,7 +27,13 @@ const PAGE_REPORTS: u32 = 4096;
 /// When this many are waiting, or on the disk, more are dropped, and their callers ask again.
 const MOST_WAITING: usize = 4096;
 const MOST_ON_DISK: usize = 256;
+/// A feed's reader that is further behind needs no confirmation, and so need not wait for the beat.
+/// What has committed is right whoever leads.
+const FAR_BEHIND: Duration = Duration::from_millis(100);
+/// Their pages are copied on the loop, between reports.
+const MOST_CATCHING_UP_A_TURN: usize = 4;
 
+#[derive(Clone, Copy)]
 pub(crate) struct Read {
     pub asker: Asker,
     pub call: u64,
@@ -29,36 +42,70 @@ pub(crate) struct Read {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Wanted {
-    Reports { session: SessionId, start: Start, limit: u32 },
+    Reports(Query),
     Summary(SessionId),
     Presence(SessionId),
+    Feed { cursor: Cursor, most_bytes: u32 },
 }
 
-/// A read whose first reports are being fetched from segments.
-struct OnDisk {
-    read: Read,
-    wanted_from_disk: u64,
-    /// What follows them.
-    rest: Page,
+#[derive(Clone, Copy)]
+pub(crate) struct Query {
+    pub session: SessionId,
+    pub start: Start,
+    pub limit: u32,
+    /// Set once the disk has said that the reports first asked for have expired.
+    pub kept_from: Option<u64>,
+}
+
+/// What to do with the disk's answer.
+enum OnDisk {
+    /// `rest` follows the `count` reports asked of the disk.
+    Reports {
+        query: Query,
+        count: u64,
+        rest: Page,
+        first_in_memory: u64,
+    },
+    Feed(Window),
 }
 
 pub(crate) struct Reads {
     shard: ShardId,
     /// Each with the token of the confirmation that it needs.
     waiting: VecDeque<(u64, Read)>,
+    catching_up: VecDeque<Read>,
     /// The last token that the replica was asked to confirm.
     token: u64,
     /// The last token confirmed, and how much of the log its reads must see.
     confirmed: (u64, Index),
-    on_disk: BTreeMap<u64, OnDisk>,
+    on_disk: BTreeMap<u64, (Read, OnDisk)>,
 }
 
 impl Reads {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, waiting: VecDeque::new(), token: 0, confirmed: (0, 0), on_disk: BTreeMap::new() }
+        Self {
+            shard,
+            waiting: VecDeque::new(),
+            catching_up: VecDeque::new(),
+            token: 0,
+            confirmed: (0, 0),
+            on_disk: BTreeMap::new(),
+        }
     }
 
-    pub fn push(&mut self, read: Read) {
+    /// `reports_end` is just after the shard's last report.
+    pub fn admit(&mut self, read: Read, reports_end: GroupTime) {
+        match read.wanted {
+            Wanted::Feed { cursor, .. } if cursor.from + FAR_BEHIND < reports_end => {
+                if self.catching_up.len() < MOST_ON_DISK {
+                    self.catching_up.push_back(read);
+                }
+            }
+            _ => self.push(read),
+        }
+    }
+
+    fn push(&mut self, read: Read) {
         if self.waiting.len() < MOST_WAITING {
             self.waiting.push_back((self.token + 1, read));
         }
@@ -82,54 +129,85 @@ impl Reads {
 
     pub fn abandon(&mut self) {
         self.waiting.clear();
+        self.catching_up.clear();
     }
 
-    pub fn serve(
-        &mut self,
-        applied: Index,
-        state: &State,
-        recent: &Recent,
-        local: &mut Local,
-        out: &mut Outbox,
-    ) {
+    pub fn serve(&mut self, applied: Index, state: &State, feed: &Feed, local: &mut Local, out: &mut Outbox) {
         let (confirmed, index) = self.confirmed;
         while let Some((_, read)) =
             self.waiting.pop_front_if(|(token, _)| *token <= confirmed && index <= applied)
         {
-            let (session_id, start, limit) = match read.wanted {
-                Wanted::Reports { session, start, limit } => (session, start, limit),
-                Wanted::Summary(id) => {
-                    let summary = state.sessions.get(&id).map(|session| session.summary());
-                    self.answer(&read, Answer::Summary(summary), local);
-                    continue;
+            self.serve_one(read, state, &Feed { end: Some(state.timeline.end), ..*feed }, local, out);
+        }
+        for _ in 0..MOST_CATCHING_UP_A_TURN {
+            let Some(read) = self.catching_up.pop_front() else { break };
+            self.serve_one(read, state, feed, local, out);
+        }
+    }
+
+    fn serve_one(&mut self, read: Read, state: &State, feed: &Feed, local: &mut Local, out: &mut Outbox) {
+        match read.wanted {
+            Wanted::Reports(query) => self.serve_reports(read, query, state, feed, local, out),
+            Wanted::Summary(id) => {
+                let summary = state.sessions.get(&id).map(|session| session.summary());
+                self.answer(read, Ok(Answer::Summary(summary)), local);
+            }
+            Wanted::Presence(id) if state.sessions.contains_key(&id) => {
+                self.answer(read, Ok(Answer::Found(Some(id))), local)
+            }
+            Wanted::Presence(_) => local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done),
+            Wanted::Feed { cursor, most_bytes } => {
+                match feed.after(cursor, (most_bytes as usize).clamp(1, PAGE_BYTES)) {
+                    Ok(Next::Page(page)) => self.answer(read, Ok(Answer::Feed(page)), local),
+                    Ok(Next::OnDisk(window, scan)) => {
+                        let id = self.await_disk(read, OnDisk::Feed(window), local);
+                        out.jobs.extend(id.map(|id| Job::Scan { id, shard: self.shard, scan }));
+                    }
+                    Ok(Next::Later) => {}
+                    Err(refusal) => self.answer(read, Err(refusal), local),
                 }
-                Wanted::Presence(id) if state.sessions.contains_key(&id) => {
-                    self.answer(&read, Answer::Found(Some(id)), local);
-                    continue;
-                }
-                Wanted::Presence(_) => {
-                    local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done);
-                    continue;
-                }
-            };
-            let session = state.sessions.get(&session_id).copied().unwrap_or_default();
-            let end = session.position.next;
-            let from = match start {
-                Start::From(seq) => seq.min(end),
-                Start::Last(count) => end.saturating_sub(count),
-            };
-            let to = end.min(from + u64::from(limit.clamp(1, PAGE_REPORTS)));
-            let rest = Page { reports: recent.read(session.last, from..to), end };
-            let seqs = from..rest.reports.first().map_or(to, |first| first.seq);
-            if seqs.is_empty() {
-                self.answer_page(&read, rest, local);
-            } else if self.on_disk.len() < MOST_ON_DISK {
-                let id = u64::from(self.shard.0) << 48 | rand::Rng::random::<u64>(&mut local.rng) >> 16;
-                let (shard, session) = (self.shard, session_id);
-                self.on_disk.insert(id, OnDisk { read, wanted_from_disk: seqs.end - seqs.start, rest });
-                out.jobs.push(Job::Read { id, shard, session, seqs, most_bytes: PAGE_BYTES });
             }
         }
+    }
+
+    fn serve_reports(
+        &mut self,
+        read: Read,
+        query: Query,
+        state: &State,
+        &Feed { timeline, recent, .. }: &Feed,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let session = state.sessions.get(&query.session).copied().unwrap_or_default();
+        let end = session.position.next;
+        let from = match query.start {
+            Start::From(seq) => seq.min(end),
+            Start::Last(count) => end.saturating_sub(count),
+        };
+        let to = end.min(from + u64::from(query.limit.clamp(1, PAGE_REPORTS)));
+        let (reports, first_in_memory) = recent.read(session.last, from..to);
+        let (rest, first_in_memory) =
+            (Page { reports, end, kept_from: query.kept_from }, first_in_memory.unwrap_or(end));
+        let seqs = from..first_in_memory.min(to);
+        if seqs.is_empty() {
+            return self.answer_page(read, rest, local);
+        }
+        let on_disk = OnDisk::Reports { query, count: seqs.end - seqs.start, rest, first_in_memory };
+        if let Some(id) = self.await_disk(read, on_disk, local) {
+            let (shard, session) = (self.shard, query.session);
+            let kept = Kept { cuts: timeline.expired_cuts..recent.cuts_written(), since: timeline.starts };
+            out.jobs.push(Job::Read { id, shard, session, seqs, kept, most_bytes: PAGE_BYTES });
+        }
+    }
+
+    /// The id for a job, if there is room for one.
+    fn await_disk(&mut self, read: Read, on_disk: OnDisk, local: &mut Local) -> Option<u64> {
+        (self.on_disk.len() < MOST_ON_DISK).then(|| {
+            let id = u64::from(self.shard.0) << 48 | rand::Rng::random::<u64>(&mut local.rng) >> 16;
+            self.on_disk.insert(id, (read, on_disk));
+            id
+        })
     }
 
     /// The shard that asked for the disk read `id`.
@@ -138,25 +216,37 @@ impl Reads {
     }
 
     /// If a segment is damaged the caller gets no answer, and asks again while it is repaired.
-    pub fn read_from_disk(&mut self, id: u64, reports: Option<Vec<Report>>, local: &mut Local) {
-        let Some(OnDisk { read, wanted_from_disk, rest }) = self.on_disk.remove(&id) else { return };
-        let Some(mut reports) = reports.filter(|reports| !reports.is_empty()) else { return };
-        if reports.len() as u64 == wanted_from_disk {
-            reports.extend(rest.reports);
+    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
+        let (Some((read, on_disk)), Some(found)) = (self.on_disk.remove(&id), found) else { return };
+        match (on_disk, found) {
+            (OnDisk::Reports { count, rest, .. }, Found::Reports(mut reports)) if !reports.is_empty() => {
+                if reports.len() as u64 == count {
+                    reports.extend(rest.reports);
+                }
+                self.answer_page(read, Page { reports, ..rest }, local);
+            }
+            (OnDisk::Reports { query, first_in_memory, .. }, Found::Expired { first_kept }) => {
+                let first = first_kept.unwrap_or(first_in_memory);
+                let query = Query { start: Start::From(first), kept_from: Some(first), ..query };
+                self.push(Read { wanted: Wanted::Reports(query), ..read });
+            }
+            (OnDisk::Feed(window), Found::Scanned { reports, stopped_after }) => {
+                self.answer(read, Ok(Answer::Feed(window.page(reports, stopped_after))), local)
+            }
+            _ => {}
         }
-        self.answer_page(&read, Page { reports, end: rest.end }, local);
     }
 
-    fn answer_page(&self, read: &Read, mut page: Page, local: &mut Local) {
+    fn answer_page(&self, read: Read, mut page: Page, local: &mut Local) {
         let mut bytes = 0;
         page.reports.retain(|report| {
             bytes += report.payload.len();
             bytes <= PAGE_BYTES
         });
-        self.answer(read, Answer::Reports(page), local);
+        self.answer(read, Ok(Answer::Reports(page)), local);
     }
 
-    fn answer(&self, read: &Read, answer: Answer, local: &mut Local) {
-        local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Answer(Ok(answer)));
+    fn answer(&self, read: Read, answer: Result<Answer, Refusal>, local: &mut Local) {
+        local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Answer(answer));
     }
 }

@@ -113,6 +113,11 @@ impl Recent {
         self.writing.len()
     }
 
+    /// The reports of all later cuts are here.
+    pub fn cuts_written(&self) -> u64 {
+        self.cuts - self.writing.len() as u64
+    }
+
     /// The first `cuts` cuts are in segments. Returns whether that freed anything.
     pub fn release(&mut self, cuts: u64) -> bool {
         let before = self.writing.len();
@@ -124,9 +129,18 @@ impl Recent {
         self.writing.len() < before
     }
 
-    /// Those of a session's reports in `seqs` that are here, in order. Any that are not come before them.
-    pub fn read(&self, last: Link, seqs: Range<u64>) -> Vec<Report> {
-        let mut found = Vec::new();
+    /// The entries here that are dated within `times`, in order, each with its time.
+    pub fn entries_in(&self, times: Range<GroupTime>) -> impl Iterator<Item = (GroupTime, &Bytes)> {
+        let time_of = |entry: &Bytes| Records::of(entry).expect("it was applied").time;
+        let first = self.entries.partition_point(|entry| time_of(entry) < times.start);
+        let from_first = self.entries.range(first..).map(move |entry| (time_of(entry), entry));
+        from_first.take_while(move |(time, _)| *time < times.end)
+    }
+
+    /// Those of a session's reports in `seqs` that are here, in order. Any that are not come before the
+    /// sequence number that is returned with them, if the session has one here at all.
+    pub fn read(&self, last: Link, seqs: Range<u64>) -> (Vec<Report>, Option<u64>) {
+        let (mut found, mut oldest_seen) = (Vec::new(), None);
         let mut link = last;
         while link.0 > self.released.places {
             let place = &self.places[(link.0 - self.released.places - 1) as usize];
@@ -143,9 +157,10 @@ impl Recent {
                 payload: entry.slice_ref(report),
             }));
             found[newer..].reverse();
+            oldest_seen = Some(first_seq);
             link = if first_seq > seqs.start { place.previous } else { Link::default() };
         }
         found.reverse();
-        found
+        (found, oldest_seen)
     }
 }

@@ -8,10 +8,11 @@ use wire::{Epoch, Generation, Position, SessionId};
 
 use super::{
     Command, KeyName, Ledger,
-    entry::{Record, Records},
+    entry::{Record, Records, dated_from},
     recent::{Link, Recent},
+    timeline::Timeline,
 };
-use crate::{Summary, encoding};
+use crate::{Checkpoint, Summary, encoding};
 
 /// Session ids are certified by the root, so nobody can choose them to collide.
 pub(crate) type BySession<T> = std::collections::HashMap<SessionId, T, foldhash::fast::FixedState>;
@@ -51,6 +52,7 @@ pub(crate) struct State {
     /// The time of the latest entry.
     pub time: GroupTime,
     pub reports: u64,
+    pub timeline: Timeline,
     #[serde(skip)]
     pub sessions: BySession<Session>,
 }
@@ -63,9 +65,10 @@ impl State {
     /// this replica's state would be wrong, and to go on would spread that.
     pub fn apply(&mut self, entry: &Bytes, recent: &mut Recent) -> bool {
         const UNREADABLE: &str = "a log entry is of an unknown version; upgrade this server";
+        let entry = &dated_from(self.time.max(self.timeline.last_cut_end()), entry);
         let mut records = Records::of(entry).expect(UNREADABLE);
         let heard_s = (records.time.0 / 1000) as u32;
-        self.time = self.time.max(records.time);
+        self.time = records.time;
         recent.push_entry(entry.clone(), self.time);
 
         let mut cut = false;
@@ -79,11 +82,12 @@ impl State {
                     (session.via, session.heard_s) = (via.0, heard_s);
                     session.last = recent.link(offset, session.last);
                     self.reports += session.position.next - first_seq;
+                    self.timeline.add_reports(self.time);
                 }
                 Some(Record::Key { session, key }) => self.sessions.entry(session).or_default().key = key,
                 Some(Record::Revoke { session }) => self.sessions.entry(session).or_default().revoked = true,
                 Some(Record::Command(command)) => {
-                    cut |= matches!(command, Command::Cut);
+                    cut |= matches!(command, Command::Cut | Command::Expire { .. });
                     self.ledger.apply(command);
                 }
                 None => {
@@ -130,4 +134,10 @@ impl State {
         }
         Some(state)
     }
+}
+
+/// How far each session had got at a shard's checkpoint, or `None` if its version is unknown.
+pub fn positions_at(checkpoint: &Checkpoint) -> Option<Vec<(SessionId, Position)>> {
+    let sessions = State::decode(checkpoint.state.clone())?.sessions;
+    Some(sessions.into_iter().map(|(id, session)| (id, session.position)).collect())
 }

@@ -1,5 +1,7 @@
 //! The taking end of a copy: a fetch for a replica that is behind, or a repair of one with a hole.
 
+use std::ops::Range;
+
 use directory::ServerId;
 use history::{Description, History};
 use replication::Index;
@@ -25,7 +27,9 @@ pub fn fetch(shared: &Shared, replica: &Replica, from: ServerId) -> Result<Optio
     for _ in 0..MOST_ROUNDS {
         let after = replica.checkpoint().map_or(0, |ours| ours.at.index);
         match copier.newer_checkpoint(after)? {
-            Some(checkpoint) if copier.fill(checkpoint.cuts)? => replica.save_checkpoint(checkpoint)?,
+            Some(checkpoint) if copier.fill(checkpoint.kept_cuts())? => {
+                replica.save_checkpoint(checkpoint)?
+            }
             Some(_) => break,
             None => {
                 // Ours may be from an earlier fetch that the server did not install.
@@ -42,17 +46,17 @@ pub fn fetch(shared: &Shared, replica: &Replica, from: ServerId) -> Result<Optio
 /// Copies any segments that are missing under the checkpoint. Returns whether none is missing now.
 pub fn repair(shared: &Shared, replica: &Replica) -> Result<bool, Failure> {
     let cuts = replica.cuts();
-    if replica.missing(0..cuts).is_empty() {
+    if replica.missing(cuts.clone()).is_empty() {
         return Ok(true);
     }
     // A fetch fills holes as it goes, and other shards should not wait for it.
     let Ok(_copying) = replica.copying.try_lock() else { return Ok(false) };
-    let is_whole = Copier { shared, replica, peers: shared.peers(replica.log) }.fill(cuts)?;
+    let is_whole = Copier { shared, replica, peers: shared.peers(replica.log) }.fill(cuts.clone())?;
     if is_whole {
         tracing::info!("the history of {} is repaired", replica.log);
         shared.wake_upkeep();
     } else if !shared.is_stopped() {
-        let missing = replica.missing(0..cuts);
+        let missing = replica.missing(cuts);
         tracing::warn!(
             "{} lacks cuts {missing:?}, and no peer could give them yet; trying again",
             replica.log
@@ -83,20 +87,20 @@ impl Copier<'_> {
         Ok(None)
     }
 
-    /// Copies what is missing of the first `cuts` cuts, and returns whether that is now nothing.
-    fn fill(&mut self, cuts: u64) -> Result<bool, Failure> {
+    /// Copies what is missing of `cuts`, and returns whether that is now nothing.
+    fn fill(&mut self, cuts: Range<u64>) -> Result<bool, Failure> {
         let Some(history) = &self.replica.history else { return Ok(true) };
         for peer in self.peers.clone() {
-            let filled = self.fill_from(peer, history, cuts);
+            let filled = self.fill_from(peer, history, &cuts);
             *lock(&self.replica.progress) = None;
             filled.or_else(|error| self.give_up_on(peer, error))?;
         }
-        Ok(history.missing(0..cuts).is_empty())
+        Ok(history.missing(cuts).is_empty())
     }
 
-    fn fill_from(&self, peer: ServerId, history: &History, cuts: u64) -> Result<(), CopyError> {
-        let mut next = 0;
-        while let Some(gap) = history.missing(next..cuts).first() {
+    fn fill_from(&self, peer: ServerId, history: &History, cuts: &Range<u64>) -> Result<(), CopyError> {
+        let mut next = cuts.start;
+        while let Some(gap) = history.missing(next..cuts.end).first() {
             let (segment, mut stream) = match self
                 .ask(peer, &Request::Segment { log: self.replica.log, from_cut: gap.start })?
             {
@@ -106,11 +110,11 @@ impl Copier<'_> {
             };
             let offered = segment.cuts.cuts();
             // A peer with the same hole offers what comes after it.
-            if !history.missing(offered.start..offered.end.min(cuts)).is_empty() {
+            if !history.missing(offered.start.max(cuts.start)..offered.end.min(cuts.end)).is_empty() {
                 *lock(&self.replica.progress) = Some(CopyProgress {
                     from: peer,
-                    cuts_left: count(&history.missing(0..cuts)),
-                    cuts_wanted: cuts,
+                    cuts_left: count(&history.missing(cuts.clone())),
+                    cuts_wanted: cuts.end - cuts.start,
                     segment_bytes: segment.bytes,
                     segment_bytes_received: 0,
                 });

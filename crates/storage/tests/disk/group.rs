@@ -21,7 +21,7 @@ use context::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{Directory, Layout, LogId, Placement, ServerId, SiteId};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use replication::{Checkpointed, Entry, HardState, LogWrite};
-use server::{Checkpoint, Done, Job, LogBatch, LogChange, Saved};
+use server::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Saved};
 use tempfile::TempDir;
 use wire::{RootKey, SessionId, ShardId};
 use wrenfield_storage::{CopySource, DataDir, Event, ReplicaStatus, Storage};
@@ -172,13 +172,23 @@ impl Disk {
 
     /// Returns how many reports came, having checked that they are the right ones.
     pub fn read(&self, seqs: Range<u64>, most_bytes: usize) -> Option<u64> {
-        let job = Job::Read { id: 1, shard: ShardId(0), session: SESSION, seqs: seqs.clone(), most_bytes };
+        let kept = Kept { cuts: 0..self.status().cuts, since: GroupTime(0) };
+        let job =
+            Job::Read { id: 1, shard: ShardId(0), session: SESSION, seqs: seqs.clone(), kept, most_bytes };
         self.storage().submit(job);
-        let Done::Read { reports, .. } = self.done() else { panic!("not a read") };
+        let reports = self.found().map(|found| match found {
+            Found::Reports(reports) => reports,
+            _ => panic!("nothing has expired"),
+        });
         for (report, seq) in reports.iter().flatten().zip(seqs) {
             assert_eq!((report.seq, &report.payload[..]), (seq, &payload(seq)[..]));
         }
         reports.map(|reports| reports.len() as u64)
+    }
+
+    pub fn found(&self) -> Option<Found> {
+        let Done::Read { found, .. } = self.done() else { panic!("not a read") };
+        found
     }
 
     pub fn can_read(&self, cuts: u64) -> bool {
@@ -221,7 +231,7 @@ pub fn payload(seq: u64) -> Vec<u8> {
 /// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of cut `cut`.
 pub fn reports_of(cut: u64) -> Bytes {
     let mut entry = vec![1];
-    entry.put_u64_le(1_800_000_000_000 + cut);
+    entry.put_u64_le(time_of(cut).0);
     for seq in cut * REPORTS_IN_A_CUT..(cut + 1) * REPORTS_IN_A_CUT {
         let payload = payload(seq);
         entry.put_u8(0);
@@ -235,6 +245,10 @@ pub fn reports_of(cut: u64) -> Bytes {
     entry.into()
 }
 
+pub fn time_of(cut: u64) -> GroupTime {
+    GroupTime(1_800_000_000_000 + cut)
+}
+
 pub fn cut_job(cut: u64) -> Job {
     Job::Cut { log: SHARD, entries: vec![reports_of(cut)], checkpoint: checkpoint(cut + 1, cut + 1) }
 }
@@ -242,7 +256,7 @@ pub fn cut_job(cut: u64) -> Job {
 pub fn checkpoint(index: u64, cuts: u64) -> Checkpoint {
     let mut at = Checkpointed::default();
     at.index = index;
-    Checkpoint { at, cuts, state: format!("the state at {index}").into() }
+    Checkpoint { at, expired_cuts: 0, cuts, state: format!("the state at {index}").into() }
 }
 
 /// Appends and commits an application's entries.
@@ -284,5 +298,6 @@ pub fn directory(version: u64) -> Directory {
         schedule,
         seeds: Seeds::new(handshake, &schedule, GroupTime(0), &mut rng),
         cut_bytes: Directory::USUAL_CUT_BYTES,
+        retention: None,
     }
 }

@@ -2,6 +2,7 @@
 
 mod copies;
 mod data_dir;
+mod expiry;
 mod failures;
 mod group;
 mod jobs;

@@ -2,12 +2,15 @@
 
 mod drill;
 mod enroll;
+mod export;
+mod feed;
 mod flap;
 mod init;
 mod inspect;
 mod keys;
 mod membership;
 mod query;
+mod retain;
 mod send;
 mod serve;
 mod status;
@@ -23,10 +26,13 @@ pub enum Command {
     Enroll(enroll::Enroll),
     Send(send::Send),
     Query(query::Query),
+    Feed(feed::Feed),
+    Export(export::Export),
     Flap(flap::Flap),
     Status(status::Status),
     Rekey(keys::Rekey),
     Revoke(keys::Revoke),
+    Retain(retain::Retain),
     Init(init::Init),
     Server(serve::Server),
     Router(serve::Router),
@@ -49,6 +55,9 @@ impl Command {
             Self::Enroll(command) => command.run(paths),
             Self::Send(command) => command.run(paths),
             Self::Query(command) => command.run(paths),
+            Self::Feed(command) => command.run(paths),
+            Self::Export(command) => command.run(paths),
+            Self::Retain(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
             Self::Status(command) => command.run(paths),
             Self::Rekey(command) => command.run(paths),

@@ -52,7 +52,14 @@ impl Query {
         let mut start = self.last.map_or(Start::From(self.from), Start::Last);
         group.ask(|server| {
             for page in server.pages(session, start) {
-                for report in page?.reports.iter().filter(|report| report.seq >= self.from) {
+                let page = page?;
+                if let Some(seq) = page.kept_from {
+                    eprintln!(
+                        "the history of {} now starts at report {seq}; earlier ones have expired",
+                        self.name
+                    );
+                }
+                for report in page.reports.iter().filter(|report| report.seq >= self.from) {
                     if let Err(unwritten) = printer.print(report) {
                         return Ok(Err(unwritten));
                     }

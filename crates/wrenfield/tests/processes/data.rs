@@ -1,6 +1,44 @@
 //! What data teams do: find vehicles, follow the feed, export, and let old reports go.
 
-use crate::rig::{Group, assert_mentions};
+use std::{collections::BTreeMap, fs};
+
+use api::{Cursor, GroupTime};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::rig::{Group, Van, assert_mentions, signal, wait_until};
+
+/// Each session's payloads in the order that they were printed, having checked their numbers.
+fn by_session(feed: &str) -> BTreeMap<String, Vec<String>> {
+    let mut sessions = BTreeMap::<_, Vec<_>>::new();
+    for line in feed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
+        let reports = sessions.entry(line["session"].as_str().unwrap().to_owned()).or_default();
+        assert_eq!(line["seq"], reports.len(), "{line}");
+        reports.push(String::from_utf8(STANDARD.decode(line["payload"].as_str().unwrap()).unwrap()).unwrap());
+    }
+    sessions
+}
+
+fn cut(group: &Group, through: u16) {
+    wait_until("a cut", || group.api(through).cut().is_ok_and(|progress| progress.is_done()));
+}
+
+fn segments(group: &Group, server: u16, van: &Van) -> Vec<String> {
+    let folder =
+        group.path(format!("wrenfield-group/servers/{server}/data/shards/{}", van.vehicle.session().shard()));
+    let names = fs::read_dir(folder)
+        .into_iter()
+        .flatten()
+        .map(|file| file.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.ends_with(".parquet")).collect()
+}
+
+/// The preferred leader comes first.
+fn holders(group: &Group, van: &Van) -> [u16; 5] {
+    let shard = usize::from(van.vehicle.session().shard().0);
+    group.api(1).directory().unwrap().layout.shards[shard].target.map(|server| server.0)
+}
 
 /// The flags of someone who has a reader's credentials and one server's address, and no other file.
 fn as_reader(group: &Group) -> String {
@@ -18,5 +56,133 @@ fn a_reader_finds_a_vehicle_by_name_without_the_authoritys_files() {
     assert_eq!(group.query(&format!("van {reader}")), van.reports);
     for server in 1..=6 {
         assert_eq!(group.api(server).find("van").unwrap(), Some(van.vehicle.session()));
+    }
+}
+
+#[test]
+fn the_feed_gives_every_report_once_across_its_own_restart_cuts_and_a_failover() {
+    let group = Group::new();
+    let (mut vans, router) = (["a", "b", "c", "d"].map(|name| group.enroll(name)), group.router());
+    let [leader, survivor, ..] = holders(&group, &vans[0]);
+    let mut report = || vans.iter_mut().for_each(|van| (0..5).for_each(|_| van.report(router)));
+
+    let mut follower = group.start("feed --follow --cursors cursors", "");
+    report();
+    cut(&group, survivor);
+    group.kill(leader);
+    report();
+    wait_until("the feed to catch up", || follower.stdout().lines().count() >= 40);
+    signal(follower.pid(), Signal::INT);
+    let before = follower.succeeds();
+    report();
+    cut(&group, survivor);
+    report();
+    let after = group.run("feed --cursors cursors");
+
+    let sent = vans.iter().map(|van| (van.vehicle.session().to_string(), van.reports.clone())).collect();
+    assert_eq!(by_session(&(before + &after)), sent);
+    assert_eq!(by_session(&group.run("feed")), sent);
+    assert_eq!(group.run("feed --cursors cursors"), "");
+    assert_mentions(&group.run("export all.parquet"), &["exported 80 reports"]);
+}
+
+#[test]
+fn a_cursor_from_the_log_still_holds_once_its_reports_are_merged() {
+    let group = Group::new();
+    let (mut van, router) = (group.enroll("van"), group.router());
+    let ([leader, ..], shard) = (holders(&group, &van), van.vehicle.session().shard());
+    let read = |cursor: &mut Cursor| {
+        let (end, mut seqs) = (group.api(leader).feed_end(shard).unwrap(), Vec::new());
+        while cursor.from < end {
+            let page = group.api(leader).feed(*cursor).unwrap();
+            seqs.extend(page.reports.iter().map(|report| report.seq));
+            *cursor = page.next;
+        }
+        seqs
+    };
+    let mut cursor = Cursor::new(shard, GroupTime(0));
+    van.report(router);
+    assert_eq!(read(&mut cursor), [0]);
+
+    for _ in 0..17 {
+        van.report(router);
+        cut(&group, leader);
+    }
+    wait_until("a merge", || {
+        segments(&group, leader, &van).contains(&"0000000000-0000000015.parquet".into())
+    });
+
+    assert_eq!(read(&mut cursor), Vec::from_iter(1..18));
+}
+
+#[test]
+fn old_reports_expire_only_when_asked_and_readers_are_told() {
+    let group = Group::new();
+    let (mut van, router) = (group.enroll("van"), group.router());
+    let holders = holders(&group, &van);
+    van.report(router);
+    group.run("feed --cursors cursors");
+    van.report(router);
+    assert_mentions(&group.run("retain"), &["for ever"]);
+    assert_mentions(&group.refuse("retain 3m"), &["180 seconds", "--delete-older"]);
+    cut(&group, 1);
+    let oldest = "0000000000-0000000000.parquet".to_owned();
+    let holding =
+        || holders.iter().filter(|server| segments(&group, **server, &van).contains(&oldest)).count();
+    wait_until("every replica to cut", || holding() == 5);
+
+    group.run("retain 1s --delete-older");
+    wait_until("every replica to delete the segment", || holding() == 0);
+    group.run("retain forever");
+    van.report(router);
+
+    let mut query = group.start("query van", "");
+    assert_eq!(query.succeeds(), "report 2\n");
+    assert_mentions(&query.stderr(), &["starts at report 2"]);
+    assert_mentions(&group.refuse("feed --cursors cursors"), &["expired unread", "now starts at"]);
+    assert_eq!(group.run("feed").lines().count(), 1);
+
+    // An empty replica is rebuilt without the expired cuts, and still knows where the session has got to.
+    let emptied = holders[4];
+    group.kill(emptied);
+    let data = format!("wrenfield-group/servers/{emptied}/data");
+    fs::remove_dir_all(group.path(&data)).unwrap();
+    cut(&group, holders[0]);
+    let mut server = group.start_server(emptied);
+    group.wait_until_healthy();
+    let folder = group.path(format!("{data}/shards/{}/checkpoint", van.vehicle.session().shard()));
+    wait_until("the fetch", || folder.exists());
+    signal(server.pid(), Signal::TERM);
+    server.wait();
+    assert_mentions(&group.run(&format!("inspect {data}")), &["3 reports of 1 session"]);
+}
+
+#[test]
+fn a_fleet_is_enrolled_from_a_file_whole_or_not_at_all() {
+    let group = Group::new();
+    let own_key = wire::Secret::new([7; 32]);
+    let public = hex::encode(wire::PublicKey::of(&own_key).0);
+    let fleet = format!("name,home,public_key\nmade-here,,\nown-key,2,{public}\n");
+    for (last_row, complaint) in
+        [("bad name,,", "row 4"), ("van,atlantis,", "atlantis"), ("own-key,,", "already enrolled")]
+    {
+        fs::write(group.path("fleet.csv"), format!("{fleet}{last_row}\n")).unwrap();
+        assert_mentions(
+            &group.refuse("enroll --csv fleet.csv --out fleet.jsonl"),
+            &["nobody was enrolled", complaint],
+        );
+    }
+    fs::write(group.path("fleet.csv"), fleet).unwrap();
+    group.run("enroll --csv fleet.csv --out fleet.jsonl");
+
+    let lines = fs::read_to_string(group.path("fleet.jsonl")).unwrap();
+    let lines: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let [made_here, mut own] = <[Value; 2]>::try_from(lines).unwrap();
+    assert!(own["credentials"].get("private_key").is_none());
+    own["credentials"]["private_key"] = hex::encode(own_key.expose()).into();
+    for line in [made_here, own] {
+        let mut van = Van::new(serde_json::from_value(line["credentials"].clone()).unwrap());
+        van.report(group.router());
+        assert_eq!(group.query(line["name"].as_str().unwrap()), van.reports);
     }
 }

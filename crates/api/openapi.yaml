@@ -1,0 +1,325 @@
+openapi: 3.1.0
+info:
+  title: Wrenfield Ingest
+  version: "1"
+  description: |
+    Any server answers for the whole group. Callers show a certificate from the group's root: a reader's may `GET`,
+    and an admin's may do everything. Server N's own certificate is for the name `N.server.wrenfield`.
+
+    Times are milliseconds since 1970. Status 503 means that the same call is worth making again, here or at another
+    server. Every command is safe to repeat, and is done when its `waiting_for` is empty.
+  license: { name: Apache 2.0, identifier: Apache-2.0 }
+security: [{ certificate: [] }]
+
+paths:
+  /v1/vehicles/{name}:
+    get:
+      operationId: findVehicle
+      summary: Find a vehicle's session by the name that it was enrolled under
+      parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200":
+          description: "`null` if it has never connected, nor been revoked."
+          content:
+            application/json:
+              schema:
+                type: [object, "null"]
+                required: [session]
+                properties: { session: { $ref: "#/components/schemas/Session" } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/sessions/{session}:
+    get:
+      operationId: summariseSession
+      summary: How far a session has got, and when it was last heard
+      parameters: [{ $ref: "#/components/parameters/session" }]
+      responses:
+        "200":
+          description: "`null` if it has never connected, nor been revoked."
+          content:
+            application/json:
+              schema:
+                type: [object, "null"]
+                required: [reports, last_heard, epoch, revoked]
+                properties:
+                  reports: { type: integer, description: "How many it has saved, expired ones included." }
+                  last_heard:
+                    description: When its last saved packet came, to the second, and to which server.
+                    type: [array, "null"]
+                    prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer }]
+                  epoch:
+                    description: Of the newest key that it has used.
+                    type: object
+                    properties: { series: { type: integer }, period: { type: integer }, step: { type: integer } }
+                  revoked: { type: boolean }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/sessions/{session}/reports:
+    get:
+      operationId: readSession
+      summary: A session's reports, in order and with no gaps
+      description: |
+        Sees every report acknowledged before the call. The answer is one page, of at most 4,096 reports and about 256 KiB;
+        ask for the next with `from`. With `Accept: application/x-ndjson` it is instead the whole range as a stream,
+        which is broken off, never ended cleanly, if a shard fails part of the way through.
+      parameters:
+        - $ref: "#/components/parameters/session"
+        - { name: from, in: query, description: Start at this sequence number. The first is 0., schema: { type: integer, minimum: 0 } }
+        - { name: last, in: query, description: "Start this many before the end. Not with `from`.", schema: { type: integer, minimum: 0 } }
+        - { name: until, in: query, description: Stop before this sequence number., schema: { type: integer, minimum: 0 } }
+        - { name: limit, in: query, description: The most reports in the answer., schema: { type: integer, minimum: 1 } }
+      responses:
+        "200":
+          description: The reports.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reports, end]
+                properties:
+                  reports: { type: array, items: { $ref: "#/components/schemas/Report" } }
+                  end: { type: integer, description: How many reports the session has saved. }
+                  kept_from: { $ref: "#/components/schemas/KeptFrom" }
+            application/x-ndjson:
+              schema:
+                description: Each line is one of these.
+                oneOf:
+                  - $ref: "#/components/schemas/Report"
+                  - { type: object, required: [kept_from], properties: { kept_from: { $ref: "#/components/schemas/KeptFrom" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/feed:
+    get:
+      operationId: beginFeed
+      summary: A starting cursor for each shard
+      description: Follow each one by itself, in parallel if you like. The shards never change.
+      parameters:
+        - name: since_ms
+          in: query
+          description: Start with the reports received at this time, rather than with the oldest that are kept.
+          schema: { $ref: "#/components/schemas/Time" }
+      responses:
+        "200":
+          description: The cursors.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cursors]
+                properties: { cursors: { type: array, items: { $ref: "#/components/schemas/Cursor" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/feed/{cursor}:
+    get:
+      operationId: readFeed
+      summary: The page of one shard's reports that follows a cursor
+      description: |
+        Following `next` gives every saved report once, and each session's in order. A page may be empty with more to
+        come. You have caught up when `end_ms` is not null and `read_until_ms` has reached it.
+      parameters:
+        - { name: cursor, in: path, required: true, schema: { $ref: "#/components/schemas/Cursor" } }
+        - { name: page_bytes, in: query, description: Ask for a smaller page than the usual 256 KiB., schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [next, read_until_ms, end_ms, history_starts_ms, reports]
+                properties:
+                  next: { $ref: "#/components/schemas/Cursor" }
+                  read_until_ms: { type: integer, description: Every report received before this has now been given. }
+                  end_ms:
+                    type: [integer, "null"]
+                    description: Every report acknowledged before the call was received before this. Null if you are far behind.
+                  history_starts_ms: { type: integer, description: Reports received before this have expired. It is 0 if none has. }
+                  reports:
+                    type: array
+                    items:
+                      allOf:
+                        - $ref: "#/components/schemas/Report"
+                        - { required: [session], properties: { session: { $ref: "#/components/schemas/Session" } } }
+            application/vnd.wrenfield.feed.v1:
+              schema:
+                description: |
+                  The same JSON without `reports`, as one line. Then the reports, end to end: session (8 bytes), sequence
+                  number (8), time received (8) and length (2), all little-endian, and the payload.
+        "410":
+          $ref: "#/components/responses/Problem"
+          description: Reports after the cursor have expired unread. `refusal` says where the history now starts.
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: Every server and every log, as far as this server can find out in about a second
+      responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
+
+  /v1/directory:
+    get:
+      operationId: directory
+      summary: Sites, members, placement, the key schedule and retention, as this server knows them
+      responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
+
+  /v1/counters:
+    get:
+      operationId: counters
+      summary: This server's counters
+      responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
+
+  /v1/health:
+    get:
+      operationId: health
+      summary: Whether routes should lead to this server, and if not, why
+      responses:
+        "200":
+          description: Only `healthy` means yes.
+          content:
+            application/json:
+              schema: { enum: [healthy, no_time, no_keys, no_nonces, cut_off, stopping, removed] }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/openapi.yaml:
+    get:
+      operationId: describe
+      summary: This description
+      responses: { "200": { description: In YAML., content: { application/yaml: {} } } }
+
+  /v1/retention:
+    put:
+      operationId: retain
+      summary: Set how long reports are kept. Older ones are deleted for good
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties: { age_s: { type: [integer, "null"], minimum: 1, description: Null keeps them for ever. } }
+      responses: &command { "200": { $ref: "#/components/responses/Progress" }, default: { $ref: "#/components/responses/Problem" } }
+
+  /v1/rekey:
+    post:
+      operationId: rekey
+      summary: Move every session to a new key
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties: { id: { type: integer, minimum: 0, description: Chosen at random. Calls with the same id are one rekey. } }
+      responses: *command
+
+  /v1/rekey/fresh:
+    post:
+      operationId: rekeyAfresh
+      summary: Replace every secret
+      requestBody:
+        description: The next series' handshake seed, signed by the root. Only `wrenfield rekey --fresh` can make one.
+        required: true
+        content: { application/json: { schema: { type: object } } }
+      responses: *command
+
+  /v1/sessions/{session}/revoke:
+    post:
+      operationId: revoke
+      summary: Save no more of a vehicle's reports, ever
+      parameters: [{ $ref: "#/components/parameters/session" }]
+      responses: *command
+
+  /v1/cut:
+    post:
+      operationId: cut
+      summary: Move all reports saved so far from the log into segments
+      responses: *command
+
+  /v1/servers/{id}:
+    parameters: [{ $ref: "#/components/parameters/server" }]
+    put:
+      operationId: addServer
+      summary: Admit a server that the authority has provisioned
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [member]
+              properties:
+                member:
+                  type: object
+                  required: [name, site, addresses, draining]
+                  properties:
+                    name: { type: string }
+                    site: { type: integer }
+                    addresses:
+                      description: Each is `host:port`.
+                      type: object
+                      required: [vehicles, peers, api]
+                      properties: { vehicles: { type: string }, peers: { type: string }, api: { type: string } }
+                    draining: { type: boolean }
+                site:
+                  description: The member's site, if it is a new one.
+                  type: [object, "null"]
+                  required: [name, location]
+                  properties: { name: { type: string }, location: { type: array, items: { type: number }, minItems: 2, maxItems: 2 } }
+      responses: *command
+    delete:
+      operationId: removeServer
+      summary: Declare a server gone for good. It takes effect without a quorum; the wait is for repair
+      responses: *command
+
+  /v1/servers/{id}/drain:
+    post:
+      operationId: drainServer
+      summary: Move a server's replicas elsewhere
+      parameters: [{ $ref: "#/components/parameters/server" }]
+      responses: *command
+
+components:
+  securitySchemes:
+    certificate: { type: mutualTLS }
+  parameters:
+    session: { name: session, in: path, required: true, schema: { $ref: "#/components/schemas/Session" } }
+    server: { name: id, in: path, required: true, schema: { type: integer, minimum: 1, maximum: 65535 } }
+  schemas:
+    Session: { type: string, pattern: "^[0-9a-f]{16}$" }
+    Time: { type: integer, minimum: 0 }
+    Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }
+    KeptFrom: { type: integer, description: "Where the session's history now starts. Given only if the reports first asked for have expired." }
+    Report:
+      type: object
+      required: [seq, received_ms, payload]
+      properties:
+        seq: { type: integer }
+        received_ms: { $ref: "#/components/schemas/Time" }
+        payload: { type: string, contentEncoding: base64 }
+  responses:
+    Progress:
+      description: How far the command has got.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [waiting_for]
+            properties:
+              waiting_for:
+                description: The logs that have yet to carry it out.
+                type: array
+                items: { oneOf: [{ const: control }, { type: object, required: [shard], properties: { shard: { type: integer } } }] }
+    Diagnosis:
+      description: For people and for `wrenfield status`. Its fields may change from one release to the next.
+      content: { application/json: { schema: { type: object } } }
+    Problem:
+      description: The call failed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: { type: string, description: "What went wrong and what to do, for people." }
+              refusal: { description: "The same for programs, if it was the group that refused." }

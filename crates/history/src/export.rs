@@ -1,0 +1,85 @@
+//! A Parquet file for other people's tools. Unlike a segment it takes reports in any order, and gives
+//! sessions and times as people see them elsewhere: in hex, and as timestamps.
+
+use std::{io::Write, sync::Arc};
+
+use parquet::{
+    basic::Encoding,
+    data_type::{ByteArray, ByteArrayType, DataType, Int64Type},
+    errors::Result,
+    file::{
+        properties::WriterProperties,
+        writer::{SerializedFileWriter, SerializedRowGroupWriter},
+    },
+    schema::parser::parse_message_type,
+};
+
+use crate::Report;
+
+const SCHEMA: &str = "message report {
+    required binary session (STRING);
+    required int64 seq;
+    required int64 received (TIMESTAMP(MILLIS, true));
+    required binary payload;
+}";
+
+/// What DuckDB gives to each of its threads. It is all that is held in memory.
+const ROW_GROUP_ROWS: usize = 122_880;
+
+pub struct Export<W: Write + Send> {
+    parquet: SerializedFileWriter<W>,
+    sessions: Vec<ByteArray>,
+    seqs: Vec<i64>,
+    received_ms: Vec<i64>,
+    payloads: Vec<ByteArray>,
+}
+
+impl<W: Write + Send> Export<W> {
+    pub fn new(out: W) -> Result<Self> {
+        let properties = WriterProperties::builder()
+            .set_dictionary_enabled(false)
+            .set_column_encoding("session".into(), Encoding::DELTA_BYTE_ARRAY)
+            .set_column_encoding("seq".into(), Encoding::DELTA_BINARY_PACKED)
+            .set_column_encoding("received".into(), Encoding::DELTA_BINARY_PACKED);
+        let parquet = SerializedFileWriter::new(
+            out,
+            Arc::new(parse_message_type(SCHEMA)?),
+            Arc::new(properties.build()),
+        )?;
+        Ok(Self { parquet, sessions: vec![], seqs: vec![], received_ms: vec![], payloads: vec![] })
+    }
+
+    pub fn push(&mut self, report: Report<bytes::Bytes>) -> Result<()> {
+        self.sessions.push(report.session.to_string().into_bytes().into());
+        self.seqs.push(report.seq.cast_signed());
+        self.received_ms.push(report.received_ms.cast_signed());
+        self.payloads.push(report.payload.into());
+        if self.seqs.len() == ROW_GROUP_ROWS { self.write_row_group() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self) -> Result<W> {
+        if !self.seqs.is_empty() {
+            self.write_row_group()?;
+        }
+        self.parquet.into_inner()
+    }
+
+    fn write_row_group(&mut self) -> Result<()> {
+        let mut row_group = self.parquet.next_row_group()?;
+        write_column::<ByteArrayType, _>(&mut row_group, &mut self.sessions)?;
+        write_column::<Int64Type, _>(&mut row_group, &mut self.seqs)?;
+        write_column::<Int64Type, _>(&mut row_group, &mut self.received_ms)?;
+        write_column::<ByteArrayType, _>(&mut row_group, &mut self.payloads)?;
+        row_group.close().map(drop)
+    }
+}
+
+fn write_column<T: DataType, W: Write + Send>(
+    row_group: &mut SerializedRowGroupWriter<'_, W>,
+    values: &mut Vec<T::T>,
+) -> Result<()> {
+    let mut column = row_group.next_column()?.expect("the schema has a column for each list");
+    column.typed::<T>().write_batch(values, None, None)?;
+    values.clear();
+    column.close()
+}

@@ -1,0 +1,137 @@
+//! One shard's part of the feed: what comes after a cursor.
+//!
+//! A reader that keeps up is given whole milliseconds from the log. One that has fallen behind the log
+//! is given a *window*, as wide as a segment, in the segment's own order. Either way a session's reports
+//! come in order, since their times never fall and each window is finished before the next is begun.
+
+use context::GroupTime;
+use directory::CUTS_IN_A_SEGMENT;
+
+use super::{recent::Recent, reports_in, timeline::Timeline};
+use crate::{Batch, Cursor, FeedPage, Refusal, ReportKey, Scan, interface::PartlyRead};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Feed<'a> {
+    pub timeline: &'a Timeline,
+    pub recent: &'a Recent,
+    /// No more reports can be dated before this, by this leader or by any other.
+    pub closed_before: GroupTime,
+    /// See [`FeedPage::end`].
+    pub end: Option<GroupTime>,
+}
+
+pub(crate) enum Next {
+    Page(FeedPage),
+    /// The disk has the reports, and [`Window::page`] takes what it finds.
+    OnDisk(Window, Scan),
+    /// The window was begun on a replica that had applied or written more than this one has yet.
+    Later,
+}
+
+/// A page but for its reports.
+pub(crate) struct Window {
+    start: Cursor,
+    until: GroupTime,
+    end: Option<GroupTime>,
+    history_starts: GroupTime,
+}
+
+impl Window {
+    /// `stopped_after` is `None` if these reports finish the window.
+    pub fn page(&self, reports: Batch, stopped_after: Option<ReportKey>) -> FeedPage {
+        let next = match stopped_after {
+            Some(last) => Cursor { partly_read: Some(PartlyRead { until: self.until, last }), ..self.start },
+            None => Cursor::new(self.start.shard, self.until),
+        };
+        FeedPage { reports, next, end: self.end, history_starts: self.history_starts }
+    }
+}
+
+impl Feed<'_> {
+    /// A page ends with the first report, or millisecond of reports, that takes it to `most_bytes`.
+    pub fn after(&self, mut cursor: Cursor, most_bytes: usize) -> Result<Next, Refusal> {
+        let Self { timeline, recent, .. } = *self;
+        if cursor == Cursor::new(cursor.shard, GroupTime(0)) {
+            cursor.from = timeline.starts;
+        } else if cursor.from < timeline.starts {
+            return Err(Refusal::Expired { shard: cursor.shard, history_starts: timeline.starts });
+        }
+        let (first_cut, written) = (timeline.cut_at(cursor.from), recent.cuts_written());
+        let on_disk = |until, end_cut| {
+            let after = cursor.partly_read.map(|partly| partly.last);
+            let scan = Scan { cuts: first_cut..end_cut, received: cursor.from..until, after, most_bytes };
+            Next::OnDisk(self.window(cursor, until), scan)
+        };
+
+        let Some(PartlyRead { until, .. }) = cursor.partly_read else {
+            // The widest block that has been merged, or soon will be. A narrower window would have to
+            // pass over the whole of that segment too.
+            let mut block_ends = CUTS_IN_A_SEGMENT.into_iter().map(|size| (first_cut / size + 1) * size);
+            return Ok(match block_ends.find(|end_cut| *end_cut <= written) {
+                Some(end_cut) => on_disk(timeline.end_of(end_cut - 1), end_cut),
+                None => Next::Page(self.whole_milliseconds(cursor, most_bytes)),
+            });
+        };
+        let last_cut = timeline.cut_at(GroupTime(until.0.saturating_sub(1)));
+        let in_one_block = first_cut / CUTS_IN_A_SEGMENT[0] == last_cut / CUTS_IN_A_SEGMENT[0];
+        if until <= cursor.from || !in_one_block {
+            Err(Refusal::ForeignCursor)
+        } else if until > timeline.end {
+            Ok(Next::Later)
+        } else if last_cut < written {
+            Ok(on_disk(until, last_cut + 1))
+        } else if until.0 == cursor.from.0 + 1 {
+            Ok(Next::Page(self.part_of_a_millisecond(cursor, most_bytes)))
+        } else {
+            Ok(Next::Later)
+        }
+    }
+
+    fn window(&self, start: Cursor, until: GroupTime) -> Window {
+        Window { start, until, end: self.end, history_starts: self.timeline.starts }
+    }
+
+    fn whole_milliseconds(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
+        let mut until = self.closed_before.max(cursor.from);
+        let (mut reports, mut entry_bytes) = (Vec::new(), 0);
+        // The millisecond being read, and where its reports begin.
+        let mut open = (cursor.from, 0);
+        for (time, entry) in self.recent.entries_in(cursor.from..until) {
+            if time > open.0 {
+                if reports.len().max(entry_bytes) >= most_bytes {
+                    until = time;
+                    break;
+                }
+                open = (time, reports.len());
+            }
+            entry_bytes += entry.len();
+            reports_in(entry).for_each(|report| Batch::put(&report, &mut reports));
+            if reports.len() > 2 * most_bytes {
+                if open.1 == 0 {
+                    return self.part_of_a_millisecond(Cursor::new(cursor.shard, time), most_bytes);
+                }
+                reports.truncate(open.1);
+                until = time;
+                break;
+            }
+        }
+        self.window(cursor, until).page(Batch(reports.into()), None)
+    }
+
+    /// A flood of backlogs can put megabytes in one millisecond. The log's order within it will be lost
+    /// at the next cut, so it is given in a segment's order.
+    fn part_of_a_millisecond(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
+        let until = GroupTime(cursor.from.0 + 1);
+        let read = cursor.partly_read.map(|partly| partly.last);
+        let all = self.recent.entries_in(cursor.from..until).flat_map(|(_, entry)| reports_in(entry));
+        let mut unread: Vec<_> = all.filter(|report| Some(report.key()) > read).collect();
+        unread.sort_unstable_by_key(|report| report.key());
+
+        let mut reports = Vec::new();
+        let stopped_after = unread.iter().find_map(|report| {
+            Batch::put(report, &mut reports);
+            (reports.len() >= most_bytes).then(|| report.key())
+        });
+        self.window(cursor, until).page(Batch(reports.into()), stopped_after)
+    }
+}

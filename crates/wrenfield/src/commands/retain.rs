@@ -1,0 +1,56 @@
+//! `retain`: says, or sets, how long reports are kept.
+
+use std::{num::NonZeroU64, time::Duration};
+
+use anyhow::{Context, bail};
+use authority::Paths;
+use humantime::format_duration;
+
+use crate::group::Target;
+
+/// Show or set how long reports are kept; by default it is for ever
+#[derive(clap::Args)]
+pub struct Retain {
+    /// Such as 90days, or `forever`
+    #[arg(value_parser = age)]
+    age: Option<Age>,
+    /// Agree that older reports are deleted from every server, for good
+    #[arg(long, requires = "age")]
+    delete_older: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// In seconds. `None` is for ever.
+#[derive(Clone, Copy)]
+struct Age(Option<NonZeroU64>);
+
+fn age(text: &str) -> anyhow::Result<Age> {
+    if text == "forever" {
+        return Ok(Age(None));
+    }
+    let seconds = NonZeroU64::new(humantime::parse_duration(text)?.as_secs());
+    Ok(Age(Some(seconds.context("give a second or more, or `forever`")?)))
+}
+
+impl Retain {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let span = |age_s| format_duration(Duration::from_secs(age_s));
+        let age_s = match self.age {
+            None => group.ask(api::Client::directory)?.retention.map(|retention| retention.age_s),
+            // `3m` is three minutes, not three months, so it is spelt out before anything is lost.
+            Some(Age(Some(age_s))) if !self.delete_older => bail!(
+                "this deletes every report older than {} seconds ({}), for good; add --delete-older if you mean that",
+                crate::text::number(age_s.get()),
+                span(age_s.get())
+            ),
+            Some(Age(age_s)) => group.finish(|server| server.retain(age_s)).map(|()| age_s.map(u64::from))?,
+        };
+        match age_s {
+            Some(age_s) => println!("reports are kept for {}", span(age_s)),
+            None => println!("reports are kept for ever"),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! Reading the feed in parallel: a thread for each shard, each asking a server that holds it.
+
+use std::{
+    sync::mpsc::{self, Receiver, SyncSender},
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Context;
+use api::{Cursor, FeedPage, GroupTime};
+use wire::ShardId;
+
+use crate::group::Group;
+
+/// Pages that have been fetched and not yet taken, beside one for each reader. About 16 MB.
+const MOST_PAGES_WAITING: usize = 64;
+/// How long a reader that has caught up waits before it asks again.
+const REST: Duration = Duration::from_millis(100);
+
+/// The flags that say which reports to read.
+#[derive(clap::Args)]
+pub struct Selection {
+    /// Start at this time, like 2027-01-04T16:00:00Z, or this long ago, like 15min [default: the oldest kept]
+    #[arg(long, value_name = "WHEN", value_parser = moment)]
+    since: Option<GroupTime>,
+    /// Read only these shards, to share the work between processes [default: all]
+    #[arg(long, value_name = "N,...", value_delimiter = ',')]
+    shards: Vec<u16>,
+}
+
+fn moment(text: &str) -> anyhow::Result<GroupTime> {
+    let ago = || SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?);
+    let time = humantime::parse_rfc3339_weak(text).ok().or_else(ago);
+    let time = time.context("give a time in UTC, like 2027-01-04T16:00:00Z, or a span, like 15min")?;
+    Ok(GroupTime(0) + time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Until {
+    /// Every report that was acknowledged before the reading began, and perhaps a few later ones.
+    Now,
+    Stopped,
+}
+
+impl Selection {
+    /// Each shard's pages come in order. A shard that has a cursor in `saved` starts from that. The
+    /// readers end when they are done, or when the receiver is dropped.
+    pub fn read(
+        &self,
+        group: &mut Group,
+        saved: &[Cursor],
+        until: Until,
+    ) -> anyhow::Result<Receiver<anyhow::Result<FeedPage>>> {
+        let layout = group.ask(api::Client::directory)?.layout;
+        let mut shards: Vec<_> = self.shards.iter().copied().map(ShardId).collect();
+        if shards.is_empty() {
+            shards.extend(layout.shard_ids());
+        }
+        shards.sort_unstable();
+        shards.dedup();
+
+        let (sender, pages) = mpsc::sync_channel(MOST_PAGES_WAITING);
+        for shard in shards {
+            let placement = layout.shards.get(usize::from(shard.0));
+            let placement = placement
+                .with_context(|| format!("there is no shard {shard}; `wrenfield status` lists them"))?;
+            // Pages then need not cross the links between servers, which reports need.
+            let group = group.preferring(&layout.members[&placement.target[0]]);
+            let cursor = saved.iter().copied().find(|cursor| cursor.shard == shard);
+            let reader = Reader {
+                group,
+                cursor: cursor.unwrap_or(Cursor::new(shard, self.since.unwrap_or_default())),
+                pages: sender.clone(),
+            };
+            thread::spawn(move || reader.run(until));
+        }
+        Ok(pages)
+    }
+}
+
+struct Reader {
+    group: Group,
+    cursor: Cursor,
+    pages: SyncSender<anyhow::Result<FeedPage>>,
+}
+
+impl Reader {
+    fn run(mut self, until: Until) {
+        if let Err(error) = self.read(until) {
+            self.pages.send(Err(error)).ok();
+        }
+    }
+
+    fn read(&mut self, until: Until) -> anyhow::Result<()> {
+        let shard = self.cursor.shard;
+        let end = match until {
+            Until::Now => self.group.ask(|server| server.feed_end(shard))?,
+            Until::Stopped => GroupTime(u64::MAX),
+        };
+        while self.cursor.from < end {
+            let fetch = |server: &api::Client| server.feed(self.cursor);
+            let page = match until {
+                Until::Now => self.group.ask(fetch)?,
+                Until::Stopped => self.group.insist(fetch)?,
+            };
+            let has_caught_up = page.end.is_some() && page.reports.0.is_empty();
+            self.cursor = page.next;
+            if self.pages.send(Ok(page)).is_err() {
+                break;
+            } else if has_caught_up {
+                thread::sleep(REST);
+            }
+        }
+        Ok(())
+    }
+}
