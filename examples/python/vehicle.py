@@ -41,10 +41,11 @@ class Flight:
 
 
 class Vehicle:
-    def __init__(self, credentials):
+    def __init__(self, credentials, held=(), position=None):
+        """After a reboot, pass the `held` and `position` that were stored."""
         self.credentials = credentials
-        self.held = deque()  # not yet acknowledged, oldest first
-        self.position = None  # before the oldest report held
+        self.held = deque(held)  # not yet acknowledged, oldest first
+        self.position = position  # before the oldest report held
         self.revoked = False
         self.mismatches = 0  # rule 4: the application should hear of these
         self.key = None
@@ -52,7 +53,7 @@ class Vehicle:
         self._earlier_key = None
         self._later_grant = None
         self._opening = False
-        self._held_and_sent = 0
+        self._held_and_sent = len(self.held)
         self._packets = Backoff()
         self._handshake = None
         self._handshake_due = 0.0

@@ -1,0 +1,86 @@
+"""The servers' HTTPS API, and readers that keep querying it."""
+
+import base64
+import http.client
+import json
+import random
+import ssl
+import threading
+import time
+
+from group import API_PORT
+from record import Read
+
+UNANSWERED = (OSError, http.client.HTTPException)
+
+
+def tls_context(root_from, identity_from=None):
+    context = ssl.create_default_context(cafile=root_from / "root.pem")
+    context.check_hostname = False  # certificates name servers, not addresses
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+    if identity_from:
+        context.load_cert_chain(identity_from / "cert.pem", loadable_key(identity_from))
+    return context
+
+
+def loadable_key(folder):
+    """OpenSSL 3.0 cannot read PKCS#8 version 2, so write the same Ed25519 key as version 1."""
+    seed = base64.b64decode("".join((folder / "key.pem").read_text().splitlines()[1:-1]))[16:48]
+    text = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + seed).decode()
+    path = folder / "key-v1.pem"
+    path.write_text(f"-----BEGIN PRIVATE KEY-----\n{text}\n-----END PRIVATE KEY-----\n")
+    return path
+
+
+class Connection:
+    def __init__(self, host, context, timeout_s=3):
+        self.host = host
+        self._http = http.client.HTTPSConnection(host, API_PORT, context=context, timeout=timeout_s)
+
+    def call(self, method, path, body=None):
+        """The status and body, or (None, None) if there is no answer."""
+        try:
+            self._http.request(method, path, body, {"Content-Type": "application/json"} if body else {})
+            response = self._http.getresponse()
+            return response.status, response.read()
+        except UNANSWERED:
+            self._http.close()
+            return None, None
+
+    def read(self, session, first=0, limit=None):
+        """A query, followed from page to page up to the end that its first page gave. None if refused."""
+        began, reports, end = time.monotonic(), [], None
+        while end is None or len(reports) < min(end - first, limit or end):
+            bound = f"&limit={limit - len(reports)}" if limit else ""
+            path = f"/v1/sessions/{session:016x}/reports?from={first + len(reports)}{bound}"
+            status, body = self.call("GET", path)
+            if status != 200:
+                return None
+            page = json.loads(body)
+            reports += [(report["seq"], base64.b64decode(report["payload"])) for report in page["reports"]]
+            end = page["end"] if end is None else end
+            if not page["reports"]:
+                break
+        return Read(began, time.monotonic(), session, self.host, first, limit, reports, end)
+
+
+class Reader(threading.Thread):
+    """Queries one server for as long as the scenario lasts, whatever state it is in."""
+
+    BETWEEN_QUERIES_S = 0.12
+
+    def __init__(self, connection, drivers, record):
+        super().__init__(daemon=True)
+        self._connection, self._drivers, self._record = connection, drivers, record
+        self.stopping = False
+
+    def run(self):
+        while not self.stopping:
+            driver = random.choice(self._drivers)
+            if random.random() < 0.7:
+                read = self._connection.read(driver.session, max(0, driver.acknowledged - 5))
+            else:
+                read = self._connection.read(driver.session, random.randint(0, driver.acknowledged), limit=50)
+            if read:
+                self._record.add(read)
+            time.sleep(self.BETWEEN_QUERIES_S)

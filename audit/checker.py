@@ -1,0 +1,267 @@
+"""Judges a record against each promise.
+
+Each check yields one (held, evidence) pair for every case that it examines.
+"""
+
+from bisect import bisect_left
+from collections import defaultdict
+from functools import cached_property
+from itertools import accumulate
+
+from group import shard_of
+from record import (
+    Answered,
+    Disks,
+    Granted,
+    History,
+    Made,
+    Paused,
+    Read,
+    Rekeyed,
+    Revoked,
+    Sent,
+    Tried,
+    Welcomed,
+)
+from wire import ACK_BYTES, Outcome, Position
+
+OLD_KEY_LIMIT_S = 10
+
+
+class Checker:
+    def __init__(self, record):
+        self.record = record
+
+    def saved(self):
+        """Every position in any ack lies on the history that is left at the end."""
+        for answer in self.positions:
+            position, chain = answer.ack.position, self.chains.get(answer.session)
+            if chain:
+                yield chain[position.next : position.next + 1] == [position], ("lost or altered", answer)
+
+    def three_disks(self):
+        """After a blackout, each session's last acknowledged report is on 3 disks in 2 sites."""
+        for disks in self.record[Disks]:
+            for session, chain in self.chains.items():
+                acked = self.acknowledged[session].before(disks.at)
+                held = {host: holds.get(session, Position()) for host, holds in disks.holds.items()}
+                # A disk that is ahead may end in reports that never committed, so its hash says nothing.
+                copies = [
+                    host for host, p in held.items() if p.next > acked or [p] == chain[acked : acked + 1]
+                ]
+                enough = len(copies) >= 3 and len({disks.sites[host] for host in copies}) >= 2
+                yield (
+                    enough,
+                    (f"session {session} had {acked} acknowledged at {disks.at}, but disks held", held),
+                )
+
+    def at_most_once(self):
+        """One ack at most claims to have saved a number, and the history has that packet's report there."""
+        claims = {}
+        for answer in self.positions:
+            packet = self.copies[answer.ticket, answer.ack.answers][0]
+            history = self.histories.get(answer.session)
+            for seq in answer.ack.saved_now:
+                earlier = claims.setdefault((answer.session, seq), answer)
+                yield earlier is answer, ("accepted twice", earlier, answer)
+                offered = dict(enumerate(packet.reports, packet.first)).get(seq)
+                if history is not None and history[seq : seq + 1] != [offered]:
+                    yield False, (f"the history has another report at {seq}", packet, answer)
+
+    def exactly_what_was_sent(self):
+        """A history holds only what was sent for each place; an honest vehicle's is all that it made."""
+        offered = {
+            (p.session, *report) for p in self.record[Sent] for report in enumerate(p.reports, p.first)
+        }
+        made = defaultdict(list)
+        for event in self.record[Made]:
+            made[event.session].append(event.report)
+        for history in self.record[History]:
+            session, reports = history.session, self.histories[history.session]
+            for seq, report in enumerate(reports):
+                yield (session, seq, report) in offered, (f"session {session} never sent what is at {seq}",)
+            expected = made[session] if history.drained else made[session][: len(reports)]
+            if session in made and expected and reports != expected:
+                yield (
+                    False,
+                    (f"session {session} made {len(expected)} reports, and has {len(reports)} that differ",),
+                )
+
+    def nonces(self):
+        """No ack's nonce recurs, even under another key, and nor does a welcome's ephemeral key."""
+        seen = {}
+        for answer in self.record[Answered]:
+            earlier = seen.setdefault(answer.ack.nonce, answer)
+            yield earlier is answer, ("one nonce twice", earlier, answer)
+        for welcome in self.record[Welcomed]:
+            earlier = seen.setdefault(welcome.ephemeral_key, welcome)
+            yield earlier is welcome, ("one ephemeral key twice", earlier, welcome)
+
+    def old_keys(self):
+        """A packet that no server could see until 10 s after its key was replaced gets nowhere."""
+        for age_s, packet, accepted in self.late_packets:
+            if age_s > OLD_KEY_LIMIT_S:
+                yield not accepted, (f"accepted {age_s:.2f} s after its key was replaced", packet, accepted)
+        for grant in self.record[Granted]:
+            if grant.under and grant.epoch[0] != grant.under[0]:
+                yield False, ("a fresh key was sent under one that a thief may hold", grant)
+
+    def queries(self):
+        """An answer is the history, in order and unbroken, up to all that was acknowledged or read before."""
+        read_before = defaultdict(Highest)
+        for read in sorted(self.record[Read], key=lambda read: read.at):
+            read_before[read.session].add(read.at, read.end)
+        for read in self.record[Read]:
+            known = max(
+                self.acknowledged[read.session].before(read.began),
+                read_before[read.session].before(read.began),
+            )
+            seqs = [seq for seq, _ in read.reports]
+            history = self.histories.get(read.session)
+            if read.end < known:
+                problem = f"stale: {known} were known to be saved"
+            elif seqs != list(range(read.first, read.first + len(seqs))):
+                problem = "a gap, or out of order"
+            elif len(seqs) < min(read.end - read.first, read.limit or read.end):
+                problem = "stops short"
+            elif history is not None and [r for _, r in read.reports] != history[read.first :][: len(seqs)]:
+                problem = "differs from the history"
+            else:
+                problem = None
+            yield not problem, (problem, read)
+
+    def revocation(self):
+        """Nothing that a vehicle sends after `revoke` has returned is saved."""
+        for revoked in self.record[Revoked]:
+            history = self.histories.get(revoked.session, [])
+            packets = [packet for packet in self.record[Sent] if packet.session == revoked.session]
+            in_time = {r for p in packets if p.at < revoked.at for r in enumerate(p.reports, p.first)}
+            for packet in packets:
+                late = set(enumerate(packet.reports, packet.first)) - in_time
+                if late:
+                    yield all(history[seq : seq + 1] != [r] for seq, r in late), ("saved", revoked, packet)
+
+    def sizes(self):
+        """No ack is longer than its packet, and one without a grant is 48 bytes."""
+        for answer in self.record[Answered]:
+            packet = self.copies[answer.ticket, answer.ack.answers][0]
+            yield (
+                answer.size <= (packet.size if answer.ack.grant else ACK_BYTES),
+                ("too long", packet, answer),
+            )
+
+    def tried(self, promise):
+        return (
+            (event.held, ("not so:", event.what)) for event in self.record[Tried] if event.promise == promise
+        )
+
+    @cached_property
+    def positions(self):
+        return [answer for answer in self.record[Answered] if answer.ack.position]
+
+    @cached_property
+    def histories(self):
+        return {
+            history.session: [report for _, report in history.reports] for history in self.record[History]
+        }
+
+    @cached_property
+    def chains(self):
+        """Each session's position after 0, 1, 2... reports."""
+        return {
+            s: list(accumulate(reports, Position.after, initial=Position()))
+            for s, reports in self.histories.items()
+        }
+
+    @cached_property
+    def copies(self):
+        copies = defaultdict(list)
+        for packet in self.record[Sent]:
+            copies[packet.ticket, packet.number].append(packet)
+        return copies
+
+    @cached_property
+    def acknowledged(self):
+        highest = defaultdict(Highest)
+        for answer in sorted(self.positions, key=lambda answer: answer.at):
+            highest[answer.session].add(answer.at, answer.ack.position.next)
+        return highest
+
+    @cached_property
+    def replaced_at(self):
+        """By when each key had certainly been replaced."""
+
+        grants = self.record[Granted]
+        replaced_at = {grant.ticket: grant.ends for grant in grants}
+        for rekey in self.record[Rekeyed]:
+            # A forced rekey ends each epoch that a shard had begun, even for keys that are granted later.
+            begun = defaultdict(bytes)
+            for grant in grants:
+                if grant.starts < rekey.began:
+                    begun[shard_of(grant.session)] = max(begun[shard_of(grant.session)], grant.epoch)
+            for grant in grants:
+                if grant.epoch <= begun[shard_of(grant.session)] or grant.epoch[0] < rekey.series:
+                    replaced_at[grant.ticket] = min(replaced_at[grant.ticket], rekey.at)
+        return replaced_at
+
+    @cached_property
+    def late_packets(self):
+        """For each packet and server: the least that the key's age can have been, and any ack accepting it.
+
+        Each server that a packet went to is a case of its own, so a late replay of a timely packet counts.
+        """
+        accepted = {}
+        for answer in self.record[Answered]:
+            if answer.ack.outcome in (Outcome.SAVED, Outcome.GAP) or answer.ack.grant:
+                accepted[answer.ticket, answer.ack.answers, answer.by] = answer
+        late = []
+        for (ticket, number), copies in self.copies.items():
+            first_to = {host: packet for packet in reversed(copies) for host in packet.to}
+            for host, packet in first_to.items():
+                pauses = (p.at for p in self.record[Paused] if p.host == host and p.began <= packet.at < p.at)
+                age_s = next(pauses, packet.at) - self.replaced_at[ticket]
+                if age_s > 0:
+                    late.append((age_s, packet, accepted.get((ticket, number, host))))
+        return late
+
+
+class Highest:
+    """The highest value seen before any given moment. Add values in order of time."""
+
+    def __init__(self):
+        self._times, self._values = [], [0]
+
+    def add(self, at, value):
+        self._times.append(at)
+        self._values.append(max(value, self._values[-1]))
+
+    def before(self, at):
+        return self._values[bisect_left(self._times, at)]
+
+
+def tried(promise):
+    return lambda checker: checker.tried(promise)
+
+
+PROMISES = {
+    "An acknowledged report stays readable": [Checker.saved],
+    "...and was on 3 disks in 2 sites": [Checker.three_disks],
+    "Each sequence number is accepted at most once": [Checker.at_most_once],
+    "A history is what its vehicle sent, once each": [Checker.exactly_what_was_sent],
+    "No nonce is used twice": [Checker.nonces],
+    "Any server opens any packet by itself": [tried("any server")],
+    "An old key is dead within 10 s": [Checker.old_keys],
+    "Queries are current, in order and without gaps": [Checker.queries],
+    "A revoked vehicle saves nothing more": [Checker.revocation],
+    "Sizes are as stated, and no reply amplifies": [Checker.sizes, tried("sizes")],
+    "Forged datagrams achieve nothing": [tried("forgery")],
+    "The API opens only to the right credential": [tried("api")],
+    "A removed server is locked out": [tried("theft")],
+    "Service goes on, or comes back": [tried("service")],
+}
+
+
+def judge(checker, promise):
+    """How many cases were examined, and the evidence of each that failed."""
+    cases = [case for check in PROMISES[promise] for case in check(checker)]
+    return len(cases), [evidence for held, evidence in cases if not held]

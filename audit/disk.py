@@ -1,0 +1,66 @@
+"""A server's data directory, and what can befall it."""
+
+import fcntl
+import os
+import shutil
+import struct
+import subprocess
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+NOLOGFLUSH = 2
+IMAGE_BYTES = 1 << 30  # sparse
+
+
+class Disk:
+    def __init__(self, folder, can_lose_power):
+        self._image = folder / "image"
+        self._mount_point = folder / "disk"
+        self._backup = folder / "backup"
+        self._canary = self._mount_point / "canary"
+        self.data = self._mount_point / "data"
+        self._mount_point.mkdir(parents=True)
+        if can_lose_power:
+            with open(self._image, "w") as image:
+                image.truncate(IMAGE_BYTES)
+            subprocess.run(["mkfs.ext4", "-q", "-E", "lazy_journal_init=1", self._image], check=True)
+            self._mount()
+
+    def lose_power(self):
+        """Drops whatever was not synced. The server must already be frozen."""
+        self._canary.write_text("never synced")
+        handle = os.open(self._mount_point, os.O_RDONLY)
+        try:
+            fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", NOLOGFLUSH))
+        finally:
+            os.close(handle)
+
+    def regain_power(self):
+        subprocess.run(["umount", self._mount_point], check=True)
+        self._mount()
+        if self._canary.exists() and self._canary.read_text():
+            raise RuntimeError(
+                "a write that was never synced outlived a power loss, so the loss was not real"
+            )
+
+    def back_up(self):
+        shutil.rmtree(self._backup, ignore_errors=True)
+        shutil.copytree(self.data, self._backup)
+
+    def wipe(self):
+        shutil.rmtree(self.data)
+        self._sync()
+
+    def roll_back(self):
+        shutil.rmtree(self.data)
+        shutil.copytree(self._backup, self.data)
+        self._sync()
+
+    def _sync(self):
+        if self._image.exists():
+            subprocess.run(["sync", "--file-system", self._mount_point], check=True)
+
+    def _mount(self):
+        # A long commit interval, so that only the server's own syncs save anything.
+        subprocess.run(
+            ["mount", "-o", "loop,commit=300,noinit_itable", self._image, self._mount_point], check=True
+        )

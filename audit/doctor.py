@@ -1,0 +1,138 @@
+"""Shows that the checker can fail: each forgery alters one event of a real record, and must be caught."""
+
+from dataclasses import replace
+
+from checker import OLD_KEY_LIMIT_S, Checker
+from record import Answered, Disks, Granted, History, Read, Rekeyed, Revoked, Sent
+from wire import Position
+
+
+class NothingToAlter(Exception):
+    """This record lacks the kind of event that the forgery needs."""
+
+
+def last(events):
+    events = list(events)
+    if not events:
+        raise NothingToAlter
+    return events[-1]
+
+
+def a_saving_ack(record):
+    return last(answer for answer in record[Answered] if answer.ack.saved_now)
+
+
+def a_history(record):
+    return last(history for history in record[History] if history.drained)
+
+
+def a_read(record):
+    return last(read for read in record[Read] if len(read.reports) > 3 and not read.limit)
+
+
+def the_last_report_is_lost(record):
+    history = a_history(record)
+    return record.replacing(history, history._replace(reports=history.reports[:-1]))
+
+
+def a_report_is_altered(record):
+    history = a_history(record)
+    return record.replacing(history, history._replace(reports=[(0, b"other"), *history.reports[1:]]))
+
+
+def a_report_is_stored_twice(record):
+    history = a_history(record)
+    seq, report = history.reports[-1]
+    return record.replacing(history, history._replace(reports=[*history.reports, (seq + 1, report)]))
+
+
+def only_two_disks_are_current(record):
+    disks = last(record[Disks])
+    session = a_history(record).session
+    behind = {session: Position(Checker(record).acknowledged[session].before(disks.at) - 1, 0)}
+    holds = {host: held | behind if n >= 2 else held for n, (host, held) in enumerate(disks.holds.items())}
+    return record.replacing(disks, disks._replace(holds=holds))
+
+
+def all_copies_are_in_one_site(record):
+    disks = last(record[Disks])
+    return record.replacing(disks, disks._replace(sites=dict.fromkeys(disks.sites, 1)))
+
+
+def a_replay_is_accepted(record):
+    answer = a_saving_ack(record)
+    return record.replacing(answer, answer, answer._replace(ack=replace(answer.ack, nonce=b"another")))
+
+
+def a_nonce_recurs(record):
+    answer, nonce = a_saving_ack(record), record[Answered][0].ack.nonce
+    return record.replacing(answer, answer._replace(ack=replace(answer.ack, nonce=nonce)))
+
+
+def a_period_ended_earlier(record):
+    answer = a_saving_ack(record)
+    grant = last(grant for grant in record[Granted] if grant.ticket == answer.ticket)
+    sent = Checker(record).copies[answer.ticket, answer.ack.answers][0]
+    return record.replacing(grant, grant._replace(ends=sent.at - OLD_KEY_LIMIT_S - 0.01))
+
+
+def a_rekey_returned_earlier(record):
+    rekey = last(record[Rekeyed])
+    return record.replacing(rekey, rekey._replace(at=rekey.began - OLD_KEY_LIMIT_S - 5))
+
+
+def a_query_skips_a_report(record):
+    read = a_read(record)
+    return record.replacing(read, read._replace(reports=read.reports[:1] + read.reports[2:]))
+
+
+def a_query_swaps_two_reports(record):
+    read = a_read(record)
+    return record.replacing(
+        read, read._replace(reports=[read.reports[1], read.reports[0], *read.reports[2:]])
+    )
+
+
+def a_query_is_one_report_stale(record):
+    session = a_history(record).session
+    read = last(read for read in record[Read] if read.session == session)
+    return record.replacing(read, read._replace(reports=read.reports[:-1], end=read.end - 1))
+
+
+def a_revocation_returned_earlier(record):
+    revoked = last(record[Revoked])
+    return record.replacing(revoked, revoked._replace(at=record[Sent][0].at))
+
+
+def an_ack_is_longer(record):
+    answer = a_saving_ack(record)
+    return record.replacing(answer, answer._replace(size=1201))
+
+
+FORGERIES = {
+    the_last_report_is_lost: Checker.saved,
+    a_report_is_altered: Checker.saved,
+    a_report_is_stored_twice: Checker.exactly_what_was_sent,
+    only_two_disks_are_current: Checker.three_disks,
+    all_copies_are_in_one_site: Checker.three_disks,
+    a_replay_is_accepted: Checker.at_most_once,
+    a_nonce_recurs: Checker.nonces,
+    a_period_ended_earlier: Checker.old_keys,
+    a_rekey_returned_earlier: Checker.old_keys,
+    a_query_skips_a_report: Checker.queries,
+    a_query_swaps_two_reports: Checker.queries,
+    a_query_is_one_report_stale: Checker.queries,
+    a_revocation_returned_earlier: Checker.revocation,
+    an_ack_is_longer: Checker.sizes,
+}
+
+
+def caught(record):
+    """Whether each forgery that this record allows was caught."""
+    results = {}
+    for forge, check in FORGERIES.items():
+        try:
+            results[forge.__name__] = not all(held for held, _ in check(Checker(forge(record))))
+        except NothingToAlter:
+            pass
+    return results

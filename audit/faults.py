@@ -1,0 +1,102 @@
+"""Hurts servers, and writes each fault in the record."""
+
+import json
+import shutil
+import subprocess
+import time
+
+from record import Disks, Fault, Paused, Tried
+from wire import Position
+
+NO_CUTS = "flush ruleset; add table ip cuts; add chain ip cuts input { type filter hook input priority 0; }"
+
+
+class Faults:
+    def __init__(self, group, record):
+        self._group, self._record = group, record
+        self.heal()
+
+    def kill(self, *servers):
+        self._note("kill", servers)
+        for server in servers:
+            self._end(server)
+
+    def start(self, *servers):
+        for server in servers:
+            server.start()
+
+    def pause(self, *servers):
+        self._note("pause", servers)
+        for server in servers:
+            server.freeze()
+
+    def resume(self, *servers):
+        for server in servers:
+            self._record.add(Paused(server.frozen_at, time.monotonic(), server.host))
+            server.thaw()
+
+    def cut_off(self, *servers, deaf_only=False):
+        """Silently drops packets between these servers and the rest. Clients still reach them all."""
+        self._note("one-way cut" if deaf_only else "cut", servers)
+        inside = ", ".join(server.host for server in servers)
+        outside = ", ".join(server.host for server in self._group.servers if server not in servers)
+        for source, target in [(outside, inside)] + ([] if deaf_only else [(inside, outside)]):
+            nft(f"add rule ip cuts input ip saddr {{ {source} }} ip daddr {{ {target} }} drop")
+
+    def heal(self):
+        nft(NO_CUTS)
+
+    def lose_power(self, *servers):
+        self._note("power loss", servers)
+        for server in servers:
+            server.freeze()
+        for server in servers:
+            server.disk.lose_power()
+            self._end(server)
+            server.disk.regain_power()
+
+    def back_up(self, *servers):
+        for server in servers:
+            server.freeze()
+            server.disk.back_up()
+            server.thaw()
+
+    def wipe(self, *servers):
+        self._note("wipe", servers)
+        for server in servers:
+            server.disk.wipe()
+
+    def roll_back(self, *servers):
+        self._note("rollback", servers)
+        for server in servers:
+            server.disk.roll_back()
+
+    def black_out_and_read_disks(self):
+        servers = self._group.servers
+        self.lose_power(*servers)
+        self._note("blackout", [])
+        holds = {server.host: self._inspect(server) for server in servers}
+        self._record.add(Disks(time.monotonic(), {server.host: server.site for server in servers}, holds))
+
+    def note_if_exited(self, server):
+        code = server.process.returncode if server.exited() else None
+        what = f"server {server.id} runs until it is stopped (exit code: {code})"
+        self._record.add(Tried(time.monotonic(), "service", code is None, what))
+
+    def _inspect(self, server):
+        # On a copy, so that it is the server that has to recover from the disk as it lay.
+        copy = shutil.copytree(server.disk.data, self._group.scratch / "inspected")
+        rows = map(json.loads, self._group.command("inspect", "--json", copy).splitlines())
+        shutil.rmtree(copy)
+        return {int(row["session"], 16): Position(row["next"], row["hash"]) for row in rows}
+
+    def _end(self, server):
+        self.note_if_exited(server)
+        server.kill()
+
+    def _note(self, kind, servers):
+        self._record.add(Fault(time.monotonic(), kind, [server.host for server in servers]))
+
+
+def nft(commands):
+    subprocess.run(["nft", commands], check=True)

@@ -1,0 +1,146 @@
+"""What clients sent and got back, and what was done to the servers meanwhile.
+
+Whatever goes out is timed before it is sent, and whatever comes in after it has arrived. So a busy
+machine can hide a broken promise from the checker, but cannot make it see one.
+"""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from wire import Ack, Position
+
+
+class Made(NamedTuple):
+    """A vehicle that follows the rules made a report."""
+
+    at: float
+    session: int
+    report: bytes
+
+
+class Granted(NamedTuple):
+    at: float
+    session: int
+    ticket: bytes
+    epoch: bytes
+    starts: float
+    ends: float
+    under: bytes | None  # the epoch of the ack that carried it; None for a welcome
+
+
+class Sent(NamedTuple):
+    """One packet, or an attacker's copies of it."""
+
+    at: float
+    session: int
+    ticket: bytes
+    number: int
+    first: int
+    reports: list[bytes]
+    size: int
+    to: list[str]
+
+
+class Answered(NamedTuple):
+    at: float
+    session: int
+    ticket: bytes
+    ack: Ack
+    size: int
+    by: str
+
+
+class Welcomed(NamedTuple):
+    at: float
+    ephemeral_key: bytes
+
+
+class Read(NamedTuple):
+    """A query that was answered, with all its pages."""
+
+    began: float
+    at: float
+    session: int
+    by: str
+    first: int
+    limit: int | None
+    reports: list[tuple[int, bytes]]
+    end: int
+
+
+class History(NamedTuple):
+    """A whole session, read once everything has healed and gone quiet."""
+
+    at: float
+    session: int
+    reports: list[tuple[int, bytes]]
+    drained: bool  # its vehicle follows the rules and holds nothing more
+
+
+class Disks(NamedTuple):
+    """What every disk held after all lost power at once."""
+
+    at: float
+    sites: dict[str, int]
+    holds: dict[str, dict[int, Position]]
+
+
+class Rekeyed(NamedTuple):
+    began: float
+    at: float
+    series: int  # once it is done
+
+
+class Revoked(NamedTuple):
+    at: float
+    session: int
+
+
+class Paused(NamedTuple):
+    """The server certainly ran no code between these times."""
+
+    began: float
+    at: float
+    host: str
+
+
+class Fault(NamedTuple):
+    at: float
+    kind: str
+    hosts: list[str]
+
+
+class Tried(NamedTuple):
+    """A claim that a scenario put to the test by itself."""
+
+    at: float
+    promise: str
+    held: bool
+    what: str
+
+
+class Record:
+    def __init__(self, events=()):
+        self._by_kind = defaultdict(list)
+        for event in events:
+            self.add(event)
+
+    def add(self, event):
+        self._by_kind[type(event)].append(event)
+
+    def __getitem__(self, kind):
+        return self._by_kind[kind]
+
+    def replacing(self, old, *new):
+        """A copy with other events in place of one."""
+        copy = Record()
+        copy._by_kind.update(self._by_kind)
+        copy._by_kind[type(old)] = [
+            e for event in self[type(old)] for e in (new if event is old else [event])
+        ]
+        return copy
+
+    def write(self, path):
+        events = sorted((event for kind in self._by_kind.values() for event in kind), key=lambda e: e.at)
+        with open(path, "w") as file:
+            file.writelines(f"{event}\n" for event in events)
