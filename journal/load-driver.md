@@ -29,6 +29,11 @@ without the padding. Bundling several into one datagram would have been simpler,
 The rows are not alike enough for a ratio. The kernel's share fell from 7 or 8 cores to 4.2. We did not find out why user time was higher
 in the last; its profile is flat, and led by the first touch of each vehicle's memory. That run's lag was 3.5 ms at p99 and 13 ms at most.
 
+With two million vehicles we have only a starved run: the convoys waited for a core twice as long as they ran. It added a backlog of 11
+million reports and two seconds at 15 times the load. The queue peaked at 26 million, the driver at 4.2 GB and 13 s of lag, and every
+report was acknowledged. The driver and router took 8.4 cores before the backlog. The ten-core bound is still to be shown at that size on a
+quiet machine.
+
 ## What went wrong
 
 - **Handshakes went site by site**, because vehicles are numbered by home. Three of 15 servers did all the work, and the first
