@@ -90,7 +90,7 @@ fn vehicles_are_served_through_a_flood_of_connections_to_the_peer_and_api_ports(
                 made.fetch_add(1, Ordering::Relaxed);
             }
             // Within the usual limit of 1,024 open files.
-            held.drain(..held.len().saturating_sub(700));
+            held.drain(..held.len().saturating_sub(600));
             thread::sleep(Duration::from_millis(1));
         },
     );
