@@ -118,7 +118,7 @@ paths:
         come. You have caught up when `end_ms` is not null and `read_until_ms` has reached it.
       parameters:
         - { name: cursor, in: path, required: true, schema: { $ref: "#/components/schemas/Cursor" } }
-        - { name: page_bytes, in: query, description: Ask for a smaller page than the usual 256 KiB., schema: { type: integer, minimum: 0 } }
+        - { name: page_bytes, in: query, description: "Ask for a smaller page than the usual 256 KiB, or 1 MiB from the shard's leader.", schema: { type: integer, minimum: 0 } }
       responses:
         "200":
           description: The page.

@@ -30,7 +30,7 @@ pub struct CursorText(#[serde(with = "as_text")] pub Cursor);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FeedQuery {
-    /// Ask for a smaller page than the usual 256 KiB.
+    /// Ask for a smaller page than the usual 256 KiB, or 1 MiB from the shard's leader.
     pub page_bytes: Option<u32>,
 }
 

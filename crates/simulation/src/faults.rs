@@ -33,6 +33,8 @@ pub enum Fault {
     Resume(ServerId),
     SlowDisk(ServerId, Duration),
     WallClock(ServerId, i64),
+    /// Moves the monotonic clock forward, and group time with it, as a broken timer or hypervisor might.
+    ClockLeap(ServerId, Duration),
     Partition {
         from: Vec<ServerId>,
         to: Vec<ServerId>,
@@ -105,6 +107,9 @@ impl World {
             Fault::WallClock(id, offset_s) => {
                 self.machine(id).wall_offset_s = offset_s;
                 self.promises.clock_stepped(id, offset_s);
+            }
+            Fault::ClockLeap(id, leap) => {
+                self.machine(id).process.iter_mut().for_each(|process| process.uptime_offset += leap)
             }
             Fault::Partition { from, to, lasts, one_way, stalls } => {
                 let cut = Cut { from, to, until: now + lasts, stalls };

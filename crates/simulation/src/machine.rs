@@ -41,7 +41,7 @@ pub(crate) struct Process {
     pub server: Server,
     out: Outbox,
     /// Added to true time, so that no two monotonic clocks agree.
-    uptime_offset: Duration,
+    pub uptime_offset: Duration,
     /// What has arrived during a pause.
     pub paused: Option<Vec<Input>>,
     turn_at: Duration,

@@ -140,15 +140,16 @@ fn retention_frees_the_disks_but_one_wrong_clock_cannot_hurry_it() {
     // A blackout is the one time that wall clocks set the group's.
     world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_until_whole(seconds(15));
+    world.inflict(Fault::ClockLeap(control_leader, seconds(90)));
 
     world.run_for(seconds(30));
     world.audit();
     assert!(world.reports_on_disks() >= 5 * 8);
 
-    // The simulated disks let go of four cuts at a time.
+    // The simulated disks let go of four cuts at a time, and reports are now dated 90 s ahead.
     for _ in 0..4 {
         world.push_reports(0, 1);
-        world.run_for(seconds(80));
+        world.run_for(seconds(90 + 80));
     }
     world.audit();
     assert!(world.reports_on_disks() < 5 * 8);

@@ -72,6 +72,11 @@ impl Group {
         self.servers[0].at(&member.addresses.api)
     }
 
+    /// It may have gone since, so it is not waited for long.
+    pub fn last_to_answer(&self) -> Client {
+        self.servers[0].with_timeout(PROBE_TIMEOUT)
+    }
+
     /// The same servers, with `member` first if it is one of them.
     pub fn preferring(&self, member: &Member) -> Self {
         let mut servers = self.servers.clone();

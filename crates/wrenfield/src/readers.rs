@@ -13,7 +13,7 @@ use wire::ShardId;
 use crate::group::Group;
 
 /// Pages that have been fetched and not yet taken, beside one for each reader. About 16 MB.
-const MOST_PAGES_WAITING: usize = 64;
+const MOST_PAGES_WAITING: usize = 16;
 /// How long a reader that has caught up waits before it asks again.
 const REST: Duration = Duration::from_millis(100);
 
@@ -99,9 +99,11 @@ impl Reader {
         };
         while self.cursor.from < end {
             let fetch = |server: &api::Client| server.feed(self.cursor);
-            let page = match until {
-                Until::Now => self.group.ask(fetch)?,
-                Until::Stopped => self.group.insist(fetch)?,
+            // Asking the group costs a second call, to check on the server first.
+            let page = match (fetch(&self.group.last_to_answer()), until) {
+                (Ok(page), _) => page,
+                (Err(_), Until::Now) => self.group.ask(fetch)?,
+                (Err(_), Until::Stopped) => self.group.insist(fetch)?,
             };
             let has_caught_up = page.end.is_some() && page.reports.0.is_empty();
             self.cursor = page.next;

@@ -29,7 +29,7 @@ pub enum Request {
     Find {
         name: String,
     },
-    /// One page of a shard's feed, of about `most_bytes`, which counts as 256 KiB if it is more.
+    /// One page of a shard's feed, of about `most_bytes`, or less: 256 KiB, or 1 MiB at the shard's leader.
     Feed {
         cursor: Cursor,
         most_bytes: u32,

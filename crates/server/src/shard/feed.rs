@@ -92,7 +92,8 @@ impl Feed<'_> {
     }
 
     fn whole_milliseconds(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
-        let mut until = self.closed_before.max(cursor.from);
+        // Time 0 stands for the oldest report kept, so a reader left there would never be told of an expiry.
+        let mut until = self.closed_before.max(cursor.from).max(GroupTime(1));
         let (mut reports, mut entry_bytes) = (Vec::new(), 0);
         // The millisecond being read, and where its reports begin.
         let mut open = (cursor.from, 0);

@@ -24,6 +24,8 @@ use crate::{
 /// Small enough that a page does not hold up the heartbeats behind it on a link.
 const PAGE_BYTES: usize = 256 << 10;
 const PAGE_REPORTS: u32 = 4096;
+/// A feed page that crosses no link may be larger. A reader gets one a turn, and a busy turn is long.
+const LOCAL_FEED_PAGE_BYTES: usize = 1 << 20;
 /// When this many are waiting, or on the disk, more are dropped, and their callers ask again.
 const MOST_WAITING: usize = 4096;
 const MOST_ON_DISK: usize = 256;
@@ -31,7 +33,7 @@ const MOST_ON_DISK: usize = 256;
 /// What has committed is right whoever leads.
 const FAR_BEHIND: Duration = Duration::from_millis(100);
 /// Their pages are copied on the loop, between reports.
-const MOST_CATCHING_UP_A_TURN: usize = 4;
+const MOST_CATCHING_UP_A_TURN: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Read {
@@ -157,7 +159,9 @@ impl Reads {
             }
             Wanted::Presence(_) => local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done),
             Wanted::Feed { cursor, most_bytes } => {
-                match feed.after(cursor, (most_bytes as usize).clamp(1, PAGE_BYTES)) {
+                let is_local = read.asker.origin.server == local.me;
+                let page_bytes = if is_local { LOCAL_FEED_PAGE_BYTES } else { PAGE_BYTES };
+                match feed.after(cursor, (most_bytes as usize).clamp(1, page_bytes)) {
                     Ok(Next::Page(page)) => self.answer(read, Ok(Answer::Feed(page)), local),
                     Ok(Next::OnDisk(window, scan)) => {
                         let id = self.await_disk(read, OnDisk::Feed(window), local);
