@@ -18,6 +18,7 @@ pub use writer::LogWriter;
 use self::files::{Files, Fuse};
 use crate::{Failure, sealed};
 
+/// Part of the disk format: recovery takes an older file that is shorter than this to be damaged.
 const FILE_BYTES: u64 = 16 << 20;
 /// Old files are reused once the log is this long. Five replicas' entries since their last cuts make
 /// 160 MiB at most, and below that the engine would copy live entries only to see them cut.

@@ -19,7 +19,7 @@ use replication::SavedLog;
 use rustix::io::Errno;
 use server::SavedReplica;
 
-use super::{Entries, HARD_STATE, Log, add_contents, files::Fuse, group_of, log_of};
+use super::{Entries, FILE_BYTES, HARD_STATE, Log, add_contents, files::Fuse, group_of, log_of};
 use crate::{Failure, list, sealed};
 
 impl Log {
@@ -69,6 +69,11 @@ impl Log {
     fn open_past_damage(folder: &Path) -> Result<Self, Failure> {
         let fuse = Arc::new(Fuse::default());
         let mut files = files_oldest_first(folder)?;
+        if let Some(short) = files.iter().position(|file| is_unfinished(file)) {
+            // If it was cut between two batches, the engine would notice nothing, and panic at the hole.
+            let why = format!("it follows {}, whose end is lost", files[short].display());
+            files.drain(short + 1..).rev().try_for_each(|newer| sealed::set_aside(&newer, &why))?;
+        }
         loop {
             match (Self::open(folder, &fuse), files.pop()) {
                 (Err(error), Some(newest)) if is_damage(&error) && !fuse.is_blown() => {
@@ -116,6 +121,12 @@ fn files_oldest_first(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
     let all = list(folder)?;
     let of_kind = |kind| all.iter().filter(move |path| path.extension().is_some_and(|found| found == kind));
     Ok(of_kind("rewrite").chain(of_kind("raftlog")).cloned().collect())
+}
+
+/// The engine moves on from a `raftlog` file only when it is full, so only the newest may be shorter.
+fn is_unfinished(file: &Path) -> bool {
+    file.extension().is_some_and(|kind| kind == "raftlog")
+        && file.metadata().is_ok_and(|found| found.len() < FILE_BYTES)
 }
 
 /// As opposed to trouble that would pass, or that setting files aside would not cure.

@@ -155,6 +155,22 @@ fn damage_to_an_older_log_file_keeps_what_came_before() {
 }
 
 #[test]
+fn an_older_log_file_cut_between_two_batches_keeps_what_came_before() {
+    let mut disk = Disk::alone();
+    let first = disk.path("log/0000000000000001.raftlog");
+    disk.write(SHARD, append(1, 1..3, filled(4 * MIB)));
+    disk.stop();
+    let between_batches = length(&first);
+    disk.restart();
+    (3..=6).for_each(|index| disk.write(SHARD, append(1, index..index + 1, filled(4 * MIB))));
+    disk.stop();
+
+    fs::File::options().write(true).open(&first).unwrap().set_len(between_batches).unwrap();
+
+    assert_eq!(surviving(&mut disk, 4 * MIB), 2);
+}
+
+#[test]
 fn a_damaged_entry_costs_other_replicas_nothing() {
     let mut disk = Disk::alone();
     for index in 1..4 {
