@@ -103,7 +103,7 @@ pub enum Malformed {
 }
 
 /// The last 16 bytes of a packet or hello. They name it, and only someone on the path can echo them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tag(pub [u8; 16]);
 
 impl Tag {

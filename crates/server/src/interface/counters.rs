@@ -34,7 +34,7 @@ pub enum Dropped {
     Expired,
     /// Under a key that this server does not have yet.
     UnknownKey,
-    /// A late copy of a packet that this server has already handled.
+    /// A late copy of a packet that this server has already handled, or of a hello that it is working on.
     Replayed,
     /// Under the key of a handshake that another has replaced.
     Superseded,

@@ -1,7 +1,9 @@
 //! Keeps handshakes off the report path, and within bounds whoever sends them.
 
+use std::{collections::BTreeSet, net::SocketAddr};
+
 use context::{Refusal, Responder};
-use wire::{Greeted, Hello, Secret, Unwelcome};
+use wire::{Greeted, Hello, Secret, Tag, Unwelcome};
 
 use super::admission::{Admission, Place};
 use crate::{Dropped, Outbox, ReturnPath, local::Local};
@@ -17,6 +19,7 @@ pub struct Handshake {
 
 pub struct WorkedHandshake {
     greeted: Result<Box<Greeted>, Refusal>,
+    tag: Tag,
     path: ReturnPath,
     place: Place,
 }
@@ -25,6 +28,7 @@ impl Handshake {
     pub fn work(self) -> WorkedHandshake {
         WorkedHandshake {
             greeted: self.responder.greet(&self.hello, self.ephemeral).map(Box::new),
+            tag: self.hello.tag(),
             path: self.path,
             place: self.place,
         }
@@ -34,6 +38,9 @@ impl Handshake {
 #[derive(Default)]
 pub(super) struct Greeter {
     admission: Admission,
+    /// The hellos being worked on. A vehicle repeats its hello when the queue is long, and working on
+    /// each copy would make the queue longer still. An attacker's copy comes from another address.
+    working_on: BTreeSet<(SocketAddr, Tag)>,
 }
 
 impl Greeter {
@@ -52,12 +59,17 @@ impl Greeter {
             }
             return Err(reason(refusal));
         }
+        let name = (path.vehicle, hello.tag());
+        if self.working_on.contains(&name) {
+            return Err(Dropped::Replayed);
+        }
         let admitted =
             self.admission.admit(path.vehicle.ip(), || responder.has_cookie(&hello, path.vehicle, time));
         if admitted == Err(Dropped::NeedsCookie) {
             out.replies.push(path, &responder.demand_cookie(&hello, path.vehicle, time));
         }
         let place = admitted?;
+        self.working_on.insert(name);
         let (responder, ephemeral) = (responder.clone(), Secret::random(&mut local.rng));
         out.handshakes.push(Handshake { responder, hello, ephemeral, path, place });
         Ok(())
@@ -65,6 +77,7 @@ impl Greeter {
 
     pub fn on_worked(&mut self, worked: WorkedHandshake) -> Result<(Box<Greeted>, ReturnPath), Dropped> {
         self.admission.release(worked.place);
+        self.working_on.remove(&(worked.path.vehicle, worked.tag));
         Ok((worked.greeted.map_err(reason)?, worked.path))
     }
 }

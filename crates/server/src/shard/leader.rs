@@ -179,13 +179,15 @@ impl Leader {
 
     fn has_room(&self, forwarded: &Forwarded<'_>, bench: &Bench<'_>) -> bool {
         let uncommitted = bench.uncommitted_bytes.saturating_add(self.draft.bytes());
-        let is_backlog = || match forwarded {
-            Forwarded::Packet { packet, .. } => packet.reports.count() > FRESH_REPORTS,
-            Forwarded::Hello { .. } => false,
+        let fits_the_log = match forwarded {
+            // It writes nothing, and a refusal would throw away its curve work, at both ends.
+            Forwarded::Hello { .. } => true,
+            Forwarded::Packet { packet, .. } => {
+                uncommitted < MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS
+                    || uncommitted < MOST_UNCOMMITTED_BYTES && packet.reports.count() <= FRESH_REPORTS
+            }
         };
-        self.withheld_count < MOST_WITHHELD
-            && uncommitted < MOST_UNCOMMITTED_BYTES
-            && (uncommitted < MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS || !is_backlog())
+        fits_the_log && self.withheld_count < MOST_WITHHELD
     }
 
     /// A hello only reads, so a replayed one changes nothing.
