@@ -16,7 +16,7 @@ use replication::{Index, Replica};
 use crate::{
     Answer, Checkpoint, Health, Job, Outbox, Refusal, ServerStatus, encoding,
     local::Local,
-    peers::{Asked, Asker, Call, Change, Reply},
+    peers::{Asked, Asker, Call, Change, Message, Reply},
 };
 
 pub(crate) const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
@@ -126,6 +126,7 @@ impl Control {
         if local.now >= leader.next_plan {
             leader.next_plan = local.now + PLAN_EVERY;
             leader.plan(self.replace_after, local.now);
+            leader.hail_the_absent(local);
             local.stamp().into_iter().for_each(|stamp| leader.age_reports(stamp.time(), local.now));
         }
         if replica.applied() >= leader.proposed && self.committed.as_ref() != Some(&leader.draft) {
@@ -173,6 +174,15 @@ impl Leader {
         self.draft.layout.plan(&present, &away);
     }
 
+    /// A server with an empty disk knows only the founders, who may all be gone. A frame from us shows
+    /// it that there is a later directory, and whom to ask for it.
+    fn hail_the_absent(&self, local: &mut Local) {
+        let present: BTreeSet<_> = self.present(local.now).map(|(id, _)| id).collect();
+        for (id, _) in self.draft.layout.servers().filter(|(id, _)| !present.contains(id)) {
+            local.post.send(id, Message::Hail);
+        }
+    }
+
     fn age_reports(&mut self, time: GroupTime, now: Duration) {
         let Some(mut retention) = self.draft.retention else { return };
         let layout = &self.draft.layout;
@@ -217,7 +227,7 @@ fn retained_s(directory: &Directory) -> Option<u64> {
 }
 
 /// The logs that have yet to carry out `change`.
-fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> {
+pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> {
     let layout = &committed.layout;
     match change {
         Change::Add { id, .. } if layout.members.contains_key(id) => Vec::new(),

@@ -10,7 +10,7 @@ use directory::{Directory, LogId, ServerId};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Answer, GroupStatus, LogStatus, Outbox, Refusal, Request, RequestId, ServerStatus,
+    Answer, GroupStatus, LogStatus, Outbox, Refusal, Request, RequestId, ServerStatus, control,
     local::Local,
     peers::{Call, Change, Reply},
 };
@@ -65,6 +65,13 @@ impl Requests {
         let Some(open) = self.open.get_mut(&id) else { return };
         open.unanswered.remove(&log);
         let answer = match reply {
+            // Done only once our own directory shows it, or the next `status` here could deny it.
+            Reply::Answer(Ok(Answer::WaitingFor(logs))) if logs.is_empty() => {
+                Some(Ok(Answer::WaitingFor(match &open.call {
+                    Call::Change(change) => control::outstanding(change, local.directory()),
+                    _ => logs,
+                })))
+            }
             Reply::Answer(answer) => Some(answer),
             Reply::Status { log: status, servers } => {
                 open.logs.insert(log, status);

@@ -334,6 +334,7 @@ impl Server {
             }
             Message::WantDirectory => local.post.send(from, Message::Directory(local.directory().clone())),
             Message::Directory(directory) => local.gossip.learn(&directory),
+            Message::Hail => {}
             // For an earlier process of this server.
             Message::Tell(_) | Message::Time { .. } => {}
         }

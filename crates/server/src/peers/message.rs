@@ -33,6 +33,8 @@ pub(crate) enum Message {
     },
     WantDirectory,
     Directory(Arc<Directory>),
+    /// For a member that has not checked in. All that it needs is the frame's header.
+    Hail,
 }
 
 /// The process that asked. A later process of the same server must not take the answer for its own.
