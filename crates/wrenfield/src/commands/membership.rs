@@ -1,5 +1,7 @@
 //! `add`, `drain` and `remove`: changing which servers are in a running group.
 
+use std::time::Duration;
+
 use anyhow::{Context, anyhow, ensure};
 use api::Health;
 use api::credentials::REVOKED_FILE;
@@ -11,6 +13,9 @@ use crate::{
     group::{Group, PROBE_TIMEOUT, Target, find_server, router_control},
     local::{self, Pids},
 };
+
+/// Time enough to get a request to a server, with no wait for its answer.
+const FAREWELL: Duration = Duration::from_secs(1);
 
 /// Add a server to the running group. This needs the root key
 ///
@@ -126,12 +131,17 @@ impl Remove {
         let (id, member) = look_up(&mut group, &self.server)?;
         group.avoid(&member);
         let health = || group.at(&member).with_timeout(PROBE_TIMEOUT).health();
-        if !self.now && matches!(health(), Ok(Health::Healthy)) {
+        let retires = !self.now && matches!(health(), Ok(Health::Healthy));
+        if retires {
             group.finish(|server| server.drain(id))?;
         }
 
         // The removal holds from the first answer on. What is left after that is repair.
         let _repair = group.ask(|server| server.remove(id))?;
+        if retires {
+            // Its peers no longer speak to it. For the same reason it takes note, but never answers.
+            group.at(&member).with_timeout(FAREWELL).remove(id).ok();
+        }
         tell_router(paths, |router| Ok(router.remove_server(&member.name)?));
         match Authority::open(paths.dir()) {
             Ok(mut authority) => authority.retire(id)?,

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use api::Health;
 use directory::{LogId, ServerId};
+use storage::{CopyProgress, ReplicaStatus};
 
 use super::{Condition, Log, Overview, Server};
 use crate::text;
@@ -87,6 +88,8 @@ impl Overview {
 impl Server {
     fn advice(&self) -> Option<String> {
         let id = self.id;
+        let replicas = self.counters.iter().flat_map(|counters| &counters.storage.replicas);
+        let repairs: Vec<_> = replicas.filter_map(repair_of).collect();
         let trouble = match (self.health, &self.complaint) {
             (_, Some(complaint)) => format!("says: {complaint}"),
             (None, _) => {
@@ -98,6 +101,7 @@ impl Server {
             (Some(Health::CutOff), _) => "cannot reach most of the shards around it".into(),
             (Some(Health::Stopping), _) => "is stopping".into(),
             (Some(Health::Removed), _) => "has been removed, and can be stopped".into(),
+            _ if !repairs.is_empty() => text::list(repairs),
             _ if !self.fetching.is_empty() => {
                 format!("is copying {} from its peers", text::logs(&self.fetching))
             }
@@ -106,5 +110,21 @@ impl Server {
             (Some(Health::Healthy), _) => return None,
         };
         Some(format!("Server {id} ({}) {trouble}.", self.name))
+    }
+}
+
+/// How far a copy has got, or what is missing if none is under way.
+fn repair_of(&ReplicaStatus { log, missing_cuts, copy, .. }: &ReplicaStatus) -> Option<String> {
+    match copy {
+        Some(CopyProgress { from, cuts_left, cuts_wanted, segment_bytes, segment_bytes_received }) => {
+            Some(format!(
+                "is copying {log} from server {from} (has {} of {}, and {}% of the next segment)",
+                cuts_wanted - cuts_left,
+                text::count(cuts_wanted, "cut"),
+                100 * segment_bytes_received / segment_bytes.max(1)
+            ))
+        }
+        None => (missing_cuts > 0)
+            .then(|| format!("lacks {} of {log}, and is asking its peers", text::count(missing_cuts, "cut"))),
     }
 }
