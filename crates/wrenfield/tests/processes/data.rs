@@ -20,18 +20,8 @@ fn by_session(feed: &str) -> BTreeMap<String, Vec<String>> {
     sessions
 }
 
-fn cut(group: &Group, through: u16) {
-    wait_until("a cut", || group.api(through).cut().is_ok_and(|progress| progress.is_done()));
-}
-
-fn segments(group: &Group, server: u16, van: &Van) -> Vec<String> {
-    let folder =
-        group.path(format!("wrenfield-group/servers/{server}/data/shards/{}", van.vehicle.session().shard()));
-    let names = fs::read_dir(folder)
-        .into_iter()
-        .flatten()
-        .map(|file| file.unwrap().file_name().into_string().unwrap());
-    names.filter(|name| name.ends_with(".parquet")).collect()
+fn has_segment(group: &Group, server: u16, van: &Van, name: &str) -> bool {
+    group.segments(server, van.vehicle.session().shard()).iter().any(|file| file.ends_with(name))
 }
 
 /// The preferred leader comes first.
@@ -68,14 +58,14 @@ fn the_feed_gives_every_report_once_across_its_own_restart_cuts_and_a_failover()
 
     let mut follower = group.start("feed --follow --cursors cursors", "");
     report();
-    cut(&group, survivor);
+    group.cut(survivor);
     group.kill(leader);
     report();
     wait_until("the feed to catch up", || follower.stdout().lines().count() >= 40);
     signal(follower.pid(), Signal::INT);
     let before = follower.succeeds();
     report();
-    cut(&group, survivor);
+    group.cut(survivor);
     report();
     let after = group.run("feed --cursors cursors");
 
@@ -106,11 +96,9 @@ fn a_cursor_from_the_log_still_holds_once_its_reports_are_merged() {
 
     for _ in 0..17 {
         van.report(router);
-        cut(&group, leader);
+        group.cut(leader);
     }
-    wait_until("a merge", || {
-        segments(&group, leader, &van).contains(&"0000000000-0000000015.parquet".into())
-    });
+    wait_until("a merge", || has_segment(&group, leader, &van, "0000000000-0000000015.parquet"));
 
     assert_eq!(read(&mut cursor), Vec::from_iter(1..18));
 }
@@ -125,10 +113,9 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     van.report(router);
     assert_mentions(&group.run("retain"), &["for ever"]);
     assert_mentions(&group.refuse("retain 3m"), &["180 seconds", "--delete-older"]);
-    cut(&group, 1);
-    let oldest = "0000000000-0000000000.parquet".to_owned();
-    let holding =
-        || holders.iter().filter(|server| segments(&group, **server, &van).contains(&oldest)).count();
+    group.cut(1);
+    let oldest = "0000000000-0000000000.parquet";
+    let holding = || holders.iter().filter(|server| has_segment(&group, **server, &van, oldest)).count();
     wait_until("every replica to cut", || holding() == 5);
 
     group.run("retain 1s --delete-older");
@@ -147,7 +134,7 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     group.kill(emptied);
     let data = format!("wrenfield-group/servers/{emptied}/data");
     fs::remove_dir_all(group.path(&data)).unwrap();
-    cut(&group, holders[0]);
+    group.cut(holders[0]);
     let mut server = group.start_server(emptied);
     group.wait_until_healthy();
     let folder = group.path(format!("{data}/shards/{}/checkpoint", van.vehicle.session().shard()));

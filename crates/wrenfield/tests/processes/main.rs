@@ -6,6 +6,7 @@ mod attacks;
 mod bad_input;
 mod commands;
 mod data;
+mod disks;
 mod drill;
 mod floods;
 mod keys;

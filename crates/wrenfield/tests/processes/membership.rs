@@ -1,36 +1,19 @@
 //! Servers come and go while reports keep being saved.
 
-use std::{sync::mpsc, thread};
+use std::fs;
 
+use api::Health;
+use directory::ServerId;
 use rustix::process::Signal;
 
 use crate::rig::{Group, assert_mentions, is_running, signal, wait_for, wait_until};
-
-/// Runs `change` while a vehicle reports without a pause, then reads all of its reports back.
-fn under_load(group: &Group, change: impl FnOnce()) {
-    let (mut van, router) = (group.enroll("van"), group.router());
-    van.report(router);
-    thread::scope(|scope| {
-        // Dropped when `change` returns or panics.
-        let (_changing, changed) = mpsc::channel::<()>();
-        let van = &mut van;
-        scope.spawn(move || {
-            while changed.try_recv() != Err(mpsc::TryRecvError::Disconnected) {
-                van.report(router);
-            }
-        });
-        change();
-    });
-    assert_eq!(van.hellos_answered, 1);
-    assert_eq!(group.query("van"), van.reports);
-}
 
 #[test]
 fn a_server_is_replaced_by_one_in_a_new_site_under_load() {
     let mut group = Group::with("--vehicles 20");
     let retiring = group.of_each_server("/pid")[0] as u32;
 
-    under_load(&group, || {
+    group.under_load(|_| {
         assert_mentions(&group.run("add --site north --location 2,1"), &["server 7 (north.1)"]);
         group.run("drain 1");
         assert_eq!(group.of_each_server("/holds")[0], 0);
@@ -52,7 +35,7 @@ fn a_server_is_replaced_by_one_in_a_new_site_under_load() {
 fn a_dead_servers_replicas_are_rebuilt_once_it_is_removed() {
     let group = Group::with("--vehicles 20");
 
-    under_load(&group, || {
+    group.under_load(|_| {
         group.kill(1);
         assert_mentions(&group.run("status"), &["Server 1 (1.1) does not answer", "wrenfield remove 1"]);
         group.run("remove 1");
@@ -80,7 +63,7 @@ fn a_server_asked_to_stop_hands_its_shards_over_and_exits_cleanly() {
     group.wait_until_healthy();
     wait_until("it to lead its shard again", || group.of_each_server("/leads")[0] > 0);
 
-    under_load(&group, || {
+    group.under_load(|_| {
         signal(server.pid(), Signal::TERM);
         server.succeeds();
         let status = group.status();
@@ -104,4 +87,67 @@ fn status_says_whom_a_stuck_shard_waits_for_and_it_goes_on_when_they_return() {
     van.report(group.router());
     group.wait_until_healthy();
     assert_eq!(group.query("van"), van.reports);
+}
+
+#[test]
+fn a_server_that_stays_away_is_replaced_in_its_shards_unasked() {
+    let mut group = Group::with("--vehicles 20");
+    group.restart_with(|tuning| tuning.replace_after_s = 3);
+
+    group.under_load(|_| {
+        group.kill(1);
+        wait_until("it to hold nothing", || group.of_each_server("/holds")[0] == 0);
+        // Five copies again, so two more may fail.
+        group.kill(2);
+        group.kill(3);
+    });
+}
+
+#[test]
+fn reports_are_acknowledged_while_the_control_group_is_down() {
+    let group = Group::with("--vehicles 20");
+
+    group.under_load(|shard| {
+        let (control, ours) = (group.voters("/control"), group.voters(&format!("/shards/{shard}")));
+        let mut doomed = control.clone();
+        doomed.sort_by_key(|server| ours.contains(server));
+        assert!(!ours.contains(&doomed[0]), "three deaths would stop the vehicle's shard too");
+        doomed[..3].iter().for_each(|&server| group.kill(server));
+
+        wait_until("it to stall", || group.status()["control"]["condition"] == "stalled");
+        let saved = group.query("van").len();
+        wait_until("more reports", || group.query("van").len() > saved + 10);
+    });
+}
+
+#[test]
+fn a_retired_server_is_told_so() {
+    let group = Group::new();
+    group.kill(1);
+    let (_server, api) = (group.start_server(1), group.api(1));
+    group.wait_until_healthy();
+
+    group.run("remove 1");
+
+    assert_eq!(api.health().unwrap(), Health::Removed);
+}
+
+#[test]
+fn a_server_joins_and_rejoins_from_nothing_when_every_founder_is_gone() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    van.report(group.router());
+    for founder in 1..=6 {
+        group.run(&format!("add --site {}", (founder + 1) / 2));
+        group.run(&format!("remove {founder}"));
+    }
+
+    group.run("add --site 1");
+    group.wait_until_healthy();
+    group.kill(13);
+    fs::remove_dir_all(group.paths.data_dir(ServerId(13))).unwrap();
+    let _wiped = group.start_server(13);
+
+    van.report(group.server(13));
+    assert_eq!(group.query("van --server 13"), van.reports);
 }

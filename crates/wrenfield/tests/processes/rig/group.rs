@@ -1,11 +1,12 @@
 //! A group under `up`, seen through the commands that its operator has.
 
-use std::{fs, net::SocketAddr, ops::Deref, thread};
+use std::{fs, net::SocketAddr, ops::Deref, path::PathBuf, sync::mpsc, thread};
 
 use authority::Paths;
 use directory::ServerId;
 use rustix::process::Signal;
 use serde_json::Value;
+use wire::ShardId;
 
 use super::{Process, Route, Shell, Van, is_running, signal, wait_for, wait_until};
 
@@ -34,6 +35,40 @@ impl Group {
         self.up.wait();
         self.up = self.shell.start(&format!("up {flags}"), "");
         self.wait_until_ready();
+    }
+
+    /// Stops the group, changes every server's configuration, and starts it again under some load.
+    pub fn restart_with(&mut self, tune: impl Fn(&mut daemon::Tuning)) {
+        let servers = self.of_each_server("/id");
+        signal(self.up.pid(), Signal::INT);
+        for file in servers.into_iter().map(|id| self.paths.server_config(ServerId(id as u16))) {
+            let mut config = daemon::Config::load(&file).unwrap();
+            tune(&mut config.tuning);
+            fs::write(file, config.to_toml().unwrap()).unwrap();
+        }
+        self.resume("--vehicles 20");
+    }
+
+    /// Runs `change` while "van", whose shard it is told, reports without a pause. Then reads all of
+    /// those reports back.
+    pub fn under_load(&self, change: impl FnOnce(ShardId)) {
+        let (mut van, router) = (self.enroll("van"), self.router());
+        let shard = van.vehicle.session().shard();
+        van.report(router);
+        thread::scope(|scope| {
+            // Dropped when `change` returns or panics.
+            let (_changing, changed) = mpsc::channel::<()>();
+            let van = &mut van;
+            scope.spawn(move || {
+                while changed.try_recv() != Err(mpsc::TryRecvError::Disconnected) {
+                    van.report(router);
+                }
+            });
+            change(shard);
+        });
+        van.report(router);
+        assert_eq!(van.hellos_answered, 1);
+        assert_eq!(self.query("van"), van.reports);
     }
 
     fn wait_until_ready(&mut self) {
@@ -65,6 +100,22 @@ impl Group {
     pub fn of_each_server(&self, pointer: &str) -> Vec<u64> {
         let status = self.status();
         status["servers"].as_array().unwrap().iter().filter_map(|it| it.pointer(pointer)?.as_u64()).collect()
+    }
+
+    /// Of the log that a JSON pointer names in the status.
+    pub fn voters(&self, log: &str) -> Vec<u16> {
+        serde_json::from_value(self.status().pointer(log).unwrap()["voters"].clone()).unwrap()
+    }
+
+    /// Has every shard turn its recent reports into a segment.
+    pub fn cut(&self, through: u16) {
+        wait_until("a cut", || self.api(through).cut().is_ok_and(|progress| progress.is_done()));
+    }
+
+    pub fn segments(&self, server: u16, shard: ShardId) -> Vec<PathBuf> {
+        let folder = self.paths.data_dir(ServerId(server)).join(format!("shards/{shard}"));
+        let files = fs::read_dir(folder).into_iter().flatten().map(|file| file.unwrap().path());
+        files.filter(|file| file.extension().is_some_and(|kind| kind == "parquet")).collect()
     }
 
     pub fn router(&self) -> Route {

@@ -10,7 +10,7 @@ use std::{
 };
 
 pub use group::Group;
-pub use process::{Process, Shell, is_running, signal};
+pub use process::{BINARY, Process, Shell, is_running, signal};
 pub use van::{Route, Van};
 
 /// Far longer than anything takes, even on two busy cores.

@@ -13,6 +13,8 @@ use tempfile::{NamedTempFile, TempDir};
 
 use super::{DEADLINE, wait_for};
 
+pub const BINARY: &str = env!("CARGO_BIN_EXE_wrenfield");
+
 /// A user's terminal, in an empty directory. Commands find the group in its default place.
 pub struct Shell(TempDir);
 
@@ -35,10 +37,15 @@ impl Shell {
 
     /// `line` is the arguments, with spaces between them.
     pub fn start(&self, line: &str, input: &str) -> Process {
+        self.start_with(Command::new(BINARY), line, input)
+    }
+
+    /// `command` is to run the binary with the arguments that it is given.
+    pub fn start_with(&self, mut command: Command, line: &str, input: &str) -> Process {
         let mut stdin = tempfile::tempfile().unwrap();
         stdin.write_all(input.as_bytes()).and_then(|()| stdin.rewind()).unwrap();
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
-        let child = Command::new(env!("CARGO_BIN_EXE_wrenfield"))
+        let child = command
             .args(line.split_whitespace())
             .current_dir(self.0.path())
             .env_clear()
