@@ -28,7 +28,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Each query under way has a thread. One that finds this many waits, and its time shows that.
 const MAX_READERS_PER_STREAM: usize = 512;
-const AUDITORS: usize = 64;
+/// A read waits for a beat and two round trips, so it is latency that limits the audit.
+const AUDITORS: usize = 256;
 /// A query is skipped if this many draws find no vehicle that has had a session.
 const MAX_DRAWS: usize = 1000;
 
