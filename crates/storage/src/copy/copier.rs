@@ -28,6 +28,9 @@ pub fn fetch(shared: &Shared, replica: &Replica, from: ServerId) -> Result<Optio
         let after = replica.checkpoint().map_or(0, |ours| ours.at.index);
         match copier.newer_checkpoint(after)? {
             Some(checkpoint) if copier.fill(checkpoint.kept_cuts())? => {
+                if replica.history.is_some() {
+                    tracing::info!("copied {} from peers, as far as cut {}", replica.log, checkpoint.cuts);
+                }
                 replica.save_checkpoint(checkpoint)?
             }
             Some(_) => break,

@@ -11,9 +11,10 @@ use std::{
 use api::Health;
 use directory::{LogId, ServerId};
 use rand::distr::{Alphanumeric, SampleString};
+use rustix::process::Signal;
 use wire::ShardId;
 
-use crate::rig::{BINARY, Group, assert_mentions, wait_for, wait_until};
+use crate::rig::{BINARY, Group, assert_mentions, signal, wait_for, wait_until};
 
 const MIB: u64 = 1 << 20;
 
@@ -138,6 +139,32 @@ fn a_full_disk_takes_its_server_out_until_there_is_room() {
         assert_mentions(&page, &["out of service", "full"]);
 
         fs::remove_file(filler).unwrap();
+        wait_until("it to rejoin", || api.health().is_ok_and(|health| health == Health::Healthy));
+        group.wait_until_healthy();
+    });
+}
+
+#[test]
+fn a_failed_sync_takes_its_server_out_until_syncs_work() {
+    let group = Group::with("--vehicles 20");
+
+    group.under_load(|shard| {
+        let server = preferred_leader(&group, shard);
+        let (api, pid) = (group.api(server), &group.pids()["servers"][server.to_string()]);
+        let line = format!("-f -e trace=fsync,fdatasync -e inject=fsync,fdatasync:error=EIO -p {pid}");
+        if Command::new("strace").arg("--version").output().is_err() {
+            return eprintln!("skipped: failing a sync needs `strace`");
+        }
+        let mut strace = group.start_with(Command::new("strace"), &line, "");
+        let complaint =
+            || api.health().err().map(|why| why.to_string()).filter(|why| why.contains("out of service"));
+        wait_until("it to step out", || strace.has_ended() || complaint().is_some());
+        if strace.has_ended() {
+            return eprintln!("skipped: {}", strace.stderr());
+        }
+        assert_mentions(&wait_for("its reason", complaint), &["Input/output error"]);
+
+        signal(strace.pid(), Signal::INT);
         wait_until("it to rejoin", || api.health().is_ok_and(|health| health == Health::Healthy));
         group.wait_until_healthy();
     });
