@@ -144,6 +144,12 @@ def on_datagrams(stage, dice):
     short = intruder.packet_with_body(b"\x02" + seq)
     longest = max(map(len, exchange(server, [short, short])), default=0)
     stage.tried("sizes", longest <= len(short), "a short packet that wants a grant draws no longer reply")
+    asking = intruder.grant.seal_packet(1 << 31, 0, [], wants_grant=True)
+    acks = (intruder.grant.open_ack(reply, time.monotonic()) for reply in exchange(server, [asking]))
+    for next_hours in (ack.grant for ack in acks if ack and ack.grant):
+        intruder.ask(0, [b"early"], next_hours)
+        stage.tried("forgery", intruder.saved() == [], "the next period's key saves nothing before its time")
+
     extremes = [b"1", bytes(1024)]
     for first, report in enumerate(extremes):
         intruder.insist(first, [report])

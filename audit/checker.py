@@ -42,18 +42,16 @@ class Checker:
     def three_disks(self):
         """After a blackout, each session's last acknowledged report is on 3 disks in 2 sites."""
         for disks in self.record[Disks]:
-            for session, chain in self.chains.items():
-                acked = self.acknowledged[session].before(disks.at)
+            last_acked = defaultdict(Position)
+            for answer in self.positions:
+                if answer.at < disks.at:
+                    last_acked[answer.session] = max(last_acked[answer.session], answer.ack.position)
+            for session, acked in last_acked.items():
                 held = {host: holds.get(session, Position()) for host, holds in disks.holds.items()}
                 # A disk that is ahead may end in reports that never committed, so its hash says nothing.
-                copies = [
-                    host for host, p in held.items() if p.next > acked or [p] == chain[acked : acked + 1]
-                ]
+                copies = [host for host, p in held.items() if p == acked or p.next > acked.next]
                 enough = len(copies) >= 3 and len({disks.sites[host] for host in copies}) >= 2
-                yield (
-                    enough,
-                    (f"session {session} had {acked} acknowledged at {disks.at}, but disks held", held),
-                )
+                yield enough, (f"session {session} was acknowledged at {acked}, but the disks held", held)
 
     def at_most_once(self):
         """One ack at most claims to have saved a number, and the history has that packet's report there."""

@@ -5,10 +5,12 @@ import os
 import shutil
 import struct
 import subprocess
+import time
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 NOLOGFLUSH = 2
 IMAGE_BYTES = 1 << 30  # sparse
+UNMOUNT_TRIES = 100
 
 
 class Disk:
@@ -35,7 +37,13 @@ class Disk:
             os.close(handle)
 
     def regain_power(self):
-        subprocess.run(["umount", self._mount_point], check=True)
+        # The kernel may hold the dead server's files for a moment longer.
+        for _ in range(UNMOUNT_TRIES):
+            if subprocess.run(["umount", self._mount_point], capture_output=True).returncode == 0:
+                break
+            time.sleep(0.2)
+        else:
+            raise RuntimeError(f"{self._mount_point} stayed busy")
         self._mount()
         if self._canary.exists() and self._canary.read_text():
             raise RuntimeError(
@@ -47,13 +55,20 @@ class Disk:
         shutil.copytree(self.data, self._backup)
 
     def wipe(self):
-        shutil.rmtree(self.data)
+        shutil.rmtree(self.data, ignore_errors=True)
         self._sync()
 
     def roll_back(self):
-        shutil.rmtree(self.data)
+        shutil.rmtree(self.data, ignore_errors=True)
         shutil.copytree(self._backup, self.data)
         self._sync()
+
+    def flip_a_bit_in_each(self, pattern, dice):
+        for path in sorted(self.data.rglob(pattern)):
+            content = bytearray(path.read_bytes() if path.is_file() else b"")
+            if used := len(content.rstrip(b"\0")):  # logs are allocated ahead
+                content[dice.randrange(used)] ^= 1 << dice.randrange(8)
+                path.write_bytes(content)
 
     def _sync(self):
         if self._image.exists():

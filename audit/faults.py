@@ -71,6 +71,11 @@ class Faults:
         for server in servers:
             server.disk.roll_back()
 
+    def damage(self, pattern, dice, *servers):
+        self._note("bit flips", servers)
+        for server in servers:
+            server.disk.flip_a_bit_in_each(pattern, dice)
+
     def black_out_and_read_disks(self):
         servers = self._group.servers
         self.lose_power(*servers)
@@ -84,9 +89,11 @@ class Faults:
         self._record.add(Tried(time.monotonic(), "service", code is None, what))
 
     def _inspect(self, server):
+        if not server.disk.data.exists():
+            return {}
         # On a copy, so that it is the server that has to recover from the disk as it lay.
         copy = shutil.copytree(server.disk.data, self._group.scratch / "inspected")
-        rows = map(json.loads, self._group.command("inspect", "--json", copy).splitlines())
+        rows = map(json.loads, self._group.run_once(["inspect", "--json", copy]).stdout.splitlines())
         shutil.rmtree(copy)
         return {int(row["session"], 16): Position(row["next"], row["hash"]) for row in rows}
 

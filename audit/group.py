@@ -108,7 +108,7 @@ class Group:
 
         def succeeds():
             nonlocal last
-            last = self._run(arguments, PATIENCE_S)
+            last = self.run_once(arguments)
             return last.returncode == 0
 
         try:
@@ -118,6 +118,12 @@ class Group:
                 f"`wrenfield {' '.join(map(str, arguments))}` kept failing: {last.stderr}"
             ) from None
         return last.stdout
+
+    def run_once(self, arguments, timeout_s=PATIENCE_S):
+        try:
+            return subprocess.run(self._argv(arguments), capture_output=True, text=True, timeout=timeout_s)
+        except subprocess.TimeoutExpired as expired:
+            return subprocess.CompletedProcess(arguments, -1, "", f"it did not return: {expired.stderr}")
 
     def enroll(self, name, home):
         self.command("enroll", name, "--home", home)
@@ -148,7 +154,7 @@ class Group:
         self.servers = [other for other in self.servers if other is not server]
 
     def status(self):
-        output = self._run(["status", "--json"], 15).stdout
+        output = self.run_once(["status", "--json"], 15).stdout
         return json.loads(output) if output else None
 
     def leader_of(self, session):
@@ -188,12 +194,6 @@ class Group:
             shard["condition"] == "healthy" and not (shard["lagging"] or shard["learners"])
             for shard in [status["control"], *status["shards"]]
         )
-
-    def _run(self, arguments, timeout_s):
-        try:
-            return subprocess.run(self._argv(arguments), capture_output=True, text=True, timeout=timeout_s)
-        except subprocess.TimeoutExpired as expired:
-            return subprocess.CompletedProcess(arguments, -1, "", f"it did not return: {expired.stderr}")
 
     def _argv(self, arguments):
         return [str(word) for word in (self.binary, "--dir", self.dir, *arguments)]

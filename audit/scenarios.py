@@ -167,6 +167,21 @@ def disks(found, dice):
     stage.operate("remove", dead.id)
 
 
+def damage(found, dice):
+    """Bits flip in every kind of file. Always on the same two disks, since damage may lie unseen."""
+    stage = found([2, 2, 1], honest=8)
+    victims = dice.sample(stage.group.servers, 2)
+    others = [server for server in stage.group.servers if server not in victims]
+    sleep(20)
+    for pattern in ("*.parquet", "*.raftlog", "checkpoint", "directory", "*"):
+        stage.faults.kill(*victims)
+        stage.faults.damage(pattern, dice, *victims)
+        stage.recover()
+        stage.faults.kill(*dice.sample(others, 2))  # so that the damaged ones lead, and answer queries
+        sleep(5)
+        stage.recover()
+
+
 def chaos(found, dice):
     """Rounds of overlapping faults, drawn at random."""
     stage = found([2, 2, 2, 1], period_s=30, can_lose_power=True)
@@ -245,4 +260,4 @@ def hostile(found, dice):
     attacks.on_the_api(stage)
 
 
-SCENARIOS = {s.__name__: s for s in (routes, spray, rekeys, schedule, disks, chaos, members, hostile)}
+SCENARIOS = {s.__name__: s for s in (routes, spray, rekeys, schedule, disks, damage, chaos, members, hostile)}
