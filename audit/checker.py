@@ -12,6 +12,7 @@ from group import shard_of
 from record import (
     Answered,
     Disks,
+    Fed,
     Granted,
     History,
     Made,
@@ -127,6 +128,14 @@ class Checker:
             else:
                 problem = None
             yield not problem, (problem, read)
+
+    def feed(self):
+        """The feed printed each history once and in order."""
+        for fed in self.record[Fed]:
+            if history := self.histories.get(fed.session):
+                yield fed.reports[: len(history)] == list(enumerate(history)), ("is not the history", fed)
+                if [seq for seq, _ in fed.reports] != list(range(len(fed.reports))):
+                    yield False, ("repeats or skips a number", fed)
 
     def revocation(self):
         """Nothing that a vehicle sends after `revoke` has returned is saved."""
@@ -250,6 +259,7 @@ PROMISES = {
     "Any server opens any packet by itself": [tried("any server")],
     "An old key is dead within 10 s": [Checker.old_keys],
     "Queries are current, in order and without gaps": [Checker.queries],
+    "The feed gives each report once, in order": [Checker.feed],
     "A revoked vehicle saves nothing more": [Checker.revocation],
     "Sizes are as stated, and no reply amplifies": [Checker.sizes, tried("sizes")],
     "Forged datagrams achieve nothing": [tried("forgery")],

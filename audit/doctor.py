@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from checker import OLD_KEY_LIMIT_S, Checker
-from record import Answered, Disks, Granted, History, Read, Rekeyed, Revoked, Sent
+from record import Answered, Disks, Fed, Granted, History, Read, Rekeyed, Revoked, Sent
 from wire import Position
 
 
@@ -99,6 +99,12 @@ def a_query_is_one_report_stale(record):
     return record.replacing(read, read._replace(reports=read.reports[:-1], end=read.end - 1))
 
 
+def the_feed_repeats_a_report(record):
+    session = a_history(record).session
+    fed = last(fed for fed in record[Fed] if fed.session == session)
+    return record.replacing(fed, fed._replace(reports=fed.reports + fed.reports[-1:]))
+
+
 def a_revocation_returned_earlier(record):
     revoked = last(record[Revoked])
     return record.replacing(revoked, revoked._replace(at=record[Sent][0].at))
@@ -122,6 +128,7 @@ FORGERIES = {
     a_query_skips_a_report: Checker.queries,
     a_query_swaps_two_reports: Checker.queries,
     a_query_is_one_report_stale: Checker.queries,
+    the_feed_repeats_a_report: Checker.feed,
     a_revocation_returned_earlier: Checker.revocation,
     an_ack_is_longer: Checker.sizes,
 }

@@ -172,11 +172,10 @@ class Group:
             "every copy to be repaired", lambda: self._whole() and not time.sleep(1.5) and self._whole()
         )
 
-    def spawn(self, log_name, *arguments):
+    def spawn(self, log_name, *arguments, output=None):
         with open(self.logs / f"{log_name}.log", "a") as log:
-            process = subprocess.Popen(
-                self._argv(arguments), stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
+            streams = {"stdin": subprocess.DEVNULL, "stdout": output or log, "stderr": log}
+            process = subprocess.Popen(self._argv(arguments), **streams)
         self._spawned.append(process)
         return process
 

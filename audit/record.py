@@ -77,6 +77,14 @@ class History(NamedTuple):
     drained: bool  # its vehicle follows the rules and holds nothing more
 
 
+class Fed(NamedTuple):
+    """All that one `wrenfield feed --follow` printed of a session, from before the first fault."""
+
+    at: float
+    session: int
+    reports: list[tuple[int, bytes]]
+
+
 class Disks(NamedTuple):
     """What every disk held after all lost power at once."""
 

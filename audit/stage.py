@@ -7,9 +7,10 @@ import time
 from api import Connection, Reader, tls_context
 from drivers import Equivocator, Honest, Straggler
 from faults import Faults
+from feed import Feed
 from fleet import Fleet
 from group import wait_until
-from record import Fault, History, Rekeyed, Revoked, Tried
+from record import Fault, Fed, History, Rekeyed, Revoked, Tried
 
 MOST_READERS = 7
 
@@ -27,6 +28,7 @@ class Stage:
         )
 
         group.wait_until_repaired()
+        self._feed = Feed(group)
         self._fleet = Fleet(group, self.drivers)
         self._readers = [
             Reader(Connection(server.host, self.reader_tls), self.drivers, record)
@@ -124,6 +126,12 @@ class Stage:
         self.stop()
         for driver in self.drivers:
             wait_until(f"session {driver.session:016x} to be read", lambda d=driver: self._read_all(d))
+        for session, reports in wait_until("the feed to catch up", self._feed_if_caught_up).items():
+            self.record.add(Fed(time.monotonic(), session, reports))
+
+    def _feed_if_caught_up(self):
+        fed = self._feed.so_far()
+        return all(set(h.reports[-1:]) <= set(fed[h.session]) for h in self.record[History]) and fed
 
     def _read_all(self, driver):
         read = Connection(random.choice(self.group.servers).host, self.reader_tls, 20).read(driver.session)
