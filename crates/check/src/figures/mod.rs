@@ -30,6 +30,8 @@ pub struct Figures {
     pub acked: u64,
     /// From time 0 on.
     pub handshakes: u64,
+    /// Packets that were refused with a time to retry.
+    pub told_busy: u64,
     pub cpu_us_per_report: Option<f64>,
     pub reports_per_cpu_second: Option<f64>,
     pub peak_server_rss_mib: Option<f64>,
@@ -111,6 +113,7 @@ impl Tally {
             due: per_second.iter().map(|second| second.due).sum(),
             acked,
             handshakes: traffic.handshakes,
+            told_busy: traffic.told_busy,
             cpu_us_per_report: per_report(cpu_us),
             reports_per_cpu_second: cpu_us.and_then(|cpu_us| ratio(acked * 1_000_000, cpu_us)),
             peak_server_rss_mib: usages()

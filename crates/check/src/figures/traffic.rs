@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::distribution::Distribution;
 use crate::{
-    record::{Attack, AttackKind, Item, Packet, Reply, Seen},
+    record::{Attack, AttackKind, Item, Outcome, Packet, Reply, Seen},
     scene::Scene,
     story::Story,
 };
@@ -13,6 +13,7 @@ use crate::{
 pub(super) struct Traffic {
     pub(super) vehicles: u64,
     pub(super) handshakes: u64,
+    pub(super) told_busy: u64,
     pub(super) datagrams: u64,
     pub(super) bytes: u64,
     pub(super) overheads: Distribution,
@@ -43,7 +44,8 @@ impl Traffic {
                 }
                 Seen::Reply(datagram, reply) => {
                     self.add_datagram(datagram.bytes);
-                    if let Reply::Ack(_) = reply {
+                    if let Reply::Ack(ack) = reply {
+                        self.told_busy += u64::from(ack.outcome == Outcome::Busy);
                         self.ack_sizes.add(datagram.bytes.into());
                     }
                 }
@@ -76,6 +78,7 @@ impl Traffic {
     pub(super) fn merge(&mut self, other: Self) {
         self.vehicles += other.vehicles;
         self.handshakes += other.handshakes;
+        self.told_busy += other.told_busy;
         self.datagrams += other.datagrams;
         self.bytes += other.bytes;
         self.overheads.merge(&other.overheads);

@@ -75,6 +75,7 @@ impl Verdict {
             ("worst second's p99, ms", number(it.worst_second_p99_ms)),
             ("backlog cleared, s", number(it.backlog_cleared_s)),
             ("handshakes", whole(it.handshakes)),
+            ("packets told to retry later", whole(it.told_busy)),
             ("queries / errors", pair(whole(queries.count), whole(queries.errors))),
             ("query p50 / p99, ms", pair(number(queries.p50), number(queries.p99))),
             ("server CPU a report, µs", number(it.cpu_us_per_report)),
