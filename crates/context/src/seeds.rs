@@ -37,11 +37,6 @@ impl GroupSecret {
         Secret::new(hasher.finalize().into())
     }
 
-    /// For datagrams between servers. `pair` names one life of the sender, and the receiver.
-    pub fn peer_key(&self, pair: &[u8]) -> Secret {
-        self.derive("peer datagram", &Secret::new([0; 32]), pair)
-    }
-
     pub(crate) fn handshake_key(&self, seed: &Secret) -> Secret {
         self.derive("handshake", seed, &[])
     }

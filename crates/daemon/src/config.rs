@@ -61,20 +61,11 @@ pub struct Tuning {
     pub repair_mib_per_s: u64,
     /// How long a server may stay away before its replicas are rebuilt elsewhere.
     pub replace_after_s: u64,
-    /// Keep no connections warm, and send small frames as datagrams to peers that share no log with us.
-    /// They go to the peer address's UDP port, so all servers must agree on this.
-    pub far_datagrams: bool,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self {
-            turn_ms: 2,
-            handshake_threads: 2,
-            repair_mib_per_s: 64,
-            replace_after_s: 300,
-            far_datagrams: false,
-        }
+        Self { turn_ms: 2, handshake_threads: 2, repair_mib_per_s: 64, replace_after_s: 300 }
     }
 }
 
@@ -109,7 +100,7 @@ impl Config {
     }
 
     fn check(&self) -> Result<(), &'static str> {
-        let Tuning { turn_ms, handshake_threads, repair_mib_per_s, replace_after_s, .. } = self.tuning;
+        let Tuning { turn_ms, handshake_threads, repair_mib_per_s, replace_after_s } = self.tuning;
         let rules = [
             (turn_ms <= 50, "set tuning.turn_ms to 50 or less; longer turns would delay heartbeats"),
             ((1..=64).contains(&handshake_threads), "set tuning.handshake_threads between 1 and 64"),

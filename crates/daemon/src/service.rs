@@ -58,11 +58,7 @@ impl<'p> Service<'p> {
         let source = storage.copy_source();
         let copies = copies::Copies::new(move |stream| source.serve(stream));
         let listener = process.peer_listener.try_clone()?;
-        let mut mesh = Mesh::new(process.endpoint.clone(), listener, copies, process.pacer.registry())?;
-        if tuning.far_datagrams {
-            let (address, me) = (process.config.listen.peers, process.config.id);
-            mesh.use_datagrams(mesh::Datagrams::bind(address, me, process.secret.clone())?)?;
-        }
+        let mesh = Mesh::new(process.endpoint.clone(), listener, copies, process.pacer.registry())?;
         let workers = Workers::start(tuning.handshake_threads, &process.inbox.sender())?;
 
         let setup = Setup {
@@ -195,7 +191,6 @@ impl<'p> Service<'p> {
         let Outbox { replies, frames, log, jobs, handshakes, answers, directory } = &mut self.out;
         if let Some(directory) = directory.take() {
             self.mesh.set_members(Members::from(&directory.layout), now);
-            self.mesh.set_near(&directory.layout);
             self.storage.set_directory(directory);
         }
         if let Some(batch) = log.take() {

@@ -7,7 +7,6 @@
 //! with [`Mesh::send`], and ends with [`Mesh::flush`].
 
 pub mod copies;
-mod datagrams;
 mod endpoint;
 mod framing;
 mod link;
@@ -18,7 +17,7 @@ mod resolver;
 mod tests;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     io, mem,
     sync::Arc,
     time::Duration,
@@ -31,22 +30,18 @@ use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
 use slab::Slab;
 use tracing::debug;
 
+pub use self::endpoint::{Endpoint, Members};
 use self::{
     copies::Copies,
     link::{Link, Stage},
     peer::Peer,
     resolver::Resolver,
 };
-pub use self::{
-    datagrams::Datagrams,
-    endpoint::{Endpoint, Members},
-};
 
 /// Tokens below this one are the loop's own.
 pub const FIRST_TOKEN: usize = 8;
 const LISTENER: Token = Token(FIRST_TOKEN);
-const DATAGRAMS: Token = Token(FIRST_TOKEN + 1);
-const FIRST_LINK_TOKEN: usize = FIRST_TOKEN + 2;
+const FIRST_LINK_TOKEN: usize = FIRST_TOKEN + 1;
 
 /// How often timeouts are looked at. They ride on the loop's turns, which must come this often.
 pub const SWEEP_EVERY: Duration = Duration::from_millis(250);
@@ -63,9 +58,6 @@ pub struct Mesh {
     callers_waiting: bool,
     resolver: Resolver,
     copies: Copies,
-    datagrams: Option<Datagrams>,
-    /// The peers that share a log with us.
-    near: BTreeSet<ServerId>,
 
     links: Slab<Link>,
     /// The links that are not open yet, oldest first, with when each began.
@@ -101,8 +93,6 @@ impl Mesh {
             callers_waiting: false,
             resolver: Resolver::default(),
             copies,
-            datagrams: None,
-            near: BTreeSet::new(),
             links: Slab::new(),
             opening: VecDeque::new(),
             peers: BTreeMap::new(),
@@ -113,18 +103,6 @@ impl Mesh {
             warm_at: Duration::ZERO,
             counters: PeerCounters::default(),
         })
-    }
-
-    pub fn use_datagrams(&mut self, mut datagrams: Datagrams) -> io::Result<()> {
-        datagrams.register(&self.registry, DATAGRAMS)?;
-        self.datagrams = Some(datagrams);
-        Ok(())
-    }
-
-    pub fn set_near(&mut self, layout: &directory::Layout) {
-        let holders = layout.placements().map(|(_, placement)| &placement.holders);
-        self.near =
-            holders.filter(|holders| holders.contains(&self.endpoint.me)).flatten().copied().collect();
     }
 
     pub fn set_members(&mut self, members: Members, now: Duration) {
@@ -145,10 +123,6 @@ impl Mesh {
             self.callers_waiting = true;
             return;
         }
-        if let Some(datagrams) = self.datagrams.as_mut().filter(|_| event.token() == DATAGRAMS) {
-            datagrams.readable = true;
-            return;
-        }
         let key = event.token().0 - FIRST_LINK_TOKEN;
         if let Some(link) = self.links.get_mut(key) {
             link.note(event);
@@ -159,13 +133,6 @@ impl Mesh {
     /// Gives every link that has input an equal share of the turn.
     pub fn receive(&mut self, now: Duration, mut deliver: impl FnMut(ServerId, Bytes)) {
         self.accept(now);
-        if let Some(datagrams) = &mut self.datagrams {
-            datagrams.receive(|from, frame| {
-                self.counters.messages_received += 1;
-                self.counters.bytes_received += (datagrams::OVERHEAD_BYTES + frame.len()) as u64;
-                deliver(from, frame);
-            });
-        }
         self.ready.sort_unstable();
         self.ready.dedup();
         for key in mem::take(&mut self.ready) {
@@ -177,7 +144,7 @@ impl Mesh {
 
     /// Whether peers have sent more than the last turn could read.
     pub fn is_backed_up(&self) -> bool {
-        !self.ready.is_empty() || self.datagrams.as_ref().is_some_and(|datagrams| datagrams.readable)
+        !self.ready.is_empty()
     }
 
     /// Whether another turn is needed even if nothing more arrives.
@@ -234,16 +201,7 @@ impl Mesh {
     /// Queues a frame, or drops it if too much is waiting for that peer. Empty frames are the mesh's
     /// own, and are not delivered.
     pub fn send(&mut self, to: ServerId, frame: Bytes, now: Duration) {
-        if let Some(datagrams) = &mut self.datagrams
-            && frame.len() <= datagrams::MAX_FRAME_BYTES
-            && !self.near.contains(&to)
-            && let Some(host_port) = self.endpoint.members().addresses.get(&to)
-            && let Some(address) = self.resolver.resolve(host_port, now)
-        {
-            datagrams.send(to, address, &frame);
-            self.counters.messages_sent += 1;
-            self.counters.bytes_sent += (datagrams::OVERHEAD_BYTES + frame.len()) as u64;
-        } else if self.peers.entry(to).or_default().enqueue(frame, now) {
+        if self.peers.entry(to).or_default().enqueue(frame, now) {
             self.unflushed.push(to);
         } else {
             self.counters.messages_dropped += 1;
@@ -252,7 +210,6 @@ impl Mesh {
 
     /// Makes one write to each peer that has frames waiting, or dials it.
     pub fn flush(&mut self, now: Duration) {
-        self.datagrams.iter_mut().for_each(Datagrams::flush);
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP_EVERY;
             self.sweep(now);
@@ -299,9 +256,7 @@ impl Mesh {
         }
         self.copies.cut(|_| false);
         self.abandon_slow_handshakes(now);
-        if self.datagrams.is_none() {
-            self.warm(now);
-        }
+        self.warm(now);
     }
 
     fn cut(&mut self, id: ServerId, why: &str, now: Duration) {
