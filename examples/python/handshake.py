@@ -31,6 +31,8 @@ class Credentials:
 
     @classmethod
     def from_json(cls, file):
+        if file["version"] != 1:
+            raise ValueError(f"these credentials are of version {file['version']}, and only 1 is known")
         return cls(
             private_key=bytes.fromhex(file["private_key"]),
             session=file["certificate"]["session"],

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use directory::{Layout, SiteId};
 use serde::{Deserialize, Serialize};
 use wire::{
-    Credentials, PublicKey, RootKey, RootPublic, Secret, SessionId, ShardId, SignedHandshakeKey,
-    VehicleCertificate,
+    Credentials, CredentialsVersion, PublicKey, RootKey, RootPublic, Secret, SessionId, ShardId,
+    SignedHandshakeKey, VehicleCertificate,
 };
 
 use crate::root::Root;
@@ -22,6 +22,7 @@ pub struct Enroller {
 /// [`Credentials`] without `private_key`, for a vehicle that made its own key and adds it itself.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PublicCredentials {
+    version: CredentialsVersion,
     pub(crate) certificate: VehicleCertificate,
     root: RootPublic,
     handshake_key: SignedHandshakeKey,
@@ -60,7 +61,12 @@ impl Enroller {
 
     pub(crate) fn certify(&self, session: SessionId, public: PublicKey) -> PublicCredentials {
         let certificate = self.root.certify_vehicle(session, public);
-        PublicCredentials { certificate, root: self.root.public(), handshake_key: self.handshake_key }
+        PublicCredentials {
+            version: CredentialsVersion,
+            certificate,
+            root: self.root.public(),
+            handshake_key: self.handshake_key,
+        }
     }
 
     pub(crate) fn credentials(&self, session: SessionId, private_key: Secret) -> Credentials {

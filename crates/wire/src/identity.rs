@@ -3,7 +3,7 @@
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Malformed, Secret, SessionId, hex_bytes, noise::KeyExchange, reader::Reader};
+use crate::{Malformed, Secret, SessionId, VERSION, hex_bytes, noise::KeyExchange, reader::Reader};
 
 /// The group's Ed25519 root. No server holds it.
 pub struct RootKey(Ed25519KeyPair);
@@ -34,7 +34,13 @@ impl RootKey {
         handshake_key: SignedHandshakeKey,
     ) -> Credentials {
         let certificate = self.certify_vehicle(session, PublicKey::of(&private_key));
-        Credentials { private_key, certificate, root: self.public(), handshake_key }
+        Credentials {
+            version: CredentialsVersion,
+            private_key,
+            certificate,
+            root: self.public(),
+            handshake_key,
+        }
     }
 
     fn sign(&self, claim: &[u8]) -> [u8; 64] {
@@ -117,6 +123,7 @@ impl SignedHandshakeKey {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Credentials {
+    pub version: CredentialsVersion,
     pub private_key: Secret,
     pub certificate: VehicleCertificate,
     pub root: RootPublic,
@@ -127,5 +134,26 @@ pub struct Credentials {
 impl Credentials {
     pub fn session(&self) -> SessionId {
         self.certificate.session
+    }
+}
+
+/// Written as the protocol's version, and read from no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "u8", try_from = "u8")]
+pub struct CredentialsVersion;
+
+impl From<CredentialsVersion> for u8 {
+    fn from(_: CredentialsVersion) -> Self {
+        VERSION
+    }
+}
+
+impl TryFrom<u8> for CredentialsVersion {
+    type Error = String;
+
+    fn try_from(version: u8) -> Result<Self, String> {
+        (version == VERSION).then_some(Self).ok_or_else(|| {
+            format!("these credentials are of version {version}, and this program knows only {VERSION}")
+        })
     }
 }

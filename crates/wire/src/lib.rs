@@ -22,7 +22,8 @@ pub use epoch::Epoch;
 pub use grant::{Grant, Ticket};
 pub use handshake::{Answer, Greeted, HELLO_BYTES, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
 pub use identity::{
-    Credentials, PublicKey, RootKey, RootPublic, SignedHandshakeKey, Untrusted, VehicleCertificate,
+    Credentials, CredentialsVersion, PublicKey, RootKey, RootPublic, SignedHandshakeKey, Untrusted,
+    VehicleCertificate,
 };
 pub use packet::{Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket};
 pub use secret::{Secret, Unreadable};

@@ -137,3 +137,11 @@ fn credentials_survive_text_and_binary_but_never_show_in_debug() {
         serde_json::from_str::<Secret>("\"abab\"").unwrap_err().to_string().contains("expected 32 bytes")
     );
 }
+
+#[test]
+fn credentials_of_an_unknown_version_are_refused_as_such() {
+    let later = serde_json::to_string(&credentials())
+        .unwrap()
+        .replace(r#""version":1"#, r#""version":2,"novelty":0"#);
+    assert!(serde_json::from_str::<Credentials>(&later).unwrap_err().to_string().contains("of version 2"));
+}
