@@ -4,7 +4,8 @@ info:
   version: "1"
   description: |
     Any server answers for the whole group. Callers show a certificate from the group's root: a reader's may `GET`,
-    and an admin's may do everything. Server N's own certificate is for the name `N.server.wrenfield`.
+    and an admin's may do everything. Server N's own certificate is for the names `N.server.wrenfield` and
+    `server.wrenfield`, and may ask that server for its health.
 
     Times are milliseconds since 1970. Status 503 means that the same call is worth making again, here or at another
     server. Every command is safe to repeat, and is done when its `waiting_for` is empty.
@@ -40,7 +41,7 @@ paths:
             application/json:
               schema:
                 type: [object, "null"]
-                required: [reports, last_heard, epoch, revoked]
+                required: [reports, last_heard, epoch, revoked, last_refusal]
                 properties:
                   reports: { type: integer, description: "How many it has saved, expired ones included." }
                   last_heard:
@@ -52,6 +53,13 @@ paths:
                     type: object
                     properties: { series: { type: integer }, period: { type: integer }, step: { type: integer } }
                   revoked: { type: boolean }
+                  last_refusal:
+                    description: As far as its shard's present leader remembers.
+                    type: [object, "null"]
+                    properties:
+                      why: { enum: [expired, superseded, revoked, gap, busy] }
+                      at: { $ref: "#/components/schemas/Time" }
+                      via: { type: integer, description: The server that received it. }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/sessions/{session}/reports:
@@ -178,6 +186,14 @@ paths:
           content:
             application/json:
               schema: { enum: [healthy, no_time, no_keys, no_nonces, cut_off, stopping, removed] }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This server's metrics, for Prometheus
+      responses:
+        "200": { description: In its text format., content: { text/plain: {} } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/openapi.yaml:

@@ -9,7 +9,7 @@ use rustls::pki_types::CertificateDer;
 /// `billing.reader.wrenfield`. A vehicle has no X.509 certificate, so it is none of these.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Identity {
-    /// May talk to other servers, and to nothing else.
+    /// May talk to other servers, and ask itself how it is.
     Server(ServerId),
     /// May call all of the API.
     Admin(String),
@@ -18,6 +18,9 @@ pub enum Identity {
 }
 
 impl Identity {
+    /// Every server's certificate has this name too, for clients that expect one name of all, as Prometheus does.
+    pub const ANY_SERVER: &str = "server.wrenfield";
+
     /// Reads the name only. It means nothing until TLS has verified the certificate.
     pub fn of(certificate: &CertificateDer<'_>) -> Option<Self> {
         webpki::EndEntityCert::try_from(certificate).ok()?.valid_dns_names().find_map(Self::from_dns_name)

@@ -66,7 +66,9 @@ impl Root {
     /// Writes a credentials folder, with a new key, for `identity`.
     pub(crate) fn issue(&self, identity: &Identity, folder: &Path) -> Result<(), Error> {
         let mut params = timeless(identity.to_string());
-        params.subject_alt_names = CertificateParams::new([identity.to_string()])?.subject_alt_names;
+        let shared_name = matches!(identity, Identity::Server(_)).then(|| Identity::ANY_SERVER.into());
+        let names = Vec::from_iter([identity.to_string()].into_iter().chain(shared_name));
+        params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = match identity {
             Identity::Server(_) => vec![ServerAuth, ClientAuth],

@@ -18,6 +18,7 @@ mod http;
 mod inbox;
 mod mesh;
 mod pacer;
+mod papers;
 mod process;
 mod service;
 mod signals;
@@ -28,6 +29,12 @@ mod vehicles;
 pub use config::{Config, ConfigError, Listen, Routers, Tuning};
 pub use error::Error;
 pub use founding::{FoundingError, read_founding_file};
+
+/// Finds the mistakes that [`run`] would find in the files that `config` names. It touches no port and
+/// no data, so a running server does not notice.
+pub fn check(config: &Config) -> Result<(), Error> {
+    papers::Papers::read(config).map(drop)
+}
 
 /// Runs one server until the process gets SIGTERM or SIGINT. It outlives failures of its disk.
 pub fn run(config: Config) -> Result<(), Error> {

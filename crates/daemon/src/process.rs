@@ -4,12 +4,11 @@
 use std::{
     fs, io,
     net::{SocketAddr, TcpListener},
-    path::Path,
     sync::Arc,
     time::Duration,
 };
 
-use api::{Credentials, CredentialsError, Identity, ProcessCounters, credentials::GROUP_SECRET_FILE};
+use api::ProcessCounters;
 use context::GroupSecret;
 use directory::Directory;
 use mio::{Token, Waker};
@@ -17,14 +16,13 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::SockRef;
 use storage::{DataDir, Failure, OpenError};
 use tracing::{error, info};
-use zeroize::Zeroizing;
 
 use crate::{
     Config, Error, clock, http,
     inbox::{Inbox, Input},
     mesh::Endpoint,
     pacer::{NextTurn, Pacer},
-    read_founding_file,
+    papers::Papers,
     service::{Ended, Service},
     vehicles::VehicleSocket,
 };
@@ -53,14 +51,8 @@ pub struct Process {
 
 impl Process {
     pub fn start(config: Config) -> Result<Self, Error> {
-        let Config { id, listen, ref credentials_dir, .. } = config;
-        let credentials = Credentials::load(credentials_dir)?;
-        if *credentials.identity() != Identity::Server(id) {
-            let (holder, dir) = (credentials.identity().clone(), credentials_dir.clone());
-            return Err(Error::WrongCertificate { id, holder, dir });
-        }
-        let secret = read_secret(&credentials_dir.join(GROUP_SECRET_FILE))?;
-        let founding = read_founding_file(&config.founding_file)?;
+        let Config { id, listen, .. } = config;
+        let Papers { credentials, secret, founding } = Papers::read(&config)?;
         // Before the ports, since it says more about a server that was started twice.
         let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?;
 
@@ -166,14 +158,6 @@ fn peak_rss_bytes() -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let kib = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
     kib.parse::<u64>().ok().map(|kib| kib << 10)
-}
-
-fn read_secret(file: &Path) -> Result<GroupSecret, CredentialsError> {
-    let text = fs::read_to_string(file).map_err(|problem| CredentialsError::new(file.into(), problem))?;
-    let (text, mut bytes) = (Zeroizing::new(text), Zeroizing::new([0; 32]));
-    hex::decode_to_slice(text.trim(), &mut *bytes)
-        .map_err(|_| CredentialsError::new(file.into(), "it is not 64 hex digits"))?;
-    Ok(GroupSecret(wire::Secret::new(*bytes)))
 }
 
 fn bind(address: SocketAddr) -> io::Result<TcpListener> {

@@ -165,6 +165,8 @@ impl<'p> Service<'p> {
             }
             Call::Look(responder) => responder.answer(Snapshot {
                 health: self.server.health(),
+                time: self.server.time(),
+                logs: self.server.logs(),
                 directory: self.server.directory().clone(),
                 counters: api::Counters {
                     server: self.server.counters().clone(),

@@ -133,14 +133,21 @@ impl Hosted {
         self.replica.leader().filter(|leader| *leader != local.me)
     }
 
-    fn tell_status(&self, asker: Asker, id: u64, local: &mut Local) {
-        let replica = self.replica.status(local.now);
-        let mut log = LogStatus { seen_by: local.me, replica, epoch: None, sessions: 0, reports: 0 };
-        let mut servers = None;
-        match &self.machine {
-            Machine::Shard(shard) => shard.describe(&mut log, local),
-            Machine::Control(control) => servers = control.servers(local.now),
+    pub fn status(&self, local: &Local) -> LogStatus {
+        let (seen_by, replica) = (local.me, self.replica.status(local.now));
+        let mut log = LogStatus { seen_by, replica, epoch: None, sessions: 0, reports: 0, last_rekey: None };
+        if let Machine::Shard(shard) = &self.machine {
+            shard.describe(&mut log, local);
         }
+        log
+    }
+
+    fn tell_status(&self, asker: Asker, id: u64, local: &mut Local) {
+        let log = self.status(local);
+        let servers = match &self.machine {
+            Machine::Shard(_) => None,
+            Machine::Control(control) => control.servers(local.now),
+        };
         // This says nothing of whether the log can take a report, so it must not count as an answer.
         local.tell_leaderless(self.log, asker, Told::Reply { id, reply: Reply::Status { log, servers } });
     }

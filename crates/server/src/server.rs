@@ -13,8 +13,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use crate::{
-    Counters, Done, Dropped, Health, Job, LogBatch, LogChange, Outbox, Request, RequestId, ReturnPath, Saved,
-    SavedReplica, ServerStatus, WorkedHandshake,
+    Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Request, RequestId,
+    ReturnPath, Saved, SavedReplica, ServerStatus, WorkedHandshake,
     beat::Beat,
     clock::{self, Clock, Stamp},
     hosted::Hosted,
@@ -214,6 +214,16 @@ impl Server {
 
     pub fn counters(&self) -> &Counters {
         &self.local.counters
+    }
+
+    /// `None` until it has been learnt.
+    pub fn time(&self) -> Option<GroupTime> {
+        self.local.stamp().map(|stamp| stamp.time())
+    }
+
+    /// The logs that are held here, as this server's replicas see them.
+    pub fn logs(&self) -> Vec<(LogId, LogStatus)> {
+        self.hosted.iter().map(|(&log, hosted)| (log, hosted.status(&self.local))).collect()
     }
 
     pub fn directory(&self) -> &Arc<Directory> {

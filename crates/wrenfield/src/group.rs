@@ -39,6 +39,7 @@ pub struct Target {
     credentials: Option<PathBuf>,
 }
 
+#[derive(Clone)]
 pub struct Group {
     /// The first is the one that answered last.
     servers: VecDeque<Client>,

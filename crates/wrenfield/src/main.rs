@@ -1,11 +1,13 @@
 //! The command line: every part of Wrenfield Ingest in one binary.
 
 mod commands;
+mod dossier;
 mod draft;
 mod group;
 mod local;
 mod logging;
 mod overview;
+mod page;
 mod readers;
 mod text;
 

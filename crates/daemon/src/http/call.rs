@@ -2,8 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use directory::Directory;
-use server::{Answer, Health, Refusal, Request};
+use context::GroupTime;
+use directory::{Directory, LogId};
+use server::{Answer, Health, LogStatus, Refusal, Request};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time,
@@ -24,6 +25,8 @@ pub enum Call {
 /// What a server can say about itself without asking anyone.
 pub struct Snapshot {
     pub health: Health,
+    pub time: Option<GroupTime>,
+    pub logs: Vec<(LogId, LogStatus)>,
     pub directory: Arc<Directory>,
     pub counters: api::Counters,
 }

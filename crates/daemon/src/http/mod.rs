@@ -2,6 +2,7 @@
 
 mod call;
 mod connections;
+mod metrics;
 mod reports;
 mod routes;
 #[cfg(test)]
@@ -34,7 +35,7 @@ impl Api {
         runtime.spawn(connections::accept(
             tokio::net::TcpListener::from_std(listener)?,
             connections::Gate::new(credentials),
-            routes::router(call::Caller::new(inbox)),
+            routes::router(call::Caller::new(inbox), credentials.identity().clone()),
         ));
         drop(entered);
 

@@ -16,16 +16,19 @@ use wire::SessionId;
 
 use super::{
     call::{Call, Caller, Snapshot, Unavailable},
-    reports,
+    metrics, reports,
 };
 
 /// The longest real body describes one server.
 const MAX_BODY_BYTES: usize = 16 << 10;
+/// A server may ask this of itself, so that its machine's health checker needs no other credentials.
+const HEALTH: &str = "/v1/health";
 
 pub type Api = State<Caller>;
 pub type Reply = Result<Response, Failure>;
 
-pub fn router(caller: Caller) -> Router {
+/// `me` is this server.
+pub fn router(caller: Caller, me: Identity) -> Router {
     let routed =
         routes().into_iter().fold(Router::new(), |router, (path, methods)| router.route(path, methods));
     routed
@@ -33,7 +36,7 @@ pub fn router(caller: Caller) -> Router {
             Failure::new(StatusCode::NOT_FOUND, "there is no such call; /v1/openapi.yaml lists them")
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(middleware::from_fn(authorise))
+        .layer(middleware::from_fn_with_state(me, authorise))
         .with_state(caller)
 }
 
@@ -58,7 +61,14 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
         ("/v1/status", get(async |api| ask(api, Request::Status).await)),
         ("/v1/directory", get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await)),
         ("/v1/counters", get(async |api| look(api, |seen| seen.counters).await)),
-        ("/v1/health", get(async |api| look(api, |seen| seen.health).await)),
+        (HEALTH, get(async |api| look(api, |seen| seen.health).await)),
+        (
+            "/metrics",
+            get(async |State(caller): Api| -> Reply {
+                let page = metrics::render(&caller.call(Call::Look).await?);
+                Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], page).into_response())
+            }),
+        ),
         ("/v1/rekey", post(async |api, Json(Rekey { id })| ask(api, Request::Rekey { id }).await)),
         (
             "/v1/rekey/fresh",
@@ -75,10 +85,18 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
 }
 
 /// Goes by the method alone, so that a new route cannot forget to ask.
-async fn authorise(Extension(who): Extension<Identity>, request: extract::Request, next: Next) -> Reply {
+async fn authorise(
+    State(me): State<Identity>,
+    Extension(who): Extension<Identity>,
+    request: extract::Request,
+    next: Next,
+) -> Reply {
     let reads = request.method() == Method::GET;
     let needed = match who {
         Identity::Admin(_) | Identity::Reader(_) if reads => return Ok(next.run(request).await),
+        Identity::Server(_) if reads && who == me && request.uri().path() == HEALTH => {
+            return Ok(next.run(request).await);
+        }
         Identity::Admin(_) => {
             info!(%who, method = %request.method(), path = request.uri().path(), "admin call");
             return Ok(next.run(request).await);

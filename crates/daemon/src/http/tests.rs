@@ -119,6 +119,7 @@ fn a_reader_may_read_an_admin_may_do_all_and_nobody_else_anything() {
 
     assert_eq!(served.reached_by(&group.admin(), &group), (8, 8));
     assert_eq!(served.reached_by(&group.reader(), &group), (8, 0));
+    assert_eq!(served.reached_by(&group.server(1), &group), (1, 0), "only its own health");
     assert_eq!(served.reached_by(&group.server(2), &group), (0, 0));
     assert_eq!(served.reached_by(&group.posing_with(&other.paths.admin()), &group), (0, 0));
 

@@ -12,5 +12,5 @@ pub use disk::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Saved, S
 pub(crate) use feed::PartlyRead;
 pub use feed::{BadCursor, Batch, Cursor, FeedPage, ReportKey};
 pub use outbox::{Outbox, Replies, ReturnPath};
-pub use request::{Answer, Page, Refusal, Report, Request, RequestId, Start, Summary};
+pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Start, Summary};
 pub use status::{GroupStatus, Health, LogStatus, ServerStatus};

@@ -6,7 +6,7 @@ use directory::{LayoutError, LogId, Member, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, SessionId, ShardId};
 
-use crate::{Cursor, FeedPage, GroupStatus};
+use crate::{Cursor, Dropped, FeedPage, GroupStatus};
 
 /// Chosen by the caller, to match an answer to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -114,6 +114,16 @@ pub struct Summary {
     /// Of the newest key that it has used.
     pub epoch: Epoch,
     pub revoked: bool,
+    /// As far as its shard's present leader remembers.
+    pub last_refusal: Option<Refused>,
+}
+
+/// A packet or a hello that a shard turned down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refused {
+    pub why: Dropped,
+    pub at: GroupTime,
+    pub via: ServerId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

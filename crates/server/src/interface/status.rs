@@ -54,4 +54,19 @@ pub struct LogStatus {
     pub epoch: Option<Epoch>,
     pub sessions: u64,
     pub reports: u64,
+    /// The id of the last forced rekey that it has applied.
+    pub last_rekey: Option<u64>,
+}
+
+impl LogStatus {
+    /// Only the leader itself can vouch that it still leads.
+    pub fn is_leading(&self) -> bool {
+        self.replica.leader == Some(self.seen_by) && self.replica.waiting_for.is_empty()
+    }
+
+    /// The voters that are down, behind, or not yet trusted since a restart. Only a leader knows of any.
+    pub fn lagging(&self) -> impl Iterator<Item = ServerId> {
+        let behind = self.replica.followers.iter().filter(|it| !(it.live && it.trusted && it.caught_up));
+        behind.map(|it| it.server).filter(|server| self.replica.voters.contains(server))
+    }
 }

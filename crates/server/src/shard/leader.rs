@@ -22,6 +22,7 @@ use super::{
     entry::{Draft, Record},
     epochs::{Epochs, Grace, MOST_FORCED_STEPS},
     ledger::FIRST_STEPS,
+    refusals::Refusals,
     reorder::{Held, Reorder},
     state::{BySession, Session, State},
 };
@@ -50,6 +51,7 @@ pub(crate) struct Leader {
     sessions: BySession<(Session, u64)>,
     grace: Grace,
     reorder: Reorder,
+    pub refusals: Refusals,
     draft: Draft,
     /// What waits for the draft, and for each entry before it that has yet to commit.
     drafted: Withheld,
@@ -81,6 +83,7 @@ impl Leader {
             sessions: BySession::default(),
             grace: Grace::default(),
             reorder: Reorder::default(),
+            refusals: Refusals::default(),
             draft: Draft::after(state.time),
             drafted: Withheld::default(),
             proposed: VecDeque::new(),
@@ -153,19 +156,17 @@ impl Leader {
     pub fn judge(&mut self, asker: Asker, batch: &[u8], bench: &Bench<'_>, log: LogId, local: &mut Local) {
         let (mut verdicts, mut refusals) = (Vec::new(), Vec::new());
         for forwarded in Forwarded::all_in(batch) {
-            match forwarded {
-                _ if !self.has_room(&forwarded, bench) => {
-                    refusals.push((forwarded.id(), Verdict::OVERLOADED))
-                }
-                Forwarded::Hello { id, session } => verdicts.push((id, self.greet(session, bench))),
+            let (list, verdict) = match forwarded {
+                _ if !self.has_room(&forwarded, bench) => (&mut refusals, Verdict::OVERLOADED),
+                Forwarded::Hello { session, .. } => (&mut verdicts, self.greet(session, bench)),
                 Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, bench) {
-                    Verdict::Gap { .. } if self.reorder.hold(asker, id, packet, local.now) => {}
-                    verdict => {
-                        verdicts.push((id, verdict));
-                        self.judge_followers(packet.session, verdict, bench);
-                    }
+                    Verdict::Gap { .. } if self.reorder.hold(asker, id, packet, local.now) => continue,
+                    verdict => (&mut verdicts, verdict),
                 },
-            }
+            };
+            list.push((forwarded.id(), verdict));
+            self.refusals.note(forwarded.session(), verdict, asker.origin.server, bench.time);
+            self.judge_followers(forwarded.session(), verdict, bench);
         }
         let offer = bench.epochs.offer;
         if !verdicts.is_empty() {
@@ -258,6 +259,7 @@ impl Leader {
 
     fn judge_held(&mut self, held: &Held, bench: &Bench<'_>) -> Verdict {
         let verdict = self.judge_packet(held.asker, held.packet(), bench);
+        self.refusals.note(held.packet().session, verdict, held.asker.origin.server, bench.time);
         self.withhold(
             held.asker,
             Told::Verdicts { offer: bench.epochs.offer, verdicts: vec![(held.id, verdict)] },

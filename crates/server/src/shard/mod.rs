@@ -7,6 +7,7 @@ mod leader;
 mod ledger;
 mod reads;
 mod recent;
+mod refusals;
 mod reorder;
 mod state;
 mod timeline;
@@ -146,7 +147,7 @@ impl Shard {
             Call::Reports { session, start, limit } => {
                 Wanted::Reports(Query { session, start, limit, kept_from: None })
             }
-            Call::Summary { session } => Wanted::Summary(session),
+            Call::Summary { session } => Wanted::Summary(session, leader.refusals.last(session)),
             Call::Find { within_shard } => Wanted::Presence(SessionId::new(shard, within_shard)),
             Call::Feed { cursor, most_bytes } => Wanted::Feed { cursor, most_bytes },
             Call::Ping => {
@@ -240,5 +241,6 @@ impl Shard {
             .map(|stamp| Epochs::new(ledger, ledger.floor, schedule, stamp.time()).offer.current);
         status.sessions = self.state.sessions.len() as u64;
         status.reports = self.state.reports;
+        status.last_rekey = ledger.rekeys.back().copied();
     }
 }

@@ -16,7 +16,7 @@ use super::{
     state::State,
 };
 use crate::{
-    Answer, Cursor, Found, Job, Kept, Outbox, Page, Refusal, Start,
+    Answer, Cursor, Found, Job, Kept, Outbox, Page, Refusal, Refused, Start,
     local::Local,
     peers::{Asker, Reply},
 };
@@ -45,7 +45,7 @@ pub(crate) struct Read {
 #[derive(Clone, Copy)]
 pub(crate) enum Wanted {
     Reports(Query),
-    Summary(SessionId),
+    Summary(SessionId, Option<Refused>),
     Presence(SessionId),
     Feed { cursor: Cursor, most_bytes: u32 },
 }
@@ -150,8 +150,8 @@ impl Reads {
     fn serve_one(&mut self, read: Read, state: &State, feed: &Feed, local: &mut Local, out: &mut Outbox) {
         match read.wanted {
             Wanted::Reports(query) => self.serve_reports(read, query, state, feed, local, out),
-            Wanted::Summary(id) => {
-                let summary = state.sessions.get(&id).map(|session| session.summary());
+            Wanted::Summary(id, last_refusal) => {
+                let summary = state.sessions.get(&id).map(|session| session.summary(last_refusal));
                 self.answer(read, Ok(Answer::Summary(summary)), local);
             }
             Wanted::Presence(id) if state.sessions.contains_key(&id) => {

@@ -12,7 +12,7 @@ use super::{
     recent::{Link, Recent},
     timeline::Timeline,
 };
-use crate::{Checkpoint, Summary, encoding};
+use crate::{Checkpoint, Refused, Summary, encoding};
 
 /// Session ids are certified by the root, so nobody can choose them to collide.
 pub(crate) type BySession<T> = std::collections::HashMap<SessionId, T, foldhash::fast::FixedState>;
@@ -35,13 +35,14 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn summary(&self) -> Summary {
+    pub fn summary(&self, last_refusal: Option<Refused>) -> Summary {
         let heard = (GroupTime(u64::from(self.heard_s) * 1000), ServerId(self.via));
         Summary {
             reports: self.position.next,
             last_heard: (self.via != 0).then_some(heard),
             epoch: self.key.epoch,
             revoked: self.revoked,
+            last_refusal,
         }
     }
 }

@@ -49,6 +49,11 @@ impl<'a> Forwarded<'a> {
         let (Self::Packet { id, .. } | Self::Hello { id, .. }) = self;
         *id
     }
+
+    pub fn session(&self) -> SessionId {
+        let (Self::Packet { packet: Packet { session, .. }, .. } | Self::Hello { session, .. }) = self;
+        *session
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,20 +1,24 @@
 //! One file for each command, or small family of them. `--help` lists them in this order.
 
+mod completions;
 mod drill;
 mod enroll;
 mod export;
 mod feed;
 mod flap;
+mod health;
 mod init;
 mod inspect;
 mod keys;
 mod membership;
+mod page;
 mod query;
 mod retain;
 mod send;
 mod serve;
 mod status;
 mod up;
+mod vehicle;
 
 use std::process::ExitCode;
 
@@ -30,11 +34,14 @@ pub enum Command {
     Export(export::Export),
     Flap(flap::Flap),
     Status(status::Status),
+    Vehicle(vehicle::Vehicle),
+    Page(page::Page),
     Rekey(keys::Rekey),
     Revoke(keys::Revoke),
     Retain(retain::Retain),
     Init(init::Init),
     Server(serve::Server),
+    Health(health::Health),
     Router(serve::Router),
     Add(membership::Add),
     Drain(membership::Drain),
@@ -43,6 +50,7 @@ pub enum Command {
     Drill(drill::Drill),
     Load(drill::Load),
     Check(drill::Check),
+    Completions(completions::Completions),
     /// Carry traffic between servers for the drill that started it
     #[command(hide = true)]
     DrillRelay,
@@ -60,6 +68,10 @@ impl Command {
             Self::Retain(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
             Self::Status(command) => command.run(paths),
+            Self::Vehicle(command) => command.run(paths),
+            Self::Health(command) => command.run(),
+            Self::Completions(command) => command.run(),
+            Self::Page(command) => command.run(paths),
             Self::Rekey(command) => command.run(paths),
             Self::Revoke(command) => command.run(paths),
             Self::Init(command) => command.run(paths),

@@ -4,11 +4,9 @@ use std::path::PathBuf;
 
 use authority::Paths;
 
-use crate::logging;
+use crate::logging::Logging;
 
 /// Run one server, until SIGTERM or Ctrl-C
-///
-/// It logs to standard error; set WRENFIELD_LOG=debug for more.
 #[derive(clap::Args)]
 pub struct Server {
     /// Its configuration: server.toml in the folder that `init` or `add` wrote for it
@@ -17,13 +15,23 @@ pub struct Server {
     /// Keep its data here, rather than where the configuration says
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    /// Only check the configuration, the credentials and the founding file. This is safe while it runs
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    logging: Logging,
 }
 
 impl Server {
     pub fn run(self) -> anyhow::Result<()> {
         let mut config = daemon::Config::load(&self.config)?;
         config.data_dir = self.data_dir.unwrap_or(config.data_dir);
-        logging::start()?;
+        if self.check {
+            daemon::check(&config)?;
+            println!("{} is a valid configuration for server {}", self.config.display(), config.id);
+            return Ok(());
+        }
+        self.logging.start()?;
         Ok(daemon::run(config)?)
     }
 }
@@ -34,12 +42,14 @@ pub struct Router {
     /// Its configuration, as `init` wrote it [default: router.toml in the group's directory]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    #[command(flatten)]
+    logging: Logging,
 }
 
 impl Router {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let config = router::Config::load(&self.config.unwrap_or_else(|| paths.router_config()))?;
-        logging::start()?;
+        self.logging.start()?;
         match router::run(config)? {}
     }
 }

@@ -1,13 +1,14 @@
 //! `up`: a whole group on this machine, with vehicles driving through it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     env,
     net::SocketAddr,
     path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
+        mpsc::Receiver,
     },
     thread,
     time::{Duration, Instant},
@@ -16,6 +17,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use authority::{Authority, Paths};
 use directory::ServerId;
+use rustix::process::Signal;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use vehicle::Credentials;
 
@@ -26,6 +28,7 @@ use crate::{
         ticker::{Ticker, say},
     },
     overview::{Condition, Overview},
+    page::{self, Kill, Page, Stage},
     text::count,
 };
 
@@ -54,6 +57,9 @@ pub struct Up {
     /// Demo vehicles, named demo-1 onwards, each making a report a second
     #[arg(long, value_name = "V", default_value_t = 100, value_parser = clap::value_parser!(u32).range(..=100_000))]
     vehicles: u32,
+    /// Where to serve the status page: a loopback address
+    #[arg(long, value_name = "IP:PORT", default_value = page::ANY_PORT)]
+    page: SocketAddr,
 }
 
 impl Up {
@@ -63,14 +69,22 @@ impl Up {
             signal_hook::flag::register(signal, stop.clone())?;
         }
         let authority = self.found_or_resume(paths)?;
-        let mut running =
-            Running { processes: Processes::claim(paths)?, started: BTreeSet::new(), paths, stop };
+        let mut running = Running {
+            processes: Processes::claim(paths)?,
+            started: BTreeSet::new(),
+            restarts: BTreeMap::new(),
+            paths,
+            stop,
+        };
         ensure!(
             authority.plan().router.is_some(),
             "`up` needs a group with a router; use `wrenfield server`"
         );
         let router = router::Config::load(&paths.router_config())?;
         let fleet = self.enroll_fleet(&authority)?;
+        let (stage, kills) = Stage::new();
+        let group = Target::default().connect(paths)?;
+        let page = Page { group, paths: paths.clone(), stage: Some(stage.clone()) }.serve(self.page)?;
 
         running.processes.start(Role::Router)?;
         running.follow_plan()?;
@@ -82,8 +96,9 @@ impl Up {
                 router.listen,
                 count(fleet.len(), "demo vehicle"),
             ));
+            say(&format!("status page: {page}"));
             say(&suggestions(paths)?);
-            running.watch(router.listen, router.control, fleet)?;
+            running.watch(&router, fleet, &stage, &kills)?;
         }
         drop(running);
         say(&format!("stopped; `up` resumes this group from {}", paths.dir().display()));
@@ -129,6 +144,8 @@ struct Running<'a> {
     processes: Processes,
     /// The servers in service. Each is started once, so one that is killed stays dead.
     started: BTreeSet<ServerId>,
+    /// The exception: those that the page's button killed, and when each is to come back.
+    restarts: BTreeMap<ServerId, Instant>,
     paths: &'a Paths,
     stop: Arc<AtomicBool>,
 }
@@ -141,7 +158,7 @@ impl Running<'_> {
             self.processes.start(Role::Server(id))?;
         }
         for &id in self.started.difference(&in_service) {
-            self.processes.terminate(Role::Server(id));
+            self.processes.signal(Role::Server(id), Signal::TERM);
         }
         self.started = in_service;
         Ok(())
@@ -175,11 +192,12 @@ impl Running<'_> {
 
     fn watch(
         &mut self,
-        router: SocketAddr,
-        control: SocketAddr,
+        router: &router::Config,
         fleet: Vec<Credentials>,
+        stage: &Stage,
+        kills: &Receiver<Kill>,
     ) -> anyhow::Result<()> {
-        let tallies = demo::start(router, fleet).context("cannot start the demo vehicles")?;
+        let tallies = demo::start(router.listen, fleet).context("cannot start the demo vehicles")?;
         let mut ticker = Ticker::new();
         while self.rest() {
             for (role, status) in self.processes.reap()? {
@@ -189,13 +207,34 @@ impl Running<'_> {
                     Role::Server(id) if !self.started.contains(&id) => {
                         say(&format!("{role} has been retired"))
                     }
+                    Role::Server(id) if self.restarts.contains_key(&id) => {
+                        say(&format!("{role} was killed from the page"))
+                    }
                     _ => say(&format!("{role} has ended ({status}); {again}")),
                 }
             }
+            self.obey(kills)?;
             if let Ok(tally) = tallies.try_recv() {
+                let tally = tally.context("the demo vehicles' socket failed")?;
+                stage.record(&tally);
                 self.follow_plan()?;
-                let routes = router::Client::connect(control).and_then(|mut router| router.status());
-                ticker.tick(tally.context("the demo vehicles' socket failed")?, routes.ok());
+                let routes = router::Client::connect(router.control).and_then(|mut router| router.status());
+                ticker.tick(&tally, routes.ok());
+            }
+        }
+        Ok(())
+    }
+
+    fn obey(&mut self, kills: &Receiver<Kill>) -> anyhow::Result<()> {
+        let now = Instant::now();
+        for Kill { server, restart_after } in kills.try_iter() {
+            self.processes.signal(Role::Server(server), Signal::KILL);
+            self.restarts.insert(server, now + restart_after);
+        }
+        for (id, _) in self.restarts.extract_if(.., |_, at| *at <= now) {
+            if self.started.contains(&id) {
+                self.processes.start(Role::Server(id))?;
+                say(&format!("server {id} is starting again"));
             }
         }
         Ok(())

@@ -30,11 +30,18 @@ const FIRST_SOURCE: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 1);
 /// What happened in one second.
 #[derive(Default)]
 pub struct Tally {
-    /// From due to acknowledged, for each report acknowledged.
+    /// From due to acknowledged, for each report acknowledged. Shortest first.
     pub waits: Vec<Duration>,
     pub handshakes: usize,
     /// Reports still unacknowledged at its end.
     pub queued: usize,
+}
+
+impl Tally {
+    /// A percentile of the waits, unless there were none.
+    pub fn wait(&self, percent: usize) -> Option<Duration> {
+        self.waits.get(self.waits.len() * percent / 100).copied()
+    }
 }
 
 /// The vehicles run until the receiver is dropped, or their socket fails.
@@ -92,6 +99,7 @@ impl Demo {
             if tally_at <= now {
                 let in_service = self.vans.iter().filter(|van| !van.vehicle.is_revoked());
                 self.tally.queued = in_service.map(|van| van.due_at.len()).sum();
+                self.tally.waits.sort_unstable();
                 // A reader that falls behind misses seconds; the vans never wait for it.
                 if let Err(TrySendError::Disconnected(_)) =
                     tallies.try_send(Ok(std::mem::take(&mut self.tally)))

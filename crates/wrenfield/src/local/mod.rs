@@ -3,6 +3,7 @@
 pub mod addresses;
 pub mod demo;
 mod processes;
+pub mod spray;
 pub mod ticker;
 
 pub use processes::{Pids, Processes, Role, last_error};

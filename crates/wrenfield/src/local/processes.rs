@@ -82,10 +82,10 @@ impl Processes {
         self.record()
     }
 
-    pub fn terminate(&self, role: Role) {
+    pub fn signal(&self, role: Role, signal: Signal) {
         if let Some(child) = self.running.get(&role) {
             // It has not been waited for, so its pid is still its own and this cannot fail.
-            let _ = kill_process(Pid::from_child(child), Signal::TERM);
+            let _ = kill_process(Pid::from_child(child), signal);
         }
     }
 
@@ -133,7 +133,7 @@ impl Processes {
 
 impl Drop for Processes {
     fn drop(&mut self) {
-        self.running.keys().for_each(|&role| self.terminate(role));
+        self.running.keys().for_each(|&role| self.signal(role, Signal::TERM));
         let deadline = Instant::now() + STOP_PATIENCE;
         while Instant::now() < deadline && self.reap().is_ok() && !self.running.is_empty() {
             thread::sleep(POLL);

@@ -26,10 +26,9 @@ impl Ticker {
         Self { started: Instant::now(), forwarded: BTreeMap::new() }
     }
 
-    pub fn tick(&mut self, Tally { mut waits, handshakes, queued }: Tally, routes: Option<router::Status>) {
-        waits.sort_unstable();
-        let wait =
-            |percent: usize| waits.get(waits.len() * percent / 100).map_or("-".into(), |&it| text::span(it));
+    pub fn tick(&mut self, tally: &Tally, routes: Option<router::Status>) {
+        let Tally { waits, handshakes, queued } = tally;
+        let wait = |percent| tally.wait(percent).map_or("-".into(), text::span);
         let line = format!(
             "{:>4}s {:>6} acked/s  wait p50 {:>5} p99 {:>7}  {queued:>3} queued  {handshakes:>3} handshakes  {}",
             self.started.elapsed().as_secs(),
@@ -38,7 +37,7 @@ impl Ticker {
             wait(99),
             routes.map_or("router down".into(), |routes| self.traffic(&routes)),
         );
-        let uneventful = handshakes == 0 && waits.last().is_none_or(|&longest| longest < NOTICEABLE);
+        let uneventful = *handshakes == 0 && waits.last().is_none_or(|&longest| longest < NOTICEABLE);
         if uneventful && io::stdout().is_terminal() {
             // With wrapping off, so that in a narrow window the next line still replaces all of this one.
             print(&format!("{ERASE_LINE}\x1b[?7l{line}\x1b[?7h"));

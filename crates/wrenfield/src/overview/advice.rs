@@ -90,27 +90,35 @@ impl Server {
         let id = self.id;
         let replicas = self.counters.iter().flat_map(|counters| &counters.storage.replicas);
         let repairs: Vec<_> = replicas.filter_map(repair_of).collect();
-        let trouble = match (self.health, &self.complaint) {
+        let trouble = match (self.health.map(ailment), &self.complaint) {
             (_, Some(complaint)) => format!("says: {complaint}"),
             (None, _) => {
                 format!("does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`")
             }
-            (Some(Health::NoTime), _) => "has yet to learn the time from its peers".into(),
-            (Some(Health::NoKeys), _) => "has no current keys, and needs a peer that has them".into(),
-            (Some(Health::NoNonces), _) => "has yet to be granted nonces by any shard".into(),
-            (Some(Health::CutOff), _) => "cannot reach most of the shards around it".into(),
-            (Some(Health::Stopping), _) => "is stopping".into(),
-            (Some(Health::Removed), _) => "has been removed, and can be stopped".into(),
+            (Some(Some(ailment)), _) => ailment.into(),
             _ if !repairs.is_empty() => text::list(repairs),
             _ if !self.fetching.is_empty() => {
                 format!("is copying {} from its peers", text::logs(&self.fetching))
             }
             _ if self.draining && self.holds == 0 => format!("is drained. Run `wrenfield remove {id}`"),
             _ if self.draining => format!("is draining, with {} to go", text::count(self.holds, "replica")),
-            (Some(Health::Healthy), _) => return None,
+            (Some(None), _) => return None,
         };
         Some(format!("Server {id} ({}) {trouble}.", self.name))
     }
+}
+
+/// Follows "server 7". `None` for a healthy one.
+pub fn ailment(health: Health) -> Option<&'static str> {
+    Some(match health {
+        Health::Healthy => return None,
+        Health::NoTime => "has yet to learn the time from its peers",
+        Health::NoKeys => "has no current keys, and needs a peer that has them",
+        Health::NoNonces => "has yet to be granted nonces by any shard",
+        Health::CutOff => "cannot reach most of the shards around it",
+        Health::Stopping => "is stopping",
+        Health::Removed => "has been removed, and can be stopped",
+    })
 }
 
 /// How far a copy has got, or what is missing if none is under way.

@@ -12,6 +12,7 @@ use directory::{Addresses, LogId, Member, REPLICAS, ServerId};
 use serde::Serialize;
 use wire::Epoch;
 
+pub use self::advice::ailment;
 use crate::{
     group::{Group, PROBE_TIMEOUT, router_control},
     local::Pids,
@@ -186,14 +187,11 @@ impl Log {
             sessions: 0,
             reports: 0,
         };
-        let Some(LogStatus { seen_by, replica, epoch, sessions, reports }) = seen.cloned() else {
-            return log;
-        };
+        let Some(seen) = seen else { return log };
+        let LogStatus { replica, epoch, sessions, reports, .. } = seen.clone();
         let leader = replica.leader;
-        let behind = replica.followers.iter().filter(|it| !(it.live && it.trusted && it.caught_up));
-        log.lagging = behind.map(|it| it.server).filter(|server| replica.voters.contains(server)).collect();
-        // Only the leader itself can vouch that it still leads.
-        if leader == Some(seen_by) && replica.waiting_for.is_empty() {
+        log.lagging = seen.lagging().collect();
+        if seen.is_leading() {
             let whole = log.lagging.is_empty() && replica.voters.len() == REPLICAS;
             log.condition = if whole { Condition::Healthy } else { Condition::Degraded };
         }

@@ -20,7 +20,7 @@ impl Overview {
         let logs = self.logs().map(|it| (it.condition != Condition::Healthy, it.row()));
         let log_headings = [">SHARD", "HOME", "STATE", ">LEADER", "COPIES", "EPOCH", ">SESSIONS", ">REPORTS"];
         let parts = [
-            self.summary(),
+            self.headlines().iter().map(|(heading, text)| format!("{heading:8} {text}\n")).collect(),
             abridged("servers", server_headings, servers.collect(), all_rows),
             abridged("logs", log_headings, logs.collect(), all_rows),
             self.advice.iter().map(|advice| format!("* {advice}\n")).collect(),
@@ -28,7 +28,8 @@ impl Overview {
         parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n")
     }
 
-    fn summary(&self) -> String {
+    /// Each with its heading. The first's is the group's condition.
+    pub fn headlines(&self) -> Vec<(String, String)> {
         let up = self.servers.iter().filter(|server| server.health.is_some()).count();
         let sites: BTreeSet<_> = self.servers.iter().map(|server| &server.site).collect();
         let working = self.shards.iter().filter(|shard| shard.condition != Condition::Stalled).count();
@@ -40,31 +41,30 @@ impl Overview {
             Some((oldest, newest)) => format!("{oldest} to {newest}"),
         };
         let keys_last = self.keys_last_s.map(|left| text::span(Duration::from_secs(left)));
-        format!(
-            "{:8} {up} of {} up in {}; {working} of {} acknowledging\n\
-             saved    {} from {}\n\
-             keys     epoch {epochs}{}\n{}",
-            word(self.condition),
-            count(self.servers.len(), "server"),
-            count(sites.len(), "site"),
-            count(self.shards.len(), "shard"),
-            count(total(|shard| shard.reports), "report"),
-            count(total(|shard| shard.sessions), "session"),
-            keys_last.map(|left| format!("; enough in hand for {left}")).unwrap_or_default(),
-            self.router.as_ref().map(Router::line).unwrap_or_default(),
-        )
+        let keys_last = keys_last.map(|left| format!("; enough in hand for {left}")).unwrap_or_default();
+        let [servers, sites, shards] =
+            [(self.servers.len(), "server"), (sites.len(), "site"), (self.shards.len(), "shard")]
+                .map(|(how_many, noun)| count(how_many, noun));
+        let reports = count(total(|shard| shard.reports), "report");
+        let sessions = count(total(|shard| shard.sessions), "session");
+        let mut lines = vec![
+            (
+                word(self.condition),
+                format!("{up} of {servers} up in {sites}; {working} of {shards} acknowledging"),
+            ),
+            ("saved".into(), format!("{reports} from {sessions}")),
+            ("keys".into(), format!("epoch {epochs}{keys_last}")),
+        ];
+        lines.extend(self.router.as_ref().map(|router| ("router".into(), router.line())));
+        lines
     }
 }
 
 impl Router {
     fn line(&self) -> String {
-        let Some(status) = &self.status else { return "router   down\n".into() };
+        let Some(status) = &self.status else { return "down".into() };
         let flaps = count(status.shifts.len(), "flap");
-        format!(
-            "router   {} leads to {}; {flaps} in force\n",
-            status.address,
-            count(self.announced().len(), "server")
-        )
+        format!("{} leads to {}; {flaps} in force", status.address, count(self.announced().len(), "server"))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Nothing here asserts how fast anything is. Tests poll, and give up only after [`rig::DEADLINE`].
 
+mod anycast;
 mod attacks;
 mod bad_input;
 mod commands;
@@ -13,6 +14,7 @@ mod keys;
 mod main_job;
 mod membership;
 mod mistakes;
+mod operators;
 mod outages;
 mod rig;
 mod separate_machines;

@@ -4,5 +4,5 @@ mod elsewhere;
 mod endings;
 mod faults;
 mod operations;
-mod running;
+pub mod running;
 mod vehicles;

@@ -37,7 +37,10 @@ pub struct Captured {
 
 impl Van {
     pub fn new(credentials: Credentials) -> Self {
-        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        Self::on(UdpSocket::bind("127.0.0.1:0").unwrap(), credentials)
+    }
+
+    pub fn on(socket: UdpSocket, credentials: Credentials) -> Self {
         socket.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
         let vehicle = Vehicle::new(credentials, MemoryOutbox::new(1000));
         Self { vehicle, reports: vec![], hellos_answered: 0, acks: vec![], socket, started: Instant::now() }

@@ -1,0 +1,154 @@
+//! One server's metrics, for Prometheus. They are worked out from a [`Snapshot`] at each scrape, so they
+//! cost reports nothing and need no other server. `deploy/alerts.yml` puts the group's together.
+
+use directory::LogId;
+use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
+use serde::Serialize;
+use server::{Dropped, Health, LogStatus};
+
+use super::Snapshot;
+
+pub fn render(seen: &Snapshot) -> String {
+    let page = Page(Registry::new_custom(Some("wrenfield".into()), None).expect("the prefix is not empty"));
+    page.condition(seen);
+    page.traffic(&seen.counters);
+    page.logs(seen);
+    page.disk(&seen.counters.storage);
+    TextEncoder.encode_to_string(&page.0.gather()).expect("every gathered metric has a name and a sample")
+}
+
+struct Page(Registry);
+
+impl Page {
+    fn condition(&self, Snapshot { health, directory, counters, time, .. }: &Snapshot) {
+        self.gauges("build_info", "Always 1.", "version", [(env!("CARGO_PKG_VERSION").into(), 1.0)]);
+        let healthy = [(word(health), f64::from(*health == Health::Healthy))];
+        self.gauges(
+            "healthy",
+            "1 if routes should lead here. Otherwise the label says why not.",
+            "health",
+            healthy,
+        );
+        self.gauge("directory_version", "Of this server's copy of the directory.", directory.version as f64);
+        self.gauge("key_series", "How many fresh rekeys it knows of.", directory.seeds.series().into());
+        if let Some((period, now)) = directory.seeds.last_period().zip(*time) {
+            let left = directory.schedule.end_of(period).since(now);
+            self.gauge("keys_left_seconds", "Until the last key in hand runs out.", left.as_secs_f64());
+        }
+        let process = counters.process;
+        self.gauge("start_time_seconds", "When the process started.", process.started_ms as f64 / 1e3);
+        self.gauge("peak_memory_bytes", "The most that has been resident.", process.peak_rss_bytes as f64);
+        self.counter("cpu_seconds_total", "User and system.", process.cpu_us as f64 / 1e6);
+    }
+
+    fn traffic(&self, api::Counters { server, socket, peers, turns, .. }: &api::Counters) {
+        for (name, help, count) in [
+            ("datagrams_total", "From vehicles, or from anyone else.", server.datagrams),
+            ("acks_total", "Acks that said saved, now or already.", server.acks),
+            ("reports_saved_total", "Reports that were saved by way of this server.", server.reports_saved),
+            ("handshakes_total", "Welcomes that carried a key.", server.handshakes),
+            ("replies_dropped_total", "Replies that the kernel would not take.", socket.replies_dropped),
+            ("entries_proposed_total", "By the shards that it leads.", server.entries_proposed),
+            ("turns_total", "Of the loop.", *turns),
+            ("peer_dials_total", "Connections begun.", peers.dials),
+            ("peers_refused_total", "Callers that were not servers of this group.", peers.refused),
+            ("peer_frames_sent_total", "To other servers.", peers.messages_sent),
+            (
+                "peer_frames_dropped_total",
+                "For a peer that was slow or out of reach.",
+                peers.messages_dropped,
+            ),
+            ("peer_sent_bytes_total", "In frames.", peers.bytes_sent),
+            ("peer_received_bytes_total", "In frames.", peers.bytes_received),
+        ] {
+            self.counter(name, help, count as f64);
+        }
+        self.gauge("peers_connected", "Peers with an open connection.", peers.connected as f64);
+
+        // A series that first appears above zero hides its first rise from `rate`, so the reasons that
+        // alerts watch are there from the start.
+        let watched =
+            [Dropped::Busy, Dropped::Unanswered, Dropped::BadFrame].map(|reason| (word(&reason), 0));
+        let by_server = server.dropped.iter().map(|(reason, &count)| (word(reason), count));
+        let by_socket =
+            [("not_from_router", socket.not_from_router), ("bad_proxy_header", socket.bad_proxy_header)];
+        let dropped = CounterVec::new(Opts::new("dropped_total", "Input that saved nothing."), &["reason"]);
+        let dropped = self.add(dropped);
+        for (reason, count) in
+            by_server.chain(watched).chain(by_socket.map(|(why, count)| (why.into(), count)))
+        {
+            dropped.with_label_values(&[&reason]).inc_by(count as f64);
+        }
+    }
+
+    fn logs(&self, Snapshot { logs, .. }: &Snapshot) {
+        let of_each = |name, help, value: fn(&LogStatus) -> Option<u64>| {
+            let samples = logs.iter().filter_map(|(log, status)| Some((label(*log), value(status)? as f64)));
+            self.gauges(name, help, "log", samples);
+        };
+        of_each("log_leading", "1 if this replica leads, and hears from a quorum.", |it| {
+            Some(it.is_leading().into())
+        });
+        of_each(
+            "log_current_copies",
+            "Voters that are live, trusted and caught up. Only from a leader.",
+            |it| it.is_leading().then(|| (it.replica.voters.len() - it.lagging().count()) as u64),
+        );
+        of_each("log_term", "Rises with each election.", |it| Some(it.replica.term));
+        of_each("log_applied", "The index of the last entry applied.", |it| Some(it.replica.applied));
+        of_each("shard_sessions", "Vehicles that have connected.", |it| it.epoch.map(|_| it.sessions));
+        of_each("shard_reports", "Saved, expired ones included.", |it| it.epoch.map(|_| it.reports));
+        of_each("shard_key_series", "The series of its epoch.", |it| Some(it.epoch?.series.into()));
+        of_each("shard_key_period", "The period of its epoch.", |it| Some(it.epoch?.period.into()));
+        of_each(
+            "shard_last_rekey",
+            "32 bits of the id of the last forced rekey that it committed, or 0.",
+            |it| it.epoch.map(|_| (it.last_rekey.unwrap_or(0) as u32).into()),
+        );
+    }
+
+    fn disk(&self, storage: &storage::Status) {
+        let of_each = |name, help, value: fn(&storage::ReplicaStatus) -> u64| {
+            self.gauges(
+                name,
+                help,
+                "log",
+                storage.replicas.iter().map(|it| (label(it.log), value(it) as f64)),
+            );
+        };
+        of_each("history_bytes", "In segments.", |it| it.history_bytes);
+        of_each("cuts_missing", "Damaged or lost, and not yet repaired.", |it| it.missing_cuts);
+        of_each("cuts_to_copy", "Left in a copy from a peer.", |it| it.copy.map_or(0, |copy| copy.cuts_left));
+    }
+
+    fn counter(&self, name: &str, help: &str, value: f64) {
+        self.add(prometheus::Counter::new(name, help)).inc_by(value);
+    }
+
+    fn gauge(&self, name: &str, help: &str, value: f64) {
+        self.add(prometheus::Gauge::new(name, help)).set(value);
+    }
+
+    fn gauges(&self, name: &str, help: &str, label: &str, samples: impl IntoIterator<Item = (String, f64)>) {
+        let gauges = self.add(GaugeVec::new(Opts::new(name, help), &[label]));
+        samples.into_iter().for_each(|(label, value)| gauges.with_label_values(&[&label]).set(value));
+    }
+
+    fn add<M: prometheus::core::Collector + Clone + 'static>(&self, metric: prometheus::Result<M>) -> M {
+        let metric = metric.expect("the names above are valid");
+        self.0.register(Box::new(metric.clone())).expect("the names above are distinct");
+        metric
+    }
+}
+
+fn label(log: LogId) -> String {
+    match log {
+        LogId::Control => "control".into(),
+        LogId::Shard(shard) => shard.to_string(),
+    }
+}
+
+/// An enum's name as the rest of the API gives it.
+fn word(variant: &impl Serialize) -> String {
+    serde_json::to_value(variant).unwrap_or_default().as_str().unwrap_or_default().into()
+}

@@ -1,0 +1,31 @@
+//! `vehicle`: why is this one silent?
+
+use authority::{Name, Paths};
+
+use crate::{dossier::Dossier, group::Target};
+
+/// Show what the group knows of one vehicle: its last report, its key, and what it was last refused
+///
+/// A refusal is known only if the vehicle's shard made it, under its present leader. A packet that no server
+/// can open names no vehicle, and is only counted: see REFUSED in `wrenfield status`.
+#[derive(clap::Args)]
+pub struct Vehicle {
+    /// The name that it was enrolled under, or its session id
+    name: Name,
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Vehicle {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let dossier = Dossier::gather(&mut self.target.connect(paths)?, paths, &self.name, 1)?;
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&dossier)?);
+        } else {
+            dossier.lines().iter().for_each(|(heading, text)| println!("{heading:13}{text}"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! All that the group knows of one vehicle. It is also the form of `vehicle --json`.
+
+use api::{Client, Dropped, GroupStatus, GroupTime, Report, Start, Summary};
+use authority::{Name, Paths};
+use directory::{LogId, ServerId};
+use serde::Serialize;
+use wire::{Epoch, SessionId};
+
+use crate::{group::Group, text};
+
+/// Enough of a report to recognise it by.
+const PAYLOAD_BYTES_SHOWN: usize = 64;
+
+#[derive(Serialize)]
+pub struct Dossier {
+    name: String,
+    #[serde(serialize_with = "in_hex")]
+    session: SessionId,
+    /// `None` if it has never connected.
+    summary: Option<Summary>,
+    /// The newest that are kept, oldest first.
+    pub reports: Vec<Report>,
+    #[serde(skip)]
+    status: GroupStatus,
+}
+
+impl Dossier {
+    pub fn gather(group: &mut Group, paths: &Paths, name: &Name, reports: u64) -> anyhow::Result<Self> {
+        let session = group.find_session(paths, name)?;
+        Ok(Self {
+            name: name.to_string(),
+            session,
+            summary: group.ask(|server| server.summary(session))?,
+            reports: group.ask(|server| server.reports(session, Start::Last(reports)))?,
+            status: group.ask(Client::status)?,
+        })
+    }
+
+    /// For people: each line with its heading.
+    pub fn lines(&self) -> Vec<(&'static str, String)> {
+        let Self { name, session, .. } = self;
+        let mut lines = vec![("vehicle", format!("{name}: session {session}, in shard {}", session.shard()))];
+        let Some(summary) = &self.summary else {
+            lines.push(("state", "has never connected; check its credentials, and where it sends to".into()));
+            return lines;
+        };
+        let state = if summary.revoked { "REVOKED" } else { "in service" };
+        lines.push(("state", format!("{state}, with {} saved", text::count(summary.reports, "report"))));
+        if let Some((heard, via)) = summary.last_heard {
+            // The report's own time is to the millisecond.
+            let at = self.reports.last().map_or(heard, |report| report.received);
+            lines.push(("last heard", self.when_and_where(at, via)));
+        }
+        lines.extend(self.reports.last().map(|it| ("last report", format!("{}: {}", it.seq, excerpt(it)))));
+        lines.push(("key", self.about_key(summary.epoch)));
+        let refusal = summary
+            .last_refusal
+            .map(|it| format!("{}: {}", self.when_and_where(it.at, it.via), explain(it.why)));
+        lines.push(("last refusal", refusal.unwrap_or("none known".into())));
+        lines
+    }
+
+    fn when_and_where(&self, at: GroupTime, via: ServerId) -> String {
+        let layout = &self.status.layout;
+        let ago = self.status.time.map_or("some time".into(), |now| text::span(now.since(at)));
+        let site = layout.members.get(&via).and_then(|member| layout.sites.get(&member.site));
+        let site = site.map(|site| format!(" in site {}", site.name)).unwrap_or_default();
+        format!("{ago} ago, through server {via}{site}")
+    }
+
+    fn about_key(&self, epoch: Epoch) -> String {
+        let shard = self.status.logs.iter().find(|(log, _)| *log == LogId::Shard(self.session.shard()));
+        match shard.and_then(|(_, seen)| seen.as_ref()?.epoch) {
+            Some(current) if current > epoch => {
+                format!("epoch {epoch}, though its shard has moved on to {current}")
+            }
+            _ => format!("epoch {epoch}"),
+        }
+    }
+}
+
+/// Escaped, since a vehicle chooses these bytes and a terminal would obey some of them.
+pub fn excerpt(Report { payload, .. }: &Report) -> String {
+    let shown = payload[..payload.len().min(PAYLOAD_BYTES_SHOWN)].escape_ascii().to_string();
+    shown.replace("\\\"", "\"") + if payload.len() > PAYLOAD_BYTES_SHOWN { "..." } else { "" }
+}
+
+fn explain(why: Dropped) -> &'static str {
+    match why {
+        Dropped::Revoked => "it has been revoked",
+        Dropped::Expired => "its key had expired. It should handshake, unless that was somebody's replay",
+        Dropped::Superseded => {
+            "a later handshake had replaced its key. Are two devices using its credentials?"
+        }
+        Dropped::Gap => "an earlier report had not arrived. Is its link losing packets?",
+        _ => "its shard was overloaded, and told it to try again",
+    }
+}
+
+fn in_hex<S: serde::Serializer>(session: &SessionId, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(session)
+}

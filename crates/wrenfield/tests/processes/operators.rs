@@ -1,0 +1,92 @@
+//! What an operator asks of a group: about one vehicle, of one server, and in a browser.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use serde_json::Value;
+
+use crate::rig::{Group, assert_mentions, wait_for, wait_until};
+
+const CONFIG: &str = "wrenfield-group/servers/1/server.toml";
+
+#[test]
+fn vehicle_says_where_it_was_last_heard_and_why_it_was_then_refused() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    assert_mentions(&group.run("vehicle van"), &["never connected"]);
+
+    van.report(group.server(5));
+    let heard = ["in service", "through server 5 in site 3", "0: report 0", "none known"];
+    assert_mentions(&group.run("vehicle van"), &heard);
+
+    group.run("revoke van");
+    van.queue();
+    let refused = "through server 3 in site 2: it has been revoked";
+    let dossier = wait_for("the refusal", || {
+        van.step(group.server(3));
+        Some(group.run("vehicle van")).filter(|dossier| dossier.contains(refused))
+    });
+    assert_mentions(&dossier, &["REVOKED", "through server 5 in site 3"]);
+}
+
+#[test]
+fn health_fails_for_a_server_that_is_cut_off_or_dead() {
+    let group = Group::new();
+    let health = format!("health --config {CONFIG}");
+    wait_until("a healthy server", || group.start(&health, "").wait().success());
+
+    (2..=6).for_each(|id| group.kill(id));
+    wait_until("it to notice", || !group.start(&health, "").wait().success());
+    assert_mentions(&group.refuse(&health), &["server 1 cannot reach"]);
+
+    group.kill(1);
+    assert_mentions(&group.refuse(&health), &["no answer"]);
+}
+
+#[test]
+fn a_configuration_can_be_checked_while_its_server_runs() {
+    let group = Group::new();
+    let check = format!("server --config {CONFIG} --check");
+    group.run(&check);
+
+    let valid = fs::read_to_string(group.path(CONFIG)).unwrap();
+    for (right, wrong, named) in
+        [("id = 1", "id = 2", "certificate"), ("data_dir", "datadir", "unknown field")]
+    {
+        fs::write(group.path(CONFIG), valid.replace(right, wrong)).unwrap();
+        assert_mentions(&group.refuse(&check), &[named]);
+    }
+}
+
+#[test]
+fn a_server_logs_one_json_object_a_line_if_asked() {
+    let group = Group::new();
+    group.kill(1);
+    let server = group.start(&format!("server --config {CONFIG} --log-format json"), "");
+    wait_until("it to be healthy", || server.stderr().contains("Healthy"));
+
+    let first: Value = serde_json::from_str(server.stderr().lines().next().unwrap()).unwrap();
+    assert_eq!([&first["level"], &first["message"], &first["server"]], ["INFO", "listening", "1"]);
+}
+
+#[test]
+fn away_from_up_the_page_changes_nothing_and_is_shown_to_no_stranger() {
+    let group = Group::new();
+    assert_mentions(&group.refuse("page --listen 0.0.0.0:0"), &["only on loopback"]);
+
+    let page = group.start("page", "");
+    let address = wait_for("its address", || Some(page.stdout().split_once("http://")?.1.trim().to_owned()));
+    let (host, secret) = address.split_once('/').unwrap();
+    let call = |request: String| {
+        let (mut stream, mut answer) = (TcpStream::connect(host).unwrap(), String::new());
+        write!(stream, "{request} HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer
+    };
+    assert_mentions(&call(format!("GET /{secret}overview")), &["200 OK", "6 servers"]);
+    assert_mentions(&call("GET /overview".into()), &["404 Not Found"]);
+    assert_mentions(&call(format!("POST /{secret}press/rekey")), &["only the page of `wrenfield up`"]);
+}
