@@ -31,7 +31,7 @@ use crate::{
 
 /// Handshakes under way at once before time 0: enough to keep a core busy over a 100 ms link, and few
 /// enough that all convoys together do not overflow the servers' queues.
-const WARM_UP_WINDOW: usize = 256;
+const WARM_UP_WINDOW: usize = 768;
 const WARM_UP_PATIENCE: Duration = Duration::from_secs(60);
 /// A step is mostly another convoy's, and then costs next to nothing.
 const STEPS_PER_TURN: usize = 16 * BATCH;

@@ -39,6 +39,17 @@ pub(crate) enum Record<'a> {
     Command(Command),
 }
 
+impl Record<'_> {
+    pub fn session(&self) -> Option<SessionId> {
+        match self {
+            Self::Reports { session, .. } | Self::Key { session, .. } | Self::Revoke { session } => {
+                Some(*session)
+            }
+            Self::Command(_) => None,
+        }
+    }
+}
+
 /// Consecutive reports, each after a two-byte length.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Run<'a>(#[serde(serialize_with = "as_bytes")] pub &'a [u8]);
@@ -146,6 +157,7 @@ pub(crate) fn dated_from(earliest: GroupTime, entry: &Bytes) -> Bytes {
 }
 
 /// Reads an entry's records in order. It stops early at anything that it cannot read.
+#[derive(Clone)]
 pub(crate) struct Records<'a> {
     pub time: GroupTime,
     entry_bytes: usize,

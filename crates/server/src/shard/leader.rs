@@ -154,8 +154,10 @@ impl Leader {
 
     /// Judges one receiver's batch of packets and hellos.
     pub fn judge(&mut self, asker: Asker, batch: &[u8], bench: &Bench<'_>, log: LogId, local: &mut Local) {
-        let (mut verdicts, mut refusals) = (Vec::new(), Vec::new());
-        for forwarded in Forwarded::all_in(batch) {
+        let batch: Vec<_> = Forwarded::all_in(batch).collect();
+        bench.state.warm(batch.iter().map(Forwarded::session));
+        let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
+        for forwarded in batch {
             let (list, verdict) = match forwarded {
                 _ if !self.has_room(&forwarded, bench) => (&mut refusals, Verdict::OVERLOADED),
                 Forwarded::Hello { session, .. } => (&mut verdicts, self.greet(session, bench)),

@@ -72,6 +72,8 @@ impl State {
         self.time = records.time;
         recent.push_entry(entry.clone(), self.time);
 
+        self.warm(records.clone().filter_map(|record| record.session()));
+
         let mut cut = false;
         loop {
             let offset = records.offset();
@@ -97,6 +99,17 @@ impl State {
                 }
             }
         }
+    }
+
+    /// Brings sessions into the cache. A busy shard's table is far larger than that, and met one by one
+    /// each lookup waits alone for memory. In this tight loop the waits overlap.
+    pub fn warm(&self, ids: impl Iterator<Item = SessionId>) {
+        let ids: Vec<_> = ids.collect();
+        let found = ids.iter().filter_map(|id| self.sessions.get(id));
+        // A session may straddle two cache lines, so both its ends are read.
+        std::hint::black_box(
+            found.fold(0, |sum, session| sum ^ session.position.next ^ u64::from(session.revoked)),
+        );
     }
 
     pub fn encode(&self) -> Bytes {
