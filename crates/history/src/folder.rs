@@ -71,7 +71,7 @@ impl History {
     ) -> Result<(), WriteError> {
         let mut reports: Vec<_> = reports.into_iter().collect();
         reports.sort_unstable_by_key(|report| u128::from(report.session.0) << 64 | u128::from(report.seq));
-        let mut writer = Writer::create(&self.folder)?;
+        let mut writer = Writer::create(&self.folder, NewFile::create(&self.folder)?.steady())?;
         for run in reports.chunks(PREFETCH_REPORTS) {
             prefetch(run);
             for report in run {
@@ -189,7 +189,7 @@ impl History {
             }
             inputs.into_iter().map(|cuts| self.open_segment(cuts)).collect()
         };
-        let mut writer = Writer::create(&self.folder)?;
+        let mut writer = Writer::create(&self.folder, NewFile::create(&self.folder)?)?;
         let write = |report: Report<&[u8]>| {
             let written = writer.push(report)?;
             if written > 0 {

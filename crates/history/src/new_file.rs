@@ -3,8 +3,11 @@
 use std::{
     fs::{self, File},
     io::{self, Seek, SeekFrom, Write},
+    mem,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
+    thread,
+    time::{Duration, Instant},
 };
 
 use crate::WriteError;
@@ -12,6 +15,11 @@ use crate::WriteError;
 /// Left to itself the kernel saves a big file up for the final sync, and every sync of the log then
 /// queues behind all of it. This is the most that we let wait.
 const WRITE_BACK_BYTES: usize = 1 << 20;
+
+/// A shard's five replicas all cut at once. Written flat out, their segments hold up the log's syncs;
+/// at this pace a cut takes well under a second, which is ten times what the busiest shard needs.
+const STEADY_BYTES_PER_S: f64 = 64e6;
+const STEADY_STEP_BYTES: usize = 256 << 10;
 
 const TEMPORARY: &str = "tmp";
 
@@ -21,6 +29,8 @@ pub struct NewFile {
     temporary: PathBuf,
     delete_on_drop: bool,
     waiting_bytes: usize,
+    /// For a [steady](Self::steady) file, when what has been written so far is due to be out.
+    steady_until: Option<Instant>,
 }
 
 impl NewFile {
@@ -30,7 +40,15 @@ impl NewFile {
         let temporary = folder.join(format!("{}.{TEMPORARY}", CREATED.fetch_add(1, Ordering::Relaxed)));
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary);
         let file = file.map_err(WriteError::at(&temporary))?;
-        Ok(Self { file, temporary, delete_on_drop: true, waiting_bytes: 0 })
+        Ok(Self { file, temporary, delete_on_drop: true, waiting_bytes: 0, steady_until: None })
+    }
+
+    /// For a file that reports are waiting on. It goes to the disk at an even pace, and unlike others
+    /// does not slow down when the disk is busy: the log would outrun it, and memory would fill.
+    #[must_use]
+    pub fn steady(mut self) -> Self {
+        self.steady_until = Some(Instant::now());
+        self
     }
 
     /// Appends to whatever an earlier attempt left at `temporary`, and leaves it for the next. Also
@@ -39,7 +57,7 @@ impl NewFile {
         let file = File::options().write(true).create(true).truncate(false).open(&temporary);
         let mut file = file.map_err(WriteError::at(&temporary))?;
         let bytes = file.seek(SeekFrom::End(0)).map_err(WriteError::at(&temporary))?;
-        Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0 }, bytes))
+        Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0, steady_until: None }, bytes))
     }
 
     /// Deletes the files that a crash left uncommitted in `folder`, and makes durable any whose commit
@@ -78,11 +96,17 @@ impl NewFile {
 
 impl Write for NewFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.file.write(&bytes[..bytes.len().min(WRITE_BACK_BYTES)])?;
+        let step = if self.steady_until.is_some() { STEADY_STEP_BYTES } else { WRITE_BACK_BYTES };
+        let written = self.file.write(&bytes[..bytes.len().min(step)])?;
         self.waiting_bytes += written;
-        if self.waiting_bytes >= WRITE_BACK_BYTES {
-            self.waiting_bytes = 0;
-            write_back(&self.file)?;
+        if self.waiting_bytes >= step {
+            let waited = mem::take(&mut self.waiting_bytes);
+            write_back(&self.file, self.steady_until.is_none())?;
+            if let Some(until) = &mut self.steady_until {
+                let now = Instant::now();
+                *until = now.max(*until + Duration::from_secs_f64(waited as f64 / STEADY_BYTES_PER_S));
+                thread::sleep(*until - now);
+            }
         }
         Ok(written)
     }
@@ -101,13 +125,13 @@ impl Drop for NewFile {
     }
 }
 
-/// Waits for the last batch of pages to reach the disk, and starts on the next.
+/// Starts the next batch of pages on their way to the disk, having first waited for the last if asked to.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn write_back(file: &File) -> io::Result<()> {
+fn write_back(file: &File, wait: bool) -> io::Result<()> {
     use std::os::fd::AsRawFd;
 
-    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+    let flags = libc::SYNC_FILE_RANGE_WRITE | if wait { libc::SYNC_FILE_RANGE_WAIT_BEFORE } else { 0 };
     // SAFETY: the call takes no pointers, and the borrow of `file` keeps the descriptor open.
     match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
         0 => Ok(()),
@@ -116,7 +140,7 @@ fn write_back(file: &File) -> io::Result<()> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn write_back(file: &File) -> io::Result<()> {
+fn write_back(file: &File, _wait: bool) -> io::Result<()> {
     file.sync_data()
 }
 

@@ -8,7 +8,7 @@
 //!
 //! Nothing but cost depends on servers agreeing about the beat.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use replication::TICK;
 
@@ -16,18 +16,18 @@ use crate::local::Local;
 
 /// From the beat until leaders propose: time for the servers of a site to open and forward a batch.
 const PROPOSE_AFTER: Duration = Duration::from_millis(5);
-/// A leader's own write waits this long to share a sync with those it makes as a follower. A commit
-/// does not need it while three followers are well.
-const OWN_WRITE_WAITS: Duration = Duration::from_millis(10);
+/// The share of a beat, after leaders propose, for which writes gather to share one sync. Entries from
+/// the nearest leaders come within it, and it is those that a commit waits for.
+const WRITES_GATHER_FOR: u32 = 5;
 
-/// Beats divide the tick, so that heartbeats share frames with entries, and divide each other, so
-/// that a quiet server is still in step with a busy one.
-const SLOW_BEAT: Duration = Duration::from_millis(50);
-const QUICK_BEAT: Duration = Duration::from_millis(25);
-/// At this load a quick beat holds 200 reports, and its fixed costs no longer matter much. The two
-/// thresholds differ so that a server near them does not keep changing.
-const QUICK_ABOVE_A_SECOND: u64 = 8_000;
-const SLOW_BELOW_A_SECOND: u64 = 6_000;
+/// The beat for each load, in reports a second. A busier server fills a batch sooner, so it can spare
+/// its reports some of the wait for little CPU. Beats divide the tick, so that heartbeats share frames
+/// with entries, and divide each other, so that a quiet server is still in step with a busy one.
+const BEATS: [(u64, Duration); 3] = [
+    (0, Duration::from_millis(50)),
+    (200, Duration::from_millis(25)),
+    (8_000, Duration::from_micros(12_500)),
+];
 
 pub(crate) struct Beat {
     length: Duration,
@@ -55,7 +55,7 @@ impl Gate {
 impl Beat {
     pub fn new(now: Duration) -> Self {
         Self {
-            length: SLOW_BEAT,
+            length: BEATS[0].1,
             forward: Gate { opens_at: now, offset: Duration::ZERO },
             propose: Gate { opens_at: now, offset: PROPOSE_AFTER },
             next_tick: now,
@@ -72,10 +72,10 @@ impl Beat {
         self.propose.opens_at = next(self.length, self.propose.offset, local);
     }
 
-    /// `is_own` says that this server leads the log.
-    pub fn wrote(&mut self, is_own: bool, now: Duration) {
-        let by = if is_own { now + OWN_WRITE_WAITS } else { now };
-        self.write_by = Some(self.write_by.map_or(by, |earlier| earlier.min(by)));
+    /// A write that comes at any other time, as it does from a far leader, is made at once.
+    pub fn wrote(&mut self, local: &Local) {
+        let proposals_began = next(self.length, PROPOSE_AFTER, local).saturating_sub(self.length);
+        self.write_by.get_or_insert(proposals_began + self.length / WRITES_GATHER_FOR);
     }
 
     /// Whether a tick is due. If so, it is taken to have been made.
@@ -91,18 +91,11 @@ impl Beat {
     }
 
     fn adapt(&mut self, local: &Local) {
-        let (since, reports_then) = self.measured;
-        let span = local.now - since;
-        if span >= Duration::from_secs(1) {
-            // Each report is applied by five servers. Counting those makes a shard's servers agree.
-            let reports = local.reports_applied / directory::REPLICAS as u64;
-            self.measured = (local.now, reports);
-            match (reports - reports_then) * 1000 / span.as_millis() as u64 {
-                QUICK_ABOVE_A_SECOND.. => self.length = QUICK_BEAT,
-                ..SLOW_BELOW_A_SECOND => self.length = SLOW_BEAT,
-                _ => {}
-            }
-        }
+        // Each report is applied by five servers. Counting those makes a shard's servers agree.
+        let reports = local.reports_applied / directory::REPLICAS as u64;
+        let (since, reports_then) = mem::replace(&mut self.measured, (local.now, reports));
+        let a_second = (reports - reports_then) * 1000 / (local.now - since).as_millis().max(1) as u64;
+        self.length = BEATS.iter().rfind(|(load, _)| a_second >= *load).expect("the first is for no load").1;
     }
 }
 

@@ -261,7 +261,7 @@ impl Server {
         for (&log, hosted) in &mut self.hosted {
             if let Some(change) = hosted.end_turn(number, &mut self.output, &mut self.local, out) {
                 self.changes.push((log, change));
-                self.beat.wrote(hosted.replica.leading().is_some(), now);
+                self.beat.wrote(&self.local);
             }
         }
         if self.beat.write_by.take_if(|by| now >= *by).is_some() {
@@ -289,7 +289,7 @@ impl Server {
             };
             for (log, _) in self.hosted.extract_if(.., |&log, hosted| !is_held(log) && hosted.is_at_rest()) {
                 self.changes.push((log, LogChange::Discard));
-                self.beat.wrote(false, local.now);
+                self.beat.wrote(local);
                 out.jobs.push(Job::Discard { log });
             }
         }

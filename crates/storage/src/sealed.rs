@@ -49,7 +49,7 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
 
 /// Replaces the file at `path`, atomically and durably.
 pub fn save(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
-    let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?;
+    let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?.steady();
     file.write_all(&seal(value)).map_err(Failure::writing(path))?;
     Ok(file.commit(path)?)
 }

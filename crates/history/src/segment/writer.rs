@@ -35,8 +35,8 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn create(folder: &'a Path) -> Result<Self, WriteError> {
-        let file = BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?);
+    pub fn create(folder: &'a Path, file: NewFile) -> Result<Self, WriteError> {
+        let file = BufWriter::with_capacity(WRITE_BYTES, file);
         let mut parquet = SerializedFileWriter::new(file, SCHEMA.root_schema_ptr(), PROPERTIES.clone())
             .map_err(failed(folder))?;
         parquet.write_all(&[0; HEADER_BYTES][MAGIC.len()..]).map_err(WriteError::at(folder))?;

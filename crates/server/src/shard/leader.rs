@@ -24,6 +24,7 @@ use super::{
     ledger::FIRST_STEPS,
     refusals::Refusals,
     reorder::{Held, Reorder},
+    room::Room,
     state::{BySession, Session, State},
 };
 use crate::{
@@ -33,12 +34,6 @@ use crate::{
     peers::{Asker, Call, Reply, Told},
 };
 
-/// Beyond this, more would only wait longer: it is over a second of the busiest shard's traffic.
-const MOST_UNCOMMITTED_BYTES: usize = 8 << 20;
-/// Packets that carry a backlog are refused sooner, so that quiet vehicles' fresh reports go first.
-const MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS: usize = MOST_UNCOMMITTED_BYTES / 4;
-/// A retry may have picked up one more report. A packet with more than that carries a backlog.
-const FRESH_REPORTS: usize = 2;
 /// Replays add no bytes to the log, so what waits for a commit needs a bound of its own.
 const MOST_WITHHELD: usize = 200_000;
 const FULL_ENTRY_BYTES: usize = 1 << 20;
@@ -71,8 +66,7 @@ pub(crate) struct Bench<'a> {
     pub state: &'a State,
     pub time: GroupTime,
     pub epochs: Epochs,
-    /// `usize::MAX` if the shard can take no more for some other reason.
-    pub uncommitted_bytes: usize,
+    pub room: Room,
 }
 
 impl Leader {
@@ -181,14 +175,10 @@ impl Leader {
     }
 
     fn has_room(&self, forwarded: &Forwarded<'_>, bench: &Bench<'_>) -> bool {
-        let uncommitted = bench.uncommitted_bytes.saturating_add(self.draft.bytes());
         let fits_the_log = match forwarded {
             // It writes nothing, and a refusal would throw away its curve work, at both ends.
             Forwarded::Hello { .. } => true,
-            Forwarded::Packet { packet, .. } => {
-                uncommitted < MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS
-                    || uncommitted < MOST_UNCOMMITTED_BYTES && packet.reports.count() <= FRESH_REPORTS
-            }
+            Forwarded::Packet { packet, .. } => bench.room.fits(packet.reports, self.draft.bytes()),
         };
         fits_the_log && self.withheld_count < MOST_WITHHELD
     }

@@ -9,6 +9,7 @@ mod reads;
 mod recent;
 mod refusals;
 mod reorder;
+mod room;
 mod state;
 mod timeline;
 mod verdict;
@@ -29,7 +30,8 @@ pub(crate) use reads::Reads;
 use reads::{Query, Read, Wanted};
 use recent::Recent;
 use replication::Replica;
-pub(crate) use state::State;
+use room::{MOST_CUTS_UNWRITTEN, Room};
+use state::State;
 pub use state::positions_at;
 pub(crate) use verdict::{Forwarded, KeyName, Packet, Verdict};
 use wire::{SessionId, ShardId};
@@ -40,8 +42,6 @@ use crate::{
     peers::{Asked, Asker, Call, Reply, Told},
 };
 
-/// With this many cuts unwritten a leader accepts no more, which bounds its memory.
-const MOST_CUTS_UNWRITTEN: usize = 3;
 /// How often to tell the control group that a move is complete, until the directory shows it.
 const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
 
@@ -117,10 +117,9 @@ impl Shard {
         let leader = self.leader.as_mut().filter(|_| local.holds_lease(replica) && replica.can_propose())?;
         let stamp = local.stamp()?;
         leader.drop_unsound_keys(stamp, local);
-        let is_full = self.recent.cuts_unwritten() >= MOST_CUTS_UNWRITTEN;
-        let uncommitted_bytes = if is_full { usize::MAX } else { replica.uncommitted_bytes() };
+        let room = Room::with(replica.uncommitted_bytes(), self.recent.cuts_unwritten());
         let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
-        Some((leader, Bench { state: &self.state, time, epochs, uncommitted_bytes }))
+        Some((leader, Bench { state: &self.state, time, epochs, room }))
     }
 
     /// Gives the question back if this replica cannot answer it.
