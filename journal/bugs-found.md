@@ -8,3 +8,4 @@
 | Storage's tests | One log's entries were handed to the reader of another | `raft-engine`'s cache is per thread, not per engine | See [log-and-damage](log-and-damage.md) |
 | Fuzzing the log's files | A server aborted at every start, out of memory | A flipped bit in a header field that no checksum covers, in a file that a crash had left open | See [fuzzing](fuzzing.md) |
 | Reading the design as an attacker | One address could starve handshakes; a vehicle could draw more bytes than it sent; a removed server was believed by a wiped one and by operators | See [attacking-the-design](attacking-the-design.md) | A share of the queue for each source; a stricter test for copies; `revoked.txt` |
+| Simulation, 5 of 1,500 seeds | A feed reader was not told that reports had expired before it read them | A leader that had applied nothing gave back a cursor at time 0, which means "the oldest kept" | Every page moves the cursor off 0 |

@@ -136,3 +136,35 @@ impl Feed<'_> {
         self.window(cursor, until).page(Batch(reports.into()), stopped_after)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::ShardId;
+
+    use super::*;
+    use crate::shard::{
+        Command,
+        entry::{Draft, Record, Records},
+    };
+
+    #[test]
+    fn a_reader_that_began_on_an_empty_log_is_still_told_of_an_expiry() {
+        let (mut timeline, recent) = (Timeline::default(), &Recent::new(ShardId(0), 1 << 20, 0));
+        let after = |timeline: &_, cursor| {
+            Feed { timeline, recent, closed_before: GroupTime(0), end: None }.after(cursor, 1)
+        };
+        let Ok(Next::Page(page)) = after(&timeline, Cursor::new(ShardId(0), GroupTime(0))) else { panic!() };
+
+        timeline.add_reports(GroupTime(5));
+        timeline.cut(GroupTime(9));
+
+        assert!(matches!(after(&timeline, page.next), Err(Refusal::Expired { .. })));
+    }
+
+    #[test]
+    fn a_new_leader_with_a_slow_clock_adds_nothing_to_a_millisecond_that_readers_have_left() {
+        let mut draft = Draft::after(GroupTime(100));
+        draft.push(&Record::Command(Command::Cut), GroupTime(98));
+        assert_eq!(Records::of(&draft.to_entry()).unwrap().time, GroupTime(101));
+    }
+}
