@@ -19,17 +19,8 @@ def tls_context(root_from, identity_from=None):
     context.check_hostname = False  # certificates name servers, not addresses
     context.verify_flags &= ~ssl.VERIFY_X509_STRICT
     if identity_from:
-        context.load_cert_chain(identity_from / "cert.pem", loadable_key(identity_from))
+        context.load_cert_chain(identity_from / "cert.pem", identity_from / "key.pem")
     return context
-
-
-def loadable_key(folder):
-    """OpenSSL 3.0 cannot read PKCS#8 version 2, so write the same Ed25519 key as version 1."""
-    seed = base64.b64decode("".join((folder / "key.pem").read_text().splitlines()[1:-1]))[16:48]
-    text = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + seed).decode()
-    path = folder / "key-v1.pem"
-    path.write_text(f"-----BEGIN PRIVATE KEY-----\n{text}\n-----END PRIVATE KEY-----\n")
-    return path
 
 
 class Connection:

@@ -76,11 +76,20 @@ impl Root {
         };
         params.use_authority_key_identifier_extension = true;
 
-        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        let key = portable_key()?;
         files::write_secret(&folder.join(KEY_FILE), &Zeroizing::new(key.serialize_pem()))?;
         files::write_public(&folder.join(CERTIFICATE_FILE), &params.signed_by(&key, &self.issuer)?.pem())?;
         files::write_public(&folder.join(ROOT_FILE), &self.certificate_pem)
     }
+}
+
+/// A new key in version 1 of PKCS #8. `rcgen` would make version 2, which OpenSSL 3.0 cannot load, and
+/// so neither can curl or Python.
+fn portable_key() -> Result<KeyPair, Error> {
+    /// All of an Ed25519 key but its seed (RFC 8410, section 10.3).
+    const PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+    let der = Zeroizing::new([PREFIX, Secret::random(&mut rand::rng()).expose()].concat());
+    Ok(KeyPair::from_pkcs8_der_and_sign_algo(&der[..].into(), &PKCS_ED25519)?)
 }
 
 fn root_params() -> CertificateParams {
