@@ -20,7 +20,7 @@ const REST: Duration = Duration::from_millis(100);
 /// The flags that say which reports to read.
 #[derive(clap::Args)]
 pub struct Selection {
-    /// Start at this time, like 2027-01-04T16:00:00Z, or this long ago, like 15min [default: the oldest kept]
+    /// Start at this time, like 2027-01-04T16:00:00Z or a `received_ms`, or this long ago, like 15min [default: the oldest kept]
     #[arg(long, value_name = "WHEN", value_parser = moment)]
     since: Option<GroupTime>,
     /// Read only these shards, to share the work between processes [default: all]
@@ -29,6 +29,10 @@ pub struct Selection {
 }
 
 fn moment(text: &str) -> anyhow::Result<GroupTime> {
+    // Milliseconds since 1970, as in `received_ms` and in a refusal.
+    if let Ok(ms) = text.parse() {
+        return Ok(GroupTime(ms));
+    }
     let ago = || SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?);
     let time = humantime::parse_rfc3339_weak(text).ok().or_else(ago);
     let time = time.context("give a time in UTC, like 2027-01-04T16:00:00Z, or a span, like 15min")?;
