@@ -81,3 +81,18 @@ pub fn set_aside(path: &Path, why: &str) -> Result<(), Failure> {
     tracing::error!(file = %aside.display(), "a damaged file is set aside ({why}); what it held will be replaced");
     fs::rename(path, &aside).map_err(Failure::writing(path))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_a_later_format_is_refused_and_not_set_aside_as_damaged() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let checked = [&2u32.to_le_bytes()[..], b"anything"].concat();
+        fs::write(&file, [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()).unwrap();
+
+        assert!(matches!(load::<u8>(file.path()), Err(Failure::UnknownFormat { version: 2, .. })));
+        assert!(file.path().exists());
+    }
+}

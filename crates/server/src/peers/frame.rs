@@ -116,3 +116,18 @@ impl Post {
         self.full.drain(..).chain(std::mem::take(&mut self.open))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_of_another_version_is_not_read() {
+        let is_read = |version: u8| {
+            let mut frame = Vec::new();
+            encoding::put(&(version, Header::default()), &mut frame);
+            Frame::decode(frame.into()).is_some()
+        };
+        assert_eq!([VERSION, VERSION + 1].map(is_read), [true, false]);
+    }
+}
