@@ -1,0 +1,112 @@
+"""Does what a newcomer would on the page of `wrenfield up`, and checks what it shows of each."""
+
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from selenium import webdriver
+from selenium.webdriver.support.wait import WebDriverWait
+
+PATIENCE_S = 120
+wrenfield, output_of_up, *screenshot = sys.argv[1:]
+
+
+def open_browser():
+    options = webdriver.ChromeOptions()
+    for flag in ["--headless", "--no-sandbox", "--no-proxy-server", "--window-size=1180,1120"]:
+        options.add_argument(flag)
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    return webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver")))
+
+
+def text(element_id):
+    return browser.execute_script("return document.getElementById(arguments[0]).innerText", element_id)
+
+
+def until(what, found):
+    return WebDriverWait(browser, PATIENCE_S, poll_frequency=0.1).until(
+        lambda _: found(), f"never saw {what}"
+    )
+
+
+def see(element_id, pattern):
+    return until(f"{pattern!r} in #{element_id}", lambda: re.search(pattern, text(element_id)))
+
+
+def press(button, outcome):
+    browser.find_element("id", button).click()
+    return see("outcome", outcome)
+
+
+def rates_by_site():
+    return [sum(map(int, re.findall(r"(\d+)/s", site))) for site in text("sites").split("Site ")[1:]]
+
+
+def the_page_shows_a_working_group():
+    see("condition", "healthy")
+    see("now", r"[1-9]\d* acked/s")
+    see("dossier", r"through server \d in site \d")
+    see("reports", '"lat"')
+    until("traffic at every site", lambda: len(rates_by_site()) == 3 and all(rates_by_site()))
+
+
+def a_flap_moves_the_traffic():
+    press("flap", "reach site 3")
+    until("most traffic at site 3", lambda: (rates := rates_by_site())[2] > rates[0] + rates[1])
+
+
+def a_sprayed_packet_is_saved_once():
+    servers, now, already = press("spray", r'(\d+) servers? answered: (\d+) "saved now", (\d+)').groups()
+    assert int(servers) > 1 and int(now) == 1 and int(already) > 0, text("outcome")
+    assert subprocess.check_output([wrenfield, "query", "demo-victim"]).count(b"\n") == 1
+
+
+def a_killed_server_is_missed_and_comes_back():
+    server = press("kill", r"Killed server (\d)")[1]
+    see("sites", f"Server {server} down")
+    see("shards", "degraded")
+    see("sites", f"Server {server} healthy")
+    see("condition", "healthy")
+
+
+def a_rekey_changes_the_epoch():
+    before = see("facts", "epoch [^;]+")[0]
+    press("rekey", "new key")
+    until("a new epoch", lambda: see("facts", "epoch [^;]+")[0] != before)
+
+
+def a_report_is_never_taken_for_markup():
+    subprocess.run([wrenfield, "enroll", "van"], check=True)
+    subprocess.run([wrenfield, "send", "van"], input=b"<b>bold</b>", check=True)
+    name = browser.find_element("id", "name")
+    name.send_keys(webdriver.Keys.CONTROL, "a", webdriver.Keys.NULL, "van")
+    see("reports", "<b>bold</b>")
+
+
+def away_from_up_there_are_no_buttons():
+    with subprocess.Popen([wrenfield, "page"], stdout=subprocess.PIPE, text=True) as page:
+        try:
+            browser.get(page.stdout.readline().split()[-1])
+            see("headline", "6 servers")
+            assert not browser.find_elements("tag name", "button")
+        finally:
+            browser.get("about:blank")
+            page.terminate()
+
+
+with open_browser() as browser:
+    browser.get(until("its address", lambda: re.search(r"http://\S+", Path(output_of_up).read_text()))[0])
+    the_page_shows_a_working_group()
+    a_killed_server_is_missed_and_comes_back()
+    a_rekey_changes_the_epoch()
+    a_flap_moves_the_traffic()
+    a_sprayed_packet_is_saved_once()
+    for file in screenshot:
+        browser.find_element("tag name", "body").screenshot(file)
+    a_report_is_never_taken_for_markup()
+    away_from_up_there_are_no_buttons()
+    errors = [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
+    assert not errors, errors
+print("the status page showed a kill, a rekey, a flap and a spray")

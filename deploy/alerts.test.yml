@@ -1,0 +1,46 @@
+# For `promtool test rules`. In each, nothing is amiss for the first 10 minutes.
+rule_files: [alerts.yml]
+
+tests:
+  - name: a shard with a lost copy, and one with no leader
+    interval: 1m
+    input_series:
+      - { series: 'wrenfield_log_current_copies{instance="a", log="1"}', values: 5x10 4x30 }
+      - { series: 'wrenfield_log_leading{instance="a", log="1"}', values: 1x40 }
+      - { series: 'wrenfield_log_leading{instance="b", log="1"}', values: 0x40 }
+      - { series: 'wrenfield_log_leading{instance="a", log="2"}', values: 1x10 0x30 }
+    promql_expr_test:
+      - &quiet { expr: ALERTS, eval_time: 10m, exp_samples: [] }
+      - expr: &firing count by (alertname, log) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldShardShortOfReplicas", log="1"}', value: 1 }
+          - { labels: '{alertname="WrenfieldLogStalled", log="2"}', value: 1 }
+
+  - name: keys that nobody tops up
+    interval: 1m
+    input_series:
+      - { series: 'wrenfield_keys_left_seconds{instance="a"}', values: 44000-60x40 }
+    promql_expr_test:
+      - *quiet
+      - { expr: *firing, eval_time: 30m, exp_samples: [{ labels: '{alertname="WrenfieldKeysRunningLow"}', value: 1 }] }
+
+  - name: a rekey that a whole shard has missed, but not one that only a lagging replica has
+    interval: 1m
+    input_series:
+      - { series: 'wrenfield_shard_last_rekey{instance="a", log="1"}', values: 7x10 8x30 }
+      - { series: 'wrenfield_log_applied{instance="a", log="1"}', values: 90x40 }
+      - { series: 'wrenfield_shard_last_rekey{instance="a", log="2"}', values: 7x40 }
+      - { series: 'wrenfield_log_applied{instance="a", log="2"}', values: 90x40 }
+      - { series: 'wrenfield_shard_last_rekey{instance="b", log="2"}', values: 0x40 }
+      - { series: 'wrenfield_log_applied{instance="b", log="2"}', values: 10x40 }
+    promql_expr_test:
+      - *quiet
+      - &pending { expr: *firing, eval_time: 30m, exp_samples: [{ labels: '{alertname="WrenfieldRekeyPending"}', value: 1 }] }
+
+  - name: a fresh rekey that a shard has missed
+    interval: 1m
+    input_series:
+      - { series: 'wrenfield_key_series{instance="a"}', values: 0x10 1x30 }
+      - { series: 'wrenfield_shard_key_series{instance="a", log="1"}', values: 0x40 }
+    promql_expr_test: [*quiet, *pending]

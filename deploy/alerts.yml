@@ -1,0 +1,64 @@
+# For one group, scraped as in prometheus.yml. "page" means that reports are waiting, or soon will be.
+groups:
+  - name: wrenfield
+    rules:
+      - alert: WrenfieldLogStalled
+        expr: max by (log) (wrenfield_log_leading) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Log {{ $labels.log }} has no working leader. `wrenfield status` says whom it is waiting for."
+
+      # Keys are kept a day ahead, unless the rekey period is minutes long: lower this for such a group.
+      - alert: WrenfieldKeysRunningLow
+        expr: min(wrenfield_keys_left_seconds) < 12 * 3600
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "A server's keys run out in {{ $value | humanizeDuration }}, and its acks with them. Is the control group up?"
+
+      - alert: WrenfieldShardShortOfReplicas
+        expr: max by (log) (wrenfield_log_current_copies) < 5
+        # Longer than tuning.replace_after_s, so that the group has had its chance to repair itself.
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Log {{ $labels.log }} has {{ $value }} current copies of 5. See `wrenfield status`."
+
+      # Each shard is judged by its most advanced replica, since one that is holding a rekey up may have no leader.
+      - alert: WrenfieldRekeyPending
+        expr: |
+          count(count_values("id", wrenfield_shard_last_rekey and topk by (log) (1, wrenfield_log_applied))) > 1
+          or min(max by (log) (wrenfield_shard_key_series)) < max(wrenfield_key_series)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Some shard has not carried out the last rekey. Mend what `wrenfield status` shows, and run `wrenfield rekey`."
+
+      - alert: WrenfieldServerOut
+        expr: up{job="wrenfield"} == 0 or max without (health) (wrenfield_healthy) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down or unhealthy. `wrenfield status` says why."
+
+      - alert: WrenfieldRefusingReports
+        expr: sum(rate(wrenfield_dropped_total{reason=~"busy|unanswered"}[5m])) > 0.01 * sum(rate(wrenfield_acks_total[5m]))
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "More than 1% of packets are being told to try again, or get no verdict. Look for a slow disk, or add servers."
+
+      - alert: WrenfieldHistoryDamaged
+        expr: wrenfield_cuts_missing > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has not managed to repair its copy of shard {{ $labels.log }}. Read its log."
+
+      - alert: WrenfieldUnreadableFrames
+        expr: rate(wrenfield_dropped_total{reason="bad_frame"}[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read what a peer sends. Compare their versions."
