@@ -90,11 +90,11 @@ mod tests {
     #[test]
     fn a_later_format_is_told_from_a_flipped_bit() {
         let mut header = [0; HEADER_BYTES];
-        header[..8].copy_from_slice(&[*MAGIC, 2u32.to_le_bytes()].concat());
+        header[..8].copy_from_slice(&[*MAGIC, u32::MAX.to_le_bytes()].concat());
         assert!(matches!(Header::decode(&header), Err(BadHeader::Damaged)));
 
         let (checked, checksum) = header.split_last_chunk_mut().unwrap();
         *checksum = xxh3_64(checked).to_le_bytes();
-        assert!(matches!(Header::decode(&header), Err(BadHeader::Version(2))));
+        assert!(matches!(Header::decode(&header), Err(BadHeader::Version(u32::MAX))));
     }
 }
