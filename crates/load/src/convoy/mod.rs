@@ -44,6 +44,8 @@ pub struct Convoy<'a> {
     origin: Time,
     /// The workload's time 0, once it has come.
     zero: Option<Time>,
+    /// Steps that fall together take several turns, and no schedule may run past one that would change it.
+    next_step: Option<Time>,
     wheel: Wheel,
     front: Front,
     in_flight: InFlight,
@@ -89,6 +91,7 @@ impl<'a> Convoy<'a> {
             members,
             origin,
             zero: None,
+            next_step: None,
             record,
             tally: Progress::default(),
             unacknowledged: 0,
@@ -147,6 +150,7 @@ impl<'a> Convoy<'a> {
                 self.take(step, zero);
                 taken += 1;
             }
+            self.next_step = steps.peek().map(|step| zero + step.at);
             if self.turn(&mut incoming)? || taken == STEPS_PER_TURN {
                 continue;
             }

@@ -15,7 +15,7 @@ use crate::{
 impl Convoy<'_> {
     pub(super) fn on_alarm(&mut self, seat: Seat) {
         let now = Time::now();
-        self.catch_up(seat, now);
+        self.catch_up(seat, self.next_step.map_or(now, |step| step.min(now)));
         self.transmit(seat, now);
     }
 
