@@ -97,3 +97,20 @@ fn a_fresh_rekey_locks_out_a_removed_server_that_kept_all_it_knew() {
     newcomer.report(group.router());
     assert_eq!(newcomer.vehicle.into_parts().0.handshake_key.series, 1, "it never trusts the stolen key");
 }
+
+#[test]
+fn a_hello_repeated_while_it_is_being_worked_on_is_not_worked_on_again() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    van.queue();
+    let (hello, _) = van.transmit().unwrap();
+
+    wait_until("a copy to be dropped", || {
+        (0..2).for_each(|_| van.send(group.server(1), &hello));
+        group.api(1).counters().unwrap().server.dropped.contains_key(&api::Dropped::Replayed)
+    });
+
+    // The first welcome may have been lost, so a later copy is answered.
+    while van.receive().is_some() {}
+    van.flush(group.server(1));
+}
