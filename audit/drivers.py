@@ -86,7 +86,9 @@ class Straggler(Driver):
 
     def __init__(self, credentials, record):
         super().__init__(credentials, record)
+        # A scenario's thread sets these flags, and leaves the vehicle to the fleet's.
         self.asleep = False
+        self.starts_over = False
         self.clings = False  # never handshakes again
         self._packet_due = 0
         self._last_saved = time.monotonic()
@@ -95,8 +97,8 @@ class Straggler(Driver):
         if self.asleep or not self.working:
             self._last_saved = now
             return []
-        if now - self._last_saved > self.PATIENCE_S and not self.clings:
-            self.start_over()
+        if self.starts_over or (now - self._last_saved > self.PATIENCE_S and not self.clings):
+            self.vehicle, self._last_saved, self.starts_over = Stubborn(self.vehicle.credentials), now, False
         if not self.vehicle.is_open():
             return list(filter(None, [self.vehicle.poll(now)]))
         if now < self._packet_due:
@@ -106,9 +108,6 @@ class Straggler(Driver):
 
     def packets(self, first):
         return [self.vehicle.seal(first, os.urandom(16), wants_grant=random.random() < 0.2)]
-
-    def start_over(self):
-        self.vehicle, self._last_saved = Stubborn(self.vehicle.credentials), time.monotonic()
 
     def on_ack(self, ack):
         super().on_ack(ack)

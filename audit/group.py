@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import time
+import traceback
 from pathlib import Path
 
 from disk import Disk
@@ -14,6 +15,7 @@ ROUTER_HOST = "127.0.0.2"
 
 # Far beyond anything that a working group needs, even on a busy machine: only a stall reaches it.
 PATIENCE_S = 90
+WORTH_MENTIONING_S = 15
 
 # The default of 32 MiB would leave segments, merges and fetches out of so short a run.
 CUT_BYTES = 128 * 1024
@@ -28,12 +30,22 @@ def shard_of(session):
 
 
 def wait_until(what, condition):
-    deadline = time.monotonic() + PATIENCE_S
+    began = time.monotonic()
     while not (met := condition()):
-        if time.monotonic() > deadline:
+        if time.monotonic() - began > PATIENCE_S:
             raise Stalled(f"waited {PATIENCE_S} s for {what}")
         time.sleep(0.2)
+    if (waited_s := time.monotonic() - began) > WORTH_MENTIONING_S:
+        print(
+            f"  (waited {waited_s:.0f} s for {what}, at {place_in_scenario(traceback.extract_stack())})",
+            flush=True,
+        )
     return met
+
+
+def place_in_scenario(frames):
+    lines = [f"scenarios.py:{frame.lineno}" for frame in frames if frame.filename.endswith("scenarios.py")]
+    return lines[0] if lines else "a scenario's end"
 
 
 class Server:
@@ -112,7 +124,7 @@ class Group:
             return last.returncode == 0
 
         try:
-            wait_until("", succeeds)
+            wait_until(f"`{arguments[0]}`", succeeds)
         except Stalled:
             raise Stalled(
                 f"`wrenfield {' '.join(map(str, arguments))}` kept failing: {last.stderr}"

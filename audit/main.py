@@ -17,7 +17,7 @@ from pathlib import Path
 
 import doctor
 from checker import PROMISES, Checker, judge
-from group import Group, Stalled
+from group import Group, Stalled, place_in_scenario
 from record import Fault, Record, Sent, Tried
 from scenarios import SCENARIOS
 from stage import Stage
@@ -66,7 +66,7 @@ def audit(name, options):
         "".join(traceback.format_exception(raised.exc_value))
     )
     try:
-        play(name, options, record)
+        play(name, options, record, result.errors)
     except Exception:
         result.errors.append(traceback.format_exc())
 
@@ -94,7 +94,7 @@ def audit(name, options):
     return result
 
 
-def play(name, options, record):
+def play(name, options, record, own_errors):
     if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
         raise OSError("could not make a network namespace")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -115,8 +115,9 @@ def play(name, options, record):
             stages[0].drain()
             stages[0].read_everything()
         except Stalled as stalled:
-            line = [frame for frame in traceback.extract_tb(stalled.__traceback__) if frame.name == name]
-            where = f"scenarios.py:{line[0].lineno}" if line else "the end"
+            if own_errors:  # a client thread died, so the stall is not the group's
+                raise
+            where = place_in_scenario(traceback.extract_tb(stalled.__traceback__))
             record.add(
                 Tried(time.monotonic(), "service", False, f"the group carries on: at {where}, {stalled}")
             )

@@ -126,6 +126,9 @@ def schedule(found, dice):
 
         stage.read_as_it_wakes(victim, while_others_take_over)
         stage.recover()
+    faults.cut_off(stage.group.leader_of(stage.honest[0].session), deaf_only=True)
+    stage.expect_progress("with a leader that can send but not hear")
+    stage.recover()
     for server in dice.sample(servers, 4):
         faults.kill(server)
         faults.start(server)

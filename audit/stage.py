@@ -83,7 +83,7 @@ class Stage:
     def renew_stragglers(self):
         for straggler in self.stragglers:
             straggler.asleep = straggler.clings = False
-            straggler.start_over()
+            straggler.starts_over = True
         self.expect_progress("under new keys", self.stragglers)
 
     def read_as_it_wakes(self, server, asleep_for):
