@@ -26,12 +26,12 @@ fn wait_for_new_leader(world: &mut World, limit: Duration) -> Duration {
     world.run_until("a new leader", limit, |world| world.leader().is_some_and(|leader| leader != LEADER))
 }
 
-/// Returns the 99th percentile.
-fn print_spread(what: &str, mut times: Vec<Duration>) -> Duration {
+/// Returns the median and the 99th percentile.
+fn print_spread(what: &str, mut times: Vec<Duration>) -> (Duration, Duration) {
     times.sort_unstable();
     let [median, p99, most] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
     println!("{what}: median {median:?}, p99 {p99:?}, most {most:?}");
-    p99
+    (median, p99)
 }
 
 #[test]
@@ -45,14 +45,17 @@ fn the_first_founder_leads_a_new_group_within_a_second() {
 
 #[test]
 fn a_group_that_has_run_is_not_founded_again_on_empty_disks() {
-    let mut world = founded(0);
-    world.refounding_chance = 0.0;
-    for id in FOUNDERS {
-        world.replace_disk(id, Contents::default());
-        world.start(id);
+    // Any one founder that knows is enough.
+    for knowing in FOUNDERS.chunks(1).chain([&FOUNDERS[..]]) {
+        let mut world = founded(0);
+        FOUNDERS.into_iter().for_each(|id| world.replace_disk(id, Contents::default()));
+        for id in FOUNDERS {
+            world.refounding_chance = if knowing.contains(&id) { 0.0 } else { 1.0 };
+            world.start(id);
+        }
+        world.run_for(secs(20));
+        assert_eq!(world.leader(), None, "{knowing:?} knew");
     }
-    world.run_for(secs(20));
-    assert_eq!(world.leader(), None);
 }
 
 #[test]
@@ -62,7 +65,8 @@ fn a_dead_leader_is_replaced_in_about_a_second() {
         world.kill_for_good(LEADER);
         wait_for_new_leader(&mut world, secs(5))
     });
-    assert!(print_spread("failover", failovers.collect()) <= ms(1200));
+    let (median, p99) = print_spread("failover", failovers.collect());
+    assert!(median <= secs(1) && p99 <= ms(1200));
 }
 
 #[test]
