@@ -108,8 +108,7 @@ impl Layout {
 
     /// The shards whose home is nearest to `site`: where a vehicle based there is best enrolled.
     pub fn shards_near(&self, site: SiteId) -> Vec<ShardId> {
-        let remoteness =
-            |placement: &Placement| (placement.home != site, self.remoteness(site, placement.home));
+        let remoteness = |placement: &Placement| self.remoteness(site, placement.home);
         let least = self.shards.iter().map(remoteness).min();
         let near =
             self.shard_ids().zip(&self.shards).filter(|(_, placement)| Some(remoteness(placement)) == least);
@@ -124,8 +123,10 @@ impl Layout {
         })
     }
 
+    /// A site is nearer to itself than to another at the same location.
     pub(crate) fn remoteness(&self, a: SiteId, b: SiteId) -> u64 {
-        self.sites.get(&a).zip(self.sites.get(&b)).map_or(u64::MAX, |(a, b)| a.remoteness(b))
+        let apart = self.sites.get(&a).zip(self.sites.get(&b)).map_or(u64::MAX, |(a, b)| a.remoteness(b));
+        apart.saturating_add(u64::from(a != b))
     }
 
     /// Adds a server, and with `site` the site that it is the first in. Repeating it changes nothing.

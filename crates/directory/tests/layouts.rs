@@ -1,0 +1,213 @@
+//! Founding, planning and operators' changes, on groups of many shapes.
+
+use std::collections::BTreeSet;
+
+use wrenfield_directory::{
+    Addresses, Layout, LayoutError, LogId, Member, Milestone, Placement, ServerId, Site, SiteId,
+};
+
+/// Sites stand on a line, in order.
+fn site(id: u16) -> Site {
+    Site { name: id.to_string(), location: [id.into(), 0.0] }
+}
+
+fn member(site: u16) -> Member {
+    let addresses = Addresses { vehicles: String::new(), peers: String::new(), api: String::new() };
+    Member { name: String::new(), site: SiteId(site), addresses, draining: false }
+}
+
+/// `shape` has the number of servers in each site.
+fn found(shape: &[u16]) -> Result<Layout, LayoutError> {
+    let sites = (1..).zip(shape).map(|(id, _)| (SiteId(id), site(id)));
+    let members = (1..).zip(shape).flat_map(|(site, &servers)| (0..servers).map(move |_| member(site)));
+    Layout::found(sites.collect(), (1..).map(ServerId).zip(members).collect())
+}
+
+/// Every way to put up to 3 servers in each of 6 sites, with the number of them that a log can use.
+fn shapes() -> impl Iterator<Item = ([u16; 6], usize)> {
+    let shapes = (0..1 << 12).map(|digits| std::array::from_fn(|site| digits >> (2 * site) & 3));
+    shapes.map(|shape: [u16; 6]| (shape, shape.iter().map(|&servers| usize::from(servers.min(2))).sum()))
+}
+
+fn add(layout: &mut Layout, to: u16) -> ServerId {
+    let id = ServerId(layout.members.len() as u16 + 1);
+    layout.add(id, member(to), Some(site(to))).unwrap();
+    id
+}
+
+fn everyone(layout: &Layout) -> BTreeSet<ServerId> {
+    layout.servers().map(|(id, _)| id).collect()
+}
+
+fn sites_of(layout: &Layout, placement: &Placement) -> [u16; 5] {
+    placement.target.map(|id| layout.members[&id].site.0)
+}
+
+/// The promise itself, checked without `Layout::is_spread`.
+#[track_caller]
+fn assert_any_majority_is_three_servers_in_two_sites(layout: &Layout) {
+    for (log, placement) in layout.placements() {
+        let mut sites = sites_of(layout, placement);
+        sites.sort_unstable();
+        assert!(sites.windows(3).all(|three| three[0] != three[2]), "{log} is in sites {sites:?}");
+        assert_eq!(BTreeSet::from(placement.target).len(), 5, "{log} is {placement:?}");
+        assert!(placement.holders.is_superset(&placement.target.into()), "{log} is {placement:?}");
+    }
+}
+
+/// Plans, and completes each move, until the planner is content. Returns the number of moves.
+#[track_caller]
+fn settle(layout: &mut Layout, away: &BTreeSet<ServerId>) -> usize {
+    let (present, mut moves) = (&everyone(layout) - away, 0);
+    loop {
+        layout.plan(&present, away);
+        assert_any_majority_is_three_servers_in_two_sites(layout);
+        let logs = layout.shards.iter_mut().chain([&mut layout.control]);
+        let moving = Vec::from_iter(logs.filter(|placement| placement.is_moving()));
+        if moving.is_empty() {
+            return moves;
+        }
+        moves += moving.len();
+        moving.into_iter().for_each(|placement| placement.settle(placement.revision, Milestone::default()));
+        assert!(moves < 1000, "the planner never rests");
+    }
+}
+
+#[test]
+fn a_group_of_any_shape_is_founded_by_the_site_rule_or_refused() {
+    for (shape, usable) in shapes() {
+        if usable < 5 {
+            assert_eq!(found(&shape), Err(LayoutError::TooSmall { usable }));
+            continue;
+        }
+        let layout = found(&shape).unwrap();
+        assert_any_majority_is_three_servers_in_two_sites(&layout);
+        let leaders = layout.shards.iter().map(|placement| placement.target[0]);
+        assert!(leaders.eq(everyone(&layout)), "in {shape:?}, each server should lead one shard");
+    }
+}
+
+#[test]
+fn the_full_group_is_founded_at_rest_with_each_shard_in_the_five_nearest_sites() {
+    let mut layout = found(&[8; 60]).unwrap();
+
+    assert_eq!(sites_of(&layout, &layout.shards[29 * 8]), [30, 29, 31, 28, 32]);
+    assert_eq!(settle(&mut layout, &BTreeSet::new()), 0);
+}
+
+#[test]
+fn a_server_that_is_away_draining_or_removed_is_replaced_whenever_five_others_can_be_used() {
+    for (nth, (shape, _)) in shapes().filter(|(_, usable)| *usable >= 5).enumerate() {
+        let mut layout = found(&shape).unwrap();
+        let leaver = ServerId((nth % layout.members.len()) as u16 + 1);
+        let can_be_spared = layout.clone().drain(leaver).is_ok();
+        let mut away = BTreeSet::new();
+        match nth % 7 {
+            0..2 if can_be_spared => layout.drain(leaver).unwrap(),
+            0..4 => layout.remove(leaver).unwrap(),
+            _ => away.extend([leaver]),
+        }
+
+        settle(&mut layout, &away);
+
+        assert_eq!(layout.logs_held_by(leaver).count() == 0, can_be_spared, "server {leaver} of {shape:?}");
+    }
+}
+
+#[test]
+fn nothing_moves_onto_or_off_a_server_that_has_only_just_gone_quiet() {
+    let mut layout = found(&[1; 5]).unwrap();
+    let newcomer = add(&mut layout, 1);
+    let before = layout.clone();
+
+    for quiet in [ServerId(1), newcomer] {
+        layout.plan(&(&everyone(&layout) - &[quiet].into()), &BTreeSet::new());
+        assert_eq!(layout, before);
+    }
+}
+
+#[test]
+fn a_new_server_takes_an_even_share_of_its_sites_shards() {
+    for home in 1..=7 {
+        let mut layout = found(&[2; 7]).unwrap();
+        let newcomer = add(&mut layout, home);
+
+        settle(&mut layout, &BTreeSet::new());
+
+        let load = |id| layout.shards.iter().filter(|placement| placement.target.contains(&id)).count();
+        let loads = [ServerId(2 * home - 1), ServerId(2 * home), newcomer].map(load);
+        assert!(loads.iter().all(|load| load.abs_diff(loads[2]) <= 1), "site {home} has {loads:?}");
+    }
+}
+
+#[test]
+fn logs_spread_to_new_sites_but_are_still_led_from_home() {
+    let mut layout = found(&[2, 2, 2]).unwrap();
+    add(&mut layout, 4);
+    add(&mut layout, 100);
+
+    settle(&mut layout, &BTreeSet::new());
+
+    for (log, placement) in layout.placements() {
+        let sites = sites_of(&layout, placement);
+        assert_eq!((sites[0], BTreeSet::from(sites).len()), (placement.home.0, 5), "{log} is in {sites:?}");
+    }
+}
+
+#[test]
+fn a_leader_is_replaced_from_home_even_if_other_sites_share_its_location() {
+    let mut layout = found(&[2; 6]).unwrap();
+    layout.sites.values_mut().for_each(|site| site.location = [0.0; 2]);
+    layout.remove(ServerId(11)).unwrap();
+
+    settle(&mut layout, &BTreeSet::new());
+
+    assert_eq!(layout.shards[10].target[0], ServerId(12));
+}
+
+#[test]
+fn holders_are_let_go_only_when_the_latest_target_has_been_reached() {
+    let mut layout = found(&[1; 7]).unwrap();
+    for gone in [1, 2] {
+        layout.remove(ServerId(gone)).unwrap();
+        layout.plan(&everyone(&layout), &BTreeSet::new());
+    }
+    let (placement, at) = (&mut layout.shards[0], Milestone { term: 1, index: 9 });
+
+    placement.settle(1, at);
+    assert_eq!(placement.holders.len(), 7);
+    placement.settle(2, at);
+    assert_eq!((&placement.holders, placement.settled_at), (&(3..=7).map(ServerId).collect(), at));
+}
+
+#[test]
+fn a_logs_third_holder_is_not_removed_until_it_has_been_repaired() {
+    let mut layout = found(&[1; 8]).unwrap();
+    let [first, second, third, ..] = layout.control.target;
+    [first, second, second].into_iter().for_each(|id| layout.remove(id).unwrap());
+    let refusal = Err(LayoutError::WouldLoseData { server: third, log: LogId::Control });
+
+    assert_eq!(layout.remove(third), refusal);
+    layout.plan(&everyone(&layout), &BTreeSet::new());
+    assert_eq!(layout.remove(third), refusal, "a target is not yet a copy");
+    settle(&mut layout, &BTreeSet::new());
+    assert_eq!(layout.remove(third), Ok(()));
+}
+
+#[test]
+fn a_change_that_is_refused_or_repeated_changes_nothing() {
+    let mut layout = found(&[2, 2, 2, 1]).unwrap();
+    layout.remove(ServerId(7)).unwrap();
+    layout.drain(ServerId(1)).unwrap();
+    let before = layout.clone();
+
+    assert_eq!(layout.drain(ServerId(1)), Ok(()));
+    assert_eq!(layout.add(ServerId(2), member(1), None), Ok(()));
+    assert_eq!(layout.drain(ServerId(3)), Err(LayoutError::TooSmall { usable: 4 }));
+    assert_eq!(layout.drain(ServerId(9)), Err(LayoutError::UnknownServer(ServerId(9))));
+    assert_eq!(layout.remove(ServerId(9)), Err(LayoutError::UnknownServer(ServerId(9))));
+    assert_eq!(layout.add(ServerId(8), member(5), None), Err(LayoutError::UnknownSite(SiteId(5))));
+    assert_eq!(layout.add(ServerId(2), member(5), Some(site(5))), Err(LayoutError::IdTaken(ServerId(2))));
+    assert_eq!(layout.add(ServerId(7), member(4), None), Err(LayoutError::IdTaken(ServerId(7))));
+    assert_eq!(layout, before);
+}
