@@ -9,3 +9,7 @@
 | Fuzzing the log's files | A server aborted at every start, out of memory | A flipped bit in a header field that no checksum covers, in a file that a crash had left open | See [fuzzing](fuzzing.md) |
 | Reading the design as an attacker | One address could starve handshakes; a vehicle could draw more bytes than it sent; a removed server was believed by a wiped one and by operators | See [attacking-the-design](attacking-the-design.md) | A share of the queue for each source; a stricter test for copies; `revoked.txt` |
 | Simulation, 5 of 1,500 seeds | A feed reader was not told that reports had expired before it read them | A leader that had applied nothing gave back a cursor at time 0, which means "the oldest kept" | Every page moves the cursor off 0 |
+| Reading the server as an enemy, then a simulated story | An idle group whose wall clocks came back from a blackout a day behind expired an acknowledged report within 30 s, though reports were to be kept for 60; with short periods it acknowledged nothing | Group time resumes from the latest time in a shard's log, and an idle shard logs nothing. Meanwhile the control group had gone on erasing seeds and raising the age limit | Time also resumes from what the directory proves has been reached |
+| Asking why the simulated operator had to accept "too many rekeys" | 20 forced rekeys used up a period's 200 steps | A rekey is repeated while any shard is down, and shards remembered only 16. With more than that unfinished, each repeat was taken for a new one | Shards remember 256, and the simulation fails on a refusal that was not earned |
+| Reading the server as an enemy, then a unit test | After every 16th blackout, a key collected ahead of it was accepted again for the 8 s around its period's end | The first step wraps from 15 to 0, and any step above the first was accepted | Above the floor, only the first step is |
+| The planner's tests | When sites shared a location, a dead leader's successor was chosen from the lowest-numbered site, not from home | Home tied with the others | A site is nearer to itself |

@@ -95,6 +95,10 @@ impl Seeds {
         self.handshake.handshake_key()
     }
 
+    pub fn first_period(&self) -> Option<u32> {
+        self.periods.first_key_value().map(|(period, _)| *period)
+    }
+
     /// The last period with a seed. When it ends, a server that has heard of no more stops acknowledging.
     pub fn last_period(&self) -> Option<u32> {
         self.periods.last_key_value().map(|(period, _)| *period)

@@ -1,6 +1,6 @@
 //! Everything that the control group decides, as one value that servers copy from each other.
 
-use context::{Schedule, Seeds};
+use context::{GroupTime, Schedule, Seeds};
 use serde::{Deserialize, Serialize};
 use wire::RootPublic;
 
@@ -35,6 +35,14 @@ impl Directory {
     pub const FORMAT: u32 = 1;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
+
+    /// A time that the group has surely reached, since it has erased seeds or expired reports up to it.
+    /// The founding is left out: that time came from one wall clock, which may have been ahead.
+    pub fn time_reached(&self) -> Option<GroupTime> {
+        let first_kept = self.seeds.first_period().filter(|period| *period > 0);
+        let by_seeds = first_kept.map(|period| self.schedule.start_of(period));
+        by_seeds.max(self.retention.and_then(Retention::time_reached))
+    }
 
     /// What is known from both: the later version, and every removal that either has heard of.
     #[must_use]

@@ -22,6 +22,11 @@ impl Retention {
         Self { age_s, expire_before: GroupTime::default() }
     }
 
+    /// When it last advanced, if it ever has.
+    pub(crate) fn time_reached(self) -> Option<GroupTime> {
+        (self.expire_before > GroupTime(0)).then(|| self.expire_before + Duration::from_secs(self.age_s))
+    }
+
     /// A report must be old both by group time and by the wall clocks of most of the group's `servers`.
     /// Group time alone would not do: it follows the fastest monotonic clock, which may be a broken one.
     pub fn advance(&mut self, group_time: GroupTime, mut wall_clocks: Vec<GroupTime>, servers: usize) {

@@ -23,7 +23,7 @@ const MOST_TIMEKEEPERS: usize = 15;
 
 /// Named by the time at which it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Era(u64);
+pub(crate) struct Era(pub u64);
 
 /// A reading of the clock. It has nanoseconds so that rounding cannot ratchet the group forward.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -72,7 +72,7 @@ impl Clock {
         self.era = self.era.map(|era| era.max(stamp.era));
     }
 
-    /// A time found in a log.
+    /// A time found in a log, or in the directory.
     pub fn recall(&mut self, time: GroupTime) {
         self.heard_ns = self.heard_ns.max(time.0.saturating_mul(1_000_000));
     }

@@ -298,6 +298,8 @@ impl Server {
     fn follow_directory(&mut self, out: &mut Outbox) {
         let Some(directory) = self.local.gossip.take_change() else { return };
         out.jobs.push(Job::SaveDirectory(directory.clone()));
+        // An idle group's logs hold no recent time to come back to after a blackout.
+        directory.time_reached().into_iter().for_each(|time| self.local.clock.recall(time));
         self.receiver.use_keys_of(&directory);
         self.vitals.watch(self.local.me, &directory.layout);
         for hosted in self.hosted.values_mut() {

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use directory::ServerId;
+use directory::{LayoutError, ServerId};
 use rand::{Rng, seq::IteratorRandom};
 use server::{Answer, GroupStatus, Refusal, Request, RequestId, Start};
 use wire::SessionId;
@@ -17,11 +17,14 @@ use crate::{
 
 const ROUND: Duration = ms(100);
 const REPEAT_AFTER: Duration = ms(500);
+/// A period has 200 steps for forced rekeys. It begins at up to the 16th, and each new era takes one.
+const REKEYS_NEVER_REFUSED: u64 = 150;
 
 #[derive(Default)]
 pub(crate) struct Operator {
     last_id: u64,
-    asked: BTreeMap<RequestId, Purpose>,
+    asked: BTreeMap<RequestId, (ServerId, Purpose)>,
+    rekeys_issued: u64,
     pub commands: BTreeMap<u64, Command>,
     pub status: Option<Box<GroupStatus>>,
     /// How far each session has been read from its start, while an audit is on.
@@ -45,10 +48,8 @@ pub(crate) enum Purpose {
 }
 
 impl Operator {
-    pub fn is_adding(&self, server: ServerId) -> bool {
-        self.commands
-            .values()
-            .any(|command| matches!(command.request, Request::Add { id, .. } if id == server))
+    fn is_draining(&self, server: ServerId) -> bool {
+        self.commands.values().any(|command| matches!(command.request, Request::Drain { id } if id == server))
     }
 }
 
@@ -56,6 +57,7 @@ impl World {
     pub fn command(&mut self, request: Request) {
         let now = self.agenda.now;
         self.operator.last_id += 1;
+        self.operator.rekeys_issued += u64::from(matches!(request, Request::Rekey { .. }));
         self.operator
             .commands
             .insert(self.operator.last_id, Command { request, issued: now, repeat_at: now });
@@ -99,12 +101,13 @@ impl World {
         let Some((&server, _)) = up.choose(&mut self.rng) else { return };
         self.operator.last_id += 1;
         let id = RequestId(self.operator.last_id);
-        self.operator.asked.insert(id, purpose);
+        self.operator.asked.insert(id, (server, purpose));
         self.feed(server, Input::Request(id, request));
     }
 
     pub(crate) fn on_answer(&mut self, id: RequestId, answer: Result<Answer, Refusal>) {
-        match (self.operator.asked.remove(&id).expect("a request is answered once"), answer) {
+        let (server, purpose) = self.operator.asked.remove(&id).expect("a request is answered once");
+        match (purpose, answer) {
             (Purpose::Query { session, start, acked }, Ok(Answer::Reports(page))) => {
                 self.promises.check_page(session, start, acked, &page, self.agenda.now);
                 self.operator.queries_answered += 1;
@@ -118,11 +121,19 @@ impl World {
             (Purpose::Feed(asked), Err(refusal)) => self.on_feed(asked, Err(refusal)),
             (Purpose::Command(number), Ok(Answer::WaitingFor(logs))) if logs.is_empty() => {
                 if let Some(command) = self.operator.commands.remove(&number) {
-                    self.succeeded(command);
+                    self.succeeded(command, server);
                 }
             }
             (Purpose::Command(number), Err(Refusal::TooManyRekeys)) => {
-                drop(self.operator.commands.remove(&number))
+                let issued = self.operator.rekeys_issued;
+                assert!(issued > REKEYS_NEVER_REFUSED, "{issued} rekeys were said to be too many");
+                self.operator.commands.remove(&number);
+            }
+            // An add that is repeated after its server has begun to leave.
+            (Purpose::Command(number), Err(Refusal::Layout(LayoutError::IdTaken(id))))
+                if self.gone.contains(&id) || self.operator.is_draining(id) =>
+            {
+                self.operator.commands.remove(&number);
             }
             (Purpose::Status, Ok(Answer::Status(status))) => self.operator.status = Some(status),
             // A server with an old directory may refuse what the next one will do.
@@ -130,13 +141,21 @@ impl World {
         }
     }
 
-    fn succeeded(&mut self, Command { request, issued, .. }: Command) {
+    fn succeeded(&mut self, Command { request, issued, .. }: Command, through: ServerId) {
         let now = self.agenda.now;
         self.trace(format_args!("done: {request:?}"));
         match request {
             Request::Rekey { .. } | Request::FreshRekey { .. } => self.promises.rekeyed(issued, now),
             Request::Revoke { session } => self.promises.revoked(session, now),
-            Request::Drain { id } => self.inflict(Fault::Remove(id)),
+            Request::Drain { id } => {
+                let process = self.machines[&through].process.as_ref().expect("it has just answered");
+                let held = process.server.directory().layout.logs_held_by(id).next();
+                assert_eq!(
+                    held, None,
+                    "server {through} calls server {id} drained, but its status would not"
+                );
+                self.inflict(Fault::Remove(id));
+            }
             _ => {}
         }
     }

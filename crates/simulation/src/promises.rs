@@ -46,6 +46,8 @@ struct Delivery {
 struct Session {
     /// How many reports some server has acknowledged.
     acked: u64,
+    /// How many some server has said have expired.
+    expired: u64,
     /// The positions that it must go through, after the first.
     positions: Vec<Position>,
     saved_now: BTreeSet<u64>,
@@ -165,6 +167,10 @@ impl Promises {
         self.sessions.get(&session).map_or(0, |session| session.acked)
     }
 
+    pub fn expired(&self, session: SessionId) -> u64 {
+        self.sessions.get(&session).map_or(0, |session| session.expired)
+    }
+
     /// How many reports some datagram has said were saved now.
     pub fn acceptances(&self, session: SessionId) -> usize {
         self.sessions.get(&session).map_or(0, |session| session.saved_now.len())
@@ -221,6 +227,8 @@ impl Promises {
         if let Some(last) = reports.checked_sub(1) {
             assert!(self.may_have_expired(session, last, now), "report {last} of {session} expired too soon");
             self.expiries_seen += 1;
+            let expired = &mut self.sessions.entry(session).or_default().expired;
+            *expired = reports.max(*expired);
         }
     }
 }

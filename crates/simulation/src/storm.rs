@@ -265,7 +265,7 @@ impl<'a> Spell<'a> {
     /// A server that the group can do without.
     fn spare(&mut self) -> Option<ServerId> {
         let id = self.some_up(1..2).pop()?;
-        if self.leaving.contains(&id) || self.world.operator.is_adding(id) {
+        if self.leaving.contains(&id) {
             return None;
         }
         let mut in_site = BTreeMap::<_, usize>::new();

@@ -332,6 +332,11 @@ impl World {
         self.promises.acceptances(self.fleet[vehicle].vehicle.session())
     }
 
+    /// How many of a vehicle's reports some query or page of the feed has said have expired.
+    pub fn expired(&self, vehicle: usize) -> u64 {
+        self.promises.expired(self.fleet[vehicle].vehicle.session())
+    }
+
     pub fn route_of(&self, vehicle: usize) -> Option<ServerId> {
         self.fleet[vehicle].route
     }

@@ -154,3 +154,62 @@ fn retention_frees_the_disks_but_one_wrong_clock_cannot_hurry_it() {
     world.audit();
     assert!(world.reports_on_disks() < 5 * 8);
 }
+
+/// Five idle minutes, which leave no time in any shard's log. Then a blackout resets every wall clock.
+fn idle_and_then_lose_the_time(world: &mut World) {
+    world.run_for(seconds(300));
+    for id in world.servers() {
+        world.inflict(Fault::WallClock(id, -86_400));
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+    world.push_reports(0, 1);
+    world.run_until_acked(seconds(15));
+}
+
+#[test]
+fn an_idle_group_that_loses_the_time_does_not_go_back_to_keys_that_it_has_erased() {
+    let mut world = running(Shape { rekey_period: seconds(30), ..Shape::calm(5, 1, 1) });
+
+    idle_and_then_lose_the_time(&mut world);
+
+    world.audit();
+}
+
+#[test]
+fn an_idle_group_that_loses_the_time_does_not_take_new_reports_for_old() {
+    let mut world = running(Shape { retention: Some(seconds(60)), ..Shape::calm(5, 1, 1) });
+
+    idle_and_then_lose_the_time(&mut world);
+
+    world.run_for(seconds(30));
+    world.audit();
+    assert_eq!(world.expired(0), 1, "only the report from before the blackout is old");
+}
+
+#[test]
+fn rekeys_repeated_for_a_shard_that_is_down_do_not_use_up_the_others_steps() {
+    let mut world = running(Shape::calm(5, 2, 1));
+    let down = world.shard_servers(0);
+    down.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
+
+    for _ in 0..20 {
+        world.inflict(Fault::Rekey);
+        world.run_for(seconds(1));
+    }
+    world.run_for(seconds(20));
+
+    down.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_until_whole(seconds(15));
+}
+
+#[test]
+fn a_drain_is_done_only_when_the_server_that_says_so_would_show_it() {
+    let mut world = running(Shape::calm(5, 3, 1));
+
+    for id in [1, 4, 7, 10, 13].map(ServerId) {
+        world.inflict(Fault::Retire(id));
+        world.run_until_whole(seconds(30));
+    }
+
+    assert_eq!(world.servers().len(), 10);
+}

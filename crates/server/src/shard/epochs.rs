@@ -31,6 +31,7 @@ pub(crate) const MOST_FORCED_STEPS: u8 = 200;
 #[derive(Clone, Copy)]
 pub(crate) struct Epochs {
     pub oldest: Epoch,
+    floor: Epoch,
     pub offer: Offer,
     pub newest: Epoch,
 }
@@ -61,6 +62,7 @@ impl Epochs {
             |ms| Epoch { series: floor.series, period: schedule.period_at(GroupTime(ms)), step: first_step };
         Self {
             oldest: lowest.max(scheduled(time.0.saturating_sub(GRACE.as_millis() as u64))),
+            floor,
             offer: Offer { current: floor.max(scheduled(time.0)), first_step },
             newest: floor.max(scheduled(time.0 + EARLY_MS)),
         }
@@ -68,7 +70,10 @@ impl Epochs {
 
     pub fn accepts(&self, epoch: Epoch) -> bool {
         let is_scheduled = epoch.period > self.oldest.period;
-        (self.oldest..=self.newest).contains(&epoch) && (!is_scheduled || epoch.step >= self.offer.first_step)
+        (self.oldest..=self.newest).contains(&epoch)
+            && (!is_scheduled || epoch.step >= self.offer.first_step)
+            // A higher step than the first is one that a forced rekey reached, or another era's.
+            && (epoch <= self.floor || epoch.step == self.offer.first_step)
     }
 
     /// The first epoch that no vehicle can have used yet.
@@ -93,5 +98,33 @@ impl Grace {
 
     pub fn lowest(&self, floor: Epoch, now: Duration) -> Epoch {
         self.0.iter().find(|&&(_, until)| now < until).map_or(floor, |&(old_floor, _)| old_floor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::Command, *};
+    use crate::clock::Era;
+
+    const SCHEDULE: Schedule = Schedule { founded: GroupTime(0), period_ms: 60_000 };
+
+    fn epochs(ledger: &Ledger, ms: u64) -> Epochs {
+        Epochs::new(ledger, ledger.floor, &SCHEDULE, GroupTime(ms))
+    }
+
+    #[test]
+    fn a_key_collected_ahead_of_a_blackout_is_never_accepted_after_it() {
+        for first_step in 0..FIRST_STEPS {
+            let mut ledger = Ledger { first_step, ..Ledger::default() };
+            let before = epochs(&ledger, 30_000);
+            let collected = before.offer.after(before.offer.current);
+            assert!(epochs(&ledger, 60_000).accepts(collected));
+
+            ledger.apply(Command::RaiseFloor { floor: before.unused(), era: Era(1), rekey: None });
+
+            let accepted_at =
+                (30_000..200_000).step_by(500).find(|&ms| epochs(&ledger, ms).accepts(collected));
+            assert_eq!(accepted_at, None, "{collected}");
+        }
     }
 }

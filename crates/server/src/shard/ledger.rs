@@ -9,8 +9,9 @@ use wire::Epoch;
 
 use crate::clock::Era;
 
-/// A rekey that is retried after this many others is carried out again, which does no harm.
-const REKEYS_REMEMBERED: usize = 16;
+/// More than a period has steps for. A rekey is repeated to every shard for as long as any is down,
+/// and each repeat of one that had been forgotten would use up another step.
+const REKEYS_REMEMBERED: usize = 256;
 
 /// Few, to leave steps for forced rekeys. A key would have to sit out this many blackouts to live again.
 pub(crate) const FIRST_STEPS: u8 = 16;
