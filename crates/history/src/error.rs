@@ -23,7 +23,9 @@ pub enum Error {
     /// Try again: the fault is not the file's, as when the process is out of descriptors.
     #[error("cannot read {path}: {source}")]
     Read { path: PathBuf, source: io::Error },
-    #[error("{path} is in segment format {version}, which only a newer wrenfield reads; upgrade")]
+    #[error(
+        "{path} is in segment format {version}, which this wrenfield does not read; upgrade to one that does"
+    )]
     UnknownVersion { path: PathBuf, version: u32 },
     #[error(transparent)]
     Write(#[from] WriteError),

@@ -83,13 +83,13 @@ impl History {
         self.add(cuts, file, bytes)
     }
 
-    /// Exactly the reports `seqs` of `session`, in order, or an error. The newest segments are tried
-    /// first, so recent reports cost the same however long the history is.
-    pub fn read(&self, session: SessionId, seqs: Range<u64>) -> Result<Vec<Report<Bytes>>, Error> {
+    /// Exactly the reports `seqs` of `session`, in order, or an error. They are looked for from the last
+    /// of the first `cuts` cuts backwards, so a session's latest cost the same however long the history is.
+    pub fn read(&self, session: SessionId, seqs: Range<u64>, cuts: u64) -> Result<Vec<Report<Bytes>>, Error> {
         let mut newest_first = Vec::new();
         let mut wanted = seqs;
         let mut damage = Vec::new();
-        for &cuts in self.segments().keys().rev() {
+        for (&cuts, _) in self.segments().range(..CutRange::single(cuts)).rev() {
             if wanted.is_empty() {
                 break;
             }
@@ -189,7 +189,7 @@ impl History {
             }
             inputs.into_iter().map(|cuts| self.open_segment(cuts)).collect()
         };
-        let mut writer = Writer::create(&self.folder, NewFile::create(&self.folder)?)?;
+        let mut writer = Writer::create(&self.folder, NewFile::create(&self.folder)?)?.compressing();
         let write = |report: Report<&[u8]>| {
             let written = writer.push(report)?;
             if written > 0 {

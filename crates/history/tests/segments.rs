@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use parquet::{
+    basic::Compression,
     file::reader::{FileReader, SerializedFileReader},
     record::RowAccessor,
 };
@@ -27,6 +28,8 @@ struct Shard {
     history: History,
     sent: BTreeMap<SessionId, Vec<Report<Bytes>>>,
     cuts: u64,
+    /// Whether the reports to come are like CSV lines, rather than random.
+    is_text: bool,
     rng: SmallRng,
 }
 
@@ -36,7 +39,7 @@ impl Shard {
         let folder = TempDir::new().unwrap();
         let history = History::open(folder.path(), SHARD).unwrap();
         let sent = (0..sessions).map(|_| (SessionId::new(SHARD, rng.random()), Vec::new())).collect();
-        Self { folder, history, sent, cuts: 0, rng }
+        Self { folder, history, sent, cuts: 0, is_text: false, rng }
     }
 
     fn cut(&mut self, reports: usize) {
@@ -46,6 +49,9 @@ impl Shard {
             let session = sessions[self.rng.random_range(..sessions.len())];
             let mut payload = vec![0; self.rng.random_range(40..=200)];
             self.rng.fill_bytes(&mut payload);
+            if self.is_text {
+                payload.iter_mut().for_each(|byte| *byte = b'0' + *byte % 10);
+            }
             let sent = self.sent.get_mut(&session).unwrap();
             let received_ms = 1_800_000_000_000 + self.cuts * 10_000 + at / 10;
             sent.push(Report { session, seq: sent.len() as u64, received_ms, payload: payload.into() });
@@ -79,12 +85,26 @@ impl Shard {
         self.history.missing(0..self.cuts).into_iter().flatten().collect()
     }
 
+    fn assert_an_ordinary_reader_sees_all_in(&self, file: &Path) {
+        let reader = SerializedFileReader::new(fs::File::open(file).unwrap()).unwrap();
+        let rows = reader.get_row_iter(None).unwrap().map(Result::unwrap).map(|row| Report {
+            session: SessionId(row.get_ulong(0).unwrap()),
+            seq: row.get_long(1).unwrap() as u64,
+            received_ms: row.get_long(2).unwrap() as u64,
+            payload: Bytes::copy_from_slice(row.get_bytes(3).unwrap().data()),
+        });
+        assert!(rows.eq(self.sent.values().flatten().cloned()));
+    }
+
     fn assert_all_readable(&mut self) {
         for (session, sent) in &self.sent {
-            assert_eq!(&self.history.read(*session, 0..sent.len() as u64).unwrap(), sent);
+            assert_eq!(&self.history.read(*session, 0..sent.len() as u64, self.cuts).unwrap(), sent);
             let start = self.rng.random_range(0..=sent.len());
             let end = self.rng.random_range(start..=sent.len());
-            assert_eq!(self.history.read(*session, start as u64..end as u64).unwrap(), sent[start..end]);
+            assert_eq!(
+                self.history.read(*session, start as u64..end as u64, self.cuts).unwrap(),
+                sent[start..end]
+            );
         }
     }
 }
@@ -129,14 +149,36 @@ fn replicas_end_with_the_same_bytes_whenever_they_merge() {
 fn an_ordinary_parquet_reader_sees_every_report_in_order() {
     let mut shard = Shard::new(1000);
     shard.cut(20_000);
-    let reader = SerializedFileReader::new(fs::File::open(shard.file(0, 0)).unwrap()).unwrap();
-    let rows = reader.get_row_iter(None).unwrap().map(Result::unwrap).map(|row| Report {
-        session: SessionId(row.get_ulong(0).unwrap()),
-        seq: row.get_long(1).unwrap() as u64,
-        received_ms: row.get_long(2).unwrap() as u64,
-        payload: Bytes::copy_from_slice(row.get_bytes(3).unwrap().data()),
-    });
-    assert!(rows.eq(shard.sent.into_values().flatten()));
+    shard.assert_an_ordinary_reader_sees_all_in(&shard.file(0, 0));
+}
+
+#[test]
+fn a_merge_compresses_just_the_row_groups_that_gain() {
+    for is_text in [false, true] {
+        let mut shard = Shard { is_text, ..Shard::new(100) };
+        (0..16).for_each(|_| shard.cut(1000));
+        shard.merge().unwrap();
+
+        let reader = SerializedFileReader::new(fs::File::open(shard.file(0, 15)).unwrap()).unwrap();
+        let mut chunks = reader.metadata().row_groups().iter().flat_map(|row_group| row_group.columns());
+        assert!(chunks.all(|chunk| matches!(chunk.compression(), Compression::ZSTD(_)) == is_text));
+        assert_eq!(shard.history.list()[0].1 < 16_000 * 60, is_text);
+        shard.assert_all_readable();
+        shard.assert_an_ordinary_reader_sees_all_in(&shard.file(0, 15));
+        shard.history.scrub(CutRange::single(0), &mut |_| Ok(())).unwrap();
+    }
+}
+
+#[test]
+fn a_read_opens_no_segment_after_the_cuts_that_it_names() {
+    let mut shard = Shard::new(1);
+    (0..18).for_each(|_| shard.cut(10));
+    shard.merge().unwrap();
+    let (session, sent) = shard.sent.first_key_value().unwrap();
+    fs::remove_file(shard.file(16, 16)).unwrap();
+
+    assert_eq!(shard.history.read(*session, 5..10, 1).unwrap(), sent[5..10]);
+    assert_eq!(shard.missing(), [], "the loss would have been noticed");
 }
 
 #[test]
@@ -156,7 +198,7 @@ fn a_flipped_bit_in_any_byte_is_found_and_never_served() {
     for byte in 0..intact.len() as u64 {
         flip(&path, byte * 8 + byte % 8);
         for (session, sent) in &shard.sent {
-            let read = shard.history.read(*session, 0..sent.len() as u64);
+            let read = shard.history.read(*session, 0..sent.len() as u64, shard.cuts);
             assert!(read.ok().is_none_or(|read| read == *sent), "byte {byte}");
         }
         let _ = shard.history.scrub(cuts, &mut |_| Ok(()));
@@ -173,9 +215,9 @@ fn a_missing_segment_gives_an_error_and_never_a_gap() {
     (0..3).for_each(|_| shard.cut(10));
     let (session, sent) = shard.sent.first_key_value().unwrap();
     fs::remove_file(shard.file(1, 1)).unwrap();
-    assert!(matches!(shard.history.read(*session, 0..30), Err(Error::Incomplete(_))));
-    assert!(matches!(shard.history.read(*session, 5..15), Err(Error::Incomplete(_))));
-    assert_eq!(shard.history.read(*session, 0..10).unwrap(), sent[..10]);
+    assert!(matches!(shard.history.read(*session, 0..30, shard.cuts), Err(Error::Incomplete(_))));
+    assert!(matches!(shard.history.read(*session, 5..15, shard.cuts), Err(Error::Incomplete(_))));
+    assert_eq!(shard.history.read(*session, 0..10, shard.cuts).unwrap(), sent[..10]);
     assert_eq!(shard.missing(), [1]);
 }
 

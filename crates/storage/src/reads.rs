@@ -19,7 +19,7 @@ pub fn read(
     kept: Kept,
     most_bytes: usize,
 ) -> Result<Found, Error> {
-    match read_consecutive(history, session, seqs.clone(), most_bytes) {
+    match read_consecutive(history, session, seqs.clone(), kept.cuts.end, most_bytes) {
         // A segment is deleted only when all of it has expired, and until then must hide what has.
         Ok(reports) if reports.first().is_none_or(|first| first.received >= kept.since) => {
             Ok(Found::Reports(reports))
@@ -38,13 +38,14 @@ fn read_consecutive(
     history: &History,
     session: SessionId,
     mut seqs: Range<u64>,
+    cuts: u64,
     most_bytes: usize,
 ) -> Result<Vec<Report>, Error> {
     let (mut reports, mut bytes) = (Vec::new(), 0);
     while !seqs.is_empty() {
         let batch = seqs.start..seqs.end.min(seqs.start.saturating_add(READ_BATCH_REPORTS));
         seqs.start = batch.end;
-        for history::Report { seq, received_ms, payload, .. } in history.read(session, batch)? {
+        for history::Report { seq, received_ms, payload, .. } in history.read(session, batch, cuts)? {
             bytes += payload.len();
             reports.push(Report { seq, received: GroupTime(received_ms), payload });
             if bytes >= most_bytes {

@@ -54,7 +54,7 @@ fn read(file: &[u8]) -> (Vec<Report<bytes::Bytes>>, bool) {
     write_in(&folder, FILE, file);
     history::scan(folder.path(), SHARD, |_| {}).ok();
     let Ok(history) = History::open(folder.path(), SHARD) else { return (Vec::new(), false) };
-    let reports = history.read(SESSION, 0..REPORTS).unwrap_or_default();
+    let reports = history.read(SESSION, 0..REPORTS, u64::MAX).unwrap_or_default();
     history.scrub(CutRange::single(0), &mut |_| Ok(())).ok();
     (reports, history.missing(0..1).is_empty())
 }

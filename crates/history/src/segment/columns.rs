@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use parquet::{
-    basic::Encoding,
+    basic::{Compression, Encoding, ZstdLevel},
     column::{
         page::{self, CompressedPage, PageWriter},
         reader::ColumnReaderImpl,
@@ -26,6 +26,7 @@ use parquet::{
         types::{ColumnDescPtr, SchemaDescriptor},
     },
 };
+use serde::{Deserialize, Serialize};
 use wire::SessionId;
 
 use crate::{Key, Report};
@@ -36,6 +37,10 @@ pub const PAYLOAD_COLUMN: usize = 3;
 /// The delta encoding puts one value in the page's header and pads the rest to whole blocks, so this
 /// wastes nothing. It is about 60 kB of typical reports, which is what one lookup reads.
 pub const PAGE_ROWS: usize = 513;
+
+const ZSTD_LEVEL: i32 = 1;
+/// Several of the longest reports, and a hundredth of a typical row group.
+const SAMPLE_BYTES: usize = 4 << 10;
 
 pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
     schema(
@@ -56,10 +61,44 @@ fn schema(text: &str) -> SchemaDescriptor {
     SchemaDescriptor::new(Arc::new(parse_message_type(text).expect("the schema is a constant")))
 }
 
-pub static PROPERTIES: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| {
+/// How a row group's pages are stored.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Codec {
+    Plain,
+    Zstd,
+}
+
+impl Codec {
+    /// Tries the start of a row group's payloads, so that those which vehicles have compressed or
+    /// encrypted themselves cost next to nothing.
+    pub fn best_for(payloads: &[u8]) -> Result<Self> {
+        let sample = &payloads[..payloads.len().min(SAMPLE_BYTES)];
+        let pays = zstd::bulk::compress(sample, ZSTD_LEVEL)?.len() < sample.len() - sample.len() / 8;
+        Ok(if pays { Self::Zstd } else { Self::Plain })
+    }
+
+    pub fn properties(self) -> WriterPropertiesPtr {
+        static PLAIN: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| properties(Codec::Plain));
+        static ZSTD: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| properties(Codec::Zstd));
+        match self {
+            Self::Plain => PLAIN.clone(),
+            Self::Zstd => ZSTD.clone(),
+        }
+    }
+
+    fn compression(self) -> Compression {
+        match self {
+            Self::Plain => Compression::UNCOMPRESSED,
+            Self::Zstd => Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL).expect("the level is a constant")),
+        }
+    }
+}
+
+fn properties(codec: Codec) -> WriterPropertiesPtr {
     let ascending = |column_idx| SortingColumn { column_idx, descending: false, nulls_first: false };
     let properties = WriterProperties::builder()
         .set_sorting_columns(Some(vec![ascending(0), ascending(1)]))
+        .set_compression(codec.compression())
         .set_dictionary_enabled(false)
         .set_encoding(Encoding::DELTA_BINARY_PACKED)
         .set_statistics_enabled(EnabledStatistics::Chunk)
@@ -68,7 +107,7 @@ pub static PROPERTIES: LazyLock<WriterPropertiesPtr> = LazyLock::new(|| {
         .set_data_page_row_count_limit(PAGE_ROWS)
         .set_data_page_size_limit(usize::MAX);
     Arc::new(properties.build())
-});
+}
 
 /// One column of a row group, encoded.
 pub struct Chunk {
@@ -78,25 +117,31 @@ pub struct Chunk {
     pub closed: ColumnCloseResult,
 }
 
-pub fn encode_numbers(column: usize, numbers: &[i64]) -> Result<Chunk> {
-    encode::<Int64Type>(SCHEMA.column(column), numbers)
+pub fn encode_numbers(column: usize, numbers: &[i64], codec: Codec) -> Result<Chunk> {
+    encode::<Int64Type>(SCHEMA.column(column), numbers, codec)
 }
 
 /// A page of this encoding is its values' lengths as a page of integers, and then their bytes end to
 /// end, as `payloads` already has them. Given the values one by one, the library would count references
 /// to each and copy it three more times.
-pub fn encode_payloads(lengths: &[i32], mut payloads: &[u8]) -> Result<Chunk> {
-    let encoded_lengths = encode::<Int32Type>(LENGTHS.column(0), lengths)?.bytes;
+pub fn encode_payloads(lengths: &[i32], mut payloads: &[u8], codec: Codec) -> Result<Chunk> {
+    let encoded_lengths = encode::<Int32Type>(LENGTHS.column(0), lengths, Codec::Plain)?.bytes;
     let mut sink = TrackedWrite::new(Vec::with_capacity(encoded_lengths.len() * 2 + payloads.len()));
     let mut writer = SerializedPageWriter::new(&mut sink);
     let mut pages = Vec::new();
-    for (prefix, lengths) in pages_in(LENGTHS.column(0), encoded_lengths)?.zip(lengths.chunks(PAGE_ROWS)) {
+    let mut zstd = (codec == Codec::Zstd).then(|| zstd::bulk::Compressor::new(ZSTD_LEVEL)).transpose()?;
+    let mut uncompressed_bytes = 0;
+    let prefixes = pages_in(LENGTHS.column(0), encoded_lengths, Codec::Plain)?;
+    for (prefix, lengths) in prefixes.zip(lengths.chunks(PAGE_ROWS)) {
         let bytes;
         (bytes, payloads) = payloads.split_at(lengths.iter().sum::<i32>() as usize);
-        let buf = Bytes::from([prefix?.buffer(), bytes].concat());
+        let mut buf = [prefix?.buffer(), bytes].concat();
         let page_bytes = buf.len();
+        if let Some(zstd) = &mut zstd {
+            buf = zstd.compress(&buf)?;
+        }
         let page = page::Page::DataPage {
-            buf,
+            buf: buf.into(),
             num_values: lengths.len() as u32,
             encoding: Encoding::DELTA_LENGTH_BYTE_ARRAY,
             def_level_encoding: Encoding::RLE,
@@ -105,9 +150,11 @@ pub fn encode_payloads(lengths: &[i32], mut payloads: &[u8]) -> Result<Chunk> {
         };
         let written = writer.write_page(CompressedPage::new(page, page_bytes))?;
         pages.push(written.offset as usize..(written.offset + written.bytes_written) as usize);
+        uncompressed_bytes += written.uncompressed_size as i64;
     }
     let bytes = Bytes::from(sink.into_inner()?);
-    let metadata = whole_chunk(SCHEMA.column(PAYLOAD_COLUMN), &bytes)
+    let metadata = whole_chunk(SCHEMA.column(PAYLOAD_COLUMN), &bytes, codec)
+        .set_total_uncompressed_size(uncompressed_bytes)
         .set_encodings(vec![Encoding::DELTA_LENGTH_BYTE_ARRAY])
         .set_num_values(lengths.len() as i64)
         .build()?;
@@ -122,10 +169,10 @@ pub fn encode_payloads(lengths: &[i32], mut payloads: &[u8]) -> Result<Chunk> {
     Ok(Chunk { bytes, pages, closed })
 }
 
-fn encode<T: DataType>(column: ColumnDescPtr, values: &[T::T]) -> Result<Chunk> {
+fn encode<T: DataType>(column: ColumnDescPtr, values: &[T::T], codec: Codec) -> Result<Chunk> {
     let mut sink = TrackedWrite::new(Vec::with_capacity(size_of_val(values)));
     let writer =
-        get_column_writer(column, PROPERTIES.clone(), Box::new(SerializedPageWriter::new(&mut sink)));
+        get_column_writer(column, codec.properties(), Box::new(SerializedPageWriter::new(&mut sink)));
     let mut writer = get_typed_column_writer::<T>(writer);
     writer.write_batch(values, None, None)?;
     let mut closed = writer.close()?;
@@ -146,13 +193,13 @@ pub struct Page {
 }
 
 impl Page {
-    pub(super) fn decode(columns: [Bytes; COLUMNS], rows: usize) -> Result<Self> {
+    pub(super) fn decode(columns: [Bytes; COLUMNS], rows: usize, codec: Codec) -> Result<Self> {
         let [sessions, seqs, received_ms, payloads] = columns;
         Ok(Self {
-            sessions: decode::<Int64Type>(0, sessions, rows)?,
-            seqs: decode::<Int64Type>(1, seqs, rows)?,
-            received_ms: decode::<Int64Type>(2, received_ms, rows)?,
-            payloads: decode::<ByteArrayType>(PAYLOAD_COLUMN, payloads, rows)?,
+            sessions: decode::<Int64Type>(0, sessions, rows, codec)?,
+            seqs: decode::<Int64Type>(1, seqs, rows, codec)?,
+            received_ms: decode::<Int64Type>(2, received_ms, rows, codec)?,
+            payloads: decode::<ByteArrayType>(PAYLOAD_COLUMN, payloads, rows, codec)?,
         })
     }
 
@@ -171,8 +218,8 @@ impl Page {
     }
 }
 
-fn decode<T: DataType>(column: usize, page: Bytes, rows: usize) -> Result<Vec<T::T>> {
-    let pages = pages_in(SCHEMA.column(column), page)?;
+fn decode<T: DataType>(column: usize, page: Bytes, rows: usize, codec: Codec) -> Result<Vec<T::T>> {
+    let pages = pages_in(SCHEMA.column(column), page, codec)?;
     let mut values = Vec::with_capacity(rows);
     let mut reader = ColumnReaderImpl::<T>::new(SCHEMA.column(column), Box::new(pages));
     reader.read_records(rows, None, None, &mut values)?;
@@ -183,15 +230,15 @@ fn decode<T: DataType>(column: usize, page: Bytes, rows: usize) -> Result<Vec<T:
 }
 
 /// Reads any run of a column's pages, by presenting it to the library as a whole column chunk.
-fn pages_in(column: ColumnDescPtr, bytes: Bytes) -> Result<SerializedPageReader<Bytes>> {
-    let chunk = whole_chunk(column, &bytes).build()?;
+fn pages_in(column: ColumnDescPtr, bytes: Bytes, codec: Codec) -> Result<SerializedPageReader<Bytes>> {
+    let chunk = whole_chunk(column, &bytes, codec).build()?;
     // The count of rows is used only beside a list of page locations.
     SerializedPageReader::new(Arc::new(bytes), &chunk, 0, None)
 }
 
-fn whole_chunk(column: ColumnDescPtr, bytes: &[u8]) -> ColumnChunkMetaDataBuilder {
+fn whole_chunk(column: ColumnDescPtr, bytes: &[u8], codec: Codec) -> ColumnChunkMetaDataBuilder {
     ColumnChunkMetaData::builder(column)
+        .set_compression(codec.compression())
         .set_data_page_offset(0)
         .set_total_compressed_size(bytes.len() as i64)
-        .set_total_uncompressed_size(bytes.len() as i64)
 }

@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::columns::COLUMNS;
+use super::columns::{COLUMNS, Codec};
 use crate::{CutRange, Key};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 pub const MAGIC: &[u8; 4] = b"PAR1";
 
 /// The magic, then the version, the fields padded with zeros, and a checksum of all those. Every
@@ -42,6 +42,7 @@ pub struct RowGroupEntry {
 pub struct PageEntry {
     pub first: Key,
     pub rows: u16,
+    pub codec: Codec,
     pub columns: [Extent; COLUMNS],
 }
 

@@ -134,7 +134,8 @@ impl Segment {
         for (column, extent) in columns.iter_mut().zip(entry.columns) {
             *column = self.read(extent)?.into();
         }
-        Page::decode(columns, entry.rows.into()).map_err(|error| damaged(self.header.cuts, error))
+        Page::decode(columns, entry.rows.into(), entry.codec)
+            .map_err(|error| damaged(self.header.cuts, error))
     }
 
     fn read_index<T: DeserializeOwned>(&self, extent: Extent) -> Result<Vec<T>, Error> {

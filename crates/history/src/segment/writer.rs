@@ -12,7 +12,7 @@ use serde::Serialize;
 use wire::{SessionId, ShardId};
 
 use super::{
-    columns::{self, PAGE_ROWS, PAYLOAD_COLUMN, PROPERTIES, SCHEMA},
+    columns::{self, Codec, PAGE_ROWS, PAYLOAD_COLUMN, SCHEMA},
     index::{Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry},
 };
 use crate::{CutRange, Key, NewFile, Report, WriteError};
@@ -25,6 +25,7 @@ const WRITE_BYTES: usize = 256 << 10;
 
 pub struct Writer<'a> {
     folder: &'a Path,
+    may_compress: bool,
     parquet: SerializedFileWriter<BufWriter<NewFile>>,
     root: Vec<RowGroupEntry>,
     last: Option<Key>,
@@ -37,11 +38,13 @@ pub struct Writer<'a> {
 impl<'a> Writer<'a> {
     pub fn create(folder: &'a Path, file: NewFile) -> Result<Self, WriteError> {
         let file = BufWriter::with_capacity(WRITE_BYTES, file);
-        let mut parquet = SerializedFileWriter::new(file, SCHEMA.root_schema_ptr(), PROPERTIES.clone())
-            .map_err(failed(folder))?;
+        let mut parquet =
+            SerializedFileWriter::new(file, SCHEMA.root_schema_ptr(), Codec::Plain.properties())
+                .map_err(failed(folder))?;
         parquet.write_all(&[0; HEADER_BYTES][MAGIC.len()..]).map_err(WriteError::at(folder))?;
         Ok(Self {
             folder,
+            may_compress: false,
             parquet,
             root: Vec::new(),
             last: None,
@@ -49,6 +52,12 @@ impl<'a> Writer<'a> {
             payloads: Vec::new(),
             lengths: Vec::new(),
         })
+    }
+
+    /// Compresses each row group for which that pays. It is for merges: a cut holds too few of each
+    /// vehicle's reports to gain as much, is soon rewritten, and keeps its log in memory until it is done.
+    pub fn compressing(self) -> Self {
+        Self { may_compress: true, ..self }
     }
 
     /// Returns how many bytes this sent to the disk, which is usually none.
@@ -93,17 +102,19 @@ impl<'a> Writer<'a> {
     }
 
     fn write_row_group(&mut self) -> Result<(), ParquetError> {
+        let codec = if self.may_compress { Codec::best_for(&self.payloads)? } else { Codec::Plain };
         let mut chunks = Vec::new();
         for (column, numbers) in self.numbers.iter().enumerate() {
-            chunks.push(columns::encode_numbers(column, numbers)?);
+            chunks.push(columns::encode_numbers(column, numbers, codec)?);
         }
-        chunks.push(columns::encode_payloads(&self.lengths, &self.payloads)?);
+        chunks.push(columns::encode_payloads(&self.lengths, &self.payloads, codec)?);
 
         let [sessions, seqs, _] = &self.numbers;
         let mut pages: Vec<PageEntry> = (sessions.chunks(PAGE_ROWS).zip(seqs.chunks(PAGE_ROWS)))
             .map(|(sessions, seqs)| PageEntry {
                 first: (SessionId(sessions[0].cast_unsigned()), seqs[0].cast_unsigned()),
                 rows: sessions.len() as u16,
+                codec,
                 columns: Default::default(),
             })
             .collect();

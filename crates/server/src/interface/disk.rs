@@ -73,7 +73,8 @@ pub enum Job {
     SaveDirectory(Arc<Directory>),
 }
 
-/// The segments whose reports have not expired, and the time that says the same within a merged one.
+/// The cuts that may hold a session's unexpired reports, and the time at which those start within a
+/// merged segment.
 pub struct Kept {
     pub cuts: Range<u64>,
     pub since: GroupTime,

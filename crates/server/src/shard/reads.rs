@@ -117,7 +117,7 @@ impl Reads {
         self.waiting.back().is_some_and(|(token, _)| *token > self.token)
     }
 
-    /// One confirmation serves all the reads of a beat.
+    /// One confirmation serves all the reads that are waiting.
     pub fn ask_to_confirm(&mut self, replica: &mut Replica) {
         if self.need_confirming() {
             self.token += 1;
@@ -199,8 +199,10 @@ impl Reads {
         }
         let on_disk = OnDisk::Reports { query, count: seqs.end - seqs.start, rest, first_in_memory };
         if let Some(id) = self.await_disk(read, on_disk, local) {
+            // Or a parked vehicle would be looked for in every segment written since.
+            let cuts_end = recent.cuts_written().min(timeline.cut_at(session.heard_by()) + 1);
+            let kept = Kept { cuts: timeline.expired_cuts..cuts_end, since: timeline.starts };
             let (shard, session) = (self.shard, query.session);
-            let kept = Kept { cuts: timeline.expired_cuts..recent.cuts_written(), since: timeline.starts };
             out.jobs.push(Job::Read { id, shard, session, seqs, kept, most_bytes: PAGE_BYTES });
         }
     }

@@ -35,6 +35,11 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    /// None of its reports was received after this.
+    pub fn heard_by(&self) -> GroupTime {
+        GroupTime(u64::from(self.heard_s) * 1000 + 999)
+    }
+
     pub fn summary(&self, last_refusal: Option<Refused>) -> Summary {
         let heard = (GroupTime(u64::from(self.heard_s) * 1000), ServerId(self.via));
         Summary {
