@@ -161,6 +161,10 @@ impl Shard {
             }
         };
         self.reads.admit(Read { asker, call: id, wanted }, self.state.timeline.end);
+        // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the beat.
+        if !matches!(wanted, Wanted::Feed { .. }) {
+            self.reads.ask_to_confirm(replica);
+        }
         Ok(())
     }
 
