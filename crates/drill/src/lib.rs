@@ -7,12 +7,14 @@
 //! |---|---|
 //! | `run` | One run from start to verdict: read this first |
 //! | `elsewhere` | The load alone, against a group that someone else runs |
+//! | `age` | A benchmark of its own: what a month of history costs |
 //! | `group` | The servers and their machines |
 //! | `events` | What the timeline does to them |
 //! | `network` | The relays that delay and cut traffic between servers |
 //! | `host` | Processes, power loss, slow syncs and stepped clocks |
 
 mod addresses;
+mod age;
 mod driver;
 mod elsewhere;
 mod events;
@@ -26,6 +28,7 @@ mod survey;
 
 use std::sync::{Mutex, MutexGuard};
 
+pub use age::Age;
 pub use elsewhere::{Load, record_disk};
 pub use network::serve_standard_input as relay;
 pub use run::{CANNOT_RUN, Drill};

@@ -9,5 +9,5 @@ mod volume;
 pub use preload::Dials;
 pub use process::Process;
 pub use scratch::{Scratch, remove_if_present};
-pub use sys::raise_file_limit;
+pub use sys::{drop_from_page_cache, raise_file_limit};
 pub use volume::{PrivateMounts, Volume, run};

@@ -81,3 +81,12 @@ pub fn halt_file_system(file: &File) -> io::Result<()> {
     checked(unsafe { libc::ioctl(file.as_raw_fd(), EXT4_IOC_SHUTDOWN, &EXT4_GOING_FLAGS_NOLOGFLUSH) })
         .map(drop)
 }
+
+/// The next read of it goes to the disk, unless its pages have yet to be written.
+pub fn drop_from_page_cache(file: &File) -> io::Result<()> {
+    // SAFETY: takes no pointers, and the borrow of `file` keeps the descriptor open.
+    match unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) } {
+        0 => Ok(()),
+        errno => Err(io::Error::from_raw_os_error(errno)),
+    }
+}

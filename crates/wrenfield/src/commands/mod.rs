@@ -1,5 +1,6 @@
 //! One file for each command, or small family of them. `--help` lists them in this order.
 
+mod age;
 mod completions;
 mod drill;
 mod enroll;
@@ -50,6 +51,7 @@ pub enum Command {
     Drill(drill::Drill),
     Load(drill::Load),
     Check(drill::Check),
+    Age(age::Age),
     Completions(completions::Completions),
     /// Carry traffic between servers for the drill that started it
     #[command(hide = true)]
@@ -84,6 +86,7 @@ impl Command {
             Self::Drill(command) => return Ok(drill::or_cannot_run(command.run())),
             Self::Load(command) => return Ok(drill::or_cannot_run(command.run(paths))),
             Self::Check(command) => return Ok(drill::or_cannot_run(command.run())),
+            Self::Age(command) => command.run(),
             Self::DrillRelay => ::drill::relay(),
         }?;
         Ok(ExitCode::SUCCESS)

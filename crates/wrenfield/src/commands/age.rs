@@ -1,0 +1,23 @@
+//! `age`: the benchmark of a shard with a long history.
+
+use std::{env, path::PathBuf};
+
+/// Fill one shard on this machine as a month would, and time its queries, restarts and rebuilding
+#[derive(clap::Args)]
+pub struct Age {
+    /// Where the logs go. The servers' disks are here during the run: about 70 bytes a report
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[arg(long, default_value_t = 100_000_000, value_parser = clap::value_parser!(u64).range(1..))]
+    reports: u64,
+    /// How many hours to spread them over. Each but the last ends in a cut
+    #[arg(long, default_value_t = 30 * 24, value_parser = clap::value_parser!(u64).range(2..))]
+    hours: u64,
+}
+
+impl Age {
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self { out, reports, hours } = self;
+        drill::Age { reports, hours, out, program: env::current_exe()? }.run()
+    }
+}
