@@ -32,6 +32,8 @@ struct Planner<'a> {
     away: &'a BTreeSet<ServerId>,
     /// The servers that may take replicas, by site.
     takers: BTreeMap<SiteId, Vec<ServerId>>,
+    /// Those sites, nearest to each site first. Sorting them for each slot would stall a large group's loop.
+    nearest: BTreeMap<SiteId, Vec<SiteId>>,
     /// How many shards aim at each server. The control group is too light to count.
     load: BTreeMap<ServerId, usize>,
     /// Servers involved in a move. Repair is urgent, but a mere improvement waits for them.
@@ -44,13 +46,19 @@ impl<'a> Planner<'a> {
         for (id, member) in layout.servers().filter(|(id, member)| present.contains(id) && !member.draining) {
             takers.entry(member.site).or_default().push(id);
         }
+        let nearest_to = |&home: &SiteId| {
+            let mut sites = Vec::from_iter(takers.keys().copied());
+            sites.sort_by_cached_key(|&site| layout.remoteness(home, site));
+            (home, sites)
+        };
+        let nearest = layout.sites.keys().map(nearest_to).collect();
         let mut load: BTreeMap<_, _> = layout.members.keys().map(|&id| (id, 0)).collect();
         for id in layout.shards.iter().flat_map(|placement| placement.target) {
             *load.entry(id).or_default() += 1;
         }
         let moving = layout.placements().filter(|(_, placement)| placement.is_moving());
         let busy = moving.flat_map(|(_, placement)| placement.holders.iter().copied()).collect();
-        Self { layout, away, takers, load, busy }
+        Self { layout, away, takers, nearest, load, busy }
     }
 
     /// Replaces every unfit server for which there is a replacement.
@@ -91,23 +99,22 @@ impl<'a> Planner<'a> {
 
     /// The best server for `slot` that is not in `target` yet.
     fn best_for(&self, home: SiteId, target: &Target, slot: usize) -> Option<ServerId> {
-        let mut sites: Vec<_> = self
-            .takers
-            .iter()
-            .map(|(&site, here)| (self.site_cost(home, target, slot, site), here))
-            .collect();
-        sites.retain(|((sharing, _), _)| *sharing < MOST_IN_A_SITE);
-        sites.sort_by_key(|(cost, _)| *cost);
-        sites.into_iter().find_map(|(_, here)| {
-            here.iter().copied().filter(|id| !target.contains(id)).min_by_key(|id| self.load[id])
+        (0..MOST_IN_A_SITE).find_map(|sharing| {
+            let sites =
+                self.nearest[&home].iter().filter(|&&site| self.sharing(target, slot, site) == sharing);
+            let free = |site| self.takers[site].iter().copied().filter(|id| !target.contains(id));
+            sites.map(free).find_map(|free| free.min_by_key(|id| self.load[id]))
         })
     }
 
     /// A site of its own matters more to a replica than a near one.
     fn site_cost(&self, home: SiteId, target: &Target, slot: usize, site: SiteId) -> (usize, u64) {
-        let sharing =
-            (0..REPLICAS).filter(|&other| other != slot && self.site(target[other]) == site).count();
-        (sharing, self.layout.remoteness(home, site))
+        (self.sharing(target, slot, site), self.layout.remoteness(home, site))
+    }
+
+    /// How many of the other slots are in `site`.
+    fn sharing(&self, target: &Target, slot: usize, site: SiteId) -> usize {
+        (0..REPLICAS).filter(|&other| other != slot && self.site(target[other]) == site).count()
     }
 
     /// The first of a target leads, and should be where the vehicles are.

@@ -39,6 +39,8 @@ struct Leader {
     proposed: Index,
     check_ins: BTreeMap<ServerId, (Duration, ServerStatus)>,
     next_plan: Duration,
+    /// What the last plan was made from: the draft's version, and who was present and away.
+    planned_for: Option<(u64, BTreeSet<ServerId>, BTreeSet<ServerId>)>,
 }
 
 impl Control {
@@ -77,6 +79,7 @@ impl Control {
                 check_ins: BTreeMap::new(),
                 // Time for everyone to check in, so that a replacement is chosen from all of them.
                 next_plan: local.now + 2 * CHECK_IN_EVERY,
+                planned_for: None,
             });
         }
     }
@@ -171,7 +174,12 @@ impl Leader {
         if away.len() * 2 > servers().count() {
             away.clear();
         }
-        self.draft.layout.plan(&present, &away);
+        // Planning holds up this server's reports, for 10 ms in a group of 1,000.
+        let inputs = (self.draft.version, present, away);
+        if self.planned_for.as_ref() != Some(&inputs) {
+            self.draft.layout.plan(&inputs.1, &inputs.2);
+            self.planned_for = Some(inputs);
+        }
     }
 
     /// A server with an empty disk knows only the founders, who may all be gone. A frame from us shows

@@ -344,7 +344,11 @@ impl Server {
             Message::Time { run, asked_at, wall } if run == local.run => {
                 local.clock.answered(from, asked_at, stamp, wall, local.now);
             }
-            Message::WantDirectory => local.post.send(from, Message::Directory(local.directory().clone())),
+            Message::WantDirectory => {
+                if let Some(directory) = local.gossip.give(local.now) {
+                    local.post.send(from, Message::Directory(directory));
+                }
+            }
             Message::Directory(directory) => local.gossip.learn(&directory),
             Message::Hail => {}
             // For an earlier process of this server.

@@ -22,5 +22,6 @@ mod storm;
 mod world;
 
 pub use faults::{Fault, OnDisk};
+pub use network::Traffic;
 pub use storm::{Tally, storm, storms};
 pub use world::{Shape, Trace, World};

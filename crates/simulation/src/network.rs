@@ -1,6 +1,9 @@
 //! The links between servers: slow, sometimes cut, and in some runs as unruly as datagrams.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use directory::ServerId;
@@ -26,10 +29,31 @@ pub(crate) struct Network {
     pub cuts: Vec<Cut>,
     /// When each link's last frame arrives. The next cannot overtake it.
     busy_until: BTreeMap<(ServerId, ServerId), Duration>,
+    traffic: BTreeMap<ServerId, Traffic>,
+}
+
+/// One server's frames that were not cut off, counted when they were sent.
+#[derive(Default)]
+pub struct Traffic {
     pub frames_sent: u64,
+    pub bytes_sent: u64,
+    pub frames_received: u64,
+    pub bytes_received: u64,
+    /// Those that it sent to.
+    pub peers: BTreeSet<ServerId>,
 }
 
 impl Network {
+    fn count(&mut self, from: ServerId, to: ServerId, bytes: usize) {
+        let sender = self.traffic.entry(from).or_default();
+        sender.frames_sent += 1;
+        sender.bytes_sent += bytes as u64;
+        sender.peers.insert(to);
+        let receiver = self.traffic.entry(to).or_default();
+        receiver.frames_received += 1;
+        receiver.bytes_received += bytes as u64;
+    }
+
     fn cut(&self, from: ServerId, to: ServerId) -> Option<&Cut> {
         self.cuts.iter().find(|cut| cut.from.contains(&from) && cut.to.contains(&to))
     }
@@ -40,14 +64,19 @@ impl Network {
 }
 
 impl World {
+    /// All since the last call.
+    pub fn take_traffic(&mut self) -> BTreeMap<ServerId, Traffic> {
+        std::mem::take(&mut self.network.traffic)
+    }
+
     pub(crate) fn send_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {
         let now = self.agenda.now;
-        self.network.frames_sent += 1;
         let leaves = match self.network.cut(from, to) {
             Some(Cut { stalls: false, .. }) => return,
             Some(Cut { until, .. }) => *until,
             None => now,
         };
+        self.network.count(from, to, frame.len());
         let Some(destination) = self.machines.get(&to) else { return };
         let sites_apart = destination.site.0.abs_diff(self.machines[&from].site.0);
         let delay = (self.shape.delay_a_site * sites_apart.into()).min(ms(35));

@@ -106,7 +106,7 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         queries: world.operator.queries_answered,
         reports_fed: world.operator.reports_fed,
         expiries_seen: world.promises.expiries_seen,
-        frames: world.network.frames_sent,
+        frames: world.take_traffic().values().map(|traffic| traffic.frames_sent).sum(),
         ..tally
     }
 }

@@ -105,7 +105,9 @@ pub(crate) fn site(id: SiteId) -> Site {
 }
 
 pub(crate) fn member(id: ServerId, site: SiteId) -> Member {
-    let addresses = Addresses { vehicles: String::new(), peers: String::new(), api: String::new() };
+    // Nothing is sent to them, but they give the directory its real size.
+    let [vehicles, peers, api] = [7400, 7401, 7402].map(|port| format!("10.{site}.0.{}:{port}", id.0 % 256));
+    let addresses = Addresses { vehicles, peers, api };
     Member { name: format!("server-{id}"), site, addresses, draining: false }
 }
 
@@ -345,16 +347,28 @@ impl World {
         self.machines[&server].is_healthy()
     }
 
-    /// As the latest directory on any server has it.
+    /// The latest that any live process has.
+    pub fn directory(&self) -> &Directory {
+        self.directories().max_by_key(|directory| directory.version).unwrap_or(&self.founding)
+    }
+
+    pub fn oldest_directory_version(&self) -> u64 {
+        self.directories().map(|directory| directory.version).min().unwrap_or(0)
+    }
+
+    fn directories(&self) -> impl Iterator<Item = &Directory> {
+        self.machines
+            .values()
+            .flat_map(|machine| &machine.process)
+            .map(|process| &**process.server.directory())
+    }
+
+    pub fn has_done_all_commands(&self) -> bool {
+        self.operator.commands.is_empty()
+    }
+
     pub fn holders(&self, log: LogId) -> Vec<ServerId> {
-        let processes = self.machines.values().flat_map(|machine| &machine.process);
-        let latest =
-            processes.map(|process| process.server.directory()).max_by_key(|directory| directory.version);
-        latest
-            .and_then(|latest| latest.layout.placement(log))
-            .into_iter()
-            .flat_map(|it| it.holders.clone())
-            .collect()
+        self.directory().layout.placement(log).into_iter().flat_map(|it| it.holders.clone()).collect()
     }
 
     pub fn shard_servers(&self, vehicle: usize) -> Vec<ServerId> {

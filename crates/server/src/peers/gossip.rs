@@ -8,18 +8,29 @@ use super::Header;
 
 /// Many peers learn of a change at once. One copy is enough, and 480 servers make a large one.
 const ASK_EVERY: Duration = Duration::from_millis(200);
+/// Every server hears of a change from the control leader within a second. Those that it turns away
+/// in each [`ASK_EVERY`] get their copies from neighbours instead.
+const MOST_GIVEN: usize = 8;
 
 pub(crate) struct Gossip {
     directory: Arc<Directory>,
     removed_digest: u32,
     next_ask: Duration,
+    /// How many copies have been given, in the span that ends then.
+    given: (usize, Duration),
     changed: bool,
 }
 
 impl Gossip {
     pub fn new(directory: Directory) -> Self {
         let removed_digest = digest(&directory);
-        Self { directory: Arc::new(directory), removed_digest, next_ask: Duration::ZERO, changed: true }
+        Self {
+            directory: Arc::new(directory),
+            removed_digest,
+            next_ask: Duration::ZERO,
+            given: Default::default(),
+            changed: true,
+        }
     }
 
     pub fn directory(&self) -> &Arc<Directory> {
@@ -42,11 +53,20 @@ impl Gossip {
         ask
     }
 
+    /// A copy for a peer that has asked, unless too many have just had one.
+    pub fn give(&mut self, now: Duration) -> Option<Arc<Directory>> {
+        if now >= self.given.1 {
+            self.given = (0, now + ASK_EVERY);
+        }
+        self.given.0 += 1;
+        (self.given.0 <= MOST_GIVEN).then(|| self.directory.clone())
+    }
+
     pub fn learn(&mut self, other: &Directory) {
         let ours = &self.directory;
         let is_news = other.version > ours.version || !other.layout.removed.is_subset(&ours.layout.removed);
         if is_news && other.group == ours.group && other.format == ours.format {
-            *self = Self { next_ask: self.next_ask, ..Self::new(ours.merged(other)) };
+            *self = Self { next_ask: self.next_ask, given: self.given, ..Self::new(ours.merged(other)) };
         }
     }
 
