@@ -172,7 +172,7 @@ impl Disk {
 
     /// Returns how many reports came, having checked that they are the right ones.
     pub fn read(&self, seqs: Range<u64>, most_bytes: usize) -> Option<u64> {
-        let kept = Kept { cuts: 0..self.status().cuts, since: GroupTime(0) };
+        let kept = Kept { cuts: 0..seqs.end.div_ceil(REPORTS_IN_A_CUT), since: GroupTime(0) };
         let job =
             Job::Read { id: 1, shard: ShardId(0), session: SESSION, seqs: seqs.clone(), kept, most_bytes };
         self.storage().submit(job);
