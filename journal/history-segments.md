@@ -1,6 +1,6 @@
 # Segments: their index, their cost and their merges
 
-Figures are from `cargo run --release -p wrenfield-history --example measure`: one shard of the fleet workload (133,000 sessions,
+Figures are from `cargo run --release -p wrenfield-history --example measure`, which then ran one shard of the fleet workload (133,000 sessions,
 cuts of 32 MiB, random payloads of 40 to 200 B), on a 32-core VM that was busy with other work. Expect ±30%.
 
 ## An index of our own inside a Parquet file
@@ -35,11 +35,19 @@ for payloads scattered through 32 MiB. The aim is missed by a little. A third of
 2.2 ns a byte through the page cache here, and 0.18 with `O_DIRECT`. We did not take that, since queries mostly want the newest
 segment and would then wait for the disk.
 
-## No compression yet
+## Compression, at merges only
 
-Random payloads gain nothing. On 57,960 real GPS fixes as CSV lines (Eftelioglu et al., IWCTS 2022, CC BY 4.0), zstd level 1 over
-pages of 513 took a report from 74 B to 24 B for about 300 ns, which would double a cut's cost. Compressing only when merging looks
-like the right trade where disks matter more than CPU. It is not built.
+On 57,960 real GPS fixes as CSV lines (Eftelioglu et al., IWCTS 2022, CC BY 4.0), zstd level 1 over pages of 513 took a payload from 74 B to
+24 B for about 300 ns, which would double a cut's cost. So cuts stay plain, and a merge tries the first 4 kB of each row group's payloads.
+If that saves an eighth it compresses all four columns. A report of the traces then takes **27.8 B in all, against 85 B** in its cut.
+Random payloads stay plain and pay only for the sample, under 1% of their bytes. The choice depends on the bytes alone, so replicas
+still write identical files.
+
+## Where a query starts
+
+Segments were tried newest first, so a parked vehicle was looked for in every one written since: 24 after a quiet month, and at the brief's
+rate 70 more each month. A session already kept the second of its last report, and the feed's timeline says which cut that is. A query now
+starts there, at no cost a report. Old reports of an active vehicle are still found by walking back.
 
 ## Merges are a function of cut numbers
 

@@ -64,7 +64,7 @@ fn main() {
 
 /// Prints its size, and how long this machine takes to find that nothing in it needs to move.
 fn weigh_directory(sites: usize) {
-    let world = World::new(1, Shape::calm(sites, 8, 0));
+    let world = World::new(1, Shape::calm(sites, 8, 1));
     let bytes = postcard::to_stdvec(world.directory()).expect("a Vec takes any length").len();
     let (mut layout, present) = (world.directory().layout.clone(), BTreeSet::from_iter(world.servers()));
     let time = |_| {

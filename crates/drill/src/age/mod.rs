@@ -141,6 +141,8 @@ impl Aged<'_> {
 
         let (parked, active) =
             (|| iter::repeat(&self.sessions[PARKED]), || self.sessions[PARKED + 1..].iter());
+        // These are in memory, so this shows what the machine adds to the rest.
+        self.query("an active vehicle's last 10", active(), Start::Last(10), false)?;
         for is_cold in [false, true] {
             self.query("an active vehicle's last 100", active(), Start::Last(100), is_cold)?;
             self.query("the parked vehicle's last 10", parked(), Start::Last(10), is_cold)?;
