@@ -17,4 +17,5 @@ that cuts already here are copied again when the peer has merged them with a mis
 Tried on six real servers with cuts of 8 kB. While they were stopped, one's disk was wiped, one had bits flipped in its log, its
 directory file and two checkpoints, and one lost a segment of each shard and had a bit flipped in another. After the restart the
 missing segments were back within a second. At the end the last of those servers held the same 28,063 reports as an untouched
-one, and the other two held every session of their shards. The speed of a large rebuild under load has not been measured.
+one, and the other two held every session of their shards. A large rebuild under load is measured in
+[With age](../docs/performance.md#with-age).

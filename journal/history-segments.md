@@ -63,3 +63,9 @@ The log wrote 40 kB a sync while five threads each wrote a 32 MiB file about onc
 |---|---|---|
 | Written, then synced once | 8.6-15.4 | 24-54 |
 | `sync_file_range` after each MiB | 4.4-9.0 | 8-12 |
+
+## What the benchmark of age found
+
+Its first run missed 50 ms for a query with only four segments, at a median of 40 to 45 ms on a busy machine. Age had nothing to do with it: a
+query's confirmation waited for the leader's next beat. It is now asked for at once, at the price of a round of heartbeats, and the median is 6 to
+14 ms. The feed's readers, who always have a call waiting, keep to the beat.

@@ -1,0 +1,26 @@
+# A thousand servers
+
+We ran the simulation at 1,000 servers to see whether the control group still works. It did at the first try, and
+[the figures](../docs/performance.md#at-1000-servers-in-simulation) are in the documentation. We had expected check-ins to be its burden. They
+are 920 frames and 55 kB a second each way. Two other things were far larger, and both fell on the control leader, which also carries reports.
+
+**Planning took 90 ms of every second**, to find that nothing should move. For each of 5,000 slots it sorted all 125 sites. It now orders the sites
+once for each home and stops at the first that will do, which takes 9 ms. It also plans only when the directory or the set of servers present has
+changed, so a calm group does not plan at all.
+
+**The leader handed out the directory itself.** The design has it spread from peer to peer, but every server checks in once a second, sees the
+new version on the reply, and asks whoever showed it. A server now gives at most 8 copies in 200 ms. Those turned away ask the next peer that shows
+a later version.
+
+| Sent by the busiest server, MB a second | Before | After, two runs |
+|---|---|---|
+| While founding | 18.0 | 1.6, 1.3 |
+| While a dead site is replaced | 9.4 | 2.1, 1.3 |
+| That replacement, the 10 s of waiting included | 14.25 s | 13.5 s, 12.75 s |
+
+## Left as it is
+
+- Each version is the whole directory, in the control group's log, on every link and on every disk. That keeps gossip to one rule, take the later,
+  and at 480 servers it is 48 kB. It is what would give out first in a much larger group. Differences were reasoned about and not built.
+- Shards report their finished moves one by one, so a dead site makes 7 to 14 versions where two would do.
+- The first control leader commits a version that differs from the founding file only in its number, and everyone copies it.
