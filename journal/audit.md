@@ -27,7 +27,7 @@ The one setting changed is `cut_bytes` in the founding file, to 128 KiB, so that
 
 ## Promises and evidence
 
-Counts are from one run at d331427. Seven whole runs, on four builds with five seeds, kept every promise. An eighth
+Counts are from one run at d331427. Eight whole runs, on five builds up to ae6c807 with five seeds, kept every promise. Another
 stalled because a race in the audit's own client killed its thread; that was mended, and such a run is now inconclusive.
 
 | Promise | Stated in | Evidence | Broken |
