@@ -13,6 +13,9 @@ use workload::{Site, Vehicle, Workload};
 
 /// What one of the router's threads forwards, acks included, with room for bursts.
 const REPORTS_PER_S_PER_ROUTER_THREAD: f64 = 80_000.0;
+/// After a fault every vehicle retries, collects a key or shakes hands within a few seconds, whatever its
+/// usual rate. A router that fell behind then would be a fault that the workload does not name.
+const TROUBLED_VEHICLES_PER_ROUTER_THREAD: usize = 25_000;
 const MOST_ROUTER_THREADS: usize = 8;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
@@ -30,6 +33,8 @@ pub fn fit_router(config: &mut router::Config, workload: &Workload) -> anyhow::R
     config.converge_ms = workload.cluster.converge.as_millis().try_into()?;
     let rates = workload.groups.iter().map(|group| group.vehicles.len() as f64 / group.period.as_secs_f64());
     let wanted = (rates.sum::<f64>() / REPORTS_PER_S_PER_ROUTER_THREAD).round() as usize;
+    let troubled = if workload.events.is_empty() { 0 } else { workload.vehicle_count() as usize };
+    let wanted = wanted.max(troubled.div_ceil(TROUBLED_VEHICLES_PER_ROUTER_THREAD));
     config.threads = wanted.clamp(1, thread::available_parallelism()?.get().min(MOST_ROUTER_THREADS));
     Ok(())
 }
