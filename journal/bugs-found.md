@@ -12,6 +12,8 @@
 | Reading the server as an enemy, then a simulated story | An idle group whose wall clocks came back from a blackout a day behind expired an acknowledged report within 30 s, though reports were to be kept for 60; with short periods it acknowledged nothing | Group time resumes from the latest time in a shard's log, and an idle shard logs nothing. Meanwhile the control group had gone on erasing seeds and raising the age limit | Time also resumes from what the directory proves has been reached |
 | Asking why the simulated operator had to accept "too many rekeys" | 20 forced rekeys used up a period's 200 steps | A rekey is repeated while any shard is down, and shards remembered only 16. With more than that unfinished, each repeat was taken for a new one | Shards remember 256, and the simulation fails on a refusal that was not earned |
 | Reading the server as an enemy, then a unit test | After every 16th blackout, a key collected ahead of it was accepted again for the 8 s around its period's end | The first step wraps from 15 to 0, and any step above the first was accepted | Above the floor, only the first step is |
+| Reading the server as an enemy, then a unit test | A cursor from another group, part way through a window, was told to try again for ever | A window that ends after the last report was always taken for a later leader's | Once a quorum has confirmed the leader, it is refused as foreign |
+| A test on real processes, once | `status` showed a replica on a server straight after `drain` had finished | The control group's answer outran the directory to the server that had asked | A change is done only when that server's own directory shows it. A simulated story now fails without this |
 | The planner's tests | When sites shared a location, a dead leader's successor was chosen from the lowest-numbered site, not from home | Home tied with the others | A site is nearer to itself |
 | Reading the engine's recovery | A server would panic at every start | An older log file cut exactly between two batches reads as sound, and leaves a hole in the entries | Only the newest file may be short. What follows a short one is set aside, as on an old disk |
 | A test that retires every founder | A server added afterwards never became healthy | It knew only the founders' addresses, and nobody sends a frame to a server that holds no replica | The control leader hails members that have not checked in |

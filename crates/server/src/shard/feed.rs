@@ -74,7 +74,7 @@ impl Feed<'_> {
         };
         let last_cut = timeline.cut_at(GroupTime(until.0.saturating_sub(1)));
         let in_one_block = first_cut / CUTS_IN_A_SEGMENT[0] == last_cut / CUTS_IN_A_SEGMENT[0];
-        if until <= cursor.from || !in_one_block {
+        if until <= cursor.from || !in_one_block || self.end.is_some_and(|end| until > end) {
             Err(Refusal::ForeignCursor)
         } else if until > timeline.end {
             Ok(Next::Later)
@@ -166,5 +166,16 @@ mod tests {
         let mut draft = Draft::after(GroupTime(100));
         draft.push(&Record::Command(Command::Cut), GroupTime(98));
         assert_eq!(Records::of(&draft.to_entry()).unwrap().time, GroupTime(101));
+    }
+
+    #[test]
+    fn a_window_beyond_the_last_report_is_refused_once_a_quorum_has_confirmed_that_it_is_the_last() {
+        let cursor: Cursor = "v1-0-50-90-0000000000000abc-7".parse().unwrap();
+        let (mut timeline, recent) = (Timeline::default(), Recent::new(cursor.shard, 1 << 20, 0));
+        timeline.add_reports(GroupTime(60));
+        let feed = |end| Feed { timeline: &timeline, recent: &recent, closed_before: timeline.end, end };
+
+        assert!(matches!(feed(None).after(cursor, 1), Ok(Next::Later)));
+        assert!(matches!(feed(Some(timeline.end)).after(cursor, 1), Err(Refusal::ForeignCursor)));
     }
 }

@@ -167,6 +167,8 @@ impl Reads {
                         let id = self.await_disk(read, OnDisk::Feed(window), local);
                         out.jobs.extend(id.map(|id| Job::Scan { id, shard: self.shard, scan }));
                     }
+                    // Either we have been deposed or the cursor is not ours, and a quorum can tell which.
+                    Ok(Next::Later) if feed.end.is_none() => self.push(read),
                     Ok(Next::Later) => {}
                     Err(refusal) => self.answer(read, Err(refusal), local),
                 }
