@@ -14,6 +14,7 @@
 | Reading the server as an enemy, then a unit test | After every 16th blackout, a key collected ahead of it was accepted again for the 8 s around its period's end | The first step wraps from 15 to 0, and any step above the first was accepted | Above the floor, only the first step is |
 | Reading the server as an enemy, then a unit test | A cursor from another group, part way through a window, was told to try again for ever | A window that ends after the last report was always taken for a later leader's | Once a quorum has confirmed the leader, it is refused as foreign |
 | A test on real processes, once | `status` showed a replica on a server straight after `drain` had finished | The control group's answer outran the directory to the server that had asked | A change is done only when that server's own directory shows it. A simulated story now fails without this |
+| Simulation, seed 375 | A vehicle heard nothing for 11 s from a group whose shards all had leaders | Its route led to three retired servers in turn. Peers fall silent towards a removed server, so one that is not told goes on looking healthy for 2.5 s or more | A draining server declares itself unhealthy, so routes leave before it is removed |
 | The planner's tests | When sites shared a location, a dead leader's successor was chosen from the lowest-numbered site, not from home | Home tied with the others | A site is nearer to itself |
 | Reading the engine's recovery | A server would panic at every start | An older log file cut exactly between two batches reads as sound, and leaves a hole in the entries | Only the newest file may be short. What follows a short one is set aside, as on an old disk |
 | A test that retires every founder | A server added afterwards never became healthy | It knew only the founders' addresses, and nobody sends a frame to a server that holds no replica | The control leader hails members that have not checked in |

@@ -88,6 +88,7 @@ impl Vitals {
             _ if self.nearby.iter().filter(is_reachable).count() * 2 < self.nearby.len().max(1) => {
                 Health::CutOff
             }
+            _ if directory.layout.members.get(&local.me).is_some_and(|me| me.draining) => Health::Draining,
             _ => Health::Healthy,
         }
     }

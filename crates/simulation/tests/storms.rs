@@ -3,7 +3,7 @@
 use wrenfield_simulation::{Trace, storm, storms};
 
 /// Each of these once broke a promise, or stalled a shard: see `journal/bugs-found.md`.
-const REGRESSIONS: [u64; 2] = [40, 472];
+const REGRESSIONS: [u64; 3] = [40, 375, 472];
 
 #[test]
 fn every_promise_holds_and_the_group_heals_whatever_the_faults() {

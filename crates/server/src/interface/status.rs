@@ -21,6 +21,8 @@ pub enum Health {
     CutOff,
     Stopping,
     Removed,
+    /// It works, but its peers will fall silent when it is removed, and routes should have left by then.
+    Draining,
 }
 
 /// What one server could find out within about a second.

@@ -91,7 +91,7 @@ impl Add {
     }
 }
 
-/// Move a server's replicas elsewhere. It goes on answering vehicles until it is removed
+/// Move a server's replicas elsewhere. Routes leave it, but it answers vehicles until it is removed
 #[derive(clap::Args)]
 pub struct Drain {
     /// Its id or name
@@ -131,7 +131,7 @@ impl Remove {
         let (id, member) = look_up(&mut group, &self.server)?;
         group.avoid(&member);
         let health = || group.at(&member).with_timeout(PROBE_TIMEOUT).health();
-        let retires = !self.now && matches!(health(), Ok(Health::Healthy));
+        let retires = !self.now && matches!(health(), Ok(Health::Healthy | Health::Draining));
         if retires {
             group.finish(|server| server.drain(id))?;
         }

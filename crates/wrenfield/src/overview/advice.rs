@@ -95,14 +95,14 @@ impl Server {
             (None, _) => {
                 format!("does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`")
             }
-            (Some(Some(ailment)), _) => ailment.into(),
+            (Some(Some(ailment)), _) if self.health != Some(Health::Draining) => ailment.into(),
             _ if !repairs.is_empty() => text::list(repairs),
             _ if !self.fetching.is_empty() => {
                 format!("is copying {} from its peers", text::logs(&self.fetching))
             }
             _ if self.draining && self.holds == 0 => format!("is drained. Run `wrenfield remove {id}`"),
             _ if self.draining => format!("is draining, with {} to go", text::count(self.holds, "replica")),
-            (Some(None), _) => return None,
+            (Some(_), _) => return None,
         };
         Some(format!("Server {id} ({}) {trouble}.", self.name))
     }
@@ -117,6 +117,7 @@ pub fn ailment(health: Health) -> Option<&'static str> {
         Health::NoNonces => "has yet to be granted nonces by any shard",
         Health::CutOff => "cannot reach most of the shards around it",
         Health::Stopping => "is stopping",
+        Health::Draining => "is draining",
         Health::Removed => "has been removed, and can be stopped",
     })
 }

@@ -73,7 +73,6 @@ impl Server {
         let state = match self.health {
             None if self.complaint.is_some() => "out".into(),
             None => "down".into(),
-            Some(Health::Healthy) if self.draining => "draining".into(),
             Some(health) => word(health),
         };
         let counters = self.counters.as_ref().map(|counters| &counters.server);

@@ -17,6 +17,7 @@ fn a_server_is_replaced_by_one_in_a_new_site_under_load() {
         assert_mentions(&group.run("add --site north --location 2,1"), &["server 7 (north.1)"]);
         group.run("drain 1");
         assert_eq!(group.of_each_server("/holds")[0], 0);
+        assert_eq!(group.api(1).health().unwrap(), Health::Draining);
         group.run("remove 1.1");
         wait_until("`up` to stop it", || !is_running(retiring));
         group.wait_until_healthy();
