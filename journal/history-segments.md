@@ -41,7 +41,7 @@ On 57,960 real GPS fixes as CSV lines (Eftelioglu et al., IWCTS 2022, CC BY 4.0)
 24 B for about 300 ns, which would double a cut's cost. So cuts stay plain, and a merge tries the first 4 kB of each row group's payloads.
 If that saves an eighth it compresses all four columns. A report of the traces then takes **27.8 B in all, against 85 B** in its cut.
 Random payloads stay plain and pay only for the sample, under 1% of their bytes. The choice depends on the bytes alone, so replicas
-still write identical files.
+still write identical files. DuckDB 2.0.1 read every report of such a file.
 
 ## Where a query starts
 

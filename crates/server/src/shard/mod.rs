@@ -31,7 +31,7 @@ use reads::{Query, Read, Wanted};
 use recent::Recent;
 use replication::Replica;
 use room::{MOST_CUTS_UNWRITTEN, Room};
-use state::State;
+pub(crate) use state::State;
 pub use state::positions_at;
 pub(crate) use verdict::{Forwarded, KeyName, Packet, Verdict};
 use wire::{SessionId, ShardId};
