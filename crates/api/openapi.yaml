@@ -232,7 +232,7 @@ paths:
   /v1/rekey/fresh:
     post:
       operationId: rekeyAfresh
-      summary: Replace every secret
+      summary: Replace every seed
       requestBody:
         description: The next series' handshake seed, signed by the root. Only `wrenfield rekey --fresh` can make one.
         required: true

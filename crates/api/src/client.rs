@@ -159,7 +159,7 @@ impl Client {
         self.call(self.request(Method::POST, "rekey").json(&Rekey { id }))
     }
 
-    /// Replaces every secret. `handshake` must be of the series after the directory's.
+    /// Replaces every seed. `handshake` must be of the series after the directory's.
     pub fn rekey_fresh(&self, handshake: &HandshakeSeed) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, "rekey/fresh").json(handshake))
     }

@@ -24,6 +24,7 @@ mod replica;
 mod sealed;
 mod shared;
 mod status;
+mod strain;
 mod throttle;
 mod upkeep;
 

@@ -12,10 +12,13 @@ use std::{
 use directory::{Directory, LogId, ServerId};
 use server::Done;
 
-use crate::{DataDir, Dial, Event, Failure, copy::Limits, lock, replica::Replica, throttle::Throttle};
+use crate::{
+    DataDir, Dial, Event, Failure, copy::Limits, lock, replica::Replica, strain::Strain, throttle::Throttle,
+};
 
 pub struct Shared {
     pub data_dir: DataDir,
+    pub strain: Strain,
     pub dial: Dial,
     pub copy_limits: Limits,
     /// Taken away by the first failure, so that nothing is reported as done after it.
@@ -34,6 +37,7 @@ impl Shared {
     pub fn new(data_dir: DataDir, copy_limits: Limits, dial: Dial, notify: Notify) -> Self {
         Self {
             data_dir,
+            strain: Strain::default(),
             dial,
             copy_limits,
             notify: Mutex::new(Some(notify)),

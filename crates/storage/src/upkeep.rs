@@ -1,6 +1,6 @@
 //! Work that nobody asks for: merging segments, looking for damage, and repairing it.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, thread, time::Duration};
 
 use history::{CutRange, History};
 
@@ -10,6 +10,10 @@ use crate::{Threads, copy, replica::Replica, shared::Shared, throttle::Throttle}
 /// while taking no more of the disk than that load needs.
 const MERGE_BYTES_PER_S: u64 = 16 << 20;
 const MOST_MERGE_BYTES_PER_S: u64 = 128 << 20;
+/// A round of merges gives way to the log for this long, and then goes on. Otherwise a disk that is always
+/// slow would never merge, and its queries would have ever more segments to look in.
+const GIVE_WAY_FOR: Duration = Duration::from_secs(300);
+const GIVE_WAY_STEP: Duration = Duration::from_millis(200);
 /// A merge that lacked room or could not read tries again after this, or after the next cut.
 const MERGE_RETRY: Duration = Duration::from_secs(600);
 
@@ -44,8 +48,16 @@ fn keep_merging(shared: &Shared) {
             })
             .collect();
         let throttle = Throttle::new(MOST_MERGE_BYTES_PER_S.min(MERGE_BYTES_PER_S * due.len() as u64));
+        let mut patience = GIVE_WAY_FOR;
         for (replica, history, block) in due {
-            merge(shared, replica, history, block, &throttle);
+            merge(shared, replica, history, block, &mut |bytes| {
+                while shared.strain.is_felt() && !patience.is_zero() {
+                    shared.pace(replica, &throttle, 0)?;
+                    thread::sleep(GIVE_WAY_STEP);
+                    patience = patience.saturating_sub(GIVE_WAY_STEP);
+                }
+                shared.pace(replica, &throttle, bytes)
+            });
         }
         drop(replicas);
         if !shared.rest(Some(&mut seen), MERGE_RETRY) {
@@ -54,12 +66,18 @@ fn keep_merging(shared: &Shared) {
     }
 }
 
-fn merge(shared: &Shared, replica: &Replica, history: &History, block: CutRange, throttle: &Throttle) {
+fn merge(
+    shared: &Shared,
+    replica: &Replica,
+    history: &History,
+    block: CutRange,
+    pace: &mut dyn FnMut(u64) -> Result<(), history::Error>,
+) {
     let Some(_held) = replica.hold().filter(|_| !shared.is_stopped()) else { return };
     let bytes = history.list().iter().filter(|(cuts, _)| block.contains(*cuts)).map(|(_, bytes)| bytes).sum();
     if !shared.data_dir.has_room_for(bytes) {
         tracing::warn!("the disk is nearly full, so cuts {block} of {} are left unmerged", replica.log);
-    } else if let Err(error) = history.merge(block, &mut |bytes| shared.pace(replica, throttle, bytes)) {
+    } else if let Err(error) = history.merge(block, pace) {
         shared.put_up_with(error);
     }
 }

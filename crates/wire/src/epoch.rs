@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Names one group key. Later keys compare greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch {
-    /// Counts fresh rekeys, each of which replaces every secret.
+    /// Counts fresh rekeys, each of which replaces every seed.
     pub series: u8,
     /// Counts scheduled rekeys since the group was founded. 24 bits.
     pub period: u32,

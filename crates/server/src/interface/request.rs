@@ -39,7 +39,7 @@ pub enum Request {
     Rekey {
         id: u64,
     },
-    /// Replaces every secret, and the handshake key with this one, whose series must be the next.
+    /// Replaces every seed, and the handshake key with this one, whose series must be the next.
     FreshRekey {
         handshake: context::HandshakeSeed,
     },

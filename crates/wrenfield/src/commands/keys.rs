@@ -11,7 +11,7 @@ use crate::group::Target;
 /// The old key is refused within 10 seconds of that.
 #[derive(clap::Args)]
 pub struct Rekey {
-    /// Replace every secret, after removing a stolen server. This needs the root key, and makes every
+    /// Replace every seed, after removing a stolen server. This needs the root key, and makes every
     /// vehicle handshake again
     #[arg(long)]
     fresh: bool,
@@ -36,7 +36,7 @@ impl Rekey {
         let handshake = authority.fresh_handshake_key(series);
         group.finish(|server| server.rekey_fresh(&handshake))?;
         authority.adopt_handshake_key(*handshake.handshake_key())?;
-        println!("rekeyed: every secret is new (series {series}), and vehicles are handshaking again");
+        println!("rekeyed: every seed is new (series {series}), and vehicles are handshaking again");
         Ok(())
     }
 }
