@@ -3,6 +3,7 @@
 #
 #   site lisbon 38.7 -9.1     a site and its location; the servers listed after it are in it
 #   server 192.0.2.11         IPv4; it listens on 7100 (vehicles), 7101 (peers) and 7102 (API)
+#   server 192.0.2.11 7110    another on the same machine, on three ports from this one
 #   router 192.0.2.1          a machine that runs `wrenfield load`, or a router; on real anycast list none
 set -eu
 awk '
@@ -11,9 +12,10 @@ $1 == "site" && NF == 4 {
     printf "[[site]]\nname = \"%s\"\nlocation = [%s, %s]\n\n", site, $3, $4
     next
 }
-$1 == "server" && NF == 2 && site != "" {
+$1 == "server" && (NF == 2 || NF == 3) && site != "" {
+    port = NF == 3 ? $3 : 7100
     printf "[[server]]\nsite = \"%s\"\n", site
-    printf "listen = { vehicles = \"%s:7100\", peers = \"%s:7101\", api = \"%s:7102\" }\n\n", $2, $2, $2
+    printf "listen = { vehicles = \"%s:%d\", peers = \"%s:%d\", api = \"%s:%d\" }\n\n", $2, port, $2, port + 1, $2, port + 2
     next
 }
 $1 == "router" && NF == 2 {
