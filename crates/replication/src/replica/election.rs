@@ -31,6 +31,9 @@ const MAX_PATIENCE: usize = 4;
 /// It outlasts a round trip, and leaves most of each timeout free in case that claim cannot win.
 const BACKING_TICKS: usize = 3;
 
+/// Longer than a round trip and a sync.
+const ASK_AGAIN_TICKS: usize = 2;
+
 /// A candidate's last entry's term and index, with its id to break ties. Greater is stronger.
 type Standing = (u64, u64, Reverse<ServerId>);
 
@@ -52,6 +55,8 @@ pub(super) struct Election {
     /// Whom we have heard from since we last asked for pre-votes, if no leader has come of that.
     heard: Option<BTreeSet<ServerId>>,
     is_long_shot: bool,
+    /// The request for real votes that we made in this term.
+    request: Option<Body>,
 }
 
 impl Election {
@@ -67,6 +72,7 @@ impl Election {
             backing: None,
             heard: None,
             is_long_shot: false,
+            request: None,
         }
     }
 
@@ -97,8 +103,16 @@ impl Election {
         body
     }
 
+    /// Keeps a request for real votes, so that it can be repeated.
+    pub fn note_sent(&mut self, body: Body) {
+        if matches!(body, Body::VoteRequest { ballot, .. } if ballot != Ballot::PreVote) {
+            self.request = Some(body);
+        }
+    }
+
     fn start_over(&mut self) {
         self.grants.clear();
+        self.request = None;
         self.timeout_ticks = self.rng.random_range(TIMEOUT_TICKS);
     }
 }
@@ -126,6 +140,23 @@ impl Replica {
             let hup = RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() };
             self.raft.step(hup).expect("raft refuses only proposals");
             self.collect();
+        } else if self.raft.election_elapsed.is_multiple_of(ASK_AGAIN_TICKS) {
+            self.ask_again();
+        }
+    }
+
+    /// When it takes all five, one lost request or grant would otherwise waste the whole term.
+    fn ask_again(&mut self) {
+        let is_standing = self.raft.state == StateRole::Candidate && self.term_is_synced();
+        let Some(request) = self.election.request.filter(|_| is_standing) else { return };
+        let membership = &self.applied.membership;
+        let is_awaited = |&voter: &ServerId| {
+            membership.has_voter(voter)
+                && voter != self.setup.me
+                && !self.election.grants.contains_key(&voter)
+        };
+        for voter in membership.members().filter(is_awaited).collect::<Vec<_>>() {
+            self.send(voter, self.raft.term, request, Vec::new());
         }
     }
 

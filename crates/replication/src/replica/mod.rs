@@ -188,6 +188,7 @@ impl Replica {
         let mut sent = mem::take(&mut self.raft.msgs);
         for mut message in sent.drain(..) {
             let body = self.election.mark_long_shot(Body::from_raft(&message, self.round));
+            self.election.note_sent(body);
             self.send(server_id(message.to), message.term, body, message.take_entries().into());
         }
         self.raft.msgs = sent;
