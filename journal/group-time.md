@@ -26,6 +26,12 @@ Three details each close a hole:
 - Stamps have nanoseconds, and are merged at the end of a turn. With milliseconds, rounding at each hop would ratchet the group forward.
 - A new era begins at the latest time that a *majority of all* timekeepers has reached, not the median of those that answered.
 
+## What failed
+
+The first of those details was not enough. The answer took its time from the frame's header, which is stamped at the end of the turn before.
+A server that woke from a pause answered promptly, with the time from before the pause. It took 4,707 seeds, and a check on retention rather than
+on keys, to show it: the stale time matters only if that server was the last to keep it and dies before its next frame. The answer now carries its own reading.
+
 ## What it costs
 
 After a blackout nobody knows how long it lasted, so every key is given up and every vehicle handshakes. Trusting wall clocks would avoid that

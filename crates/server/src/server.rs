@@ -16,7 +16,7 @@ use crate::{
     Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Request, RequestId,
     ReturnPath, Saved, SavedReplica, ServerStatus, WorkedHandshake,
     beat::Beat,
-    clock::{self, Clock, Stamp},
+    clock::{self, Clock},
     hosted::Hosted,
     local::Local,
     peers::{Ask, Asked, Asker, Frame, Gossip, Leaders, Message, Post, Reply, Tell, Told},
@@ -139,7 +139,7 @@ impl Server {
             }
         }
         for message in frame.messages {
-            self.on_message(from, frame.header.stamp, message, out);
+            self.on_message(from, message, out);
         }
     }
 
@@ -321,12 +321,11 @@ impl Server {
 
     fn read_own_post(&mut self, out: &mut Outbox) {
         while let Some(message) = self.local.post.to_self.pop_front() {
-            self.on_message(self.local.me, None, message, out);
+            self.on_message(self.local.me, message, out);
         }
     }
 
-    /// `stamp` is from the frame that the message came in.
-    fn on_message(&mut self, from: ServerId, stamp: Option<Stamp>, message: Message, out: &mut Outbox) {
+    fn on_message(&mut self, from: ServerId, message: Message, out: &mut Outbox) {
         let local = &mut self.local;
         match message {
             Message::Ask(ask) => self.on_ask(from, ask, out),
@@ -336,12 +335,18 @@ impl Server {
             }
             Message::WhatTime { run, asked_at } => {
                 if let Some((wall, read_at)) = self.wall {
-                    local
-                        .post
-                        .send(from, Message::Time { run, asked_at, wall: wall + (local.now - read_at) });
+                    local.post.send(
+                        from,
+                        Message::Time {
+                            run,
+                            asked_at,
+                            stamp: local.stamp(),
+                            wall: wall + (local.now - read_at),
+                        },
+                    );
                 }
             }
-            Message::Time { run, asked_at, wall } if run == local.run => {
+            Message::Time { run, asked_at, stamp, wall } if run == local.run => {
                 local.clock.answered(from, asked_at, stamp, wall, local.now);
             }
             Message::WantDirectory => {

@@ -213,3 +213,26 @@ fn a_drain_is_done_only_when_the_server_that_says_so_would_show_it() {
 
     assert_eq!(world.servers().len(), 10);
 }
+
+#[test]
+fn a_server_that_wakes_from_a_pause_does_not_hand_out_the_time_from_before_it() {
+    let mut world = running(Shape { rekey_period: seconds(30), ..Shape::calm(5, 1, 1) });
+    let (keeper, others) = (ServerId(1), [2, 3, 4, 5].map(ServerId));
+
+    world.inflict(Fault::Pause(keeper));
+    others.into_iter().for_each(|id| world.inflict(Fault::Kill(id)));
+    world.run_for(seconds(60));
+    others.into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_for(Duration::from_millis(50));
+    // It answers the questions that are waiting, and dies before it can correct itself.
+    world.inflict(Fault::Resume(keeper));
+    world.run_for(Duration::from_micros(1));
+    world.inflict(Fault::Restart(keeper, OnDisk::Kept));
+    world.run_until_whole(seconds(10));
+
+    // The world objects if the packet from before the pause is acknowledged, since its key is long dead.
+    world.inflict(Fault::Spray(0));
+    world.run_for(seconds(1));
+    world.push_reports(0, 1);
+    world.run_until_acked(seconds(10));
+}

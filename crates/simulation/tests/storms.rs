@@ -2,8 +2,9 @@
 
 use wrenfield_simulation::{Trace, storm, storms};
 
-/// Each of these once broke a promise, or stalled a shard: see `journal/bugs-found.md`.
-const REGRESSIONS: [u64; 3] = [40, 375, 472];
+/// Each of these once failed: see `journal/bugs-found.md`. Any change to the logic gives a seed a
+/// different run, so what keeps a bug from coming back is a story, not this list.
+const REGRESSIONS: [u64; 5] = [40, 375, 472, 4707, 9562];
 
 #[test]
 fn every_promise_holds_and_the_group_heals_whatever_the_faults() {

@@ -14,6 +14,7 @@ use wire::{SessionId, ShardId};
 
 use crate::{
     Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
+    clock::Stamp,
     shard::{Offer, Verdict},
 };
 
@@ -21,14 +22,16 @@ use crate::{
 pub(crate) enum Message {
     Ask(Ask),
     Tell(Tell),
-    /// The answer's frame carries the group time, if the peer has it.
+
     WhatTime {
         run: u64,
         asked_at: Duration,
     },
+    /// `stamp` is read after the question came. The frame's own may date from before a pause.
     Time {
         run: u64,
         asked_at: Duration,
+        stamp: Option<Stamp>,
         wall: Duration,
     },
     WantDirectory,
