@@ -371,6 +371,11 @@ impl World {
         self.directory().layout.placement(log).into_iter().flat_map(|it| it.holders.clone()).collect()
     }
 
+    /// Those of a vehicle's shard. The first leads until something happens to it.
+    pub fn founders_of(&self, vehicle: usize) -> [ServerId; 5] {
+        self.founding.layout.shards[usize::from(self.fleet[vehicle].vehicle.session().shard().0)].founders
+    }
+
     pub fn shard_servers(&self, vehicle: usize) -> Vec<ServerId> {
         self.holders(LogId::Shard(self.fleet[vehicle].vehicle.session().shard()))
     }

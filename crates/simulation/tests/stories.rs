@@ -236,3 +236,37 @@ fn a_server_that_wakes_from_a_pause_does_not_hand_out_the_time_from_before_it() 
     world.push_reports(0, 1);
     world.run_until_acked(seconds(10));
 }
+
+/// Random faults seldom line up like this, and it is what doubtful acks and heartbeats are distrusted for.
+#[test]
+fn a_deposed_leader_gets_no_quorum_from_a_replica_that_forgot_electing_its_successor() {
+    let mut world = running(Shape::calm(5, 1, 1));
+    let [leader, loyal, b, c, forgetful] = world.founders_of(0);
+    let cut = |from: &[ServerId], to: &[ServerId], lasts| Fault::Partition {
+        from: from.to_vec(),
+        to: to.to_vec(),
+        lasts,
+        one_way: false,
+        stalls: false,
+    };
+
+    // The leader gets a report onto one follower, and then sleeps through its own replacement.
+    world.inflict(cut(&[leader, loyal], &[b, c], seconds(20)));
+    world.inflict(cut(&[leader, loyal], &[forgetful], Duration::from_millis(8200)));
+    world.push_reports(0, 1);
+    world.inflict(Fault::Spray(0));
+    world.run_for(Duration::from_millis(200));
+    world.inflict(Fault::Pause(leader));
+    world.push_reports(0, 3);
+    world.run_for(seconds(8));
+    assert_eq!(world.acceptances(0), 5, "the other three should have carried on");
+
+    // With the forgetful one it has three of five again. Readers keep asking all the while.
+    world.inflict(cut(&[b, c], &[forgetful], seconds(10)));
+    world.inflict(Fault::Restart(forgetful, OnDisk::Empty));
+    world.inflict(Fault::Resume(leader));
+    world.run_for(seconds(12));
+
+    world.run_until_whole(seconds(20));
+    world.audit();
+}

@@ -54,7 +54,9 @@ fn vehicles_are_served_through_junk_and_hellos_from_forged_addresses() {
 #[test]
 fn vehicles_are_served_through_strangers_and_replayed_hellos_with_valid_cookies() {
     let group = Group::new();
-    let mut hellos = [strangers_hello(&group), hello_of(group.enroll("overheard"))];
+    // Many different ones, because a server drops a copy of a hello that it is working on for nothing.
+    let overheard = |nth| hello_of(group.enroll(&format!("overheard-{nth}")));
+    let mut hellos: Vec<_> = (0..32).flat_map(|nth| [strangers_hello(&group), overheard(nth)]).collect();
     let (mut gun, source) = (Gun::new(&group), ([127, 1, 0, 1], 9).into());
 
     survives(&group, DATAGRAMS, datagrams_taken, || {
