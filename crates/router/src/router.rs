@@ -45,7 +45,9 @@ pub enum StartError {
     Config(#[from] ConfigError),
     #[error("the router's list of servers is wrong: {0}")]
     Servers(String),
-    #[error("cannot listen on {address}: {cause}; stop whatever is using it, or change the router's `{key}`")]
+    #[error(
+        "cannot listen on {address}: {cause}; set the router's `{key}` to a free address of this machine"
+    )]
     Bind { key: &'static str, address: SocketAddr, cause: io::Error },
     #[error("the router failed: {0}")]
     System(#[from] io::Error),

@@ -4,6 +4,9 @@
 //! logic and touches no socket or clock, so that it also fits an async runtime or a simulation.
 //! Either keeps reports in an [`Outbox`] until an ack proves that the group has those very bytes.
 //!
+//! The credentials are the file that `wrenfield enroll van-17` writes. The address is the group's
+//! anycast one, or the router's that `wrenfield up` prints.
+//!
 //! ```no_run
 //! use std::{fs, time::Duration};
 //! use wrenfield_vehicle::{Client, DiskOutbox, PushError};
@@ -13,7 +16,7 @@
 //!     let credentials = serde_json::from_slice(&fs::read("/etc/wrenfield/van-17.json")?)?;
 //!     // Room for a day without coverage. It survives a power cut.
 //!     let outbox = DiskOutbox::open("/var/lib/wrenfield/outbox", 17_280)?;
-//!     let mut client = Client::new("192.0.2.1:7400".parse()?, credentials, outbox)?;
+//!     let mut client = Client::new("192.0.2.1:7100".parse()?, credentials, outbox)?;
 //!
 //!     loop {
 //!         match client.push(&read_position()) {

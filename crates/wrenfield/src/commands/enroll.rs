@@ -22,6 +22,7 @@ const VEHICLES_AT_A_TIME: usize = 8192;
 /// Enrol a vehicle, or a fleet from a CSV file. This needs the root key, but not a running group
 #[derive(clap::Args)]
 pub struct Enroll {
+    /// What to call the vehicle. A name has one session for life
     #[arg(required_unless_present = "csv")]
     name: Option<Name>,
     /// The site that it usually reaches; its reports are kept near there [default: the first]

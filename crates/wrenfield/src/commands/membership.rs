@@ -7,7 +7,7 @@ use api::Health;
 use api::credentials::REVOKED_FILE;
 use authority::{Authority, Paths, Plan, ServerPlan};
 use daemon::Listen;
-use directory::{Addresses, Member, ServerId, Site};
+use directory::{Addresses, LayoutError, Member, ServerId, Site};
 
 use crate::{
     group::{Group, PROBE_TIMEOUT, Target, find_server, router_control},
@@ -153,7 +153,11 @@ impl Remove {
             "if it was stolen, see that {} is in the {REVOKED_FILE} of every server and operator",
             api::Identity::Server(id)
         );
-        println!("waiting for repair, which needs 5 servers (at most 2 a site) and goes on if you Ctrl-C");
+        // Repair needs the room that a drain would, so try one on a copy of the layout.
+        if let Err(LayoutError::TooSmall { usable }) = group.ask(api::Client::directory)?.layout.drain(id) {
+            println!("only {usable} usable servers are left, too few for repair: run `wrenfield add`");
+        }
+        println!("waiting for repair, which goes on if you Ctrl-C");
         group.finish(|server| server.remove(id))?;
         println!("every replica that it held has been rebuilt elsewhere");
         Ok(())

@@ -4,9 +4,10 @@ use std::{num::NonZeroU64, time::Duration};
 
 use anyhow::{Context, bail};
 use authority::Paths;
-use humantime::format_duration;
 
-use crate::group::Target;
+use crate::{group::Target, text};
+
+const DAY_S: u64 = 24 * 60 * 60;
 
 /// Show or set how long reports are kept; by default it is for ever
 #[derive(clap::Args)]
@@ -33,16 +34,24 @@ fn age(text: &str) -> anyhow::Result<Age> {
     Ok(Age(Some(seconds.context("give a second or more, or `forever`")?)))
 }
 
+/// `humantime` alone would give 90 days back as "2months 29days 2h 52m 48s".
+fn span(age_s: u64) -> String {
+    if age_s.is_multiple_of(DAY_S) {
+        text::count(age_s / DAY_S, "day")
+    } else {
+        humantime::format_duration(Duration::from_secs(age_s)).to_string()
+    }
+}
+
 impl Retain {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
-        let span = |age_s| format_duration(Duration::from_secs(age_s));
         let age_s = match self.age {
             None => group.ask(api::Client::directory)?.retention.map(|retention| retention.age_s),
             // `3m` is three minutes, not three months, so it is spelt out before anything is lost.
             Some(Age(Some(age_s))) if !self.delete_older => bail!(
                 "this deletes every report older than {} seconds ({}), for good; add --delete-older if you mean that",
-                crate::text::number(age_s.get()),
+                text::number(age_s.get()),
                 span(age_s.get())
             ),
             Some(Age(age_s)) => group.finish(|server| server.retain(age_s)).map(|()| age_s.map(u64::from))?,

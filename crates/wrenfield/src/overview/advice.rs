@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use api::Health;
-use directory::{LogId, ServerId};
+use directory::{LogId, REPLICAS, ServerId};
 use storage::{CopyProgress, ReplicaStatus};
 
 use super::{Condition, Log, Overview, Server};
@@ -28,6 +28,9 @@ impl Overview {
         let thin = self.logs_where(|log| log.condition == Condition::Degraded);
         if !thin.is_empty() {
             advice.push(format!("Working with fewer than 5 current copies: {}.", text::logs(&thin)));
+        }
+        if self.servers.len() < REPLICAS {
+            advice.push(format!("Repair needs {REPLICAS} servers. Run `wrenfield add`."));
         }
         advice
     }
