@@ -7,7 +7,7 @@ the group does. All figures are single runs on a shared 32-core EPYC virtual mac
 
 - **Convoys.** Up to 16 threads each own their vehicles, sockets, alarms, attackers and stream of the record. A report takes no lock.
 - **A 1 ms tick.** A convoy sleeps through arrivals, which adds up to 1 ms when a report falls due and again when its ack arrives. Both
-  count as wait. `measurements.md` has a wake-up at 20 µs, which ruled out one for each datagram.
+  count as wait. A wake-up had been measured at 20 µs, which ruled out one for each datagram.
 - **Reports take no memory.** A payload is a function of its counter, so the outbox keeps two counters and makes the bytes again. The
   alternative was only reckoned: 40 GB for a minute at 15 times the load. Two million vehicles took 1.8 GB after their handshakes.
 - **Attackers run inside the convoys**, so a replayed copy leaves before its original does.

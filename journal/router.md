@@ -24,7 +24,7 @@ one probe interval (a tenth of it); shorter blips move nobody.
 
 ## What it costs
 
-`cargo bench -p wrenfield-router` echoes 400,000 datagrams a second, each from a real source address of its own. From `measurements.md` we
+`cargo bench -p wrenfield-router` echoes 400,000 datagrams a second, each from a real source address of its own. From earlier measurements of UDP we
 expected about 5 µs a round trip. On a shared 32-core EPYC virtual machine it was 15 to 17 µs, six cores, nearly all in the kernel and
 spread thinly; the route table was about 1% of the profile. The largest items were freeing and copying buffers that another core had
 written. Single runs, with 8 threads and other work on the machine:
