@@ -55,8 +55,9 @@ fn vehicles_are_served_through_junk_and_hellos_from_forged_addresses() {
 fn vehicles_are_served_through_strangers_and_replayed_hellos_with_valid_cookies() {
     let group = Group::new();
     // Many different ones, because a server drops a copy of a hello that it is working on for nothing.
-    let overheard = |nth| hello_of(group.enroll(&format!("overheard-{nth}")));
-    let mut hellos: Vec<_> = (0..32).flat_map(|nth| [strangers_hello(&group), overheard(nth)]).collect();
+    let enroller = Authority::open(group.paths.dir()).unwrap().enroller();
+    let overheard = |nth| hello_of(Van::new(enroller.derive(&format!("overheard-{nth}"), SiteId(1))));
+    let mut hellos: Vec<_> = (0..256).flat_map(|nth| [strangers_hello(&group), overheard(nth)]).collect();
     let (mut gun, source) = (Gun::new(&group), ([127, 1, 0, 1], 9).into());
 
     survives(&group, DATAGRAMS, datagrams_taken, || {
