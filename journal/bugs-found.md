@@ -24,3 +24,4 @@
 | Reading the handshake path after starved drills | Overload made more handshake work | Each retry of a queued hello was worked on again, and a leader with a full log refused hellos after their curve work | Copies of a hello in hand are dropped, and a hello needs no room in the log. The gain was not measured |
 | Reading `remove` | A retired server said only that it was cut off | Peers stop speaking to it the moment that they hear | `remove` tells it, if it was drained first |
 | `overload.toml` | The driver made 9,354 reports too many, and bunched the later ones | 200,000 changes of pace take several turns, and meanwhile schedules ran on at the old pace | No schedule passes a step that has yet to be taken |
+| `storm.toml` | Acks fell to a quarter at the rekey, and most vehicles then had to handshake | Very likely the drill's own router, which had one thread | A thread for every 25,000 vehicles. See [fault-runs](fault-runs.md) |
