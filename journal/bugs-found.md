@@ -6,6 +6,7 @@
 | Simulation, seed 472 | A key was accepted 11.5 s after its period's end | After a blackout with wall clocks stepped back, the next period's key, collected ahead, was still good | The step at which periods begin changes with each era ([who-decides-the-epoch](who-decides-the-epoch.md)) |
 | Simulation, seed 4707 of 10,000 | Reports expired early. Behind that, **a dead key was accepted**: group time had fallen behind by the length of a pause | A server answered "what time is it?" in a frame whose header was stamped before it was paused. If it then died, everyone kept the old time, in the old era | The answer carries its own reading. The story `a_server_that_wakes_from_a_pause_...` had a key accepted 32 s after its end |
 | Simulation, seed 9562 of 10,000 | A shard had no leader for 12 s after a blackout, with 2% of frames lost or late | When a quorum is all five, one lost frame in eight wasted a term, and each wasted term lengthened the next | A candidate repeats its request every 200 ms to voters that have not answered |
+| Simulation, 11 seeds of 10,000 | A new server never joined, and its drain never ended | A repeated `add` was refused for good because a drain had overtaken it. The control leader's draft that held both was then lost | A repeat is the same `add` whether or not the server is draining |
 | Storage's test that flips every byte of the log | The server would not start | A flipped compression flag | See [log-and-damage](log-and-damage.md) |
 | Storage's tests | One log's entries were handed to the reader of another | `raft-engine`'s cache is per thread, not per engine | See [log-and-damage](log-and-damage.md) |
 | Fuzzing the log's files | A server aborted at every start, out of memory | A flipped bit in a header field that no checksum covers, in a file that a crash had left open | See [fuzzing](fuzzing.md) |

@@ -131,6 +131,8 @@ impl Layout {
 
     /// Adds a server, and with `site` the site that it is the first in. Repeating it changes nothing.
     pub fn add(&mut self, id: ServerId, member: Member, site: Option<Site>) -> Result<(), LayoutError> {
+        // A drain may overtake a repeat, and must neither refuse it nor be undone by it.
+        let member = Member { draining: self.members.get(&id).is_some_and(|known| known.draining), ..member };
         if self.removed.contains(&id) || self.members.get(&id).is_some_and(|known| *known != member) {
             return Err(LayoutError::IdTaken(id));
         }

@@ -203,6 +203,7 @@ fn a_change_that_is_refused_or_repeated_changes_nothing() {
 
     assert_eq!(layout.drain(ServerId(1)), Ok(()));
     assert_eq!(layout.add(ServerId(2), member(1), None), Ok(()));
+    assert_eq!(layout.add(ServerId(1), member(1), None), Ok(()), "a drain overtook the repeat");
     assert_eq!(layout.drain(ServerId(3)), Err(LayoutError::TooSmall { usable: 4 }));
     assert_eq!(layout.drain(ServerId(9)), Err(LayoutError::UnknownServer(ServerId(9))));
     assert_eq!(layout.remove(ServerId(9)), Err(LayoutError::UnknownServer(ServerId(9))));

@@ -18,7 +18,8 @@ pub struct Config {
     /// Commands carry no credential, so `control` must be a loopback address unless this is set.
     #[serde(default)]
     pub allow_remote_control: bool,
-    /// Forwarding threads. Allow one for every 80,000 reports a second.
+    /// Forwarding threads. Allow one for every 25,000 reports a second: one can carry 80,000, but
+    /// retries and rekeys multiply the datagrams.
     #[serde(default = "default_threads")]
     pub threads: usize,
     /// How late the routes follow a server's coming or going.

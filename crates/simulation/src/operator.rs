@@ -47,12 +47,6 @@ pub(crate) enum Purpose {
     Status,
 }
 
-impl Operator {
-    fn is_draining(&self, server: ServerId) -> bool {
-        self.commands.values().any(|command| matches!(command.request, Request::Drain { id } if id == server))
-    }
-}
-
 impl World {
     pub fn command(&mut self, request: Request) {
         let now = self.agenda.now;
@@ -129,9 +123,9 @@ impl World {
                 assert!(issued > REKEYS_NEVER_REFUSED, "{issued} rekeys were said to be too many");
                 self.operator.commands.remove(&number);
             }
-            // An add that is repeated after its server has begun to leave.
+            // An add that is repeated after its server has been removed.
             (Purpose::Command(number), Err(Refusal::Layout(LayoutError::IdTaken(id))))
-                if self.gone.contains(&id) || self.operator.is_draining(id) =>
+                if self.gone.contains(&id) =>
             {
                 self.operator.commands.remove(&number);
             }

@@ -99,8 +99,11 @@ impl Bench {
 
     /// Loses all mail, and ticks `id` until it asks for pre-votes.
     pub fn campaign(&mut self, id: u16) {
+        // A candidate first repeats its request for real votes. What a message is shows only in `Debug`.
+        let is_pre_vote = |message: &Message| format!("{message:?}").contains("PreVote");
         self.lose_mail();
-        while self.mail.is_empty() {
+        while !self.mail.values().flatten().any(is_pre_vote) {
+            self.lose_mail();
             self.tick(id, 1);
         }
     }
