@@ -105,7 +105,7 @@ impl Election {
 
     /// Keeps a request for real votes, so that it can be repeated.
     pub fn note_sent(&mut self, body: Body) {
-        if matches!(body, Body::VoteRequest { ballot, .. } if ballot != Ballot::PreVote) {
+        if matches!(body, Body::VoteRequest { ballot: Ballot::Vote | Ballot::HandOver, .. }) {
             self.request = Some(body);
         }
     }

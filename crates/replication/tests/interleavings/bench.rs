@@ -100,12 +100,17 @@ impl Bench {
     /// Loses all mail, and ticks `id` until it asks for pre-votes.
     pub fn campaign(&mut self, id: u16) {
         // A candidate first repeats its request for real votes. What a message is shows only in `Debug`.
-        let is_pre_vote = |message: &Message| format!("{message:?}").contains("PreVote");
-        self.lose_mail();
-        while !self.mail.values().flatten().any(is_pre_vote) {
+        let is_pre_vote = |message: &Message| {
+            ["PreVote", "LongShot"].iter().any(|ballot| format!("{message:?}").contains(ballot))
+        };
+        for _ in 0..1000 {
             self.lose_mail();
             self.tick(id, 1);
+            if self.mail.values().flatten().any(is_pre_vote) {
+                return;
+            }
         }
+        panic!("server {id} never campaigns");
     }
 
     /// Pre-votes and votes, but not the new leader's first appends.
