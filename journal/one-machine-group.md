@@ -9,7 +9,8 @@ resumed, and when a test restarts it while thirty others are starting theirs.
 - Ports from the kernel (bind to 0) come from the range that it also gives to outgoing connections, so one can be
   taken while the group is down.
 - A random block of low ports on 127.0.0.1 narrows that race, but another group can still pick a stopped one's block.
-- Chosen: each group draws a loopback address of its own from about 16,000, and counts ports up from 17000. It works
+- Chosen: each group draws a loopback address of its own from about 4 million, and counts ports up from 17000. (From 16,000, two
+  of the tests' groups once drew the same.) It works
   only on Linux, as the batched UDP calls already do.
 
 One wrong guess: that a router's datagrams reach servers from the address that it listens on. The kernel picks their

@@ -17,7 +17,7 @@ const FIRST_PORT: u16 = 17_000;
 /// Sites named 1, 2, ... in a row, and a router in front.
 pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: f64) -> anyhow::Result<Plan> {
     // The upper half of 127.0.0.0/8 is left for simulated vehicles.
-    let own = Ipv4Addr::from_bits(rand::rng().random_range(0x7f02_0000..0x7f40_0000) & !0xff | 1);
+    let own = Ipv4Addr::from_bits(rand::rng().random_range(0x7f02_0000..0x7f40_0000));
     let mut ports = Ports { ip: own.into(), next: FIRST_PORT };
     let router = RouterPlan { listen: ports.take()?, control: ports.take()?, also_from: vec![] };
     let sites: Vec<_> =
