@@ -1,4 +1,4 @@
-# The allocator: mimalloc, without huge pages
+# The allocator: mimalloc
 
 A server allocates frames and log entries on one thread and frees them on another, so the allocator could matter to
 CPU per report. But 480 servers must also fit on one machine, at 64 MiB each when idle.
@@ -14,5 +14,8 @@ Idle is one reading of one server of `up --vehicles 0`, 11 s after it started, w
 The machine was busy with other work (load average 30 or more on 32 cores, and p99 waits of 0.7 to 3.8 s with either
 allocator), and the ranges overlap: the medians favour mimalloc by 14%, which is a hint and not a result.
 
-We took mimalloc with `no_thp`, since it costs an idle server 2 MiB. With huge pages it costs 12, or 5 GiB over 480
-servers. Whether they would repay that on a busy server is untested; measure both again on a quiet machine.
+At first we took mimalloc with `no_thp`, since it costs an idle server 2 MiB. With huge pages it costs 12, or 5 GiB over 480
+servers.
+
+**Huge pages are now on** (`aaa0b18`), since a busy server's profile was led by cache and TLB misses in the session table: see
+[the beat](the-beat.md#what-came-next). With them, no server of `wide.toml`'s 480 passed 41 MiB.

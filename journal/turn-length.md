@@ -33,3 +33,5 @@ server's ten ticks a second; we take the other wake-ups to be peers' heartbeats 
 
 **Floods.** A turn takes at most 1,024 datagrams, 256 KiB from each peer and four new connections. With 200,000 junk datagrams a
 second at one of six servers, the worst second's p99 wait was 67 ms, against 30-65 ms in the seven calm seconds before it.
+
+**Since then** the group keeps [a shared beat](the-beat.md), which decides when reports move. The figures above are from before it.
