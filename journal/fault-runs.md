@@ -7,6 +7,20 @@ All ran on one machine of 32 cores and one disk, beside builds and other runs. *
 the p99 of how late the driver made a report, and is the better sign of a starved run. Times that miss an aim are bold.
 A commit marked * is that commit's change, built just before it was rebased.
 
+## The latest series
+
+At `c026e83`, two drills side by side and no builds (load 18 to 35). All seven passed, and they are all the runs of that commit.
+
+| Workload | Lag, ms | Calm p99, ms | Queue normal after a heal, s | Also |
+|---|---|---|---|---|
+| storm, three running | 1.2, 1.3, 1.5 | 227, 228, 227 | Each time: partition 2, power loss 10, kills **16** | 3,442, 2,876 and 4,642 handshakes |
+| disks | 9 | 370 | 5 and 5 after the blackouts; 6 at most | First acks within 2 s of each blackout |
+| keys | 3 | 477 | 8 after the blackout, the slowest | First acks within 5 s |
+| churn | 6 | | 11 at most | |
+| slow-disk | 1.2 | 130 | 1 | The worst second's p99 was 143 ms |
+
+The 16 s is explained below: the partition, still in force, keeps some shards waiting for 14 of them. The rest of this file is the earlier runs.
+
 ## storm.toml
 
 | Commit | Load | Lag, ms | Verdict | Normal after the partition, s | After the flap, s | After the kills, s | Handshakes |
