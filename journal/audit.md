@@ -27,6 +27,8 @@ The one setting changed is `cut_bytes` in the founding file, to 128 KiB, so that
 
 ## Promises and evidence
 
+It was last run at 47fe9a8, after the latest change to the servers, and every promise was kept.
+
 Counts are from one run at d331427. Eight whole runs, on five builds up to ae6c807 with five seeds, kept every promise. Another
 stalled because a race in the audit's own client killed its thread; that was mended, and such a run is now inconclusive.
 

@@ -180,7 +180,7 @@ fn a_taken_port_or_an_open_control_port_is_explained() {
     let first = Router::start(Config::new(any_port(), any_port(), Vec::new())).unwrap();
     assert!(
         complaint(Config::new(first.address(), any_port(), Vec::new()))
-            .contains("change the router's `listen`")
+            .contains("set the router's `listen` to a free address")
     );
     assert!(
         complaint(Config::new(any_port(), "0.0.0.0:0".parse().unwrap(), Vec::new()))
