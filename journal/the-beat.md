@@ -15,8 +15,8 @@ At 27,000 reports/s a server: `fleet.toml` cut to 25 s with a smaller audit, alt
 | The first beat, 25 ms, `2eaf676` | 17.1, 17.2, 17.0 | 37, 38, 39 | 119, 110, 125 | 0.022 |
 
 At 833 reports/s a server we have no alternating runs. On [30 separate machines](../docs/performance.md#on-separate-machines), the fixed turn took 112 µs and
-2.65 messages a report, with a calm p99 of 84 ms. With the beat, 120 machines took 41 µs and 0.54, with 122 ms. So the beat saves a quarter of the CPU on a
-busy server and nearly two thirds at the real load, for 20 to 30 ms on the median wait. We kept it.
+2.65 messages a report, with a calm p99 of 84 ms. With the beat, 120 machines took 41 µs and 0.54, with 122 ms. Those two differ in size and in other commits too.
+On a busy server the beat saves a quarter of the CPU, and it seems to save more at the real load, for 20 to 30 ms on the median wait. We kept it.
 
 ## What came next
 
@@ -41,4 +41,4 @@ took 53 s to clear its backlog, and syncs still took up to 4.9 s. With a steady 
 **Merges give way.** Runs of 25 s hid the next problem. At full length the p99 held at 33 ms until merges began, at 39 s, and then syncs stalled for up to
 410 ms: the p99 was 237 ms and the worst second 522. So merges now rest for 5 s after any sync of 25 ms ([`strain.rs`](../crates/storage/src/strain.rs), `b618698`).
 **That did not cure it.** Three runs gave 88, 248 and 432 ms, with worst seconds of 237, 586 and 680. Our guess is that a slow sync comes too late as a
-warning, when 15 servers begin merging on one disk together.
+warning, when 15 servers begin merging on one disk together. It may have helped the surge, whose one run since cleared its backlog in 20.7 s.
