@@ -22,9 +22,9 @@ fn names(servers: &[ServerName]) -> String {
 
 #[test]
 fn every_workload_in_the_repository_is_valid() {
-    let folder = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads")).unwrap();
-    let files: Vec<_> =
-        folder.map(|it| it.unwrap().path()).filter(|it| it.extension().unwrap() == "toml").collect();
+    let list = |folder| fs::read_dir(format!("{}/../../{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let paths = ["workloads", "workloads/regions"].into_iter().flat_map(list).map(|it| it.unwrap().path());
+    let files: Vec<_> = paths.filter(|it| it.extension().is_some_and(|ending| ending == "toml")).collect();
     assert!(files.len() >= 6);
     for file in files {
         Workload::read(&file).unwrap_or_else(|error| panic!("{}: {error}", file.display()));
