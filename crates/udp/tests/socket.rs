@@ -1,12 +1,12 @@
 use std::{
-    io::ErrorKind,
+    io::{self, ErrorKind, Write},
     net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
 use wrenfield_udp::{BATCH, Incoming, Options, Outgoing, Sent, Socket};
 
-fn bind(address: &str) -> std::io::Result<Socket> {
+fn bind(address: &str) -> io::Result<Socket> {
     Socket::bind(address.parse().unwrap(), Options { packet_info: true, ..Options::default() })
 }
 
@@ -19,7 +19,8 @@ fn receive(socket: &Socket, incoming: &mut Incoming) -> usize {
 fn many_batches_arrive_in_order_over_ipv4_and_ipv6() {
     for address in ["127.0.0.1:0", "[::1]:0"] {
         let Ok(socket) = bind(address) else {
-            println!("skipped: this machine cannot bind {address}");
+            // The harness would hide an `eprintln!`.
+            writeln!(io::stderr(), "skipped the test of {address}: this machine cannot bind it").ok();
             continue;
         };
         let (mut incoming, mut outgoing) = (Incoming::new(8), Outgoing::default());

@@ -95,14 +95,16 @@ pub fn run(command: &mut Command) -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{self, Write};
 
     use super::*;
 
     #[test]
     fn a_power_loss_undoes_exactly_what_was_not_synced() {
         let Ok(mounts) = PrivateMounts::enter() else {
-            return println!("skipped, as it needs root: a_power_loss_undoes_exactly_what_was_not_synced");
+            // The harness would hide an `eprintln!`.
+            writeln!(io::stderr(), "skipped the test of a power loss: it needs root").ok();
+            return;
         };
         let dir = tempfile::tempdir().unwrap();
         let root = dir.path().join("disk");

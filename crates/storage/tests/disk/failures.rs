@@ -1,4 +1,8 @@
-use std::{fs, os::unix::fs::symlink};
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::symlink,
+};
 
 use server::{Done, LogChange};
 use wrenfield_storage::{Event, Failure};
@@ -59,7 +63,8 @@ fn a_full_disk_takes_the_server_out_until_there_is_room() {
 
     let small = Mounted(TempDir::new().unwrap());
     if mount("tmpfs", small.0.path(), "tmpfs", MountFlags::empty(), c"size=40m").is_err() {
-        eprintln!("skipped: mounting a small disk needs root");
+        // The harness would hide an `eprintln!`.
+        writeln!(io::stderr(), "skipped the test of a full disk: it needs root").ok();
         return;
     }
     let mut disk = Disk::within(TempDir::new_in(&small.0).unwrap(), 1, &Default::default());

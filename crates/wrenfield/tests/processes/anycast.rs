@@ -13,17 +13,14 @@ use std::{
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use crate::{
-    drill::running::is_root,
-    rig::{Route, Shell, Van, assert_mentions, wait_until},
-};
+use crate::rig::{Route, Shell, Van, assert_mentions, is_root_or_skip, wait_until};
 
 const ANYCAST: &str = "192.0.2.1";
 const SITES: [&str; 5] = ["a", "a", "b", "b", "c"];
 
 #[test]
 fn acks_keep_coming_from_the_anycast_address_as_a_kernel_route_moves_from_server_to_server() {
-    if !is_root() {
+    if !is_root_or_skip() {
         return;
     }
     let (network, shell) = (Network::new(), Shell::new());

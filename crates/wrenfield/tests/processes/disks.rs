@@ -14,7 +14,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use rustix::process::Signal;
 use wire::ShardId;
 
-use crate::rig::{BINARY, Group, assert_mentions, signal, wait_for, wait_until};
+use crate::rig::{BINARY, Group, assert_mentions, signal, skip, wait_for, wait_until};
 
 const MIB: u64 = 1 << 20;
 
@@ -118,7 +118,7 @@ fn on_a_small_disk(folder: &Path) -> Command {
 fn a_full_disk_takes_its_server_out_until_there_is_room() {
     let group = Group::with("--vehicles 20");
     if !on_a_small_disk(&group.path("")).arg("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: a small disk needs `unshare` and user namespaces");
+        return skip("a small disk needs `unshare` and user namespaces");
     }
 
     group.under_load(|shard| {
@@ -153,14 +153,14 @@ fn a_failed_sync_takes_its_server_out_until_syncs_work() {
         let (api, pid) = (group.api(server), &group.pids()["servers"][server.to_string()]);
         let line = format!("-f -e trace=fsync,fdatasync -e inject=fsync,fdatasync:error=EIO -p {pid}");
         if Command::new("strace").arg("--version").output().is_err() {
-            return eprintln!("skipped: failing a sync needs `strace`");
+            return skip("failing a sync needs `strace`");
         }
         let mut strace = group.start_with(Command::new("strace"), &line, "");
         let complaint =
             || api.health().err().map(|why| why.to_string()).filter(|why| why.contains("out of service"));
         wait_until("it to step out", || strace.has_ended() || complaint().is_some());
         if strace.has_ended() {
-            return eprintln!("skipped: {}", strace.stderr());
+            return skip(strace.stderr().trim());
         }
         assert_mentions(&wait_for("its reason", complaint), &["Input/output error"]);
 

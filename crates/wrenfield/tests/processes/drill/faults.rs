@@ -2,8 +2,8 @@
 
 use std::{fs, thread, time::Duration};
 
-use super::running::{Running, event, is_root};
-use crate::rig::wait_until;
+use super::running::{Running, event};
+use crate::rig::{is_root_or_skip, wait_until};
 
 #[test]
 fn a_stopped_server_is_gone_until_its_restart() {
@@ -49,7 +49,7 @@ fn a_server_comes_back_with_the_disk_that_the_file_names() {
 
 #[test]
 fn a_power_loss_undoes_an_unsynced_write_that_a_kill_keeps() {
-    if !is_root() {
+    if !is_root_or_skip() {
         return;
     }
     let events = event("at_s = 1, do = 'stop', servers = 'server:1.1', how = 'kill', for_s = 1")

@@ -6,7 +6,6 @@ use std::{
     iter,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
-    thread,
 };
 
 use authority::Paths;
@@ -149,13 +148,4 @@ impl Drop for Running {
     fn drop(&mut self) {
         let _ = self.drill.kill().and_then(|()| self.drill.wait());
     }
-}
-
-/// Says which test is skipped, if this process is not root.
-pub fn is_root() -> bool {
-    let is_root = rustix::process::geteuid().is_root();
-    if !is_root {
-        println!("skipped, as it needs root: {}", thread::current().name().unwrap_or_default());
-    }
-    is_root
 }

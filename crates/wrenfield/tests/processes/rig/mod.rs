@@ -5,6 +5,7 @@ mod process;
 mod van;
 
 use std::{
+    io::{self, Write},
     thread,
     time::{Duration, Instant},
 };
@@ -32,6 +33,19 @@ pub fn wait_for<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
 #[track_caller]
 pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     wait_for(what, || holds().then_some(()));
+}
+
+/// Names this test as skipped. Not by `eprintln!`, which the harness hides unless a test fails.
+pub fn skip(why: &str) {
+    writeln!(io::stderr(), "skipped {}: {why}", thread::current().name().unwrap_or_default()).ok();
+}
+
+pub fn is_root_or_skip() -> bool {
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root {
+        skip("it needs root");
+    }
+    is_root
 }
 
 #[track_caller]
