@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::{Check, Findings};
 use crate::{
-    record::{Key, Outcome, Packet, Seen, Time},
+    record::{Key, Packet, Seen, Time},
     scene::Scene,
     story::Story,
 };
@@ -78,7 +78,7 @@ fn lives(scene: &Scene, story: &Story) -> Vec<Life> {
             lives.push(life);
         }
     }
-    for answer in story.answers.iter().filter(|answer| matches!(answer.ack.outcome, Outcome::Saved { .. })) {
+    for answer in story.answers.iter().filter(|answer| answer.position().is_some()) {
         let older = lives.iter().rposition(|life| life.key == answer.ack.key).unwrap_or(0);
         lives[..older].iter_mut().for_each(|life| life.replace(answer.at, "an ack under a newer key"));
     }

@@ -127,6 +127,15 @@ fn a_key_that_outlives_an_ack_under_a_newer_one_is_caught() {
 }
 
 #[test]
+fn a_gap_under_a_newer_key_replaces_the_old_one_too() {
+    let mut history = History::good();
+    let packet = history.send(31_000, VAN, key(1, 0), 31);
+    history.answer(31_020, VAN, packet, Outcome::Gap { position: history.position(VAN, 30) });
+    history.retry(41_021, key(0, 1), 29, 30);
+    history.fails(&[Check::OldKeys], "replaced at 31.020 s by an ack under a newer key");
+}
+
+#[test]
 fn a_key_that_outlives_the_rekey_period_is_caught() {
     let retried_at = |at| {
         let mut history = History::good();
