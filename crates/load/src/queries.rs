@@ -23,7 +23,6 @@ use crate::{
     remote::lock,
 };
 
-const TIMEOUT: Duration = Duration::from_secs(5);
 /// The audit is untimed. This only keeps a hung server from hanging the driver.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Each query under way has a thread. One that finds this many waits, and its time shows that.
@@ -110,7 +109,7 @@ impl Readers<'_> {
 
     fn run(&self, errand: Errand) {
         let Errand { due, vehicle, asked, audit, .. } = errand;
-        let answer = self.ask(&errand, due + if audit { AUDIT_TIMEOUT } else { TIMEOUT });
+        let answer = self.ask(&errand, due + if audit { AUDIT_TIMEOUT } else { Query::TIMEOUT });
         let took_us = Time::now().since(due).as_micros() as u64;
         self.world.remote.count(Progress {
             queries: (!audit).into(),

@@ -1,7 +1,5 @@
 //! A query returns a session's reports in sequence order, with no gaps, and as the vehicle sent them.
 
-use std::time::Duration;
-
 use super::{Check, Findings};
 use crate::{
     record::{self, Asked, Returned, Time},
@@ -13,7 +11,7 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
     for (began, query) in story.queries() {
         let Ok(reports) = &query.answer else { continue };
         findings.examined(Check::InOrder, reports.len());
-        let ended = began + Duration::from_micros(query.took_us);
+        let ended = began + query.took();
         let problem = out_of_sequence(query.asked, reports)
             .or_else(|| reports.iter().find_map(|report| not_as_sent(scene, story, report, ended)));
         if let Some(problem) = problem {

@@ -57,7 +57,7 @@ pub struct Figures {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Queries {
-    /// The errors included. The percentiles are of the rest.
+    /// The errors included. The percentiles are of those that were answered or timed out.
     pub count: u64,
     pub errors: u64,
     pub p50: Option<f64>,
@@ -106,7 +106,7 @@ impl Tally {
         let total = |field: fn(&Usage) -> u64| usages().map(field).reduce(u64::saturating_add);
         let per_report = |total: Option<u64>| ratio(total?, acked);
         let cpu_us = total(|usage| usage.cpu_us);
-        let queries = traffic.queries.summary();
+        let queries = traffic.query_times.summary();
 
         Figures {
             vehicles: traffic.vehicles,
@@ -125,7 +125,7 @@ impl Tally {
             wait_ms: waits.all.summaries(),
             wait_ms_without_loss: waits.without_loss.summaries(),
             query_ms: Queries {
-                count: queries.count + traffic.query_errors,
+                count: traffic.queries,
                 errors: traffic.query_errors,
                 p50: queries.p50,
                 p99: queries.p99,

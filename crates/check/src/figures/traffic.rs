@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::distribution::Distribution;
 use crate::{
-    record::{Attack, AttackKind, Item, Outcome, Packet, Reply, Seen},
+    record::{Attack, AttackKind, Item, Outcome, Packet, Query, Reply, Seen},
     scene::Scene,
     story::Story,
 };
@@ -19,7 +19,8 @@ pub(super) struct Traffic {
     pub(super) overheads: Distribution,
     pub(super) ack_sizes: Distribution,
     pub(super) lag: Distribution,
-    pub(super) queries: Distribution,
+    pub(super) queries: u64,
+    pub(super) query_times: Distribution,
     pub(super) query_errors: u64,
     pub(super) attacks: BTreeMap<AttackKind, u64>,
     pub(super) bytes_from_attackers: u64,
@@ -49,12 +50,18 @@ impl Traffic {
                         self.ack_sizes.add(datagram.bytes.into());
                     }
                 }
-                Seen::Query(query) if !query.audit => match query.answer {
-                    Ok(_) => self.queries.add_time(Duration::from_micros(query.took_us)),
-                    Err(_) => self.query_errors += 1,
-                },
+                Seen::Query(query) if !query.audit => self.add_query(query),
                 _ => {}
             }
+        }
+    }
+
+    /// Leaving out those that timed out would flatter the percentiles, and so would counting quick refusals.
+    fn add_query(&mut self, query: &Query) {
+        self.queries += 1;
+        self.query_errors += u64::from(query.answer.is_err());
+        if query.answer.is_ok() || query.took() >= Query::TIMEOUT {
+            self.query_times.add_time(query.took());
         }
     }
 
@@ -84,7 +91,8 @@ impl Traffic {
         self.overheads.merge(&other.overheads);
         self.ack_sizes.merge(&other.ack_sizes);
         self.lag.merge(&other.lag);
-        self.queries.merge(&other.queries);
+        self.queries += other.queries;
+        self.query_times.merge(&other.query_times);
         self.query_errors += other.query_errors;
         other.attacks.into_iter().for_each(|(kind, count)| *self.attacks.entry(kind).or_default() += count);
         self.bytes_from_attackers += other.bytes_from_attackers;

@@ -3,6 +3,8 @@
 //! What is sent is dated before it is sent, and what is received after it is received. A driver that lags
 //! can then hide a late answer, but never make a right one look wrong.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Position, SessionId, Ticket};
 use xxhash_rust::xxh3::xxh3_64;
@@ -158,6 +160,15 @@ pub struct Query {
     pub took_us: u64,
     /// The reports in the order in which they came, or the error.
     pub answer: Result<Vec<Returned>, String>,
+}
+
+impl Query {
+    /// When a driver gives up on any but the audit's.
+    pub const TIMEOUT: Duration = Duration::from_secs(5);
+
+    pub(crate) fn took(&self) -> Duration {
+        Duration::from_micros(self.took_us)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use wrenfield_check::record::{Note, Seen};
+use wrenfield_check::record::{Asked, Note, Query, Seen};
 
 use crate::history::{History, VAN, key, time};
 
@@ -88,6 +88,17 @@ fn a_report_that_was_never_acknowledged_waits_until_the_end() {
     let mut history = History::empty();
     history.seen.push((1_000, VAN, Seen::Due { lag_us: 0 }));
     assert_has(&result(&history), json!({ "due": 1, "acked": 0, "wait_ms.calm.max": 69_000.0 }));
+}
+
+#[test]
+fn a_query_that_timed_out_counts_in_the_percentiles_and_a_quick_refusal_does_not() {
+    let mut history = History::empty();
+    for took_us in [10, 10, 5_000_000] {
+        let query = Query { audit: false, asked: Asked::From(0), took_us, answer: Err("no".to_owned()) };
+        history.seen.push((1_000, VAN, Seen::Query(Box::new(query))));
+    }
+    let expected = json!({ "query_ms": { "count": 3, "errors": 3, "p50": 5000.0, "p99": 5000.0 } });
+    assert_has(&result(&history), expected);
 }
 
 #[test]
