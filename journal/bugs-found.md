@@ -26,3 +26,4 @@
 | Reading `remove` | A retired server said only that it was cut off | Peers stop speaking to it the moment that they hear | `remove` tells it, if it was drained first |
 | `overload.toml` | The driver made 9,354 reports too many, and bunched the later ones | 200,000 changes of pace take several turns, and meanwhile schedules ran on at the old pace | No schedule passes a step that has yet to be taken |
 | `storm.toml` | Acks fell to a quarter at the rekey, and most vehicles then had to handshake | Very likely the drill's own router, which had one thread | A thread for every 25,000 vehicles. See [fault-runs](fault-runs.md) |
+| Reading the drill for ways to pass unfairly, then a test | A drill that was suspended until its drain had ended **passed**, with no report due | The judge knew only of the reports that the driver had made | At the end the driver records all that should have fallen due |

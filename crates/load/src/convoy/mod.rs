@@ -160,6 +160,8 @@ impl<'a> Convoy<'a> {
             }
             self.rest();
         }
+        // Reports that the driver was too late to make are due all the same, or a stalled run would pass.
+        (0..self.members.len() as Seat).for_each(|seat| self.catch_up(seat, zero + workload.duration));
         Ok(())
     }
 

@@ -4,11 +4,13 @@ use std::{
     fs,
     os::unix::process::CommandExt,
     process::{Command, Output},
+    thread,
+    time::Duration,
 };
 
 use rustix::process::{Signal, geteuid, kill_process};
 
-use super::running::{Running, command, event, program};
+use super::running::{Running, command, event, program, workload};
 use crate::rig::wait_until;
 
 #[test]
@@ -35,6 +37,17 @@ fn a_server_that_exits_unasked_fails_the_run() {
     assert_eq!(drill.wait().code(), Some(1));
     assert!(drill.result()["failures"].to_string().contains("server 2.1"), "{}", drill.result()["failures"]);
     drill.assert_nothing_is_left();
+}
+
+#[test]
+fn a_driver_that_sleeps_through_the_run_still_owes_every_report() {
+    let lorries = "[[group]]\nname = 'lorries'\ncount = 1000\nperiod_s = 0.5";
+    let mut drill = Running::play(&format!("drain_s = 0\n{}", workload(2, lorries)));
+    drill.signal(Signal::STOP);
+    thread::sleep(Duration::from_secs(3));
+    drill.signal(Signal::CONT);
+    assert_eq!(drill.wait().code(), Some(1));
+    assert_eq!(drill.result()["due"], 1030 * 4);
 }
 
 #[test]
@@ -69,7 +82,7 @@ fn a_killed_drill_takes_even_its_paused_servers_with_it() {
 #[test]
 fn a_file_with_an_unknown_key_is_not_run() {
     let dir = tempfile::tempdir().unwrap();
-    assert_cannot_run(command(program(), dir.path(), 1, "sights = 3").output().unwrap(), "sights");
+    assert_cannot_run(command(program(), dir.path(), &workload(1, "sights = 3")).output().unwrap(), "sights");
 }
 
 #[test]
@@ -81,7 +94,7 @@ fn without_root_a_power_loss_is_refused_rather_than_softened() {
     let copy = dir.path().join("wrenfield");
     assert!(Command::new("cp").arg(program()).arg(&copy).status().unwrap().success());
     let power = event("at_s = 1, do = 'stop', servers = 'site:2', how = 'power', for_s = 1");
-    let mut drill = command(&copy, dir.path(), 3, &power);
+    let mut drill = command(&copy, dir.path(), &workload(3, &power));
     if geteuid().is_root() {
         drill.uid(NOBODY);
     }

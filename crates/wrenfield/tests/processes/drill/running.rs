@@ -29,9 +29,9 @@ pub fn workload(duration_s: u32, rest: &str) -> String {
 }
 
 /// Writes `workload.toml` in `dir`, and returns the command that runs it with `program`.
-pub fn command(program: &Path, dir: &Path, duration_s: u32, rest: &str) -> Command {
+pub fn command(program: &Path, dir: &Path, workload: &str) -> Command {
     let file = dir.join("workload.toml");
-    fs::write(&file, workload(duration_s, rest)).unwrap();
+    fs::write(&file, workload).unwrap();
     let mut command = Command::new(program);
     command.arg("drill").arg(file).arg("--out").arg(dir.join("out"));
     command
@@ -47,10 +47,14 @@ pub fn event(keys: &str) -> String {
 }
 
 impl Running {
-    /// Returns just before time 0.
     pub fn start(duration_s: u32, rest: &str) -> Self {
+        Self::play(&workload(duration_s, rest))
+    }
+
+    /// Returns just before time 0.
+    pub fn play(workload: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let mut drill = command(program(), dir.path(), duration_s, rest)
+        let mut drill = command(program(), dir.path(), workload)
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
             .spawn()
