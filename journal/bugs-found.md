@@ -27,3 +27,4 @@
 | `overload.toml` | The driver made 9,354 reports too many, and bunched the later ones | 200,000 changes of pace take several turns, and meanwhile schedules ran on at the old pace | No schedule passes a step that has yet to be taken |
 | `storm.toml` | Acks fell to a quarter at the rekey, and most vehicles then had to handshake | Very likely the drill's own router, which had one thread | A thread for every 25,000 vehicles. See [fault-runs](fault-runs.md) |
 | Reading the drill for ways to pass unfairly, then a test | A drill that was suspended until its drain had ended **passed**, with no report due | The judge knew only of the reports that the driver had made | At the end the driver records all that should have fallen due |
+| The same | A stopped server's messages could all go uncounted | Its counters were read once, with 100 ms to answer | They are also read 2 s before |

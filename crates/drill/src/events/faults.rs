@@ -8,8 +8,9 @@ use workload::{Action, Disk, Newest, Phase, Step, StopHow};
 use super::{Crew, Stage};
 use crate::{Locked, group::Server, needs::undoes_unsynced_writes};
 
-/// A server's counters are read this long before it is stopped; what it sends meanwhile goes uncounted.
-const LAST_CALL: Duration = Duration::from_millis(100);
+/// A server's counters are read this long before it is stopped, and what it sends after its last answer goes
+/// uncounted. The earlier call is for one that is too busy to answer the later in time.
+const LAST_CALLS: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(100)];
 
 /// The effects on one server of which the newest wins.
 #[derive(Default)]
@@ -29,8 +30,10 @@ impl<'env> Stage<'env> {
         for Step { at, run, phase, .. } in steps {
             let action = &self.timeline.event_of(run).action;
             let is_stop = matches!((action, phase), (Action::Stop { .. }, Phase::Begin));
-            if is_stop && self.clock.now() + LAST_CALL < at && self.clock.sleep_until(at - LAST_CALL) {
-                server.ask_counters(LAST_CALL);
+            for ahead in LAST_CALLS {
+                if is_stop && self.clock.now() + ahead < at && self.clock.sleep_until(at - ahead) {
+                    server.ask_counters(ahead);
+                }
             }
             if !self.clock.sleep_until(at) {
                 break;

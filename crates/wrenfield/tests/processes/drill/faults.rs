@@ -2,6 +2,9 @@
 
 use std::{fs, thread, time::Duration};
 
+use check::record::{Contents, Note};
+use rustix::process::{Signal, kill_process};
+
 use super::running::{Running, event};
 use crate::rig::{is_root_or_skip, wait_until};
 
@@ -26,6 +29,20 @@ fn a_stopped_server_is_gone_until_its_restart() {
         fs::read_to_string(drill.out().join(format!("logs/server-{name}.log"))).unwrap().contains("stopping")
     };
     assert!(had_time_to_say_so("2.1") && !had_time_to_say_so("1.1"));
+}
+
+#[test]
+fn a_server_too_busy_to_answer_just_before_its_stop_still_has_its_messages_counted() {
+    let events = event("at_s = 4, do = 'clock', servers = 'server:3.1', offset_s = 0")
+        + &event("at_s = 5, do = 'stop', servers = 'server:1.1', how = 'kill'");
+    let mut drill = Running::start(5, &events);
+    let pid = drill.pid(1).unwrap();
+    drill.until("server 3.1 has a wall clock");
+    kill_process(pid, Signal::STOP).unwrap();
+    drill.passes();
+    let notes = Contents::read(&drill.out().join("record")).unwrap().notes;
+    let is_counted = |note: &&Note| matches!(note, Note::Usage(usage) if usage.peer_messages > 0);
+    assert_eq!(notes.iter().filter(is_counted).count(), 6);
 }
 
 #[test]
