@@ -1,4 +1,4 @@
-# Bugs that the fault tests found
+# Bugs, and what found them
 
 | Found by | What happened | Cause | Fix |
 |---|---|---|---|
@@ -21,7 +21,6 @@
 | The planner's tests | When sites shared a location, a dead leader's successor was chosen from the lowest-numbered site, not from home | Home tied with the others | A site is nearer to itself |
 | Reading the engine's recovery | A server would panic at every start | An older log file cut exactly between two batches reads as sound, and leaves a hole in the entries | Only the newest file may be short. What follows a short one is set aside, as on an old disk |
 | A test that retires every founder | A server added afterwards never became healthy | It knew only the founders' addresses, and nobody sends a frame to a server that holds no replica | The control leader hails members that have not checked in |
-| The test of `drain`, once | `status` showed a replica on a server that had just been reported drained | The control leader had the new directory, and the server that was asked did not yet | A change is done only once the asked server's own directory shows it |
 | Reading the handshake path after starved drills | Overload made more handshake work | Each retry of a queued hello was worked on again, and a leader with a full log refused hellos after their curve work | Copies of a hello in hand are dropped, and a hello needs no room in the log. The gain was not measured |
 | Reading `remove` | A retired server said only that it was cut off | Peers stop speaking to it the moment that they hear | `remove` tells it, if it was drained first |
 | `overload.toml` | The driver made 9,354 reports too many, and bunched the later ones | 200,000 changes of pace take several turns, and meanwhile schedules ran on at the old pace | No schedule passes a step that has yet to be taken |

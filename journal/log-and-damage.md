@@ -23,8 +23,8 @@ A damaged log is cut back to its longest intact beginning, which replication alr
   cost the whole log after it, even if all that the file held had been cut. It comes back from peers.
 - A wrong guess: that a missing file would leave the entries before it. Purging leaves gaps in the numbering too, so the engine
   starts after the last gap, and a replica whose checkpoint does not reach that far loses its entries.
-- Not handled: an older file shortened to exactly the end of a batch looks whole, and by the source the engine then panics at the
-  hole. Files are synced before the next is begun, so no crash leaves that. Deleting `log/` cures it.
+- An older file shortened to exactly the end of a batch looks whole, and by the source the engine then panics at the hole. No crash
+  leaves that, but a bad restore could. So only the newest file may be short, and what follows a short one is set aside.
 
 ## Cost
 

@@ -15,7 +15,7 @@ had a fresh rekey, its traffic is only as secret as those files and the group se
 
 **Certificates never expire** (1970 to 9999). With real dates, a stepped wall clock would cut a server off from its
 peers, which is a fault that the group must ride out. A server is distrusted by removing it from the directory. An
-admin's or reader's certificate cannot be withdrawn yet.
+admin or a reader is distrusted by name, in `revoked.txt`, which came [later](attacking-the-design.md#two-parties-could-not-hear-of-a-removal).
 
 **Two ways to enrol.** `enroll` makes a random key and writes the name to a ledger, because 48 bits of a name's hash can
 collide (about 0.7% for some pair among 2 million names if they shared one shard, and that divided by the number of
