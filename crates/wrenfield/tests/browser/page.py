@@ -1,5 +1,6 @@
 """Does what a newcomer would on the page of `wrenfield up`, and checks what it shows of each."""
 
+import os
 import re
 import shutil
 import subprocess
@@ -15,8 +16,10 @@ wrenfield, output_of_up, *screenshot = sys.argv[1:]
 
 def open_browser():
     options = webdriver.ChromeOptions()
-    for flag in ["--headless", "--no-sandbox", "--no-proxy-server", "--window-size=1180,1120"]:
+    for flag in ["--headless", "--no-proxy-server", "--window-size=1180,1120"]:
         options.add_argument(flag)
+    if os.geteuid() == 0:  # Chromium will not start as root with its sandbox on.
+        options.add_argument("--no-sandbox")
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
     return webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver")))
 
