@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 from selenium import webdriver
@@ -101,11 +102,16 @@ def away_from_up_there_are_no_buttons():
 
 with open_browser() as browser:
     browser.get(until("its address", lambda: re.search(r"http://\S+", Path(output_of_up).read_text()))[0])
-    the_page_shows_a_working_group()
-    a_killed_server_is_missed_and_comes_back()
-    a_rekey_changes_the_epoch()
-    a_flap_moves_the_traffic()
-    a_sprayed_packet_is_saved_once()
+    # For a screenshot, the pauses spread the presses over the chart's minute.
+    for step, pause_s in [
+        (the_page_shows_a_working_group, 14),
+        (a_killed_server_is_missed_and_comes_back, 8),
+        (a_rekey_changes_the_epoch, 11),
+        (a_flap_moves_the_traffic, 4),
+        (a_sprayed_packet_is_saved_once, 5),
+    ]:
+        step()
+        time.sleep(pause_s if screenshot else 0)
     for file in screenshot:
         browser.find_element("tag name", "body").screenshot(file)
     a_report_is_never_taken_for_markup()
