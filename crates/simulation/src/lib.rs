@@ -1,7 +1,7 @@
 //! The real server and vehicle logic, on a simulated network, disks and clocks.
 //!
 //! A [`World`] is a group and its fleet. Whatever is done to it, every datagram and every answer is
-//! held to the brief's promises as it leaves a server, and a broken one panics. [`storm`] draws a
+//! held to the brief's promises as it leaves a server, and a broken one panics. [`storm()`] draws a
 //! whole run from a seed: random overlapping faults, and then a check that the group heals.
 //!
 //! ```text
