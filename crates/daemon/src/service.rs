@@ -49,14 +49,15 @@ pub struct Service<'p> {
 impl<'p> Service<'p> {
     pub fn start(process: &'p mut Process) -> Result<Self, Error> {
         let tuning = process.config.tuning;
-        let (endpoint, inbox) = (process.endpoint.clone(), process.inbox.sender());
-        let dial: storage::Dial = Arc::new(move |to| Ok(Box::new(copies::dial(&endpoint, to)?)));
+        let (dialler, inbox) = (copies::Dialler::new(process.endpoint.clone()), process.inbox.sender());
+        let for_storage = dialler.clone();
+        let dial: storage::Dial = Arc::new(move |to| Ok(Box::new(for_storage.dial(to)?)));
         let notify = move |event| inbox.send(Input::Storage(event));
         let repair_bytes_per_s = tuning.repair_mib_per_s.saturating_mul(1 << 20);
         let (storage, saved) = Storage::open(&process.data_dir, repair_bytes_per_s, dial, notify)?;
 
         let source = storage.copy_source();
-        let copies = copies::Copies::new(move |stream| source.serve(stream));
+        let copies = copies::Copies::new(dialler, move |stream| source.serve(stream));
         let listener = process.peer_listener.try_clone()?;
         let mesh = Mesh::new(process.endpoint.clone(), listener, copies, process.pacer.registry())?;
         let workers = Workers::start(tuning.handshake_threads, &process.inbox.sender())?;

@@ -58,7 +58,7 @@ pub enum Event {
 }
 
 /// A server's disk. No method waits for it. Dropping this finishes the log's writes, abandons other
-/// work and joins every thread.
+/// work and joins every thread. It cannot wake one that is blocked on a [`Stream`], so close those first.
 pub struct Storage {
     shared: Arc<Shared>,
     log: LogWriter,

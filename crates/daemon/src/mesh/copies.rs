@@ -2,15 +2,16 @@
 //! so that rebuilding a replica never holds up a frame.
 
 use std::{
-    io::{self, ErrorKind},
-    net::{Shutdown, TcpStream, ToSocketAddrs},
-    sync::Arc,
+    io::{self, ErrorKind, Read, Write},
+    net::{Shutdown, SocketAddr, TcpStream, ToSocketAddrs},
+    sync::{Arc, Mutex, MutexGuard, Weak},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
 use directory::ServerId;
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
+use socket2::SockRef;
 
 use super::endpoint::{Endpoint, Protocol};
 
@@ -21,27 +22,82 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub type Accepted = StreamOwned<ServerConnection, TcpStream>;
 
-/// Blocks until `to` has proved who it is.
-pub fn dial(endpoint: &Endpoint, to: ServerId) -> io::Result<StreamOwned<ClientConnection, TcpStream>> {
-    let members = endpoint.members();
-    let mut connected = Err(io::Error::new(ErrorKind::NotFound, format!("server {to} has no address")));
-    if let Some(host_port) = members.addresses.get(&to) {
-        for address in host_port.to_socket_addrs()? {
-            connected = connected.or_else(|_| {
-                let socket = endpoint.socket_towards(address)?;
-                socket.connect_timeout(&address.into(), CONNECT_TIMEOUT)?;
-                Ok(TcpStream::from(socket))
-            });
+/// Opens the copies that this server takes from its peers.
+pub struct Dialler {
+    endpoint: Arc<Endpoint>,
+    /// So that a thread which is blocked on a stalled peer can be woken. `None` once it has closed.
+    open: Mutex<Option<Sockets>>,
+}
+
+type Sockets = Vec<(ServerId, Weak<TcpStream>)>;
+
+/// A socket that its [`Dialler`] can shut down, for as long as it is in use.
+pub struct Dialled(Arc<TcpStream>);
+
+impl Dialler {
+    pub fn new(endpoint: Arc<Endpoint>) -> Arc<Self> {
+        Arc::new(Self { endpoint, open: Mutex::new(Some(Vec::new())) })
+    }
+
+    /// Blocks until `to` has proved who it is.
+    pub fn dial(&self, to: ServerId) -> io::Result<StreamOwned<ClientConnection, Dialled>> {
+        let members = self.endpoint.members();
+        let mut connected = Err(io::Error::new(ErrorKind::NotFound, format!("server {to} has no address")));
+        if let Some(host_port) = members.addresses.get(&to) {
+            for address in host_port.to_socket_addrs()? {
+                connected = connected.or_else(|_| self.connect(to, address));
+            }
         }
+        let mut socket = connected?;
+        let mut tls = self.endpoint.dial_tls(to, Protocol::Copies)?;
+        block_for(&socket.0, CONNECT_TIMEOUT)?;
+        while tls.is_handshaking() {
+            tls.complete_io(&mut socket)?;
+        }
+        block_for(&socket.0, STALL_TIMEOUT)?;
+        Ok(StreamOwned::new(tls, socket))
     }
-    let mut socket = connected?;
-    let mut tls = endpoint.dial_tls(to, Protocol::Copies)?;
-    block_for(&socket, CONNECT_TIMEOUT)?;
-    while tls.is_handshaking() {
-        tls.complete_io(&mut socket)?;
+
+    fn connect(&self, to: ServerId, address: SocketAddr) -> io::Result<Dialled> {
+        let socket = Arc::new(TcpStream::from(self.endpoint.socket_towards(address)?));
+        match &mut *self.open() {
+            Some(open) => open.push((to, Arc::downgrade(&socket))),
+            None => return Err(io::Error::new(ErrorKind::ConnectionAborted, "this server is stopping")),
+        }
+        SockRef::from(&socket).connect_timeout(&address.into(), CONNECT_TIMEOUT)?;
+        Ok(Dialled(socket))
     }
-    block_for(&socket, STALL_TIMEOUT)?;
-    Ok(StreamOwned::new(tls, socket))
+
+    fn open(&self) -> MutexGuard<'_, Option<Sockets>> {
+        self.open.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl Read for Dialled {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        (&*self.0).read(buffer)
+    }
+}
+
+impl Write for Dialled {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        (&*self.0).write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Ends the connections to the chosen peers, and forgets those that have ended.
+fn hang_up(sockets: &mut Sockets, chosen: impl Fn(ServerId) -> bool) {
+    sockets.retain(|(peer, socket)| {
+        let Some(socket) = socket.upgrade() else { return false };
+        if chosen(*peer) {
+            socket.shutdown(Shutdown::Both).ok();
+        }
+        true
+    });
 }
 
 fn block_for(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
@@ -51,8 +107,9 @@ fn block_for(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
     socket.set_write_timeout(Some(timeout))
 }
 
-/// The copies that peers are taking from this server.
+/// Every copy to or from this server. Dropping this ends them all, so that none keeps its storage open.
 pub struct Copies {
+    dialler: Arc<Dialler>,
     serve: Arc<dyn Fn(Accepted) + Send + Sync>,
     running: Vec<Running>,
 }
@@ -64,8 +121,8 @@ struct Running {
 }
 
 impl Copies {
-    pub fn new(serve: impl Fn(Accepted) + Send + Sync + 'static) -> Self {
-        Self { serve: Arc::new(serve), running: Vec::new() }
+    pub fn new(dialler: Arc<Dialler>, serve: impl Fn(Accepted) + Send + Sync + 'static) -> Self {
+        Self { dialler, serve: Arc::new(serve), running: Vec::new() }
     }
 
     pub(super) fn start(&mut self, peer: ServerId, stream: Accepted) -> io::Result<()> {
@@ -91,11 +148,13 @@ impl Copies {
         for copy in self.running.iter().filter(|copy| chosen(copy.peer)) {
             copy.socket.shutdown(Shutdown::Both).ok();
         }
+        self.dialler.open().iter_mut().for_each(|sockets| hang_up(sockets, &chosen));
     }
 }
 
 impl Drop for Copies {
     fn drop(&mut self) {
+        self.dialler.open().take().iter_mut().for_each(|sockets| hang_up(sockets, |_| true));
         self.cut(|_| true);
     }
 }

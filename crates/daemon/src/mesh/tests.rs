@@ -15,6 +15,7 @@ use crate::test_group::TestGroup;
 
 struct Node {
     mesh: Mesh,
+    dialler: Arc<copies::Dialler>,
     poll: Poll,
     address: String,
     now: Duration,
@@ -26,14 +27,15 @@ impl Node {
     fn new(id: u16, credentials: &Credentials) -> Self {
         let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         let address = listener.local_addr().unwrap().to_string();
-        let copies = Copies::new(|mut stream| {
+        let endpoint = Arc::new(Endpoint::new(ServerId(id), credentials, None));
+        let dialler = copies::Dialler::new(endpoint.clone());
+        let copies = Copies::new(dialler.clone(), |mut stream| {
             let mut byte = [0];
             while stream.read_exact(&mut byte).and_then(|()| stream.write_all(&byte)).is_ok() {}
         });
-        let endpoint = Arc::new(Endpoint::new(ServerId(id), credentials, None));
         let mut mesh = Mesh::new(endpoint, listener, copies, poll.registry()).unwrap();
         mesh.warm_at = Duration::MAX;
-        Self { mesh, poll, address, now: Duration::ZERO, received: Vec::new() }
+        Self { mesh, dialler, poll, address, now: Duration::ZERO, received: Vec::new() }
     }
 
     fn knows(&mut self, id: u16, address: &str) {
@@ -263,23 +265,50 @@ fn callers_that_never_speak_cannot_keep_a_peer_out() {
     assert_eq!(two.mesh.links.len(), 1);
 }
 
-#[test]
-fn copies_share_the_port_and_end_when_their_server_is_removed() {
-    let (mut one, mut two) = pair(&TestGroup::found());
-    let echo = |stream: &mut rustls::StreamOwned<rustls::ClientConnection, TcpStream>| {
-        let mut echoed = [0; 4];
-        stream.write_all(b"file").and_then(|()| stream.read_exact(&mut echoed)).map(|()| echoed)
-    };
-    let endpoint = one.mesh.endpoint.clone();
+fn echo(stream: &mut dyn storage::Stream) -> io::Result<[u8; 4]> {
+    let mut echoed = [0; 4];
+    stream.write_all(b"file").and_then(|()| stream.read_exact(&mut echoed)).map(|()| echoed)
+}
+
+/// A working copy that `one` is taking from `two`.
+fn copy(one: &mut Node, two: &mut Node) -> impl storage::Stream + use<> {
+    let dialler = one.dialler.clone();
     let copying = thread::spawn(move || {
-        let mut stream = copies::dial(&endpoint, ServerId(2)).unwrap();
+        let mut stream = dialler.dial(ServerId(2)).unwrap();
         assert_eq!(&echo(&mut stream).unwrap(), b"file");
         stream
     });
-    run_until(&mut one, &mut two, |_, _| copying.is_finished());
-    let mut stream = copying.join().unwrap();
+    run_until(one, two, |_, _| copying.is_finished());
+    copying.join().unwrap()
+}
 
-    two.removes(1);
+#[test]
+fn copies_share_the_port_and_end_when_either_server_is_removed() {
+    for taker_is_removed in [true, false] {
+        let (mut one, mut two) = pair(&TestGroup::found());
+        let mut stream = copy(&mut one, &mut two);
 
-    assert!(echo(&mut stream).is_err());
+        if taker_is_removed {
+            two.removes(1)
+        } else {
+            one.removes(2)
+        }
+
+        assert!(echo(&mut stream).is_err());
+    }
+}
+
+#[test]
+fn a_stalled_copy_ends_with_the_mesh_and_not_by_its_timeout() {
+    let (mut one, mut two) = pair(&TestGroup::found());
+    let (mut stream, dialler) = (copy(&mut one, &mut two), one.dialler.clone());
+    let stalled = thread::spawn(move || stream.read(&mut [0]).unwrap_err().kind());
+
+    drop(one);
+
+    assert_eq!(stalled.join().unwrap(), io::ErrorKind::UnexpectedEof);
+    assert_eq!(
+        dialler.dial(ServerId(2)).err().map(|error| error.kind()),
+        Some(io::ErrorKind::ConnectionAborted)
+    );
 }
