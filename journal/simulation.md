@@ -54,4 +54,4 @@ own, denser simulation catches all six with random seeds: see [doubtful-replicas
 ## What we got wrong
 
 - Routes at first left a dead server with a chance of one half for each packet. One seed lost seven tosses running and blamed the servers. They now converge by time.
-- We kept a list of seeds that had once failed, as regression tests. But any change to the logic gives a seed another run. Only a story pins a bug down.
+- We kept a list of seeds that had once failed, as regression tests. But any change to the logic gives a seed another run. Only a story pins a bug down, so the list has gone.

@@ -186,6 +186,31 @@ fn an_idle_group_that_loses_the_time_does_not_take_new_reports_for_old() {
     assert_eq!(world.expired(0), 1, "only the report from before the blackout is old");
 }
 
+/// The blackout hides the end of a period, so that group time has yet to reach keys that are already old.
+#[test]
+fn a_key_collected_ahead_does_not_outlive_its_period_when_a_blackout_sets_the_time_back() {
+    let mut world = running(Shape { rekey_period: seconds(30), ..Shape::calm(5, 1, 1) });
+    world.push_reports(0, 1);
+    world.run_until_acked(seconds(1));
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    // The vehicle moves on to the next period's key by its own clock, and is heard by nobody.
+    world.run_for(seconds(35));
+    world.push_reports(0, 1);
+    world.inflict(Fault::Offline(0, seconds(120)));
+    world.run_for(seconds(30));
+
+    for id in world.servers() {
+        world.inflict(Fault::WallClock(id, -60));
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+    // The world objects if any of these is acknowledged.
+    for _ in 0..20 {
+        world.run_for(seconds(4));
+        world.inflict(Fault::Spray(0));
+    }
+    world.run_until_acked(seconds(30));
+}
+
 #[test]
 fn rekeys_repeated_for_a_shard_that_is_down_do_not_use_up_the_others_steps() {
     let mut world = running(Shape::calm(5, 2, 1));

@@ -2,10 +2,6 @@
 
 use wrenfield_simulation::{Trace, storm, storms};
 
-/// Each of these once failed: see `journal/bugs-found.md`. Any change to the logic gives a seed a
-/// different run, so what keeps a bug from coming back is a story, not this list.
-const REGRESSIONS: [u64; 5] = [40, 375, 472, 4707, 9562];
-
 #[test]
 fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
     let (tally, failures) = storms(0..40, Trace::default());
@@ -13,13 +9,6 @@ fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
     assert!(failures.is_empty(), "replay one with `--first SEED --seeds 1 --trace`: {failures:#?}");
     assert!(tally.faults > 0 && tally.reports > 0 && tally.queries > 0, "nothing was tested: {tally:?}");
     assert!(tally.reports_fed > 0 && tally.expiries_seen > 0, "the data calls were not tested: {tally:?}");
-}
-
-#[test]
-fn seeds_that_once_failed_pass() {
-    for seed in REGRESSIONS {
-        storm(seed, Trace::default());
-    }
 }
 
 #[test]
