@@ -68,7 +68,7 @@ None broke one of the brief's five promises.
 | 2 | `rekey --fresh` claimed to replace every secret, but the group secret never changes | A removed server's secret and a current data disk gave a live packet key | Documents corrected; `rekey --help` still said it at d331427 |
 | 3 | No ordinary rekey shakes off a leaked session key, as each grant is sealed under the one before | One grant, with no private key, was followed through two forced and two scheduled rekeys | Added to the threat model |
 | 4 | In a group of five, `remove --now` waits without saying that a server must be added | It had not returned after 8 s, and named only the shards | The operating guide says to `add` first |
-| 5 | The refusal of a third removal is local, so a partition gets round it. The group then rightly acknowledges nothing, but `status` says that an election "takes about a second" | Three dead servers, removed through two that could not reach each other | The operating guide warns of it; `status` was not changed |
+| 5 | The refusal of a third removal is local, so a partition gets round it. The group then rightly acknowledges nothing, but `status` says that an election "takes about a second" | Three dead servers, removed through two that could not reach each other | `status` now says why, and `write-off` goes on: see [losing three replicas](losing-three-replicas.md) |
 | 6 | The protocol did not say to erase the ephemeral key after a welcome, to forget older ack keys, or what counts as sent after a reboot. The first could make a vehicle reuse a nonce | Writing the vehicle | Document mended |
 
 Tried once by hand, with nothing found: forced rekeys until they are refused (at step 200, until the next period), a server and a whole

@@ -2,10 +2,10 @@
 
 | Found by | What happened | Cause | Fix |
 |---|---|---|---|
-| Simulation, seed 40 | A shard had no leader for 7 s after all five replicas were back | When a quorum is all five, any second candidate spoils the term. Pre-votes were granted to everyone, and each spoilt term lengthened the timeout | A pre-vote, asked for or granted, holds off weaker claims for 300 ms |
-| Simulation, seed 472 | A key was accepted 11.5 s after its period's end | After a blackout with wall clocks stepped back, the next period's key, collected ahead, was still good | The step at which periods begin changes with each era ([who-decides-the-epoch](who-decides-the-epoch.md)) |
+| Simulation, seed 40 | A shard had no leader for 7 s after all five replicas were back | When a quorum is all five, any second candidate spoils the term. Pre-votes were granted to everyone, and each spoilt term lengthened the timeout | A pre-vote, asked for or granted, holds off weaker claims for 300 ms. Pinned by `two_replicas_that_time_out_together_...` |
+| Simulation, seed 472 | A key was accepted 11.5 s after its period's end | After a blackout with wall clocks stepped back, the next period's key, collected ahead, was still good | The step at which periods begin changes with each era ([who-decides-the-epoch](who-decides-the-epoch.md)). Pinned by `a_key_collected_ahead_does_not_outlive_...` |
 | Simulation, seed 4707 of 10,000 | Reports expired early. Behind that, **a dead key was accepted**: group time had fallen behind by the length of a pause | A server answered "what time is it?" in a frame whose header was stamped before it was paused. If it then died, everyone kept the old time, in the old era | The answer carries its own reading. The story `a_server_that_wakes_from_a_pause_...` had a key accepted 32 s after its end |
-| Simulation, seed 9562 of 10,000 | A shard had no leader for 12 s after a blackout, with 2% of frames lost or late | When a quorum is all five, one lost frame in eight wasted a term, and each wasted term lengthened the next | A candidate repeats its request every 200 ms to voters that have not answered |
+| Simulation, seed 9562 of 10,000 | A shard had no leader for 12 s after a blackout, with 2% of frames lost or late | When a quorum is all five, one lost frame in eight wasted a term, and each wasted term lengthened the next | A candidate repeats its request every 200 ms to voters that have not answered. Pinned by `one_lost_vote_after_a_blackout_...` |
 | Simulation, 11 seeds of 10,000 | A new server never joined, and its drain never ended | A repeated `add` was refused for good because a drain had overtaken it. The control leader's draft that held both was then lost | A repeat is the same `add` whether or not the server is draining |
 | Storage's test that flips every byte of the log | The server would not start | A flipped compression flag | See [log-and-damage](log-and-damage.md) |
 | Storage's tests | One log's entries were handed to the reader of another | `raft-engine`'s cache is per thread, not per engine | See [log-and-damage](log-and-damage.md) |
@@ -27,3 +27,5 @@
 | `storm.toml` | Acks fell to a quarter at the rekey, and most vehicles then had to handshake | Very likely the drill's own router, which had one thread | A thread for every 25,000 vehicles. See [fault-runs](fault-runs.md) |
 | Reading the drill for ways to pass unfairly, then a test | A drill that was suspended until its drain had ended **passed**, with no report due | The judge knew only of the reports that the driver had made | At the end the driver records all that should have fallen due |
 | The same | A stopped server's messages could all go uncounted | Its counters were read once, with 100 ms to answer | They are also read 2 s before |
+| [The audit](audit.md), finding 5 | With three replicas removed from two sides of a partition, `status` said that an election "takes about a second", and the shard was stuck for good | It named only silent voters, and a removed one is not waited for | It names the loss, and `write-off` accepts it. See [losing-three-replicas](losing-three-replicas.md) |
+| Reading how a server stops | A server that was stopping, or whose disk had failed, waited out the 10 s timeout of a copy from a stalled peer. A copy from a server that had just been removed went on | Only the copies that it was giving were cut off | So are those that it is taking |

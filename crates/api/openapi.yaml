@@ -295,6 +295,20 @@ paths:
       parameters: [{ $ref: "#/components/parameters/server" }]
       responses: *command
 
+  /v1/write-off:
+    post:
+      operationId: writeOff
+      summary: Remove servers even if that loses acknowledged reports
+      description: >-
+        They must have stopped, and every other server must be running with the same directory.
+        `wrenfield write-off` checks that first, and this call does not.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [servers], properties: { servers: { type: array, items: { type: integer } } } }
+      responses: *command
+
 components:
   securitySchemes:
     certificate: { type: mutualTLS }

@@ -1,10 +1,10 @@
 //! The JSON of requests and answers, where it is not simply the server's own type.
 
-use std::num::NonZeroU64;
+use std::{collections::BTreeSet, num::NonZeroU64};
 
 use bytes::Bytes;
 use context::{GroupTime, Schedule};
-use directory::{Directory, Layout, LogId, Member, Retention, Site};
+use directory::{Directory, Layout, LogId, Member, Retention, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use server::{Refusal, Start};
 use wire::{RootPublic, SessionId};
@@ -120,6 +120,12 @@ pub struct Rekey {
 pub struct Retain {
     /// `None` keeps reports for ever.
     pub age_s: Option<NonZeroU64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WriteOff {
+    pub servers: BTreeSet<ServerId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! A blocking client.
 
-use std::{iter, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, iter, num::NonZeroU64, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use context::{GroupTime, HandshakeSeed};
@@ -11,7 +11,7 @@ use wire::{SessionId, ShardId};
 
 use crate::{
     Counters, Credentials, Cursor, FeedPage, GroupStatus, Health, NewServer, Page, Problem, Progress,
-    PublicDirectory, Refusal, Rekey, Report, ReportsQuery, Retain, Start, Summary, Vehicle,
+    PublicDirectory, Refusal, Rekey, Report, ReportsQuery, Retain, Start, Summary, Vehicle, WriteOff,
     any_server::AnyServer, feed,
 };
 
@@ -191,6 +191,12 @@ impl Client {
     /// Declares a server gone for good. It takes effect without a quorum; the wait is for repair.
     pub fn remove(&self, id: ServerId) -> Result<Progress, Error> {
         self.call(self.request(Method::DELETE, &format!("servers/{id}")))
+    }
+
+    /// Removes servers even if only they had some acknowledged reports. They must have stopped, and every
+    /// other server must be running and in touch.
+    pub fn write_off(&self, servers: BTreeSet<ServerId>) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "write-off").json(&WriteOff { servers }))
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -16,6 +16,7 @@ mod identity;
 
 pub use bodies::{
     NewServer, Page, Problem, Progress, PublicDirectory, Rekey, Report, ReportsQuery, Retain, Vehicle,
+    WriteOff,
 };
 pub use client::{Client, Error};
 pub use context::GroupTime;

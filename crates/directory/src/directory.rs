@@ -32,7 +32,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 1;
+    pub const FORMAT: u32 = 2;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
 
@@ -49,7 +49,7 @@ impl Directory {
     pub fn merged(&self, other: &Directory) -> Directory {
         let (later, earlier) = if other.version > self.version { (other, self) } else { (self, other) };
         let mut merged = later.clone();
-        merged.layout.removed.extend(&earlier.layout.removed);
+        merged.layout.learn_removals(&earlier.layout);
         merged
     }
 }

@@ -7,6 +7,9 @@ use wire::ShardId;
 
 use crate::{LogId, MOST_IN_A_SITE, Member, Placement, REPLICAS, ServerId, Site, SiteId};
 
+/// What has committed is on three of a log's five replicas, so any three that are left have it.
+const SPARE_REPLICAS: usize = 2;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     pub sites: BTreeMap<SiteId, Site>,
@@ -15,9 +18,20 @@ pub struct Layout {
     /// Servers that an operator has declared gone for good. The set only grows, so copies of it
     /// merge without a quorum, which is just when a shard may be waiting to hear of one.
     pub removed: BTreeSet<ServerId>,
+    pub write_offs: WriteOffs,
     pub control: Placement,
     /// Indexed by shard.
     pub shards: Vec<Placement>,
+}
+
+/// The losses that an operator has accepted. Like removals they only grow, and merge without a quorum.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteOffs {
+    /// The removed servers without which a log goes on, even if fewer than three of its voters are left.
+    pub servers: BTreeSet<ServerId>,
+    /// How many times that set has grown. A shard numbers its grants of nonces by this, since its own
+    /// count of them may be among what was lost.
+    pub count: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -36,9 +50,14 @@ pub enum LayoutError {
     IdTaken(ServerId),
     #[error(
         "{log} has already lost two replicas, and removing server {server} too could lose acknowledged reports; \
-         bring it back, and wait until `wrenfield status` shows the repair done"
+         bring it back with its disk, and wait until `wrenfield status` shows the repair done, or if that \
+         disk is gone for good see `wrenfield write-off --help`"
     )]
     WouldLoseData { server: ServerId, log: LogId },
+    #[error("{0} would have no replica left to go on from; bring one of its servers back")]
+    NothingLeft(LogId),
+    #[error("this group has had the most write-offs that it can count; found a new one")]
+    TooManyWriteOffs,
 }
 
 impl Layout {
@@ -69,7 +88,14 @@ impl Layout {
         let shards = columns.map(|(site, column)| place(site, column)).collect();
         let middle = *by_site.keys().nth(by_site.len() / 2).expect("the size was checked");
         let control = place(middle, by_site[&middle].len() - 1);
-        Ok(Self { sites, members, removed: BTreeSet::new(), control, shards })
+        Ok(Self {
+            sites,
+            members,
+            removed: BTreeSet::new(),
+            write_offs: WriteOffs::default(),
+            control,
+            shards,
+        })
     }
 
     pub fn placement(&self, log: LogId) -> Option<&Placement> {
@@ -154,7 +180,8 @@ impl Layout {
     pub fn remove(&mut self, id: ServerId) -> Result<(), LayoutError> {
         self.members.get(&id).ok_or(LayoutError::UnknownServer(id))?;
         let at_risk = self.placements().find(|(_, placement)| {
-            placement.holders.contains(&id) && placement.holders.intersection(&self.removed).count() >= 2
+            placement.holders.contains(&id)
+                && placement.holders.intersection(&self.removed).count() >= SPARE_REPLICAS
         });
         match at_risk {
             Some((log, _)) if !self.removed.contains(&id) => {
@@ -165,6 +192,43 @@ impl Layout {
                 Ok(())
             }
         }
+    }
+
+    /// Removes `servers` whatever that loses, and lets their logs go on from the replicas that are left.
+    pub fn write_off(&mut self, servers: &BTreeSet<ServerId>) -> Result<(), LayoutError> {
+        if let Some(&unknown) = servers.iter().find(|id| !self.members.contains_key(id)) {
+            return Err(LayoutError::UnknownServer(unknown));
+        }
+        let removed = &self.removed | servers;
+        if let Some((log, _)) = self.placements().find(|(_, placement)| placement.holders.is_subset(&removed))
+        {
+            return Err(LayoutError::NothingLeft(log));
+        }
+        if !servers.is_subset(&self.write_offs.servers) {
+            self.write_offs.count =
+                self.write_offs.count.checked_add(1).ok_or(LayoutError::TooManyWriteOffs)?;
+            self.write_offs.servers.extend(servers);
+            self.removed = removed;
+        }
+        Ok(())
+    }
+
+    /// The removed holders of `log`, if there are more than it can spare.
+    pub fn lost_holders(&self, log: LogId) -> Option<BTreeSet<ServerId>> {
+        Some(&self.placement(log)?.holders & &self.removed).filter(|lost| lost.len() > SPARE_REPLICAS)
+    }
+
+    /// Takes on the removals and write-offs in `other`, which may be of any version.
+    pub fn learn_removals(&mut self, other: &Layout) {
+        self.removed.extend(&other.removed);
+        self.write_offs.servers.extend(&other.write_offs.servers);
+        self.write_offs.count = self.write_offs.count.max(other.write_offs.count);
+    }
+
+    pub fn knows_removals_of(&self, other: &Layout) -> bool {
+        self.removed.is_superset(&other.removed)
+            && self.write_offs.servers.is_superset(&other.write_offs.servers)
+            && self.write_offs.count >= other.write_offs.count
     }
 }
 

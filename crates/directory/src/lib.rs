@@ -11,7 +11,7 @@ mod planner;
 mod retention;
 
 pub use directory::{CUTS_IN_A_SEGMENT, Directory};
-pub use layout::{Layout, LayoutError};
+pub use layout::{Layout, LayoutError, WriteOffs};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, MOST_IN_A_SITE, Milestone, Placement, REPLICAS};
 pub use retention::Retention;

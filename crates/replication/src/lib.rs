@@ -14,7 +14,8 @@
 //!    (`quorum.rs`).
 //!
 //! Nothing is lost while at most two of any five that have been voters together are removed, or have
-//! lost what they synced and are not yet trusted again.
+//! lost what they synced and are not yet trusted again. With three removed the group stops, until an
+//! operator accepts the loss (`replica/write_off.rs`).
 //!
 //! Time, randomness and the disk are inputs, so a seed replays a run.
 

@@ -28,6 +28,11 @@ impl Membership {
         !self.outgoing.is_empty()
     }
 
+    /// The voters and, while the membership is joint, the previous ones. Each must have a quorum.
+    pub fn halves(&self) -> impl Iterator<Item = &BTreeSet<ServerId>> {
+        [&self.voters, &self.outgoing].into_iter().filter(|half| !half.is_empty())
+    }
+
     pub fn has_voter(&self, server: ServerId) -> bool {
         self.voters.contains(&server) || self.outgoing.contains(&server)
     }

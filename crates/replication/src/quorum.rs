@@ -16,32 +16,53 @@ pub(crate) struct Claim {
     pub trusted: bool,
 }
 
+/// An operator's word is the only thing that excuses a server. To us, a dead server and two restarts
+/// look just like a server that is cut off with the only good copy, and two old disks.
+#[derive(Default)]
+pub(crate) struct Excused {
+    pub removed: BTreeSet<ServerId>,
+    /// The removed servers that the group may go on without, even if that loses committed entries.
+    pub written_off: BTreeSet<ServerId>,
+}
+
+impl Excused {
+    /// Whether so many of `voters` are removed that they may have been a quorum by themselves.
+    pub fn leaves_short(&self, voters: &BTreeSet<ServerId>) -> bool {
+        voters.difference(&self.removed).count() < MAJORITY
+    }
+}
+
 /// The furthest point that a quorum has reached, in both halves if the membership is joint.
 pub(crate) fn reached(
     membership: &Membership,
-    removed: &BTreeSet<ServerId>,
+    excused: &Excused,
     claim_of: impl Fn(ServerId) -> Claim,
 ) -> u64 {
-    // An operator's word is the only thing that excuses a server. To us, a dead server and two
-    // restarts look just like a server that is cut off with the only good copy, and two old disks.
-    let in_half = |half: &BTreeSet<ServerId>| reached_among(half.difference(removed).map(|&id| claim_of(id)));
-    let incoming = in_half(&membership.voters);
-    if membership.is_joint() { incoming.min(in_half(&membership.outgoing)) } else { incoming }
+    let in_half = |half: &BTreeSet<ServerId>| {
+        let claims = half.difference(&excused.removed).map(|&id| claim_of(id));
+        if !excused.leaves_short(half) {
+            reached_among(claims)
+        } else if half.intersection(&excused.removed).all(|id| excused.written_off.contains(id)) {
+            claims.map(|claim| claim.reached).min().unwrap_or(0)
+        } else {
+            0
+        }
+    };
+    membership.halves().map(in_half).min().unwrap_or(0)
 }
 
-/// Three trusted replicas, or every one of at least three.
+/// Three trusted replicas, or every one.
 fn reached_among(claims: impl Iterator<Item = Claim>) -> u64 {
-    let (mut count, mut by_all) = (0, u64::MAX);
+    let mut by_all = u64::MAX;
     let mut best_trusted = [0; MAJORITY];
     for claim in claims {
-        count += 1;
         by_all = by_all.min(claim.reached);
         if claim.trusted && claim.reached > best_trusted[0] {
             best_trusted[0] = claim.reached;
             best_trusted.sort_unstable();
         }
     }
-    if count < MAJORITY { 0 } else { by_all.max(best_trusted[0]) }
+    by_all.max(best_trusted[0])
 }
 
 #[cfg(test)]
@@ -50,10 +71,18 @@ mod tests {
 
     /// Server `n` claims `claims[n - 1]`, and is doubtful if that is negative.
     fn reached_by(membership: &Membership, removed: &[u16], claims: &[i64]) -> u64 {
-        reached(membership, &removed.iter().copied().map(ServerId).collect(), |id| {
+        reached_despite(membership, &Excused { removed: servers(removed), ..Excused::default() }, claims)
+    }
+
+    fn reached_despite(membership: &Membership, excused: &Excused, claims: &[i64]) -> u64 {
+        reached(membership, excused, |id| {
             let claim = claims[usize::from(id.0) - 1];
             Claim { reached: claim.unsigned_abs(), trusted: claim > 0 }
         })
+    }
+
+    fn servers(ids: &[u16]) -> BTreeSet<ServerId> {
+        ids.iter().copied().map(ServerId).collect()
     }
 
     fn five() -> Membership {
@@ -73,6 +102,18 @@ mod tests {
         assert_eq!(reached_by(&five(), &[4, 5], &[-9, -8, -7, 0, 0]), 7);
         assert_eq!(reached_by(&five(), &[5], &[9, 9, 0, 0, 9]), 0);
         assert_eq!(reached_by(&five(), &[3, 4, 5], &[9, 9, 9, 9, 9]), 0);
+    }
+
+    #[test]
+    fn fewer_than_three_are_a_quorum_only_if_all_the_rest_are_written_off() {
+        let reached = |removed, written_off| {
+            let excused = Excused { removed: servers(removed), written_off: servers(written_off) };
+            reached_despite(&five(), &excused, &[9, -8, 7, 7, 7])
+        };
+        assert_eq!(reached(&[3, 4, 5], &[3, 4, 5]), 8);
+        assert_eq!(reached(&[3, 4, 5], &[3, 4]), 0);
+        assert_eq!(reached(&[2, 3, 4, 5], &[3, 4, 5]), 0);
+        assert_eq!(reached(&[1, 2, 3, 4, 5], &[1, 2, 3, 4, 5]), 0);
     }
 
     #[test]

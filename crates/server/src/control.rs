@@ -121,7 +121,7 @@ impl Control {
     pub fn tick(&mut self, replica: &mut Replica, local: &mut Local) {
         let Some(leader) = self.leader.as_mut().filter(|_| local.holds_lease(replica)) else { return };
         let draft = &mut leader.draft;
-        draft.layout.removed.extend(&local.layout().removed);
+        draft.layout.learn_removals(local.layout());
         if let Some(stamp) = local.stamp() {
             draft.seeds.mint_ahead(&draft.schedule, stamp.time(), &mut local.rng);
             draft.seeds.erase_ended(&draft.schedule, stamp.time());
@@ -212,6 +212,7 @@ impl Leader {
             Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
             Change::Drain(id) => draft.layout.drain(*id)?,
             Change::Remove(id) => draft.layout.remove(*id)?,
+            Change::WriteOff(servers) => draft.layout.write_off(servers)?,
             Change::Retain { age_s } if retained_s(draft) == *age_s => {}
             Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
             Change::FreshRekey(handshake) if draft.seeds.handshake_key() == handshake.handshake_key() => {}
@@ -243,6 +244,11 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
             layout.logs_held_by(*id).collect()
         }
         Change::Remove(id) if layout.removed.contains(id) => layout.logs_held_by(*id).collect(),
+        Change::WriteOff(servers) if servers.is_subset(&layout.write_offs.servers) => {
+            let unrepaired =
+                layout.placements().filter(|(_, placement)| !placement.holders.is_disjoint(servers));
+            unrepaired.map(|(log, _)| log).collect()
+        }
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
         // A fresh rekey is the shards' business once the asker's own directory has the new seeds.
         _ => vec![LogId::Control],

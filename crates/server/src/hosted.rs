@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use directory::{LogId, Milestone, Placement, ServerId};
+use directory::{Layout, LogId, Milestone, Placement, ServerId};
 use rand::Rng;
 use replication::{Checkpointed, Event, Incarnation, Output, Replica, Setup};
 
@@ -67,11 +67,9 @@ impl Hosted {
             seed: local.rng.random(),
         };
         let checkpoint = saved.checkpoint.as_ref();
-        let mut replica = Replica::new(setup, checkpoint.map(|checkpoint| &checkpoint.at), saved.log);
-        replica.set_removed(&local.layout().removed);
-        Self {
+        let mut hosted = Self {
             log,
-            replica,
+            replica: Replica::new(setup, checkpoint.map(|checkpoint| &checkpoint.at), saved.log),
             machine: Machine::new(log, checkpoint, replace_after, local),
             replace_after,
             fetching: false,
@@ -79,6 +77,15 @@ impl Hosted {
             known_leader: None,
             hand_back_after: HAND_BACK_AFTER,
             steady_since: local.now,
+        };
+        hosted.follow_layout(local.layout());
+        hosted
+    }
+
+    pub fn follow_layout(&mut self, layout: &Layout) {
+        self.replica.set_removed(&layout.removed);
+        if let Some(placement) = layout.placement(self.log) {
+            self.replica.set_written_off(&layout.write_offs.servers, &placement.holders);
         }
     }
 
@@ -143,7 +150,7 @@ impl Hosted {
     }
 
     fn tell_status(&self, asker: Asker, id: u64, local: &mut Local) {
-        let log = self.status(local);
+        let log = Box::new(self.status(local));
         let servers = match &self.machine {
             Machine::Shard(_) => None,
             Machine::Control(control) => control.servers(local.now),

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{Directory, LogId, ServerId};
+use directory::{Directory, Layout, LayoutError, LogId, ServerId};
 use wire::{SessionId, ShardId};
 
 use crate::{
@@ -74,7 +74,7 @@ impl Requests {
             }
             Reply::Answer(answer) => Some(answer),
             Reply::Status { log: status, servers } => {
-                open.logs.insert(log, status);
+                open.logs.insert(log, *status);
                 open.servers = open.servers.take().or(servers.map(BTreeMap::from_iter));
                 None
             }
@@ -133,14 +133,23 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::Remove { id } => {
-            // It takes effect here and spreads by gossip, because the control group may be unable to
-            // elect a leader until it has heard of it.
-            let mut directory = Directory::clone(local.directory());
-            directory.layout.remove(id)?;
-            local.gossip.learn(&directory);
+            change_by_gossip(local, |layout| layout.remove(id))?;
             to_control(Change::Remove(id))
         }
+        Request::WriteOff { servers } => {
+            change_by_gossip(local, |layout| layout.write_off(&servers))?;
+            to_control(Change::WriteOff(servers))
+        }
     }
+}
+
+/// For a change that the control group may be unable to elect a leader without. It takes effect here.
+fn change_by_gossip(
+    local: &mut Local,
+    change: impl FnOnce(&mut Layout) -> Result<(), LayoutError>,
+) -> Result<(), LayoutError> {
+    let mut directory = Directory::clone(local.directory());
+    change(&mut directory.layout).map(|()| local.gossip.learn(&directory))
 }
 
 impl Open {

@@ -303,7 +303,7 @@ impl Server {
         self.receiver.use_keys_of(&directory);
         self.vitals.watch(self.local.me, &directory.layout);
         for hosted in self.hosted.values_mut() {
-            hosted.replica.set_removed(&directory.layout.removed);
+            hosted.follow_layout(&directory.layout);
         }
         for log in directory.layout.logs_held_by(self.local.me) {
             self.host(log, SavedReplica::default());

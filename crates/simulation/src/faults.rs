@@ -49,6 +49,8 @@ pub enum Fault {
     Retire(ServerId),
     /// Removes a server whether or not it is still running.
     Remove(ServerId),
+    /// Removes servers that have stopped, however many replicas that loses.
+    WriteOff(Vec<ServerId>),
     Rekey,
     FreshRekey,
     Revoke(usize),
@@ -131,6 +133,10 @@ impl World {
             Fault::Remove(id) => {
                 self.gone.insert(id);
                 self.command(Request::Remove { id });
+            }
+            Fault::WriteOff(servers) => {
+                self.gone.extend(&servers);
+                self.command(Request::WriteOff { servers: servers.into_iter().collect() });
             }
             Fault::Rekey => self.command(Request::Rekey { id: now.as_nanos() as u64 }),
             Fault::FreshRekey => {

@@ -21,6 +21,8 @@ pub struct ReplicaStatus {
     pub history_bytes: u64,
     /// Cuts whose segments were damaged or lost, and have yet to be repaired.
     pub missing_cuts: u64,
+    /// Cuts beyond the checkpoint whose segments are here, as they are part way through a fetch.
+    pub cuts_ahead: u64,
     pub copy: Option<CopyProgress>,
 }
 
@@ -45,6 +47,7 @@ impl Status {
                 cuts: cuts.end,
                 segments: segments.len(),
                 history_bytes: segments.iter().map(|(_, bytes)| bytes).sum(),
+                cuts_ahead: segments.last().map_or(0, |(last, _)| last.cuts().end.saturating_sub(cuts.end)),
                 missing_cuts: count(&replica.missing(cuts)),
                 copy: *lock(&replica.progress),
             }

@@ -95,6 +95,9 @@ impl Page {
             |it| it.is_leading().then(|| (it.replica.voters.len() - it.lagging().count()) as u64),
         );
         of_each("log_term", "Rises with each election.", |it| Some(it.replica.term));
+        of_each("log_campaigns", "Rises while this replica hears from no leader.", |it| {
+            Some(it.replica.campaigns)
+        });
         of_each("log_applied", "The index of the last entry applied.", |it| Some(it.replica.applied));
         of_each("shard_sessions", "Vehicles that have connected.", |it| it.epoch.map(|_| it.sessions));
         of_each("shard_reports", "Saved, expired ones included.", |it| it.epoch.map(|_| it.reports));

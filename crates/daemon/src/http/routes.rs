@@ -1,6 +1,6 @@
 //! The calls that the `api` crate's `openapi.yaml` describes, and who may make them.
 
-use api::{Identity, NewServer, Problem, Progress, PublicDirectory, Rekey, Retain, Vehicle};
+use api::{Identity, NewServer, Problem, Progress, PublicDirectory, Rekey, Retain, Vehicle, WriteOff};
 use axum::{
     Extension, Json, Router,
     extract::{self, DefaultBodyLimit, FromRequestParts, Path, State},
@@ -81,6 +81,10 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
         ("/v1/cut", post(async |api| ask(api, Request::Cut).await)),
         ("/v1/servers/{id}", put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await)),
         ("/v1/servers/{id}/drain", post(async |api, Path(id)| ask(api, Request::Drain { id }).await)),
+        (
+            "/v1/write-off",
+            post(async |api, Json(WriteOff { servers })| ask(api, Request::WriteOff { servers }).await),
+        ),
     ]
 }
 

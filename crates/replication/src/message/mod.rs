@@ -16,7 +16,7 @@ use crate::disk::Span;
 use crate::memory_log::EntryId;
 use crate::{Entry, Incarnation, Index};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// A message between two replicas of one group. It may be lost, delayed, reordered or repeated.
 #[derive(Clone, PartialEq)]
@@ -164,7 +164,7 @@ mod tests {
 
     use super::*;
 
-    const APPEND: &[u8] = b"\x01\x07\x01\x08\x01\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
+    const APPEND: &[u8] = b"\x02\x07\x01\x08\x01\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
 
     #[test]
     fn an_append_has_fixed_bytes_and_is_read_without_copying_its_data() {
@@ -185,7 +185,7 @@ mod tests {
 
     #[test]
     fn an_unknown_version_is_refused_by_name() {
-        assert_eq!(Message::decode(Bytes::from_static(b"\x02anything")), Err(Malformed::Version(2)));
+        assert_eq!(Message::decode(Bytes::from_static(b"\x09anything")), Err(Malformed::Version(9)));
     }
 
     #[test]

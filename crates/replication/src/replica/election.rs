@@ -48,6 +48,7 @@ pub(super) struct Election {
     timeout_ticks: usize,
     term: u64,
     terms_without_leader: usize,
+    pub campaigns: u64,
     /// Who has granted our current request, and whether they were trusted.
     grants: BTreeMap<ServerId, bool>,
     /// The strongest claim that we have lately made or heard, and the ticks that it has left.
@@ -68,6 +69,7 @@ impl Election {
             timeout_ticks,
             term: 0,
             terms_without_leader: 0,
+            campaigns: 0,
             grants: BTreeMap::new(),
             backing: None,
             heard: None,
@@ -101,6 +103,10 @@ impl Election {
             *ballot = Ballot::LongShot;
         }
         body
+    }
+
+    pub fn has_grant_from(&self, server: ServerId) -> bool {
+        self.grants.contains_key(&server)
     }
 
     /// Keeps a request for real votes, so that it can be repeated.
@@ -137,9 +143,12 @@ impl Replica {
             let heard = self.election.heard.replace(BTreeSet::new());
             self.election.is_long_shot = heard.is_some_and(|others| others.len() + 1 < MAJORITY);
             self.election.start_over();
+            self.election.campaigns += 1;
             let hup = RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() };
             self.raft.step(hup).expect("raft refuses only proposals");
             self.collect();
+            // The last voter left has nobody to wait for.
+            self.count_grants();
         } else if self.raft.election_elapsed.is_multiple_of(ASK_AGAIN_TICKS) {
             self.ask_again();
         }
@@ -149,15 +158,20 @@ impl Replica {
     fn ask_again(&mut self) {
         let is_standing = self.raft.state == StateRole::Candidate && self.term_is_synced();
         let Some(request) = self.election.request.filter(|_| is_standing) else { return };
-        let membership = &self.applied.membership;
-        let is_awaited = |&voter: &ServerId| {
-            membership.has_voter(voter)
-                && voter != self.setup.me
-                && !self.election.grants.contains_key(&voter)
-        };
-        for voter in membership.members().filter(is_awaited).collect::<Vec<_>>() {
-            self.send(voter, self.raft.term, request, Vec::new());
+        for elector in self.electors() {
+            if !self.election.has_grant_from(elector) {
+                self.send(elector, self.raft.term, request, Vec::new());
+            }
         }
+    }
+
+    /// The others whose votes we would ask for.
+    pub(super) fn electors(&self) -> Vec<ServerId> {
+        let membership = &self.applied.membership;
+        let can_vote =
+            |server: &ServerId| membership.has_voter(*server) && !self.excused.removed.contains(server);
+        let voters = membership.members().filter(|server| *server != self.setup.me && can_vote(server));
+        voters.chain(self.witnesses()).collect()
     }
 
     fn standing(&self) -> Standing {
@@ -178,10 +192,11 @@ impl Replica {
 
     fn may_campaign(&self) -> bool {
         let me = self.setup.me;
-        let first_founder = self.setup.founders.into_iter().find(|founder| !self.removed.contains(founder));
+        let first_founder =
+            self.setup.founders.into_iter().find(|founder| !self.excused.removed.contains(founder));
         let last = EntryId { index: self.log().last(), term: self.raft.raft_log.last_term() };
         let has_standing = self.could_lead(last) && (last.index > 0 || first_founder == Some(me));
-        has_standing && self.term_is_synced() && self.raft.promotable() && !self.removed.contains(&me)
+        has_standing && self.term_is_synced() && self.raft.promotable() && !self.excused.removed.contains(&me)
     }
 
     /// Whether a log that ends at `last` has all that we were told the group has committed.
@@ -217,8 +232,10 @@ impl Replica {
         self.step_raft(from, header.term, header.body, Vec::new());
     }
 
-    pub(super) fn on_grant(&mut self, from: ServerId, header: &Header, pre_vote: bool) {
-        if self.asking_for() == Some((pre_vote, header.term)) {
+    pub(super) fn on_grant(&mut self, from: ServerId, header: &Header, pre_vote: bool, committed: EntryId) {
+        if self.asking_for() == Some((pre_vote, header.term))
+            && !(self.is_short() && self.would_overrule(committed))
+        {
             self.election.grants.insert(from, header.trusted);
             self.count_grants();
         }
@@ -233,13 +250,20 @@ impl Replica {
             None => Claim::default(),
         };
         let is_on_disk = self.term_is_synced() && self.persisted() == self.log().last();
-        if (pre_vote || is_on_disk) && quorum::reached(&self.applied.membership, &self.removed, claim_of) > 0
-        {
+        let has_won = quorum::reached(&self.applied.membership, &self.excused, claim_of) > 0
+            && self.witnesses().into_iter().all(|witness| self.election.has_grant_from(witness));
+        if has_won && (pre_vote || is_on_disk) {
             let grant = Body::VoteReply { pre_vote, granted: true, commit: EntryId::default() };
-            for voter in std::mem::take(&mut self.election.grants).into_keys() {
+            for voter in
+                std::mem::take(&mut self.election.grants).into_keys().chain(self.written_off_voters())
+            {
                 self.step_raft(voter, term, grant, Vec::new());
             }
         }
+    }
+
+    pub(super) fn is_campaigning(&self) -> bool {
+        self.asking_for().is_some()
     }
 
     /// Whether it is a pre-vote that we are standing in, and for which term.

@@ -199,10 +199,14 @@ impl Replica {
             None if server == self.setup.me => own,
             None => Claim::default(),
         };
-        let safe = quorum::reached(&self.applied.membership, &self.removed, claim_of).max(self.commit());
+        let safe = quorum::reached(&self.applied.membership, &self.excused, claim_of).max(self.commit());
+        let written_off = self.written_off_voters();
         let news = self.raft.prs().iter().filter_map(|(&id, progress)| {
-            let claim = claim_of(server_id(id));
-            let credit = if claim.trusted { claim.reached } else { claim.reached.min(safe) };
+            let credit = match claim_of(server_id(id)) {
+                _ if written_off.contains(&server_id(id)) => safe,
+                Claim { reached, trusted: true } => reached,
+                Claim { reached, trusted: false } => reached.min(safe),
+            };
             (credit > progress.matched).then_some((server_id(id), credit))
         });
         for (server, through) in news.collect::<Vec<_>>() {

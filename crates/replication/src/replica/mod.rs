@@ -12,6 +12,7 @@ mod peers;
 mod rounds;
 mod status;
 mod steering;
+mod write_off;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -27,8 +28,9 @@ use self::peers::Peer;
 pub use self::status::{FollowerStatus, Status};
 use crate::command::Command;
 use crate::membership::{Membership, raft_id, server_id};
-use crate::memory_log::MemoryLog;
+use crate::memory_log::{EntryId, MemoryLog};
 use crate::message::Body;
+use crate::quorum::Excused;
 use crate::{Checkpointed, Entry, HardState, Incarnation, Index, LogWrite, Message, SavedLog};
 
 /// A follower whose disk is this far behind drops appends. The leader sends them again.
@@ -79,7 +81,9 @@ pub struct Replica {
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     peers: BTreeMap<ServerId, Peer>,
-    removed: BTreeSet<ServerId>,
+    excused: Excused,
+    /// Every server that may have a replica, member or not.
+    holders: BTreeSet<ServerId>,
     /// The heartbeat round that we are sending or answering.
     round: u64,
     messages: Vec<(ServerId, Message)>,
@@ -108,7 +112,8 @@ impl Replica {
             election: Election::new(setup.seed),
             leadership: None,
             peers: BTreeMap::new(),
-            removed: BTreeSet::new(),
+            excused: Excused::default(),
+            holders: BTreeSet::new(),
             round: 0,
             messages: Vec::new(),
             events: Vec::new(),
@@ -124,7 +129,9 @@ impl Replica {
         }
         match header.body {
             Body::VoteRequest { ballot, last, .. } => self.on_vote_request(from, &header, ballot, last),
-            Body::VoteReply { granted: true, pre_vote, .. } => self.on_grant(from, &header, pre_vote),
+            Body::VoteReply { granted: true, pre_vote, commit } => {
+                self.on_grant(from, &header, pre_vote, commit)
+            }
             Body::Appended { .. } | Body::HeartbeatReply { .. } if header.term <= self.raft.term => {
                 self.on_follower_reply(from, &header)
             }
@@ -185,13 +192,21 @@ impl Replica {
             (false, true) => self.leadership = None,
             _ => {}
         }
-        let mut sent = mem::take(&mut self.raft.msgs);
+        let (mut sent, mut request) = (mem::take(&mut self.raft.msgs), None);
         for mut message in sent.drain(..) {
-            let body = self.election.mark_long_shot(Body::from_raft(&message, self.round));
-            self.election.note_sent(body);
+            let mut body = self.election.mark_long_shot(Body::from_raft(&message, self.round));
+            match &mut body {
+                Body::VoteRequest { .. } => request = Some((message.term, body)),
+                Body::VoteReply { granted: true, commit, .. } => *commit = self.last_committed(),
+                _ => {}
+            }
             self.send(server_id(message.to), message.term, body, message.take_entries().into());
         }
         self.raft.msgs = sent;
+        if let Some((term, request)) = request {
+            self.election.note_sent(request);
+            self.witnesses().into_iter().for_each(|witness| self.send(witness, term, request, Vec::new()));
+        }
     }
 
     /// Gives up leading or campaigning.
@@ -207,6 +222,10 @@ impl Replica {
 
     fn commit(&self) -> Index {
         self.raft.raft_log.committed
+    }
+
+    fn last_committed(&self) -> EntryId {
+        self.log().id_at(self.commit()).expect("the log starts at or before the commit index")
     }
 }
 

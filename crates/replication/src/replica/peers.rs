@@ -19,10 +19,10 @@ impl Replica {
     /// Names the servers that an operator has removed. They are no longer heard or waited for, but
     /// a quorum still takes three others. Cheap when nothing has changed.
     pub fn set_removed(&mut self, removed: &BTreeSet<ServerId>) {
-        if self.removed == *removed {
+        if self.excused.removed == *removed {
             return;
         }
-        self.removed.clone_from(removed);
+        self.excused.removed.clone_from(removed);
         if removed.contains(&self.setup.me) {
             self.stand_down();
         }
@@ -35,7 +35,7 @@ impl Replica {
 
     /// Notes who sent a message, and says whether to act on it.
     pub(super) fn admit(&mut self, from: ServerId, header: &Header, now: Duration) -> bool {
-        if from == self.setup.me || self.removed.contains(&from) {
+        if from == self.setup.me || self.excused.removed.contains(&from) {
             return false;
         }
         // Incarnations have no order, so a late message can switch us back to a dead one. That
@@ -62,7 +62,7 @@ impl Replica {
     }
 
     pub(super) fn send(&mut self, to: ServerId, term: u64, body: Body, entries: Vec<Entry>) {
-        if self.removed.contains(&to) {
+        if self.excused.removed.contains(&to) {
             return;
         }
         let header = Header {

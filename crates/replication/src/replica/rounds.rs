@@ -78,6 +78,8 @@ impl Replica {
         self.round = rounds.sent;
         self.raft.ping();
         self.collect();
+        // The last voter left gets no replies.
+        self.count_rounds();
     }
 
     /// A doubtful replica may have forgotten electing our successor, so its answer is not enough.
@@ -85,7 +87,7 @@ impl Replica {
         let trusted = self.is_trusted();
         let Some(leadership) = &mut self.leadership else { return };
         let rounds = &mut leadership.rounds;
-        let answered = quorum::reached(&self.applied.membership, &self.removed, |server| {
+        let answered = quorum::reached(&self.applied.membership, &self.excused, |server| {
             match leadership.followers.get(&server) {
                 Some(follower) => Claim { reached: follower.answered_round, trusted: follower.trusted },
                 None if server == self.setup.me => Claim { reached: rounds.sent, trusted },

@@ -16,7 +16,11 @@ const STUCK_AFTER: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub trusted: bool,
+    /// See [`Replica::is_short`].
+    pub short: bool,
     pub term: u64,
+    /// How often it has asked for pre-votes. Unlike the term, this rises even if it cannot win them.
+    pub campaigns: u64,
     pub leader: Option<ServerId>,
     pub commit: Index,
     pub applied: Index,
@@ -27,6 +31,7 @@ pub struct Status {
     /// Every other member. Only a leader knows this, so elsewhere it is empty.
     pub followers: Vec<FollowerStatus>,
     /// The voters that have gone silent, if the group is stuck. They must come back or be removed.
+    /// With fewer than three voters left, it is every holder that has not voted for this replica.
     pub waiting_for: Vec<ServerId>,
 }
 
@@ -42,7 +47,7 @@ pub struct FollowerStatus {
 impl Replica {
     pub fn status(&self, now: Duration) -> Status {
         let membership = &self.applied.membership;
-        let others = || membership.members().filter(|&member| member != self.setup.me);
+        let others = membership.members().filter(|&member| member != self.setup.me);
         let is_stuck = match &self.leadership {
             Some(_) => self.confirmed_at().is_none_or(|at| now.saturating_sub(at) > STUCK_AFTER),
             None => self.leader().is_none(),
@@ -50,19 +55,22 @@ impl Replica {
         let is_awaited = |&server: &ServerId| {
             let peer = self.peers.get(&server);
             let is_absent = peer.is_none_or(|peer| now.saturating_sub(peer.heard_at) > ABSENT_AFTER);
-            is_stuck && is_absent && membership.has_voter(server) && !self.removed.contains(&server)
+            let objects = self.is_short() && self.is_campaigning() && !self.election.has_grant_from(server);
+            is_stuck && (is_absent && membership.has_voter(server) || objects)
         };
         Status {
             trusted: self.is_trusted(),
+            short: self.is_short(),
             term: self.raft.term,
+            campaigns: self.election.campaigns,
             leader: self.leader(),
             commit: self.commit(),
             applied: self.applied.index,
             voters: membership.voters.iter().copied().collect(),
             outgoing: membership.outgoing.iter().copied().collect(),
             learners: membership.learners.iter().copied().collect(),
-            followers: others().filter_map(|server| self.follower_status(server)).collect(),
-            waiting_for: others().filter(is_awaited).collect(),
+            followers: others.filter_map(|server| self.follower_status(server)).collect(),
+            waiting_for: self.electors().into_iter().filter(is_awaited).collect(),
         }
     }
 

@@ -51,6 +51,17 @@ impl Bench {
         bench
     }
 
+    /// The same, once all five have restarted, so that it takes every one to elect a leader.
+    pub fn after_a_blackout() -> Self {
+        let mut bench = Self::founded();
+        for id in ALL {
+            let disk = bench.server(id).log.clone();
+            bench.start(id, disk);
+        }
+        bench.lose_mail();
+        bench
+    }
+
     pub fn start(&mut self, id: u16, log: SavedLog) {
         self.starts += 1;
         let (incarnation, founders) = (Incarnation(self.starts), ALL.map(ServerId));
@@ -99,14 +110,11 @@ impl Bench {
 
     /// Loses all mail, and ticks `id` until it asks for pre-votes.
     pub fn campaign(&mut self, id: u16) {
-        // A candidate first repeats its request for real votes. What a message is shows only in `Debug`.
-        let is_pre_vote = |message: &Message| {
-            ["PreVote", "LongShot"].iter().any(|ballot| format!("{message:?}").contains(ballot))
-        };
+        let campaigns = self.status(id).campaigns;
         for _ in 0..1000 {
             self.lose_mail();
             self.tick(id, 1);
-            if self.mail.values().flatten().any(is_pre_vote) {
+            if self.status(id).campaigns > campaigns {
                 return;
             }
         }

@@ -1,6 +1,7 @@
 //! Orders of events too exact for the random simulation to find, played one message at a time.
 
 mod bench;
+mod write_off;
 
 use bench::{ALL, Bench};
 use bytes::Bytes;
@@ -45,6 +46,40 @@ fn a_voter_that_restarts_does_not_vote_again_in_the_same_term() {
     bench.deliver(2, 4, second_request);
     bench.round_trip(2, &[1, 4, 5]);
     assert!(!bench.leads(2));
+}
+
+#[test]
+fn two_replicas_that_time_out_together_after_a_blackout_do_not_spoil_the_term() {
+    let mut bench = Bench::after_a_blackout();
+    bench.campaign(3);
+    let weaker = ALL.map(|voter| (voter, bench.intercept(3, voter)));
+    bench.campaign(2);
+    let stronger = ALL.map(|voter| (voter, bench.intercept(2, voter)));
+
+    // Every request arrives before any answer does.
+    weaker.into_iter().for_each(|(voter, request)| bench.deliver(3, voter, request));
+    stronger.into_iter().for_each(|(voter, request)| bench.deliver(2, voter, request));
+    for (voter, candidate) in ALL.into_iter().flat_map(|voter| [(voter, 3), (voter, 2)]) {
+        let answers = bench.intercept(voter, candidate);
+        bench.deliver(voter, candidate, answers);
+    }
+    (0..2).for_each(|_| bench.round_trip(2, &ALL));
+
+    assert!(bench.leads(2) && bench.status(2).term == 2);
+}
+
+#[test]
+fn one_lost_vote_after_a_blackout_does_not_waste_the_term() {
+    let mut bench = Bench::after_a_blackout();
+    bench.campaign(2);
+    bench.round_trip(2, &ALL);
+    assert!(!bench.intercept(2, 5).is_empty());
+    bench.round_trip(2, &ALL);
+    assert!(!bench.leads(2));
+
+    bench.tick(2, 2);
+    bench.round_trip(2, &ALL);
+    assert!(bench.leads(2) && bench.status(2).term == 2);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The promises. Each is judged from what replicas tell their users, and panics when broken.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use directory::ServerId;
@@ -16,6 +16,8 @@ pub struct Checker {
     pub applied: Index,
     proposals: BTreeMap<Index, u64>,
     leaders: BTreeMap<u64, (ServerId, Incarnation, Duration)>,
+    /// Proposals up to this one were made before a write-off, which may commit them on fewer disks.
+    written_off_through: u64,
 }
 
 impl Checker {
@@ -29,7 +31,10 @@ impl Checker {
         self.on_progress(index - 1, previous);
         if index > self.applied {
             let copies = copies();
-            assert!(copies >= 3, "durability: entry {index} was committed with {copies} copies on disk");
+            assert!(
+                copies >= 3 || proposal <= self.written_off_through,
+                "durability: entry {index} was committed with {copies} copies on disk"
+            );
             self.proposals.insert(index, proposal);
             self.saw("commit");
         }
@@ -39,6 +44,13 @@ impl Checker {
     pub fn on_progress(&mut self, applied: Index, last_proposal: u64) {
         assert_eq!(last_proposal, self.proposal_through(applied), "divergence: at or before entry {applied}");
         self.applied = self.applied.max(applied);
+    }
+
+    /// What no replica that is left has `applied` may now be lost, and its terms used again.
+    pub fn on_write_off(&mut self, applied: Index, lost: &BTreeSet<ServerId>, proposals_made: u64) {
+        (self.applied, self.written_off_through) = (applied, proposals_made);
+        self.proposals.retain(|&index, _| index <= applied);
+        self.leaders.retain(|_, (server, ..)| !lost.contains(server));
     }
 
     pub fn on_leader(&mut self, term: u64, server: ServerId, incarnation: Incarnation, now: Duration) {

@@ -75,7 +75,7 @@ impl World {
         for id in SERVERS {
             self.server(id).sync_ms = FAST_SYNC_MS;
             self.start(id);
-            if self.servers[&id].is_written_off {
+            if self.servers[&id].is_condemned {
                 self.remove(id);
             }
         }
@@ -127,7 +127,7 @@ impl World {
                     self.process(leader).replica.hand_over(to);
                 }
             }
-            Fault::Removal => self.write_off(victim),
+            Fault::Removal => self.condemn(victim),
         }
     }
 
@@ -224,7 +224,7 @@ impl World {
     fn can_lose(&self, more: &[ServerId]) -> bool {
         let is_lost = |id: &&ServerId| {
             let server = &self.servers[id];
-            more.contains(id) || server.is_written_off || server.has_forgotten
+            more.contains(id) || server.is_condemned || server.has_forgotten
         };
         self.targets.iter().all(|voters| voters.iter().filter(is_lost).count() <= 2)
     }
@@ -239,9 +239,9 @@ impl World {
     }
 
     /// Replaces `id` at once, and removes it a while later. It may in fact still be running.
-    fn write_off(&mut self, id: ServerId) {
+    fn condemn(&mut self, id: ServerId) {
         let Some(target) = self.plan(&[id], Some(id)).filter(|_| self.target().contains(&id)) else { return };
-        self.server(id).is_written_off = true;
+        self.server(id).is_condemned = true;
         if self.rng.random() {
             self.kill_for_good(id);
         }
@@ -250,16 +250,15 @@ impl World {
     }
 
     /// The voters with spare servers in place of `leaving`, if that is within the promise.
-    fn plan(&mut self, leaving: &[ServerId], written_off: Option<ServerId>) -> Option<[ServerId; 5]> {
+    fn plan(&mut self, leaving: &[ServerId], condemned: Option<ServerId>) -> Option<[ServerId; 5]> {
         let current = self.target();
-        let spare =
-            SERVERS.into_iter().filter(|id| !current.contains(id) && !self.servers[id].is_written_off);
+        let spare = SERVERS.into_iter().filter(|id| !current.contains(id) && !self.servers[id].is_condemned);
         let newcomers = spare.choose_multiple(&mut self.rng, leaving.len());
         let staying = current.into_iter().filter(|id| !leaving.contains(id));
         let target = Vec::from_iter(staying.chain(newcomers.iter().copied())).try_into().ok()?;
 
         self.targets.push(target);
-        let is_allowed = self.can_lose(written_off.as_slice());
+        let is_allowed = self.can_lose(condemned.as_slice());
         self.targets.pop().filter(|_| is_allowed)
     }
 

@@ -9,6 +9,7 @@ mod network;
 mod scenarios;
 mod server;
 mod world;
+mod write_off;
 
 use std::panic::catch_unwind;
 use std::thread;
@@ -19,13 +20,29 @@ const DEFAULT_SEEDS: u64 = 400;
 
 #[test]
 fn random_overlapping_faults_never_break_a_promise() {
+    let seen = run_seeds(run);
+    for what in ["commit", "read", "election", "install", "old disk", "empty disk", "removal", "retirement"] {
+        assert!(
+            seen.contains_key(what) || is_replay(),
+            "no run saw any {what}, so they prove nothing about it"
+        );
+    }
+}
+
+#[test]
+fn a_seed_replays_its_run() {
+    assert_eq!(run(1, false), run(1, false));
+}
+
+/// Returns the sum of what the runs saw, unless one fails.
+fn run_seeds(run: fn(u64, bool) -> checker::Seen) -> checker::Seen {
     if let Some(seed) = setting("REPLICATION_SEED") {
-        run(seed, true);
-        return;
+        return run(seed, true);
     }
     let seeds = setting("REPLICATION_SEEDS").unwrap_or(DEFAULT_SEEDS);
     let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
-    let share = |first| (first..seeds).step_by(threads).map(|seed| (seed, catch_unwind(|| run(seed, false))));
+    let share =
+        |first| (first..seeds).step_by(threads).map(move |seed| (seed, catch_unwind(|| run(seed, false))));
     let outcomes: Vec<_> = thread::scope(|scope| {
         let workers: Vec<_> =
             (0..threads as u64).map(|n| scope.spawn(move || Vec::from_iter(share(n)))).collect();
@@ -47,14 +64,7 @@ fn random_overlapping_faults_never_break_a_promise() {
         "{} of {seeds} seeds failed; replay with REPLICATION_SEED: {failed:?}",
         failed.len()
     );
-    for what in ["commit", "read", "election", "install", "old disk", "empty disk", "removal", "retirement"] {
-        assert!(seen.contains_key(what), "no run saw any {what}, so they prove nothing about it");
-    }
-}
-
-#[test]
-fn a_seed_replays_its_run() {
-    assert_eq!(run(1, false), run(1, false));
+    seen
 }
 
 fn run(seed: u64, trace: bool) -> checker::Seen {
@@ -64,6 +74,11 @@ fn run(seed: u64, trace: bool) -> checker::Seen {
     world.end_faults();
     world.expect_recovery(secs(20));
     world.checker.seen
+}
+
+/// One run need not see everything.
+fn is_replay() -> bool {
+    setting("REPLICATION_SEED").is_some()
 }
 
 fn setting(name: &str) -> Option<u64> {

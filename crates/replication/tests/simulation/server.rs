@@ -25,7 +25,7 @@ pub struct Server {
     /// False until it is given a replica, and again once that is deleted.
     pub has_replica: bool,
     /// The operator has removed it, or is about to.
-    pub is_written_off: bool,
+    pub is_condemned: bool,
     /// Never starts again.
     pub is_dead: bool,
     /// It has lost what it synced, and is not yet trusted again.
@@ -40,7 +40,7 @@ pub struct Process {
     pub incarnation: Incarnation,
     pub last_proposal: u64,
     /// For each read's token, the furthest that anyone had applied when it began.
-    reads: VecDeque<(u64, Index)>,
+    pub reads: VecDeque<(u64, Index)>,
     tokens: u64,
     is_turn_due: bool,
     is_syncing: bool,
@@ -65,7 +65,7 @@ impl Server {
             sync_ms: FAST_SYNC_MS,
             paused_until: Duration::ZERO,
             has_replica,
-            is_written_off: false,
+            is_condemned: false,
             is_dead: false,
             has_forgotten: false,
             lost: Vec::new(),
@@ -135,7 +135,9 @@ impl World {
             }
             Input::Fetched { from } => {
                 self.process(me).is_fetching = false;
-                if let Some(checkpoint) = self.servers[&from].disk.durable.checkpoint.clone() {
+                // No server dials one that has been written off.
+                let source = Some(&self.servers[&from]).filter(|_| !self.written_off.contains(&from));
+                if let Some(checkpoint) = source.and_then(|source| source.disk.durable.checkpoint.clone()) {
                     self.server(me).disk.save(&checkpoint);
                     self.later(me, 0..50, Input::Install(checkpoint));
                 }
@@ -160,6 +162,7 @@ impl World {
         // Word of a removal takes about a second to reach each server.
         if self.rng.random_bool(0.1) {
             process.replica.set_removed(&self.removed);
+            process.replica.set_written_off(&self.written_off, &SERVERS.into());
         }
         process.replica.tick(now);
         process.replica.steer(target);
@@ -168,7 +171,7 @@ impl World {
             process.reads.push_back((process.tokens, applied));
             process.replica.confirm(process.tokens);
         }
-        if self.rng.random_bool(self.workload.chance) {
+        if self.rng.random_bool(self.workload.chance) && !self.process(me).replica.is_short() {
             self.propose(me);
         }
     }

@@ -32,6 +32,7 @@ pub struct World {
     pub targets: Vec<[ServerId; 5]>,
     pub settled_at: Milestone,
     pub removed: BTreeSet<ServerId>,
+    pub written_off: BTreeSet<ServerId>,
     /// That a founder starts in the belief that the group has never run, as on an old disk it may.
     pub refounding_chance: f64,
     pub workload: Workload,
@@ -83,6 +84,7 @@ impl World {
             targets: vec![FOUNDERS],
             settled_at: Milestone::default(),
             removed: BTreeSet::new(),
+            written_off: BTreeSet::new(),
             workload: Workload { chance: 0.8, proposal_bytes: 8, proposals_per_checkpoint: 40 },
             refounding_chance: 0.5,
             proposals_made: 0,
@@ -128,15 +130,16 @@ impl World {
     /// The wanted voters all become trusted members, and apply something new.
     #[track_caller]
     pub fn expect_recovery(&mut self, limit: Duration) -> Duration {
-        let (target, proposals_made) = (self.target(), self.proposals_made);
-        self.run_until("a whole and working group", limit, |world| {
-            target.iter().all(|id| {
-                world.servers[id].process.as_ref().is_some_and(|process| {
-                    let is_current = process.last_proposal > proposals_made;
-                    is_current
-                        && process.replica.settled_on(target)
-                        && process.replica.status(world.now).trusted
-                })
+        let proposals_made = self.proposals_made;
+        self.run_until("a whole and working group", limit, |world| world.has_recovered_since(proposals_made))
+    }
+
+    pub fn has_recovered_since(&self, proposals_made: u64) -> bool {
+        let target = self.target();
+        target.iter().all(|id| {
+            self.servers[id].process.as_ref().is_some_and(|process| {
+                let is_current = process.last_proposal > proposals_made;
+                is_current && process.replica.settled_on(target) && process.replica.status(self.now).trusted
             })
         })
     }

@@ -1,5 +1,7 @@
 //! What operators and readers can ask of any server. The API checks their credentials first.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use context::GroupTime;
 use directory::{LayoutError, LogId, Member, ServerId, Site};
@@ -65,6 +67,11 @@ pub enum Request {
     /// Declares a server gone for good. It takes effect without a quorum; the wait is for repair.
     Remove {
         id: ServerId,
+    },
+    /// Likewise, but logs go on even if only these servers had some of what was acknowledged. They must
+    /// have stopped, and every other server must be running and in touch.
+    WriteOff {
+        servers: BTreeSet<ServerId>,
     },
 }
 

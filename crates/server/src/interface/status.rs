@@ -61,9 +61,11 @@ pub struct LogStatus {
 }
 
 impl LogStatus {
-    /// Only the leader itself can vouch that it still leads.
+    /// Whether it can take reports. Only the leader itself can vouch that it still leads.
     pub fn is_leading(&self) -> bool {
-        self.replica.leader == Some(self.seen_by) && self.replica.waiting_for.is_empty()
+        self.replica.leader == Some(self.seen_by)
+            && self.replica.waiting_for.is_empty()
+            && !self.replica.short
     }
 
     /// The voters that are down, behind, or not yet trusted since a restart. Only a leader knows of any.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use directory::Directory;
+use directory::{Directory, Layout};
 
 use super::Header;
 
@@ -64,7 +64,7 @@ impl Gossip {
 
     pub fn learn(&mut self, other: &Directory) {
         let ours = &self.directory;
-        let is_news = other.version > ours.version || !other.layout.removed.is_subset(&ours.layout.removed);
+        let is_news = other.version > ours.version || !ours.layout.knows_removals_of(&other.layout);
         if is_news && other.group == ours.group && other.format == ours.format {
             *self = Self { next_ask: self.next_ask, given: self.given, ..Self::new(ours.merged(other)) };
         }
@@ -76,11 +76,9 @@ impl Gossip {
     }
 }
 
-/// FNV-1a over the removed servers, in order.
+/// FNV-1a over all that spreads without a quorum: removals and write-offs.
 fn digest(directory: &Directory) -> u32 {
-    directory
-        .layout
-        .removed
-        .iter()
-        .fold(0x811c_9dc5, |hash, id| (hash ^ u32::from(id.0)).wrapping_mul(0x0100_0193))
+    let Layout { removed, write_offs, .. } = &directory.layout;
+    let words = removed.iter().chain(&write_offs.servers).map(|id| id.0).chain([write_offs.count.into()]);
+    words.fold(0x811c_9dc5, |hash, word| (hash ^ u32::from(word)).wrapping_mul(0x0100_0193))
 }

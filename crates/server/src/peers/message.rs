@@ -4,7 +4,7 @@
 //! replica that does not lead passes an ask on, once, and the tell comes back the same way. So a
 //! server need not know who leads, or even be able to reach them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use context::HandshakeSeed;
@@ -138,6 +138,7 @@ pub(crate) enum Change {
     Add { id: ServerId, member: Member, site: Option<Site> },
     Drain(ServerId),
     Remove(ServerId),
+    WriteOff(BTreeSet<ServerId>),
     FreshRekey(HandshakeSeed),
     Retain { age_s: Option<u64> },
 }
@@ -152,7 +153,7 @@ pub(crate) enum Reply {
     Answer(Result<Answer, Refusal>),
     /// `servers` comes only from the control group's leader.
     Status {
-        log: LogStatus,
+        log: Box<LogStatus>,
         servers: Option<Vec<(ServerId, ServerStatus)>>,
     },
     CheckedIn {

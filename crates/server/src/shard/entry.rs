@@ -12,7 +12,7 @@ use wire::{Epoch, Generation, SessionId};
 use super::{Command, KeyName};
 use crate::{ReportKey, encoding};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const HEADER_BYTES: usize = 9;
 
 const REPORTS: u8 = 0;

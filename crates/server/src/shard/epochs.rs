@@ -115,7 +115,8 @@ mod tests {
     #[test]
     fn a_key_collected_ahead_of_a_blackout_is_never_accepted_after_it() {
         for first_step in 0..FIRST_STEPS {
-            let mut ledger = Ledger { first_step, ..Ledger::default() };
+            let mut ledger = Ledger::default();
+            ledger.first_step = first_step;
             let before = epochs(&ledger, 30_000);
             let collected = before.offer.after(before.offer.current);
             assert!(epochs(&ledger, 60_000).accepts(collected));

@@ -106,11 +106,22 @@ impl Leader {
         self.command(Command::RaiseFloor { floor, era: stamp.era, rekey: None }, stamp.time());
     }
 
+    /// After a write-off, skips every grant and every key that the lost entries could have got to.
+    pub fn allow_for_loss(&mut self, bench: &Bench<'_>, local: &Local) {
+        let count = local.layout().write_offs.count;
+        if count > self.ledger.write_offs() {
+            let floor = Epoch { step: u8::MAX, ..bench.epochs.newest };
+            self.grace = Grace::default();
+            self.command(Command::RaiseFloor { floor, era: self.ledger.era, rekey: None }, bench.time);
+            self.command(Command::WriteOff { count }, bench.time);
+        }
+    }
+
     /// Drafts what a call asks for. The reply, if there is to be one, must be withheld.
     pub fn carry_out(&mut self, call: &Call, bench: &Bench<'_>, local: &Local) -> Option<Reply> {
         match *call {
             Call::GrantNonces => {
-                let grant = self.ledger.grants;
+                let grant = self.ledger.next_grant()?;
                 self.command(Command::GrantNonces, bench.time);
                 return Some(Reply::Nonces { grant });
             }

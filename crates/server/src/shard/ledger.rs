@@ -16,6 +16,9 @@ const REKEYS_REMEMBERED: usize = 256;
 /// Few, to leave steps for forced rekeys. A key would have to sit out this many blackouts to live again.
 pub(crate) const FIRST_STEPS: u8 = 16;
 
+/// A grant's number is a count of write-offs and then this many bits: 16 million starts of a server.
+const GRANT_BITS: u32 = 24;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// No older key is accepted, but for the grace that only a leader's memory holds.
@@ -26,8 +29,8 @@ pub(crate) struct Ledger {
     /// have begun to use the next period's key during a blackout that group time then undercounts.
     pub first_step: u8,
     pub rekeys: VecDeque<u64>,
-    /// How many ranges of nonces this shard has granted.
-    pub grants: u32,
+    /// The number of the next range of nonces to be granted.
+    grants: u32,
     /// The placement that the shard is moving to. Because it is in the log, a new leader with an
     /// older directory cannot move it back onto a server that has since deleted its replica.
     pub aim: Option<Aim>,
@@ -57,9 +60,23 @@ pub(crate) enum Command {
     Expire {
         before: GroupTime,
     },
+    /// The group's `count`-th write-off may have lost entries from just before this one.
+    WriteOff {
+        count: u8,
+    },
 }
 
 impl Ledger {
+    /// The latest of the group's write-offs that this shard has had to allow for.
+    pub fn write_offs(&self) -> u8 {
+        (self.grants >> GRANT_BITS) as u8
+    }
+
+    /// `None` once the next write-off's numbers would be reached. Any other shard can grant instead.
+    pub fn next_grant(&self) -> Option<u32> {
+        (self.grants.trailing_ones() < GRANT_BITS).then_some(self.grants)
+    }
+
     pub fn apply(&mut self, command: Command) {
         match command {
             Command::RaiseFloor { floor, era, rekey } => {
@@ -74,6 +91,7 @@ impl Ledger {
             }
             Command::GrantNonces => self.grants += 1,
             Command::Aim(aim) => self.aim = Some(aim),
+            Command::WriteOff { count } => self.grants = u32::from(count) << GRANT_BITS,
             Command::Cut => {}
             Command::Expire { before } => self.expire_before = before,
         }

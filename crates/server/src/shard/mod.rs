@@ -131,7 +131,10 @@ impl Shard {
         local: &mut Local,
     ) -> Result<(), Asked> {
         let (shard, log) = (self.id, self.log());
-        let Some((leader, bench)) = self.preside(replica, local) else { return Err(asked) };
+        // With fewer than three voters, a leader is there only to repair the shard.
+        let Some((leader, bench)) = self.preside(replica, local).filter(|_| !replica.is_short()) else {
+            return Err(asked);
+        };
         let (id, call) = match asked {
             Asked::Call { id, call } => (id, call),
             Asked::Verdicts(batch) => {
@@ -172,6 +175,9 @@ impl Shard {
         let log = self.log();
         let Some((leader, bench)) = self.preside(replica, local) else { return };
         leader.judge_overdue(&bench, local);
+        if replica.is_short() {
+            leader.allow_for_loss(&bench, local);
+        }
         if let Some(before) = local.directory().retention.map(|retention| retention.expire_before)
             && before > leader.ledger.expire_before
             && bench.state.timeline.holds_reports()
@@ -180,7 +186,12 @@ impl Shard {
         }
         let Some(placement) = local.layout().placement(log) else { return };
         let (revision, target) = (placement.revision, placement.target);
-        if revision > leader.ledger.aim.map_or(0, |aim| aim.revision) {
+        // A control group that has lost entries to a write-off may give one revision a second target.
+        if leader
+            .ledger
+            .aim
+            .map_or(revision > 0, |aim| revision >= aim.revision && aim != Aim { revision, target })
+        {
             assert!(
                 local.layout().is_spread(&target),
                 "{log} was aimed at servers whose majority may be in one site"
@@ -195,8 +206,14 @@ impl Shard {
         let is_latest =
             |aim: &Aim| self.leader.as_ref().is_some_and(|leader| leader.ledger.aim == Some(*aim));
         let Some(Aim { revision, target }) = self.state.ledger.aim.filter(is_latest) else { return };
-        let looks_moving =
-            local.layout().placement(self.log()).is_some_and(|placement| placement.is_moving());
+        // Once the shard is whole again, no later leader could tell that it had been short.
+        if replica.is_short() && self.state.ledger.write_offs() < local.layout().write_offs.count {
+            return;
+        }
+        let looks_moving = local
+            .layout()
+            .placement(self.log())
+            .is_some_and(|placement| placement.is_moving() && placement.target == target);
         if !replica.settled_on(target) {
             replica.steer(target);
         } else if looks_moving && local.now >= self.next_settled_report {
@@ -221,7 +238,7 @@ impl Shard {
     /// Gives the answers that were waiting for a commit or a confirmation.
     pub fn release(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
         let log = self.log();
-        if let Some(leader) = &mut self.leader {
+        if let Some(leader) = self.leader.as_mut().filter(|_| !replica.is_short()) {
             leader.release(replica.applied(), log, local);
             let State { time, timeline, .. } = &self.state;
             // More may yet be dated in the last entry's millisecond, unless our clock has left it

@@ -58,6 +58,24 @@ fn a_fetch_turns_to_other_holders_and_says_so_when_none_can_help() {
 }
 
 #[test]
+fn a_broken_fetch_shows_how_many_cuts_it_left_ahead_of_the_checkpoint() {
+    let (network, [source, behind]) = group();
+    source.cut(0..10);
+    behind.cut(0..2);
+    let broken_after = source.status().history_bytes / 2;
+    let broken = move |delivered| {
+        if delivered > broken_after { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
+    };
+    *network.on_read.lock().unwrap() = Some(Box::new(broken));
+    assert_eq!(behind.fetch(1), None);
+    assert!((1..8).contains(&behind.status().cuts_ahead));
+
+    *network.on_read.lock().unwrap() = None;
+    assert_eq!(behind.fetch(1), Some(10));
+    assert_eq!(behind.status().cuts_ahead, 0);
+}
+
+#[test]
 fn a_broken_fetch_resumes_within_a_segment_after_a_restart_and_from_another_peer() {
     let (network, [first, second, mut empty]) = group();
     for source in [&first, &second] {

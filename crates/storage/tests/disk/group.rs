@@ -230,7 +230,7 @@ pub fn payload(seq: u64) -> Vec<u8> {
 
 /// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of cut `cut`.
 pub fn reports_of(cut: u64) -> Bytes {
-    let mut entry = vec![1];
+    let mut entry = vec![2];
     entry.put_u64_le(time_of(cut).0);
     for seq in cut * REPORTS_IN_A_CUT..(cut + 1) * REPORTS_IN_A_CUT {
         let payload = payload(seq);
@@ -289,6 +289,7 @@ pub fn directory(version: u64) -> Directory {
         root: root.public(),
         version,
         layout: Layout {
+            write_offs: Default::default(),
             sites: Default::default(),
             members: Default::default(),
             removed: Default::default(),

@@ -142,13 +142,7 @@ impl Remove {
             // Its peers no longer speak to it. For the same reason it takes note, but never answers.
             group.at(&member).with_timeout(FAREWELL).remove(id).ok();
         }
-        tell_router(paths, |router| Ok(router.remove_server(&member.name)?));
-        match Authority::open(paths.dir()) {
-            Ok(mut authority) => authority.retire(id)?,
-            Err(authority::Error::NoGroup(_) | authority::Error::Offline(_)) => {}
-            Err(error) => return Err(error.into()),
-        }
-        println!("removed server {id} ({}); it can never rejoin", member.name);
+        note_removal(paths, id, &member)?;
         println!(
             "if it was stolen, see that {} is in the {REVOKED_FILE} of every server and operator",
             api::Identity::Server(id)
@@ -162,6 +156,18 @@ impl Remove {
         println!("every replica that it held has been rebuilt elsewhere");
         Ok(())
     }
+}
+
+/// Tells the router, the files beside the root key and the operator that a server has gone.
+pub fn note_removal(paths: &Paths, id: ServerId, member: &Member) -> anyhow::Result<()> {
+    tell_router(paths, |router| Ok(router.remove_server(&member.name)?));
+    match Authority::open(paths.dir()) {
+        Ok(mut authority) => authority.retire(id)?,
+        Err(authority::Error::NoGroup(_) | authority::Error::Offline(_)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    println!("removed server {id} ({}); it can never rejoin", member.name);
+    Ok(())
 }
 
 fn look_up(group: &mut Group, wanted: &str) -> anyhow::Result<(ServerId, Member)> {

@@ -20,6 +20,7 @@ mod serve;
 mod status;
 mod up;
 mod vehicle;
+mod write_off;
 
 use std::process::ExitCode;
 
@@ -47,6 +48,7 @@ pub enum Command {
     Add(membership::Add),
     Drain(membership::Drain),
     Remove(membership::Remove),
+    WriteOff(write_off::WriteOff),
     Inspect(inspect::Inspect),
     Drill(drill::Drill),
     Load(drill::Load),
@@ -82,6 +84,7 @@ impl Command {
             Self::Add(command) => command.run(paths),
             Self::Drain(command) => command.run(paths),
             Self::Remove(command) => command.run(paths),
+            Self::WriteOff(command) => command.run(paths),
             Self::Inspect(command) => command.run(),
             Self::Drill(command) => return Ok(drill::or_cannot_run(command.run())),
             Self::Load(command) => return Ok(drill::or_cannot_run(command.run(paths))),

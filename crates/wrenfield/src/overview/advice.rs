@@ -6,7 +6,7 @@ use api::Health;
 use directory::{LogId, REPLICAS, ServerId};
 use storage::{CopyProgress, ReplicaStatus};
 
-use super::{Condition, Log, Overview, Server};
+use super::{Condition, Log, Loss, Overview, Server};
 use crate::text;
 
 /// The control group keeps at least ten minutes of keys ahead, so less means that it is not working.
@@ -14,7 +14,8 @@ const KEYS_RUNNING_LOW: Duration = Duration::from_secs(9 * 60);
 
 impl Overview {
     pub(super) fn advise(&self) -> Vec<String> {
-        let mut advice = self.about_stalled_logs();
+        let mut advice = self.about_losses();
+        advice.extend(self.about_stalled_logs());
         let keys_last = self.keys_last_s.map(Duration::from_secs).filter(|left| *left < KEYS_RUNNING_LOW);
         advice.extend(keys_last.map(|left| {
             format!(
@@ -35,11 +36,30 @@ impl Overview {
         advice
     }
 
+    fn about_losses(&self) -> Vec<String> {
+        let about = |loss, remedy: &str| {
+            let logs = self.logs_where(|log| log.condition == Condition::Stalled && log.loss == Some(loss));
+            (!logs.is_empty())
+                .then(|| format!("Three or more replicas have been removed: {}. {remedy}", text::logs(&logs)))
+        };
+        let unaccepted = about(
+            Loss::Unaccepted,
+            "To go on could lose acknowledged reports, so that waits for you: see `wrenfield write-off --help`.",
+        );
+        let written_off =
+            about(Loss::WrittenOff, "They are written off, and acks resume once others replace them.");
+        unaccepted.into_iter().chain(written_off).collect()
+    }
+
     /// One line for each set of servers that is holding logs up.
     fn about_stalled_logs(&self) -> Vec<String> {
         let mut by_cause = BTreeMap::<Vec<ServerId>, Vec<LogId>>::new();
         for log in self.logs().filter(|log| log.condition == Condition::Stalled) {
-            by_cause.entry(self.holding_up(log)).or_default().push(log.id);
+            let awaited = self.holding_up(log);
+            // Otherwise its loss is the cause, and has been given.
+            if log.loss.is_none() || log.loss == Some(Loss::WrittenOff) && !awaited.is_empty() {
+                by_cause.entry(awaited).or_default().push(log.id);
+            }
         }
         let advise = |(awaited, logs): (Vec<ServerId>, Vec<LogId>)| {
             let logs = text::logs(&logs);

@@ -77,9 +77,20 @@ struct Log {
     learners: Vec<ServerId>,
     /// The servers without which it cannot go on.
     waiting_for: Vec<ServerId>,
+    /// Set while more of its replicas have been removed than it can spare.
+    loss: Option<Loss>,
     epoch: Option<Epoch>,
     sessions: u64,
     reports: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Loss {
+    /// It waits for `write-off`.
+    Unaccepted,
+    /// It is being rebuilt, and acknowledges nothing until three servers have it.
+    WrittenOff,
 }
 
 #[derive(Serialize)]
@@ -174,8 +185,13 @@ impl Server {
 impl Log {
     fn new(id: LogId, seen: Option<&LogStatus>, status: &GroupStatus) -> Self {
         let placement = status.layout.placement(id);
+        let is_written_off = |lost: BTreeSet<_>| lost.is_subset(&status.layout.write_offs.servers);
         let mut log = Self {
             id,
+            loss: status
+                .layout
+                .lost_holders(id)
+                .map(|lost| if is_written_off(lost) { Loss::WrittenOff } else { Loss::Unaccepted }),
             home: placement.map(|placement| site_name(status, placement.home)).unwrap_or_default(),
             condition: Condition::Stalled,
             leader: None,

@@ -18,3 +18,4 @@ mod operators;
 mod outages;
 mod rig;
 mod separate_machines;
+mod write_off;

@@ -1,0 +1,119 @@
+//! `write-off`: going on after more replicas are lost than a log can spare.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, ensure};
+use api::PublicDirectory;
+use authority::Paths;
+use directory::{Layout, LogId, ServerId};
+
+use super::membership::note_removal;
+use crate::{
+    group::{Group, PROBE_TIMEOUT, Target, find_server},
+    text,
+};
+
+/// Go on without three or more of a shard's five replicas. This may lose acknowledged reports
+///
+/// It is for servers whose disks are gone for good, when `remove` refuses or `status` asks for it. Each
+/// such shard goes on from the best replica that is left, and has lost whatever that one had not been
+/// sent. The lost servers must have stopped, and every other one must answer.
+#[derive(clap::Args)]
+pub struct WriteOff {
+    /// The ids or names of lost servers that have not been removed yet
+    #[arg(value_name = "SERVER")]
+    servers: Vec<String>,
+    /// Do it. Without this, it only says what is at stake
+    #[arg(long)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl WriteOff {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let directory = group.ask(api::Client::directory)?;
+        let mut layout = directory.layout.clone();
+        let mut lost = BTreeSet::new();
+        for server in &self.servers {
+            lost.insert(find_server(&layout.members, server)?);
+        }
+        layout.removed.extend(&lost);
+
+        let mut at_stake = Vec::new();
+        for (log, _) in layout.placements() {
+            if let Some(holders) = layout.lost_holders(log) {
+                at_stake.push(log);
+                lost.extend(holders);
+            }
+        }
+        ensure!(
+            !at_stake.is_empty(),
+            "that loses no more than two of any five replicas; use `wrenfield remove`"
+        );
+        layout.write_off(&lost)?;
+        check_who_answers(&group, &directory, &layout)?;
+        check_for_half_copies(&group, &layout, &at_stake)?;
+        let stake = format!(
+            "servers {} may have the only copies of some of {}",
+            text::list(&lost),
+            text::logs(&at_stake)
+        );
+        ensure!(
+            self.accept_data_loss,
+            "{stake}; if they cannot be brought back with their disks, repeat this with --accept-data-loss"
+        );
+
+        // As with a removal, it holds from the first answer on.
+        let _repair = group.ask(|server| server.write_off(lost.clone()))?;
+        for id in lost.difference(&directory.layout.removed) {
+            note_removal(paths, *id, &layout.members[id])?;
+        }
+        println!("wrote off servers {}; once repair is done, repeat any recent `revoke`", text::list(&lost));
+        println!("waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`)");
+        group.finish(|server| server.write_off(lost.clone()))?;
+        println!("every replica that they held has been rebuilt elsewhere");
+        Ok(())
+    }
+}
+
+/// A lost server that still ran could go on as a second copy of its shards. One that is kept but silent
+/// could know of moves, keys or write-offs that the rest do not, and would contradict them on its return.
+fn check_who_answers(group: &Group, seen: &PublicDirectory, afterwards: &Layout) -> anyhow::Result<()> {
+    let ask = |id: ServerId| group.at(&afterwards.members[&id]).with_timeout(PROBE_TIMEOUT).directory();
+    for &id in afterwards.write_offs.servers.difference(&seen.layout.write_offs.servers) {
+        ensure!(
+            ask(id).is_err(),
+            "server {id} is still running; if it really is to be written off, stop it first"
+        );
+    }
+    for (id, _) in afterwards.servers() {
+        let theirs =
+            ask(id).with_context(|| format!("server {id} must answer: start it, or name it as lost too"))?;
+        ensure!(
+            theirs == *seen,
+            "server {id} has another directory than its peers; mend the network, and try again"
+        );
+    }
+    Ok(())
+}
+
+/// Segments are known by their numbers alone. One copied from a lost server, ahead of the checkpoint that
+/// would have come with it, would be taken for the different one that its shard will now cut.
+fn check_for_half_copies(group: &Group, layout: &Layout, at_stake: &[LogId]) -> anyhow::Result<()> {
+    for (id, member) in layout.servers() {
+        for replica in group.at(member).counters()?.storage.replicas {
+            if let LogId::Shard(shard) = replica.log
+                && at_stake.contains(&replica.log)
+            {
+                ensure!(
+                    replica.cuts_ahead == 0,
+                    "server {id} was part way through copying shard {shard}; stop it, move shards/{shard} \
+                     out of its data directory, and start it again"
+                );
+            }
+        }
+    }
+    Ok(())
+}

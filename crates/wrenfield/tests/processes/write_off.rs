@@ -1,0 +1,70 @@
+//! More servers are lost for good than a shard can spare.
+
+use std::collections::BTreeSet;
+
+use directory::ServerId;
+
+use crate::rig::{Group, assert_mentions, wait_for, wait_until};
+
+#[test]
+fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted() {
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    van.report(group.router());
+    group.wait_until_healthy();
+    let voters = group.voters(&format!("/shards/{}", van.vehicle.session().shard()));
+    let ([a, b, c], kept) = voters.split_first_chunk().unwrap();
+
+    // The second report is saved on those three alone.
+    kept.iter().for_each(|&server| group.kill(server));
+    van.report(group.router());
+    assert_mentions(&group.refuse(&format!("write-off {a} {b} {c}")), &["is still running"]);
+    [a, b, c].into_iter().for_each(|&server| group.kill(server));
+    assert_mentions(&group.refuse(&format!("write-off {a} {b} {c}")), &["must answer"]);
+    let _kept: Vec<_> = kept.iter().map(|&server| group.start_server(server)).collect();
+
+    let api = group.api(kept[0]);
+    [a, b].into_iter().for_each(|&lost| wait_until("a removal", || api.remove(ServerId(lost)).is_ok()));
+    assert_mentions(&group.refuse(&format!("remove {c}")), &["could lose", "write-off"]);
+    wait_until("the removals to spread", || {
+        group.start(&format!("write-off {c}"), "").fails().contains("--accept-data-loss")
+    });
+
+    let mut write_off = group.start(&format!("write-off {c} --accept-data-loss"), "");
+    wait_until("the write-off", || write_off.stdout().contains("wrote off"));
+    for lost in [a, b, c] {
+        group.run(&format!("add --site {}", lost.div_ceil(2)));
+    }
+    write_off.succeeds();
+    assert_eq!(group.query("van"), ["report 0"]);
+
+    let before = van.epoch();
+    van.report(group.router());
+    assert_eq!(group.query("van"), ["report 0", "report 2"]);
+    assert!(van.epoch() > before && van.acks.iter().any(|ack| ack.renumbered.is_some()));
+    assert_eq!(BTreeSet::from_iter(van.acks.iter().map(|ack| ack.nonce)).len(), van.acks.len());
+}
+
+#[test]
+fn status_says_why_shards_wait_after_removals_through_servers_that_could_not_reach_each_other() {
+    let group = Group::new();
+    (1..=5).for_each(|server| group.kill(server));
+    [1, 2].into_iter().for_each(|lost| _ = group.api(6).remove(ServerId(lost)).unwrap());
+    group.kill(6);
+    let _fifth = group.start_server(5);
+    wait_until("the third removal", || group.api(5).remove(ServerId(3)).is_ok());
+
+    let _rest = [4, 6].map(|server| group.start_server(server));
+    let page = wait_for("the news to spread", || {
+        Some(group.run("status")).filter(|page| page.contains("Three or more"))
+    });
+    assert_mentions(&page, &["stalled", "could lose acknowledged reports", "wrenfield write-off"]);
+
+    wait_until("all to agree", || {
+        group.start("write-off", "").fails().contains("servers 1, 2 and 3 may have")
+    });
+    let _write_off = group.start("write-off --accept-data-loss", "");
+    let mut van = group.enroll("van");
+    van.report(group.router());
+    assert_eq!(group.query("van"), van.reports);
+}

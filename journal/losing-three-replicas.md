@@ -1,0 +1,46 @@
+# Losing three replicas: wait, say why, and go on only when told to
+
+`remove` refuses a third replica of an unrepaired shard, but each server judges by its own directory, so a partition gets round it
+([the audit](audit.md), finding 5). Nothing was lost by that, since fewer than three were never a quorum. But `status` spoke of an election,
+and the shard was stuck for good. So was the control group, if it had lost the same three, and then keys would run out in a day.
+
+## The options
+
+None was measured: the question was which can be made safe.
+
+| Option | Why not |
+|---|---|
+| Start the third server on an empty disk | It already worked, and that is the trouble. The group cannot tell that entries are gone, so it may grant a range of nonces again and revive a dead key |
+| Abandon the shard, and enrol its vehicles again | Safe, but it means new credentials in thousands of vehicles, and is no help to the control group |
+| Found a new log from one survivor's checkpoint, as etcd does | Somebody must choose the survivor and five new voters. That is the control group's work, and it may be among the lost, with no way to add a server |
+| **Let the survivors be a quorum, for repair alone** | Chosen. An ordinary election finds the best log, the control group revives in the same way, and the usual move rebuilds the rest |
+
+## What it needed
+
+Each row was undone in turn, and a test failed.
+
+| Danger | Rule | Test |
+|---|---|---|
+| An ack on two disks | A leader with fewer than three voters answers nobody | `two_replicas_acknowledge_nothing_...` |
+| A grant of nonces that only the lost three knew of | A grant's top 8 bits count the group's write-offs, and the shard moves to the new count before it may repair itself | `nonces_that_only_the_lost_servers_knew_...` |
+| A rekey that only they knew of | The floor goes to the period's last step | `a_key_that_only_the_lost_servers_knew_...` |
+| A learner has applied more than the voters that are left | Every holder must vote, member or not | `a_learner_that_has_committed_more_...` |
+| A log that ends in a later term lacks a committed entry (figure 8 of the Raft paper) | A vote names the voter's last committed entry, and counts only if the candidate has it | `a_voter_with_a_later_log_...` |
+
+Two more dangers are beyond what a replica can see, so `wrenfield write-off` checks for them and refuses. A server that is running but
+cut off may know a later directory, or be one of the lost three. And a survivor that was part way through a copy may hold a segment of the
+history that is lost, under the number that the shard's next cut will take.
+
+## The simulation
+
+Random faults, then three servers killed for good, then a write-off. No replica that is left may ever apply anything but what the others did.
+
+    REPLICATION_SEEDS=20000 cargo test --test simulation write_off -- --nocapture
+
+Of 20,000 seeds, 18,132 got as far as a write-off; the rest had already lost more than three. 4,306 lost committed entries, and none diverged.
+17,977 were whole again in 30 s, and 155 waited. Of 12 such waits that we read, in a shorter run, ten had only survivors older than the last
+finished move, and two had a learner ahead of the voters. [The operating guide](../docs/operating.md) covers both; the first has no cure.
+
+The simulation's first two failures were its own: it fetched a checkpoint from a dead server's disk, and judged a read from before the write-off
+by entries that had since been lost. The first is what suggested the danger of half a copy. With the rules for learners and for figure 8
+undone, its default 400 seeds still pass, so only the scripted tests guard those.
