@@ -195,6 +195,25 @@ fn a_logs_third_holder_is_not_removed_until_it_has_been_repaired() {
 }
 
 #[test]
+fn a_write_off_is_counted_once_spreads_by_itself_and_must_leave_a_replica() {
+    let (mut layout, mut elsewhere) = (found(&[2, 2, 2]).unwrap(), found(&[2, 2, 2]).unwrap());
+    let lost = BTreeSet::from_iter(layout.control.target.into_iter().take(3));
+    assert_eq!(
+        layout.write_off(&layout.control.holders.clone()),
+        Err(LayoutError::NothingLeft(LogId::Control))
+    );
+    assert_eq!(layout, elsewhere);
+
+    (0..2).for_each(|_| layout.write_off(&lost).unwrap());
+    assert_eq!((layout.write_offs.count, layout.lost_holders(LogId::Control)), (1, Some(lost.clone())));
+
+    elsewhere.removed = lost;
+    assert!(!elsewhere.knows_removals_of(&layout));
+    elsewhere.learn_removals(&layout);
+    assert_eq!(elsewhere, layout);
+}
+
+#[test]
 fn a_change_that_is_refused_or_repeated_changes_nothing() {
     let mut layout = found(&[2, 2, 2, 1]).unwrap();
     layout.remove(ServerId(7)).unwrap();

@@ -97,3 +97,19 @@ impl Ledger {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn grants_stop_short_of_the_numbers_that_a_write_off_would_skip_to() {
+        let mut ledger = Ledger { grants: (1 << GRANT_BITS) - 2, ..Ledger::default() };
+        let last = ledger.next_grant().unwrap();
+        ledger.apply(Command::GrantNonces);
+        assert_eq!((ledger.next_grant(), ledger.write_offs()), (None, 0));
+
+        ledger.apply(Command::WriteOff { count: 1 });
+        assert!(ledger.next_grant() > Some(last));
+    }
+}
