@@ -144,8 +144,11 @@ impl Control {
     pub fn steer(&mut self, replica: &mut Replica) {
         let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else { return };
         let (aim, drafted) = (&committed.layout.control, &mut leader.draft.layout.control);
+        // A later target is on its way, and a step towards this one could land after that was reached.
         if aim.revision != drafted.revision {
-        } else if replica.settled_on(aim.target) {
+            return;
+        }
+        if replica.settled_on(aim.target) {
             drafted.settle(aim.revision, replica.milestone());
         } else {
             replica.steer(aim.target);

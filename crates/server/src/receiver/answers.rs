@@ -5,7 +5,6 @@ use wire::{Ack, Epoch, Generation, Grant, Greeted, Outcome, Reply, SessionId, Sp
 
 use super::pending::ToAnswer;
 use crate::{
-    Dropped,
     local::Local,
     shard::{Offer, Verdict},
 };
@@ -76,17 +75,10 @@ fn grant(
 }
 
 fn count(verdict: Verdict, local: &mut Local) {
-    let counters = &mut local.counters;
-    match verdict {
-        Verdict::Saved { now, .. } => {
-            counters.acks += 1;
-            counters.reports_saved += u64::from(now);
-        }
-        Verdict::Known { .. } => {}
-        Verdict::Gap { .. } => counters.count(Dropped::Gap),
-        Verdict::Busy { .. } => counters.count(Dropped::Busy),
-        Verdict::Expired => counters.count(Dropped::Expired),
-        Verdict::Superseded => counters.count(Dropped::Superseded),
-        Verdict::Revoked => counters.count(Dropped::Revoked),
+    if let Verdict::Saved { now, .. } = verdict {
+        local.counters.acks += 1;
+        local.counters.reports_saved += u64::from(now);
+    } else if let Some(reason) = verdict.refusal() {
+        local.counters.count(reason);
     }
 }

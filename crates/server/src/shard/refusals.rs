@@ -8,7 +8,7 @@ use directory::ServerId;
 use wire::SessionId;
 
 use super::Verdict;
-use crate::{Dropped, Refused};
+use crate::Refused;
 
 /// About as many as a shard of the full fleet has sessions: 96 KiB, taken only at the first refusal.
 const SLOTS: usize = 4096;
@@ -20,14 +20,7 @@ impl Refusals {
     /// Does nothing unless `verdict` is a refusal.
     #[inline]
     pub fn note(&mut self, session: SessionId, verdict: Verdict, via: ServerId, at: GroupTime) {
-        let why = match verdict {
-            Verdict::Saved { .. } | Verdict::Known { .. } => return,
-            Verdict::Gap { .. } => Dropped::Gap,
-            Verdict::Busy { .. } => Dropped::Busy,
-            Verdict::Expired => Dropped::Expired,
-            Verdict::Superseded => Dropped::Superseded,
-            Verdict::Revoked => Dropped::Revoked,
-        };
+        let Some(why) = verdict.refusal() else { return };
         self.0.resize(SLOTS, None);
         self.0[slot(session)] = Some((session, Refused { why, at, via }));
     }
@@ -46,6 +39,7 @@ fn slot(session: SessionId) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Dropped;
 
     #[test]
     fn a_session_is_never_given_the_refusal_of_another_that_shares_its_slot() {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Epoch, Generation, Position, SessionId};
 
 use super::Run;
+use crate::Dropped;
 
 /// `id` is the receiver's, and comes back with the verdict.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -84,4 +85,16 @@ impl Verdict {
     pub const NO_LEADER: Self = Self::Busy { retry_ms: 150 };
     /// Long enough for the vehicle's next report to join the retry, more often than not under load.
     pub const OVERLOADED: Self = Self::Busy { retry_ms: 500 };
+
+    /// Why it saves nothing, if it is a refusal.
+    pub fn refusal(self) -> Option<Dropped> {
+        match self {
+            Self::Saved { .. } | Self::Known { .. } => None,
+            Self::Gap { .. } => Some(Dropped::Gap),
+            Self::Busy { .. } => Some(Dropped::Busy),
+            Self::Expired => Some(Dropped::Expired),
+            Self::Superseded => Some(Dropped::Superseded),
+            Self::Revoked => Some(Dropped::Revoked),
+        }
+    }
 }
