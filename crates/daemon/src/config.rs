@@ -53,8 +53,8 @@ pub struct Routers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Tuning {
-    /// The least time between the starts of two turns. A longer turn batches more, so it costs less
-    /// CPU a report, but a report waits for one at every hop.
+    /// The least time between the starts of two turns. Reports are batched by the server's beat, so
+    /// this only limits wake-ups, and a report may wait this long at every hop.
     pub turn_ms: u64,
     pub handshake_threads: usize,
     /// The most that this server copies to rebuild replicas.

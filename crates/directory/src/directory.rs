@@ -44,7 +44,7 @@ impl Directory {
         by_seeds.max(self.retention.and_then(Retention::time_reached))
     }
 
-    /// What is known from both: the later version, and every removal that either has heard of.
+    /// What is known from both: the later version, and every removal and write-off in either.
     #[must_use]
     pub fn merged(&self, other: &Directory) -> Directory {
         let (later, earlier) = if other.version > self.version { (other, self) } else { (self, other) };

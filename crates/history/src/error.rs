@@ -14,7 +14,7 @@ pub enum Error {
     /// Copy the cuts from a peer.
     #[error("the segment of cuts {cuts} is damaged: {why}")]
     Damaged { cuts: CutRange, why: String },
-    /// Ask a peer, or try again after repair.
+    /// Try again after repair.
     #[error("the segments here lack some of the reports asked of session {0}")]
     Incomplete(SessionId),
     /// Likewise.

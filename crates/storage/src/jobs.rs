@@ -18,7 +18,7 @@ use wire::ShardId;
 use crate::{Failure, Threads, copy, lock, reads, replica::Replica, sealed, shared::Shared};
 
 const READ_THREADS: usize = 2;
-/// Over a second's work. Further reads fail at once, and the server may ask another replica.
+/// Over a second's work. Further reads fail at once, and their callers ask again.
 const MOST_READS_WAITING: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -65,7 +65,7 @@ pub(crate) struct Ask {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Asked {
-    /// One turn's [`Forwarded`](crate::shard::Forwarded) packets and hellos, end to end.
+    /// One beat's [`Forwarded`](crate::shard::Forwarded) packets and hellos, end to end.
     Verdicts(Bytes),
     Call {
         id: u64,
