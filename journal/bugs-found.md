@@ -29,3 +29,4 @@
 | The same | A stopped server's messages could all go uncounted | Its counters were read once, with 100 ms to answer | They are also read 2 s before |
 | [The audit](audit.md), finding 5 | With three replicas removed from two sides of a partition, `status` said that an election "takes about a second", and the shard was stuck for good | It named only silent voters, and a removed one is not waited for | It names the loss, and `write-off` accepts it. See [losing-three-replicas](losing-three-replicas.md) |
 | Reading how a server stops | A server that was stopping, or whose disk had failed, waited out the 10 s timeout of a copy from a stalled peer. A copy from a server that had just been removed went on | Only the copies that it was giving were cut off | So are those that it is taking |
+| Reading recovery beside `Replica::new` | Nothing seen. A log that had silently lost later writes could have had replaced entries applied as committed | Replication drops a log whose commit index is beyond its end, but recovery always lowered the index first | It does so only where it has itself cut the log back |

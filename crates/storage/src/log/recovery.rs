@@ -36,9 +36,11 @@ impl Log {
                 damage = Some("the checkpoint or the entries before them are lost".to_owned());
                 saved.entries.clear();
             }
-            let last = saved.entries.last().map_or(0, |entry| entry.index).max(checkpointed);
-            saved.hard_state.commit = saved.hard_state.commit.min(last);
             if let Some(why) = damage {
+                let last = saved.entries.last().map_or(0, |entry| entry.index).max(checkpointed);
+                // Only here do we know what is left to be a true beginning. Otherwise a commit index beyond it
+                // tells replication that writes are missing, and that it may hold entries which they replaced.
+                saved.hard_state.commit = saved.hard_state.commit.min(last);
                 tracing::error!(
                     "entries of {id} after {last} are dropped ({why}); they will come back from peers"
                 );

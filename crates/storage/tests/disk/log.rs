@@ -170,6 +170,17 @@ fn an_older_log_file_cut_between_two_batches_keeps_what_came_before() {
     assert_eq!(surviving(&mut disk, 4 * MIB), 2);
 }
 
+/// As when the engine drops a damaged end of the file that it carries old entries forward in.
+#[test]
+fn a_commit_index_beyond_entries_that_look_whole_is_left_for_replication_to_see() {
+    let mut disk = Disk::alone();
+    disk.write(SHARD, append(1, 1..4, filled(10)));
+    disk.write(SHARD, append(2, 9..9, filled(10)));
+
+    let saved = disk.restart().replicas.remove(&SHARD).unwrap().log;
+    assert_eq!((saved.entries.len(), saved.hard_state.commit), (3, 8));
+}
+
 #[test]
 fn a_damaged_entry_costs_other_replicas_nothing() {
     let mut disk = Disk::alone();
