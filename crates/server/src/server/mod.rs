@@ -4,10 +4,12 @@
 //! which makes at most one write to the log and one frame for each peer. Which turns forward and
 //! propose is decided by the [`Beat`].
 
+mod messages;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use context::{GroupSecret, GroupTime, NonceRange};
+use context::{GroupSecret, GroupTime};
 use directory::{Directory, LogId, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -19,10 +21,10 @@ use crate::{
     clock::{self, Clock},
     hosted::Hosted,
     local::Local,
-    peers::{Ask, Asked, Asker, Frame, Gossip, Leaders, Message, Post, Reply, Tell, Told},
+    peers::{Frame, Gossip, Leaders, Message, Post},
     receiver::Receiver,
     requests::Requests,
-    shard::{Forwarded, Reads},
+    shard::Reads,
     vitals::Vitals,
 };
 
@@ -316,92 +318,6 @@ impl Server {
         if let Some(placement) = directory.layout.placement(log) {
             let start = || Hosted::new(log, placement, saved, self.replace_after, &mut self.local);
             self.hosted.entry(log).or_insert_with(start);
-        }
-    }
-
-    fn read_own_post(&mut self, out: &mut Outbox) {
-        while let Some(message) = self.local.post.to_self.pop_front() {
-            self.on_message(self.local.me, message, out);
-        }
-    }
-
-    fn on_message(&mut self, from: ServerId, message: Message, out: &mut Outbox) {
-        let local = &mut self.local;
-        match message {
-            Message::Ask(ask) => self.on_ask(from, ask, out),
-            Message::Tell(tell) if tell.origin == local.origin() => self.on_tell(from, tell, out),
-            Message::Tell(tell) if tell.origin.server != local.me => {
-                local.post.send(tell.origin.server, Message::Tell(tell))
-            }
-            Message::WhatTime { run, asked_at } => {
-                if let Some((wall, read_at)) = self.wall {
-                    local.post.send(
-                        from,
-                        Message::Time {
-                            run,
-                            asked_at,
-                            stamp: local.stamp(),
-                            wall: wall + (local.now - read_at),
-                        },
-                    );
-                }
-            }
-            Message::Time { run, asked_at, stamp, wall } if run == local.run => {
-                local.clock.answered(from, asked_at, stamp, wall, local.now);
-            }
-            Message::WantDirectory => {
-                if let Some(directory) = local.gossip.give(local.now) {
-                    local.post.send(from, Message::Directory(directory));
-                }
-            }
-            Message::Directory(directory) => local.gossip.learn(&directory),
-            Message::Hail => {}
-            // For an earlier process of this server.
-            Message::Tell(_) | Message::Time { .. } => {}
-        }
-    }
-
-    fn on_ask(&mut self, from: ServerId, Ask { log, origin, asked }: Ask, out: &mut Outbox) {
-        let (local, asker) = (&mut self.local, Asker { origin, through: from });
-        let (asked, leader) = match self.hosted.get_mut(&log) {
-            Some(hosted) => match hosted.on_ask(asker, asked, local, out) {
-                Ok(()) => return,
-                Err(asked) => (asked, hosted.other_leader(local)),
-            },
-            None => (asked, None),
-        };
-        match (leader.filter(|_| from == origin.server), asked) {
-            (Some(leader), asked) => local.post.send(leader, Message::Ask(Ask { log, origin, asked })),
-            (None, Asked::Verdicts(batch)) => {
-                local.tell_leaderless(
-                    log,
-                    asker,
-                    Told::no_leader(Forwarded::all_in(&batch).map(|item| item.id())),
-                );
-            }
-            // Whoever called will call again.
-            (None, Asked::Call { .. }) => {}
-        }
-    }
-
-    fn on_tell(&mut self, from: ServerId, Tell { log, leader, told, .. }: Tell, out: &mut Outbox) {
-        let local = &mut self.local;
-        if let Some(leader) = leader {
-            local.leaders.answered(log, leader, from, local.now);
-        }
-        match (told, log) {
-            (Told::Verdicts { offer, verdicts }, _) => {
-                verdicts
-                    .into_iter()
-                    .for_each(|(id, verdict)| self.receiver.on_verdict(id, verdict, offer, local, out));
-            }
-            (Told::Reply { id, reply: Reply::Nonces { grant } }, LogId::Shard(shard)) => {
-                self.receiver.nonces.granted(id, NonceRange { shard, grant });
-            }
-            (Told::Reply { reply: Reply::CheckedIn { directory_version }, .. }, _) => {
-                self.vitals.current_version = Some(directory_version);
-            }
-            (Told::Reply { id, reply }, _) => self.requests.on_reply(log, id, reply, local, out),
         }
     }
 }

@@ -1,0 +1,99 @@
+//! Takes each message from a peer, or from this server itself, to the part that it is for.
+
+use context::NonceRange;
+use directory::{LogId, ServerId};
+
+use super::Server;
+use crate::{
+    Outbox,
+    peers::{Ask, Asked, Asker, Message, Reply, Tell, Told},
+    shard::Forwarded,
+};
+
+impl Server {
+    pub(super) fn read_own_post(&mut self, out: &mut Outbox) {
+        while let Some(message) = self.local.post.to_self.pop_front() {
+            self.on_message(self.local.me, message, out);
+        }
+    }
+
+    pub(super) fn on_message(&mut self, from: ServerId, message: Message, out: &mut Outbox) {
+        let local = &mut self.local;
+        match message {
+            Message::Ask(ask) => self.on_ask(from, ask, out),
+            Message::Tell(tell) if tell.origin == local.origin() => self.on_tell(from, tell, out),
+            Message::Tell(tell) if tell.origin.server != local.me => {
+                local.post.send(tell.origin.server, Message::Tell(tell))
+            }
+            Message::WhatTime { run, asked_at } => {
+                if let Some((wall, read_at)) = self.wall {
+                    local.post.send(
+                        from,
+                        Message::Time {
+                            run,
+                            asked_at,
+                            stamp: local.stamp(),
+                            wall: wall + (local.now - read_at),
+                        },
+                    );
+                }
+            }
+            Message::Time { run, asked_at, stamp, wall } if run == local.run => {
+                local.clock.answered(from, asked_at, stamp, wall, local.now);
+            }
+            Message::WantDirectory => {
+                if let Some(directory) = local.gossip.give(local.now) {
+                    local.post.send(from, Message::Directory(directory));
+                }
+            }
+            Message::Directory(directory) => local.gossip.learn(&directory),
+            Message::Hail => {}
+            // For an earlier process of this server.
+            Message::Tell(_) | Message::Time { .. } => {}
+        }
+    }
+
+    fn on_ask(&mut self, from: ServerId, Ask { log, origin, asked }: Ask, out: &mut Outbox) {
+        let (local, asker) = (&mut self.local, Asker { origin, through: from });
+        let (asked, leader) = match self.hosted.get_mut(&log) {
+            Some(hosted) => match hosted.on_ask(asker, asked, local, out) {
+                Ok(()) => return,
+                Err(asked) => (asked, hosted.other_leader(local)),
+            },
+            None => (asked, None),
+        };
+        match (leader.filter(|_| from == origin.server), asked) {
+            (Some(leader), asked) => local.post.send(leader, Message::Ask(Ask { log, origin, asked })),
+            (None, Asked::Verdicts(batch)) => {
+                local.tell_leaderless(
+                    log,
+                    asker,
+                    Told::no_leader(Forwarded::all_in(&batch).map(|item| item.id())),
+                );
+            }
+            // Whoever called will call again.
+            (None, Asked::Call { .. }) => {}
+        }
+    }
+
+    fn on_tell(&mut self, from: ServerId, Tell { log, leader, told, .. }: Tell, out: &mut Outbox) {
+        let local = &mut self.local;
+        if let Some(leader) = leader {
+            local.leaders.answered(log, leader, from, local.now);
+        }
+        match (told, log) {
+            (Told::Verdicts { offer, verdicts }, _) => {
+                verdicts
+                    .into_iter()
+                    .for_each(|(id, verdict)| self.receiver.on_verdict(id, verdict, offer, local, out));
+            }
+            (Told::Reply { id, reply: Reply::Nonces { grant } }, LogId::Shard(shard)) => {
+                self.receiver.nonces.granted(id, NonceRange { shard, grant });
+            }
+            (Told::Reply { reply: Reply::CheckedIn { directory_version }, .. }, _) => {
+                self.vitals.current_version = Some(directory_version);
+            }
+            (Told::Reply { id, reply }, _) => self.requests.on_reply(log, id, reply, local, out),
+        }
+    }
+}
