@@ -300,7 +300,7 @@ paths:
       operationId: writeOff
       summary: Remove servers even if that loses acknowledged reports
       description: >-
-        They must have stopped, and every other server must be running with the same directory.
+        They must have stopped, and every other server must be running and in touch.
         `wrenfield write-off` checks that first, and this call does not.
       requestBody:
         required: true

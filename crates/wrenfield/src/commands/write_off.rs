@@ -88,11 +88,14 @@ fn check_who_answers(group: &Group, seen: &PublicDirectory, afterwards: &Layout)
             "server {id} is still running; if it really is to be written off, stop it first"
         );
     }
+    // A control group that still works goes on making directories, and none of those can be lost.
+    let control_is_lost = afterwards.lost_holders(LogId::Control).is_some();
     for (id, _) in afterwards.servers() {
         let theirs =
             ask(id).with_context(|| format!("server {id} must answer: start it, or name it as lost too"))?;
         ensure!(
-            theirs == *seen,
+            seen.layout.knows_removals_of(&theirs.layout)
+                && (theirs.version == seen.version || !control_is_lost),
             "server {id} has another directory than its peers; mend the network, and try again"
         );
     }
