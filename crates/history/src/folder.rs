@@ -21,8 +21,6 @@ use crate::{
     merge::interleave, segment::Writer,
 };
 
-const PREFETCH_REPORTS: usize = 64;
-
 const POISONED: &str = "a panic on any thread stops the server";
 
 /// One shard's history, to be shared between threads. It keeps no file open and caches nothing, so
@@ -36,6 +34,26 @@ pub struct History {
     segments: RwLock<BTreeMap<CutRange, u64>>,
     /// Held while files are renamed or deleted, which is too slow to do under `segments`.
     changing: Mutex<()>,
+}
+
+/// A cut's segment while it is being written. Dropped, it leaves nothing.
+pub struct NewCut<'a> {
+    history: &'a History,
+    cuts: CutRange,
+    writer: Writer<'a>,
+}
+
+impl NewCut<'_> {
+    /// Reports must come in order of key. Returns how many bytes this sent to the disk, which is usually none.
+    pub fn push(&mut self, report: Report<&[u8]>) -> Result<u64, WriteError> {
+        self.writer.push(report)
+    }
+
+    /// Once this returns, the segment can be read and will survive a power cut.
+    pub fn commit(self) -> Result<(), WriteError> {
+        let (file, bytes) = self.writer.finish(self.history.shard, self.cuts)?;
+        self.history.add(self.cuts, file, bytes)
+    }
 }
 
 impl History {
@@ -63,24 +81,10 @@ impl History {
         Ok(history)
     }
 
-    /// Durably writes a cut's reports, which come in log order. Repeating a cut does no harm.
-    pub fn write_cut<'a>(
-        &self,
-        cut: u64,
-        reports: impl IntoIterator<Item = Report<&'a [u8]>>,
-    ) -> Result<(), WriteError> {
-        let mut reports: Vec<_> = reports.into_iter().collect();
-        reports.sort_unstable_by_key(|report| u128::from(report.session.0) << 64 | u128::from(report.seq));
-        let mut writer = Writer::create(&self.folder, NewFile::create(&self.folder)?.steady())?;
-        for run in reports.chunks(PREFETCH_REPORTS) {
-            prefetch(run);
-            for report in run {
-                writer.push(*report)?;
-            }
-        }
-        let cuts = CutRange::single(cut);
-        let (file, bytes) = writer.finish(self.shard, cuts)?;
-        self.add(cuts, file, bytes)
+    /// Begins the segment of `cut`. Repeating a cut does no harm.
+    pub fn begin_cut(&self, cut: u64) -> Result<NewCut<'_>, WriteError> {
+        let writer = Writer::create(&self.folder, NewFile::create(&self.folder)?.steady())?;
+        Ok(NewCut { history: self, cuts: CutRange::single(cut), writer })
     }
 
     /// Exactly the reports `seqs` of `session`, in order, or an error. They are looked for from the last
@@ -328,16 +332,6 @@ fn list(folder: &Path) -> Result<Vec<CutRange>, Error> {
     }
     found.sort_unstable_by_key(|cuts| (cuts.first(), Reverse(cuts.cuts().end)));
     Ok(found)
-}
-
-/// Sorted payloads lie scattered through the log's memory. Copied one by one, each would wait alone
-/// for its cache misses; in this tight loop the misses overlap.
-fn prefetch(reports: &[Report<&[u8]>]) {
-    let touched = reports.iter().fold(0, |touched, Report { payload, .. }| {
-        let byte = |at: usize| payload.get(at).copied().unwrap_or(0);
-        touched ^ byte(0) ^ byte(payload.len() / 2) ^ byte(payload.len().wrapping_sub(1))
-    });
-    std::hint::black_box(touched);
 }
 
 fn around(segments: &BTreeMap<CutRange, u64>, cuts: CutRange) -> Option<CutRange> {

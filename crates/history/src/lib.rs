@@ -22,7 +22,7 @@ mod segment;
 pub use cuts::CutRange;
 pub use error::{Error, WriteError};
 pub use export::Export;
-pub use folder::{History, scan};
+pub use folder::{History, NewCut, scan};
 pub use incoming::Incoming;
 pub use new_file::{NewFile, create_folder, sync_folder};
 pub use segment::{Description, Segment};

@@ -3,11 +3,8 @@
 use std::{
     fs::{self, File},
     io::{self, Seek, SeekFrom, Write},
-    mem,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
-    thread,
-    time::{Duration, Instant},
 };
 
 use crate::WriteError;
@@ -16,9 +13,7 @@ use crate::WriteError;
 /// queues behind all of it. This is the most that we let wait.
 const WRITE_BACK_BYTES: usize = 1 << 20;
 
-/// A shard's five replicas all cut at once. Written flat out, their segments hold up the log's syncs;
-/// at this pace a cut takes well under a second, which is ten times what the busiest shard needs.
-const STEADY_BYTES_PER_S: f64 = 64e6;
+/// A [steady](NewFile::steady) file does not wait, so it sends the disk less at a time.
 const STEADY_STEP_BYTES: usize = 256 << 10;
 
 const TEMPORARY: &str = "tmp";
@@ -29,8 +24,7 @@ pub struct NewFile {
     temporary: PathBuf,
     delete_on_drop: bool,
     waiting_bytes: usize,
-    /// For a [steady](Self::steady) file, when what has been written so far is due to be out.
-    steady_until: Option<Instant>,
+    is_steady: bool,
 }
 
 impl NewFile {
@@ -40,14 +34,14 @@ impl NewFile {
         let temporary = folder.join(format!("{}.{TEMPORARY}", CREATED.fetch_add(1, Ordering::Relaxed)));
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary);
         let file = file.map_err(WriteError::at(&temporary))?;
-        Ok(Self { file, temporary, delete_on_drop: true, waiting_bytes: 0, steady_until: None })
+        Ok(Self { file, temporary, delete_on_drop: true, waiting_bytes: 0, is_steady: false })
     }
 
-    /// For a file that reports are waiting on. It goes to the disk at an even pace, and unlike others
-    /// does not slow down when the disk is busy: the log would outrun it, and memory would fill.
+    /// For a file that reports are waiting on. Unlike others it does not slow down when the disk is
+    /// busy: the log would outrun it, and memory would fill.
     #[must_use]
     pub fn steady(mut self) -> Self {
-        self.steady_until = Some(Instant::now());
+        self.is_steady = true;
         self
     }
 
@@ -57,7 +51,7 @@ impl NewFile {
         let file = File::options().write(true).create(true).truncate(false).open(&temporary);
         let mut file = file.map_err(WriteError::at(&temporary))?;
         let bytes = file.seek(SeekFrom::End(0)).map_err(WriteError::at(&temporary))?;
-        Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0, steady_until: None }, bytes))
+        Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0, is_steady: false }, bytes))
     }
 
     /// Deletes the files that a crash left uncommitted in `folder`, and makes durable any whose commit
@@ -96,17 +90,12 @@ impl NewFile {
 
 impl Write for NewFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let step = if self.steady_until.is_some() { STEADY_STEP_BYTES } else { WRITE_BACK_BYTES };
+        let step = if self.is_steady { STEADY_STEP_BYTES } else { WRITE_BACK_BYTES };
         let written = self.file.write(&bytes[..bytes.len().min(step)])?;
         self.waiting_bytes += written;
         if self.waiting_bytes >= step {
-            let waited = mem::take(&mut self.waiting_bytes);
-            write_back(&self.file, self.steady_until.is_none())?;
-            if let Some(until) = &mut self.steady_until {
-                let now = Instant::now();
-                *until = now.max(*until + Duration::from_secs_f64(waited as f64 / STEADY_BYTES_PER_S));
-                thread::sleep(*until - now);
-            }
+            self.waiting_bytes = 0;
+            write_back(&self.file, !self.is_steady)?;
         }
         Ok(written)
     }

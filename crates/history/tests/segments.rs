@@ -57,11 +57,12 @@ impl Shard {
             sent.push(Report { session, seq: sent.len() as u64, received_ms, payload: payload.into() });
             log.push(sent[sent.len() - 1].clone());
         }
-        let borrowed = log.iter().map(|report| {
-            let Report { session, seq, received_ms, .. } = *report;
-            Report { session, seq, received_ms, payload: &report.payload[..] }
-        });
-        self.history.write_cut(self.cuts, borrowed).unwrap();
+        log.sort_by_key(|report| (report.session, report.seq));
+        let mut segment = self.history.begin_cut(self.cuts).unwrap();
+        for Report { session, seq, received_ms, payload } in log {
+            segment.push(Report { session, seq, received_ms, payload: &payload }).unwrap();
+        }
+        segment.commit().unwrap();
         self.cuts += 1;
     }
 

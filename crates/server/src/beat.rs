@@ -23,16 +23,20 @@ const WRITES_GATHER_FOR: u32 = 5;
 /// The beat for each load, in reports a second. A busier server fills a batch sooner, so it can spare
 /// its reports some of the wait for little CPU. Beats divide the tick, so that heartbeats share frames
 /// with entries, and divide each other, so that a quiet server is still in step with a busy one.
-const BEATS: [(u64, Duration); 3] = [
-    (0, Duration::from_millis(50)),
+const BEATS: [(u64, Duration); 4] = [
+    // With nothing to batch a short beat is free, and a sudden load finds it ready.
+    (0, Duration::from_micros(12_500)),
+    (1, Duration::from_millis(50)),
     (200, Duration::from_millis(25)),
     (8_000, Duration::from_micros(12_500)),
 ];
 
 pub(crate) struct Beat {
     length: Duration,
-    pub forward: Gate,
-    pub propose: Gate,
+    /// Work is let through once a beat, from these times on. If none came they stay in the past, so a
+    /// quiet group adds no wait at all.
+    pub forward_from: Duration,
+    pub propose_from: Duration,
     pub next_tick: Duration,
     /// Until when the log write that has been begun may wait for more.
     pub write_by: Option<Duration>,
@@ -40,24 +44,12 @@ pub(crate) struct Beat {
     measured: (Duration, u64),
 }
 
-/// Lets work through once a beat. If none came it stays open, so a quiet group adds no wait at all.
-pub(crate) struct Gate {
-    pub opens_at: Duration,
-    offset: Duration,
-}
-
-impl Gate {
-    pub fn is_open(&self, now: Duration) -> bool {
-        now >= self.opens_at
-    }
-}
-
 impl Beat {
     pub fn new(now: Duration) -> Self {
         Self {
             length: BEATS[0].1,
-            forward: Gate { opens_at: now, offset: Duration::ZERO },
-            propose: Gate { opens_at: now, offset: PROPOSE_AFTER },
+            forward_from: now,
+            propose_from: now,
             next_tick: now,
             write_by: None,
             measured: (now, 0),
@@ -65,11 +57,11 @@ impl Beat {
     }
 
     pub fn forwarded(&mut self, local: &Local) {
-        self.forward.opens_at = next(self.length, self.forward.offset, local);
+        self.forward_from = next(self.length, Duration::ZERO, local);
     }
 
     pub fn proposed(&mut self, local: &Local) {
-        self.propose.opens_at = next(self.length, self.propose.offset, local);
+        self.propose_from = next(self.length, PROPOSE_AFTER, local);
     }
 
     /// A write that comes at any other time, as it does from a far leader, is made at once.

@@ -27,4 +27,4 @@ mod vitals;
 pub use interface::*;
 pub use receiver::{Handshake, WorkedHandshake};
 pub use server::{Server, Setup};
-pub use shard::{LoggedReport, positions_at, reports_in};
+pub use shard::{Cut, LoggedReport, positions_at, reports_in};

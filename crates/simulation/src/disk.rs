@@ -10,8 +10,8 @@ use bytes::Bytes;
 use directory::{Directory, LogId};
 use replication::SavedLog;
 use server::{
-    Batch, Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, LoggedReport, Report, ReportKey, Saved,
-    SavedReplica, Scan, reports_in,
+    Batch, Checkpoint, Cut, Done, Found, Job, Kept, LogBatch, LogChange, LoggedReport, Report, ReportKey,
+    Saved, SavedReplica, Scan,
 };
 use wire::{SessionId, ShardId};
 
@@ -103,13 +103,14 @@ impl Platter {
     /// Does any job that needs no peer.
     pub fn work(&mut self, job: Job) -> Option<Done> {
         match job {
-            Job::Cut { log, entries, checkpoint } => {
+            Job::Cut { log, cut } => {
+                let (segment, checkpoint) = make(&cut);
                 let mut segments =
                     self.cuts.get(&log).map_or_else(Segments::new, |(_, segments)| segments.clone());
                 if log != LogId::Control {
                     let held = self.cuts.get(&log).map_or(0, |(held, _)| held.cuts);
                     assert!(held + 1 >= checkpoint.cuts, "{log} skipped a cut");
-                    segments.insert(checkpoint.cuts - 1, segment_of(&entries));
+                    segments.insert(checkpoint.cuts - 1, segment);
                 }
                 self.adopt(log, &checkpoint, segments);
                 Some(Done::Cut { log, at: checkpoint.at, cuts: checkpoint.cuts })
@@ -216,19 +217,19 @@ impl Disk {
 
 fn logged(log: LogId, entries: &[replication::Entry]) -> impl Iterator<Item = (SessionId, u64, &[u8])> {
     let data = entries.iter().filter(move |_| log != LogId::Control).filter_map(replication::proposal_in);
-    data.flat_map(reports_in).map(|report| (report.session, report.seq, report.payload))
+    data.flat_map(server::reports_in).map(|report| (report.session, report.seq, report.payload))
 }
 
-fn segment_of(entries: &[Bytes]) -> Segment {
-    let reports = entries.iter().flat_map(|entry| {
-        reports_in(entry).map(|logged| {
-            let report = Report {
-                seq: logged.seq,
-                received: logged.received,
-                payload: entry.slice_ref(logged.payload),
-            };
-            ((logged.session, logged.seq), report)
-        })
+fn make(cut: &Cut) -> (Segment, Checkpoint) {
+    let mut reports = BTreeMap::new();
+    let Ok(checkpoint) = cut.make(|logged| {
+        let LoggedReport { seq, received, payload, .. } = logged;
+        assert!(
+            reports.last_key_value().is_none_or(|(last, _)| *last < logged.key()),
+            "a cut is out of order"
+        );
+        reports.insert(logged.key(), Report { seq, received, payload: Bytes::copy_from_slice(payload) });
+        Ok::<_, std::convert::Infallible>(())
     });
-    Arc::new(reports.collect())
+    (Arc::new(reports), checkpoint)
 }

@@ -7,7 +7,7 @@ use history::Report;
 use server::Checkpoint;
 use wire::{Position, SessionId};
 
-use crate::{Failure, OpenError, data_dir, jobs::reports_in, log::Log, replica::CHECKPOINT, sealed};
+use crate::{Failure, OpenError, cut::for_history, data_dir, log::Log, replica::CHECKPOINT, sealed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inspection {
@@ -27,7 +27,7 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
     for log in data_dir::replica_folders(path)? {
         let checkpoint = sealed::peek::<Checkpoint>(&data_dir::replica_folder(path, log).join(CHECKPOINT));
         let past_expiry = checkpoint.filter(|checkpoint| checkpoint.expired_cuts > 0);
-        positions.extend(past_expiry.as_ref().and_then(server::positions_at).into_iter().flatten());
+        positions.extend(past_expiry.iter().flat_map(server::positions_at));
     }
     let mut follow = |report: Report<&[u8]>| {
         let position = positions.entry(report.session).or_default();
@@ -49,7 +49,8 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
                 .entries
                 .iter()
                 .filter_map(replication::proposal_in)
-                .flat_map(reports_in)
+                .flat_map(server::reports_in)
+                .map(for_history)
                 .for_each(&mut follow);
         }
     }

@@ -9,13 +9,12 @@ use std::{
     sync::{Arc, Mutex, mpsc},
 };
 
-use bytes::Bytes;
 use directory::LogId;
 use history::History;
-use server::{Checkpoint, Done, Found, Job};
+use server::{Done, Found, Job};
 use wire::ShardId;
 
-use crate::{Failure, Threads, copy, lock, reads, replica::Replica, sealed, shared::Shared};
+use crate::{Failure, Threads, copy, cut, lock, reads, replica::Replica, sealed, shared::Shared};
 
 const READ_THREADS: usize = 2;
 /// Over a second's work. Further reads fail at once, and their callers ask again.
@@ -46,7 +45,7 @@ impl Jobs {
         let mut threads = Threads::default();
         for _ in 0..READ_THREADS {
             let (shared, waiting) = (shared.clone(), waiting.clone());
-            threads.spawn("read", move || work(&shared, || lock(&waiting).recv().ok()));
+            threads.spawn("read", move || work(&shared, || lock(&waiting).recv().ok(), || false));
         }
         Self { shared: shared.clone(), lanes: Arc::default(), reads, threads: Mutex::new(threads) }
     }
@@ -79,7 +78,10 @@ impl Jobs {
         }
         lanes.insert(lane, VecDeque::from([job]));
         let (shared, lanes) = (self.shared.clone(), self.lanes.clone());
-        lock(&self.threads).spawn("job", move || work(&shared, || next_in_lane(&lanes, lane)));
+        lock(&self.threads).spawn("job", move || {
+            let is_awaited = || !lock(&lanes)[&lane].is_empty();
+            work(&shared, || next_in_lane(&lanes, lane), is_awaited);
+        });
     }
 }
 
@@ -92,13 +94,14 @@ fn next_in_lane(lanes: &Lanes, lane: Lane) -> Option<Job> {
     job
 }
 
-fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>) {
+/// `is_awaited` says whether another job is waiting for the present one to end.
+fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>, is_awaited: impl Fn() -> bool) {
     while let Some(job) = next() {
         // The next start redoes a cut, but may need this directory's keys while no peer is there to ask.
         if shared.is_stopped() && (shared.has_failed() || !matches!(job, Job::SaveDirectory(_))) {
             continue;
         }
-        match carry_out(shared, job) {
+        match carry_out(shared, job, &is_awaited) {
             Ok(Some(done)) => shared.done(done),
             Ok(None) => {}
             Err(failure) => shared.fail(failure),
@@ -106,15 +109,16 @@ fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>) {
     }
 }
 
-fn carry_out(shared: &Shared, job: Job) -> Result<Option<Done>, Failure> {
+fn carry_out(shared: &Shared, job: Job, is_awaited: impl Fn() -> bool) -> Result<Option<Done>, Failure> {
     let replica = |log| match shared.replica(log) {
         Some(replica) => Ok(replica),
         None => Replica::open(shared.data_dir.path(), log).map(|replica| shared.add_replica(replica)),
     };
     Ok(match job {
-        Job::Cut { log, entries, checkpoint } => {
-            let done = Done::Cut { log, at: checkpoint.at.clone(), cuts: checkpoint.cuts };
-            cut(&*replica(log)?, &entries, checkpoint)?;
+        Job::Cut { log, cut } => {
+            let done = Done::Cut { log, at: cut.checkpoint.at.clone(), cuts: cut.checkpoint.cuts };
+            let must_hurry = || shared.is_stopped() || is_awaited();
+            cut::write(&*replica(log)?, &cut, must_hurry)?;
             shared.wake_upkeep();
             Some(done)
         }
@@ -129,28 +133,8 @@ fn carry_out(shared: &Shared, job: Job) -> Result<Option<Done>, Failure> {
             shared.remove_replica(log).map_or(Ok(()), |replica| replica.delete()).map(|()| None)?
         }
         Job::SaveDirectory(directory) => {
-            sealed::save(&shared.data_dir.directory_file(), &directory).map(|()| None)?
+            sealed::save(&shared.data_dir.directory_file(), &directory, drop).map(|()| None)?
         }
-    })
-}
-
-/// A crash between the two writes leaves a segment that the replayed cut will find already there.
-fn cut(replica: &Replica, entries: &[Bytes], checkpoint: Checkpoint) -> Result<(), Failure> {
-    if let (Some(history), Some(cut)) = (&replica.history, checkpoint.cuts.checked_sub(1))
-        && cut >= checkpoint.expired_cuts
-        && !history.missing(cut..checkpoint.cuts).is_empty()
-    {
-        history.write_cut(cut, entries.iter().flat_map(|entry| reports_in(entry)))?;
-    }
-    replica.save_checkpoint(checkpoint)
-}
-
-pub fn reports_in(entry: &[u8]) -> impl Iterator<Item = history::Report<&[u8]>> {
-    server::reports_in(entry).map(|report| history::Report {
-        session: report.session,
-        seq: report.seq,
-        received_ms: report.received.0,
-        payload: report.payload,
     })
 }
 

@@ -65,10 +65,10 @@ impl Replica {
     }
 
     /// Does nothing if a later one is saved, as after a fetch that the server has yet to install.
-    pub fn save_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), Failure> {
+    pub fn save_checkpoint(&self, checkpoint: Checkpoint, pace: impl FnMut(u64)) -> Result<(), Failure> {
         let _saving = lock(&self.saving);
         if self.checkpoint().is_none_or(|saved| saved.at.index < checkpoint.at.index) {
-            sealed::save(&self.folder.join(CHECKPOINT), &checkpoint)?;
+            sealed::save(&self.folder.join(CHECKPOINT), &checkpoint, pace)?;
             *lock(&self.checkpoint) = Some(checkpoint);
         }
         self.delete_expired()
@@ -85,7 +85,7 @@ impl Replica {
         let path = self.folder.join(CHECKPOINT);
         match self.checkpoint() {
             Some(checkpoint) if sealed::load::<Checkpoint>(&path)?.is_none() => {
-                sealed::save(&path, &checkpoint)
+                sealed::save(&path, &checkpoint, drop)
             }
             _ => Ok(()),
         }

@@ -18,7 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Failure;
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+const PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unreadable {
@@ -47,10 +48,13 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
     }
 }
 
-/// Replaces the file at `path`, atomically and durably.
-pub fn save(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
+/// Replaces the file at `path`, atomically and durably. `pace` is told each piece's length, and may sleep.
+pub fn save(path: &Path, value: &impl Serialize, mut pace: impl FnMut(u64)) -> Result<(), Failure> {
     let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?.steady();
-    file.write_all(&seal(value)).map_err(Failure::writing(path))?;
+    for piece in seal(value).chunks(PIECE_BYTES) {
+        file.write_all(piece).map_err(Failure::writing(path))?;
+        pace(piece.len() as u64);
+    }
     Ok(file.commit(path)?)
 }
 
@@ -89,10 +93,10 @@ mod tests {
     #[test]
     fn a_file_of_a_later_format_is_refused_and_not_set_aside_as_damaged() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let checked = [&2u32.to_le_bytes()[..], b"anything"].concat();
+        let checked = [&3u32.to_le_bytes()[..], b"anything"].concat();
         fs::write(&file, [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()).unwrap();
 
-        assert!(matches!(load::<u8>(file.path()), Err(Failure::UnknownFormat { version: 2, .. })));
+        assert!(matches!(load::<u8>(file.path()), Err(Failure::UnknownFormat { version: 3, .. })));
         assert!(file.path().exists());
     }
 }

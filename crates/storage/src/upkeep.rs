@@ -155,14 +155,18 @@ mod tests {
         let shared =
             Shared::new(data_dir, copy::Limits::new(1), dial, Box::new(|_| panic!("nothing failed")));
         let replica = shared.add_replica(Replica::open(folder.path(), LogId::Shard(ShardId(0))).unwrap());
-        replica.history.as_ref().unwrap().write_cut(0, []).unwrap();
+        replica.history.as_ref().unwrap().begin_cut(0).unwrap().commit().unwrap();
         replica
-            .save_checkpoint(Checkpoint {
-                at: Checkpointed::default(),
-                expired_cuts: 0,
-                cuts: 1,
-                state: "state".into(),
-            })
+            .save_checkpoint(
+                Checkpoint {
+                    at: Checkpointed::default(),
+                    expired_cuts: 0,
+                    cuts: 1,
+                    state: "state".into(),
+                    roll: Default::default(),
+                },
+                drop,
+            )
             .unwrap();
         let [checkpoint, _] = ["checkpoint", "0000000000-0000000000.parquet"].map(|name| {
             let path = folder.path().join("shards/0").join(name);

@@ -146,7 +146,8 @@ fn data_dir() -> (TempDir, DataDir) {
 
 fn open(data_dir: &DataDir, dial: Dial) -> Result<(Storage, mpsc::Receiver<Event>), OpenError> {
     let (notify, events) = mpsc::channel();
-    let (storage, _) = Storage::open(data_dir, 1 << 40, dial, move |event| _ = notify.send(event))?;
+    let allowance = storage::Allowance { log_bytes: 192 << 20, copy_bytes_per_s: 1 << 40 };
+    let (storage, _) = Storage::open(data_dir, allowance, dial, move |event| _ = notify.send(event))?;
     Ok((storage, events))
 }
 
@@ -165,7 +166,7 @@ fn postcard(value: &impl Serialize) -> Vec<u8> {
 
 /// Puts storage's version and checksum around `value`.
 fn seal(value: &[u8]) -> Vec<u8> {
-    let checked = [&1u32.to_le_bytes(), value].concat();
+    let checked = [&2u32.to_le_bytes(), value].concat();
     [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()
 }
 

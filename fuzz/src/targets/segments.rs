@@ -15,7 +15,10 @@ const HEADER_FIELDS: std::ops::Range<usize> = 8..152;
 
 pub static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let folder = scratch();
-    History::open(folder.path(), SHARD).unwrap().write_cut(0, (0..REPORTS).map(report)).unwrap();
+    let history = History::open(folder.path(), SHARD).unwrap();
+    let mut segment = history.begin_cut(0).unwrap();
+    (0..REPORTS).for_each(|seq| _ = segment.push(report(seq)).unwrap());
+    segment.commit().unwrap();
     fs::read(folder.path().join(FILE)).unwrap()
 });
 

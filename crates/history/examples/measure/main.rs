@@ -25,7 +25,13 @@ fn main() -> Result<()> {
     let (mut cutting_ns, mut merging_ns) = (0, 0);
     for cut in 0..traffic.cuts {
         let reports = traffic.next_cut();
-        cutting_ns += cpu_ns_of(|| Ok(history.write_cut(cut, reports)?))?;
+        cutting_ns += cpu_ns_of(|| {
+            let mut reports = Vec::from_iter(reports);
+            reports.sort_unstable_by_key(|report| (report.session, report.seq));
+            let mut segment = history.begin_cut(cut)?;
+            reports.into_iter().try_for_each(|report| segment.push(report).map(drop))?;
+            Ok(segment.commit()?)
+        })?;
         for block in history.merges_due() {
             merging_ns += cpu_ns_of(|| Ok(history.merge(block, &mut |_| Ok(()))?))?;
         }

@@ -9,7 +9,7 @@ use replication::{Checkpointed, LogWrite, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use crate::{Batch, Report, ReportKey};
+use crate::{Batch, Cut, Report, ReportKey};
 
 /// What a starting server found on its disk. Any part may be old or missing.
 #[derive(Default)]
@@ -32,8 +32,10 @@ pub struct Checkpoint {
     pub expired_cuts: u64,
     /// Always 0 for the control group, which has no history.
     pub cuts: u64,
-    /// The state machine, encoded: about 40 bytes a session.
+    /// The state machine, encoded, but for a shard's sessions.
     pub state: Bytes,
+    /// Those, at 44 bytes each.
+    pub roll: Bytes,
 }
 
 impl Checkpoint {
@@ -58,9 +60,9 @@ pub enum LogChange {
 /// Slow work for the disk. `Cut`, `Fetch` and `Discard` of one log are done in the order given, and
 /// a log's checkpoint is only ever replaced by one with a higher index.
 pub enum Job {
-    /// For a shard, saves the reports in `entries` (see [`reports_in`](crate::reports_in)) as the
-    /// segment of cut `checkpoint.cuts - 1`, unless it is already held. Then saves the checkpoint.
-    Cut { log: LogId, entries: Vec<Bytes>, checkpoint: Checkpoint },
+    /// [Makes](Cut::make) the cut. For a shard, saves its reports as the segment of cut
+    /// `checkpoint.cuts - 1`, unless that is already held. Then saves the checkpoint.
+    Cut { log: LogId, cut: Cut },
     /// Copies a peer's newest checkpoint and the segments under it, trying `from` first.
     Fetch { log: LogId, from: ServerId },
     /// Deletes a log's checkpoint and segments.

@@ -171,13 +171,13 @@ impl Server {
         self.follow_directory(out);
         self.local.refresh_header();
 
-        if self.receiver.has_forwards() && (self.beat.forward.is_open(now) || self.receiver.is_brimming()) {
+        if self.receiver.has_forwards() && (now >= self.beat.forward_from || self.receiver.is_brimming()) {
             self.receiver.forward(&mut self.local);
             self.beat.forwarded(&self.local);
         }
         self.receiver.forget_the_old(&mut self.local);
         self.read_own_post(out);
-        if self.beat.propose.is_open(now) && self.has_proposal() {
+        if now >= self.beat.propose_from && self.has_proposal() {
             self.hosted.values_mut().for_each(|hosted| hosted.propose(&mut self.local, out));
             self.beat.proposed(&self.local);
         }
@@ -197,8 +197,8 @@ impl Server {
             counters.frame_bytes_sent += frame.len() as u64;
             out.frames.push((to, frame));
         }
-        let forward_at = self.receiver.has_forwards().then_some(self.beat.forward.opens_at);
-        let propose_at = self.has_proposal().then_some(self.beat.propose.opens_at);
+        let forward_at = self.receiver.has_forwards().then_some(self.beat.forward_from);
+        let propose_at = self.has_proposal().then_some(self.beat.propose_from);
         [forward_at, propose_at, self.beat.write_by]
             .into_iter()
             .flatten()
@@ -207,7 +207,7 @@ impl Server {
 
     /// A datagram that arrives before this would only wait, so it need not wake anyone.
     pub fn takes_datagrams_at(&self) -> Duration {
-        self.beat.forward.opens_at
+        self.beat.forward_from
     }
 
     pub fn health(&self) -> Health {

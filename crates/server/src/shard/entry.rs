@@ -1,7 +1,12 @@
 //! A shard's log entry: all that its leader accepted in one beat.
 //!
-//! Every replica reads every entry twice, to apply it and to cut it, so the layout is fixed-width
-//! and written by hand. It is a version byte and the group time, and then records to the end.
+//! Every report passes through five of these, so the layout is fixed-width and written by hand:
+//!
+//! ```text
+//! version 1 | group time 8 | how many reports 4 | whether there are commands 1 | records to the end
+//! ```
+//!
+//! The header is all that a follower need read of most entries, until it cuts them.
 
 use bytes::{Buf, BufMut, Bytes};
 use context::GroupTime;
@@ -12,8 +17,12 @@ use wire::{Epoch, Generation, SessionId};
 use super::{Command, KeyName};
 use crate::{ReportKey, encoding};
 
-const VERSION: u8 = 2;
-const HEADER_BYTES: usize = 9;
+const VERSION: u8 = 3;
+const REPORTS_AT: usize = 9;
+const HAS_COMMANDS_AT: usize = 13;
+const HEADER_BYTES: usize = 14;
+
+const CACHE_LINE_BYTES: usize = 64;
 
 const REPORTS: u8 = 0;
 const KEY: u8 = 1;
@@ -39,7 +48,22 @@ pub(crate) enum Record<'a> {
     Command(Command),
 }
 
-impl Record<'_> {
+impl<'a> Record<'a> {
+    /// The record that [`Records::placed_in`] found at `offset`, and its entry's time.
+    pub fn at(entry: &'a [u8], offset: usize) -> (Self, GroupTime) {
+        let mut records = Records { rest: &entry[offset..], ..Records::of(entry).expect("it was applied") };
+        (records.next().expect("it was read before"), records.time)
+    }
+
+    /// Any reports that it holds.
+    pub fn reports(&self, received: GroupTime) -> impl Iterator<Item = LoggedReport<'a>> + use<'a> {
+        let (session, first_seq, reports) = match *self {
+            Self::Reports { session, first_seq, reports, .. } => (session, first_seq, reports),
+            _ => (SessionId(0), 0, Run(&[])),
+        };
+        (first_seq..).zip(reports).map(move |(seq, payload)| LoggedReport { session, seq, received, payload })
+    }
+
     pub fn session(&self) -> Option<SessionId> {
         match self {
             Self::Reports { session, .. } | Self::Key { session, .. } | Self::Revoke { session } => {
@@ -88,6 +112,7 @@ fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 /// The entry that a leader is filling.
 pub(crate) struct Draft {
     bytes: Vec<u8>,
+    reports: u32,
     not_before: GroupTime,
 }
 
@@ -95,7 +120,7 @@ impl Draft {
     /// An earlier leader may have told the feed that the log's `last` millisecond is complete, and our
     /// clock may be a little behind that leader's.
     pub fn after(last: GroupTime) -> Self {
-        Self { bytes: Vec::new(), not_before: GroupTime(last.0 + 1) }
+        Self { bytes: Vec::new(), reports: 0, not_before: GroupTime(last.0 + 1) }
     }
 
     pub fn bytes(&self) -> usize {
@@ -111,9 +136,12 @@ impl Draft {
         if out.is_empty() {
             out.put_u8(VERSION);
             out.put_u64_le(time.max(self.not_before).0);
+            out.resize(HEADER_BYTES, 0);
         }
         match record {
             Record::Reports { session, first_seq, via, reports } => {
+                self.reports += reports.count() as u32;
+                out[REPORTS_AT..HAS_COMMANDS_AT].copy_from_slice(&self.reports.to_le_bytes());
                 out.put_u8(REPORTS);
                 out.put_u64_le(session.0);
                 // A sequence number has 40 bits on the wire, so the server's id fits above it.
@@ -132,6 +160,7 @@ impl Draft {
                 out.put_u64_le(session.0);
             }
             Record::Command(command) => {
+                out[HAS_COMMANDS_AT] = 1;
                 out.put_u8(COMMAND);
                 encoding::put(command, out);
             }
@@ -145,6 +174,7 @@ impl Draft {
 
     pub fn clear(&mut self) {
         self.bytes.clear();
+        self.reports = 0;
     }
 }
 
@@ -153,38 +183,43 @@ pub(crate) fn dated_from(earliest: GroupTime, entry: &Bytes) -> Bytes {
     if Records::of(entry).is_none_or(|records| records.time >= earliest) {
         return entry.clone();
     }
-    [&[VERSION][..], &earliest.0.to_le_bytes(), &entry[HEADER_BYTES..]].concat().into()
+    [&[VERSION][..], &earliest.0.to_le_bytes(), &entry[REPORTS_AT..]].concat().into()
 }
 
 /// Reads an entry's records in order. It stops early at anything that it cannot read.
 #[derive(Clone)]
 pub(crate) struct Records<'a> {
     pub time: GroupTime,
-    entry_bytes: usize,
+    pub reports: u32,
+    pub has_commands: bool,
     rest: &'a [u8],
 }
 
 impl<'a> Records<'a> {
     pub fn of(entry: &'a [u8]) -> Option<Self> {
-        Self::starting_at(entry, HEADER_BYTES)
+        let mut rest = entry.strip_prefix(&[VERSION])?;
+        let (time, reports) = (GroupTime(rest.try_get_u64_le().ok()?), rest.try_get_u32_le().ok()?);
+        Some(Self { time, reports, has_commands: rest.try_get_u8().ok()? != 0, rest })
     }
 
-    /// Resumes at an earlier [`offset`](Self::offset).
-    pub fn starting_at(entry: &'a [u8], offset: usize) -> Option<Self> {
-        let mut header = entry.strip_prefix(&[VERSION])?;
-        let time = GroupTime(header.try_get_u64_le().ok()?);
-        Some(Self { time, entry_bytes: entry.len(), rest: entry.get(offset..)? })
-    }
-
-    /// Where the next record starts.
-    pub fn offset(&self) -> usize {
-        self.entry_bytes - self.rest.len()
+    /// The records of a committed entry, each with its offset.
+    ///
+    /// # Panics
+    /// If any is unreadable. To leave it out would lose what was acknowledged.
+    pub fn placed_in(entry: &'a [u8]) -> impl Iterator<Item = (usize, Record<'a>)> {
+        const UNREADABLE: &str = "a log entry is of an unknown version; upgrade this server";
+        let mut records = Self::of(entry).expect(UNREADABLE);
+        std::iter::from_fn(move || {
+            let offset = entry.len() - records.rest.len();
+            (offset < entry.len()).then(|| (offset, records.next().expect(UNREADABLE)))
+        })
     }
 }
 
 impl<'a> Iterator for Records<'a> {
     type Item = Record<'a>;
 
+    #[inline]
     fn next(&mut self) -> Option<Record<'a>> {
         let mut rest = self.rest;
         let session = |rest: &mut &[u8]| rest.try_get_u64_le().ok().map(SessionId);
@@ -230,17 +265,13 @@ impl LoggedReport<'_> {
 pub fn reports_in(entry: &[u8]) -> impl Iterator<Item = LoggedReport<'_>> {
     Records::of(entry).into_iter().flat_map(|records| {
         let received = records.time;
-        let runs = records.filter_map(|record| match record {
-            Record::Reports { session, first_seq, reports, .. } => Some((session, first_seq, reports)),
-            _ => None,
-        });
-        runs.flat_map(move |(session, first_seq, reports)| {
-            (first_seq..).zip(reports).map(move |(seq, payload)| LoggedReport {
-                session,
-                seq,
-                received,
-                payload,
-            })
-        })
+        records.flat_map(move |record| record.reports(received))
     })
+}
+
+/// Brings parts of entries into the cache. Read record by record, each line would wait alone for memory,
+/// since where a record starts depends on the one before. In this tight loop the waits overlap.
+pub(super) fn prefetch<'a>(parts: impl IntoIterator<Item = &'a [u8]>) {
+    let touch = |sum, part: &[u8]| part.iter().step_by(CACHE_LINE_BYTES).fold(sum, |sum, byte| sum ^ byte);
+    std::hint::black_box(parts.into_iter().fold(0, touch));
 }

@@ -149,7 +149,7 @@ mod tests {
 
     #[test]
     fn a_reader_that_began_on_an_empty_log_is_still_told_of_an_expiry() {
-        let (mut timeline, recent) = (Timeline::default(), &Recent::new(ShardId(0), 1 << 20, 0));
+        let (mut timeline, recent) = (Timeline::default(), &Recent::new(ShardId(0), 1 << 20, None));
         let after = |timeline: &_, cursor| {
             Feed { timeline, recent, closed_before: GroupTime(0), end: None }.after(cursor, 1)
         };
@@ -171,7 +171,7 @@ mod tests {
     #[test]
     fn a_window_beyond_the_last_report_is_refused_once_a_quorum_has_confirmed_that_it_is_the_last() {
         let cursor: Cursor = "v1-0-50-90-0000000000000abc-7".parse().unwrap();
-        let (mut timeline, recent) = (Timeline::default(), Recent::new(cursor.shard, 1 << 20, 0));
+        let (mut timeline, recent) = (Timeline::default(), Recent::new(cursor.shard, 1 << 20, None));
         timeline.add_reports(GroupTime(60));
         let feed = |end| Feed { timeline: &timeline, recent: &recent, closed_before: timeline.end, end };
 

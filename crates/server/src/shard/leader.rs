@@ -14,18 +14,19 @@ use std::{
 
 use context::GroupTime;
 use directory::LogId;
-use replication::{Index, Replica};
+use replication::Replica;
 use wire::{Epoch, SessionId};
 
 use super::{
-    Command, Forwarded, Ledger, Packet, Verdict,
+    BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
     entry::{Draft, Record},
     epochs::{Epochs, Grace, MOST_FORCED_STEPS},
     ledger::FIRST_STEPS,
     refusals::Refusals,
     reorder::{Held, Reorder},
     room::Room,
-    state::{BySession, Session, State},
+    session::Session,
+    state::State,
 };
 use crate::{
     Refusal,
@@ -50,7 +51,7 @@ pub(crate) struct Leader {
     draft: Draft,
     /// What waits for the draft, and for each entry before it that has yet to commit.
     drafted: Withheld,
-    proposed: VecDeque<(Index, Withheld)>,
+    proposed: VecDeque<(replication::Index, Withheld)>,
     withheld_count: usize,
 }
 
@@ -64,6 +65,7 @@ struct Withheld {
 /// What a judgement depends on, besides the packet.
 pub(crate) struct Bench<'a> {
     pub state: &'a State,
+    pub index: &'a Index,
     pub time: GroupTime,
     pub epochs: Epochs,
     pub room: Room,
@@ -150,7 +152,7 @@ impl Leader {
     }
 
     fn revoke(&mut self, id: SessionId, bench: &Bench<'_>) {
-        let mut session = self.session(id, bench.state);
+        let mut session = self.session(id, bench);
         if !mem::replace(&mut session.revoked, true) {
             self.draft.push(&Record::Revoke { session: id }, bench.time);
             self.change(id, session);
@@ -160,7 +162,7 @@ impl Leader {
     /// Judges one receiver's batch of packets and hellos.
     pub fn judge(&mut self, asker: Asker, batch: &[u8], bench: &Bench<'_>, log: LogId, local: &mut Local) {
         let batch: Vec<_> = Forwarded::all_in(batch).collect();
-        bench.state.warm(batch.iter().map(Forwarded::session));
+        bench.index.warm(batch.iter().map(Forwarded::session));
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
             let (list, verdict) = match forwarded {
@@ -196,7 +198,7 @@ impl Leader {
 
     /// A hello only reads, so a replayed one changes nothing.
     fn greet(&self, id: SessionId, bench: &Bench<'_>) -> Verdict {
-        match self.session(id, bench.state) {
+        match self.session(id, bench) {
             Session { revoked: true, .. } => Verdict::Revoked,
             Session { key, .. } => Verdict::Known { generation: key.generation },
         }
@@ -204,7 +206,7 @@ impl Leader {
 
     fn judge_packet(&mut self, asker: Asker, packet: Packet<'_>, bench: &Bench<'_>) -> Verdict {
         let Packet { session: id, key, first_seq, mut reports } = packet;
-        let mut session = self.session(id, bench.state);
+        let mut session = self.session(id, bench);
         let (had_key, had_position) = (session.key, session.position);
 
         let same_generation = key.generation == had_key.generation;
@@ -270,9 +272,9 @@ impl Leader {
         verdict
     }
 
-    fn session(&self, id: SessionId, state: &State) -> Session {
-        let changing = self.sessions.get(&id).map(|(session, _)| session);
-        changing.or_else(|| state.sessions.get(&id)).copied().unwrap_or_default()
+    fn session(&self, id: SessionId, bench: &Bench<'_>) -> Session {
+        let changing = self.sessions.get(&id).map(|(session, _)| *session);
+        changing.or_else(|| bench.index.session(id)).unwrap_or_default()
     }
 
     fn change(&mut self, id: SessionId, session: Session) {
@@ -317,7 +319,7 @@ impl Leader {
     }
 
     /// Tells all that was waiting for entries up to `applied`. While our term lasts, they are ours.
-    pub fn release(&mut self, applied: Index, log: LogId, local: &mut Local) {
+    pub fn release(&mut self, applied: replication::Index, log: LogId, local: &mut Local) {
         while let Some((_, withheld)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
             for id in withheld.sessions {
                 if let Entry::Occupied(changing) = self.sessions.entry(id)

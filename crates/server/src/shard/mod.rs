@@ -1,16 +1,21 @@
 //! One replica of a shard: its sessions, its recent reports and, while it leads, its judgements.
 
+mod cut;
 mod entry;
 mod epochs;
 mod feed;
+mod index;
 mod leader;
 mod ledger;
 mod reads;
 mod recent;
 mod refusals;
 mod reorder;
+mod roll;
 mod room;
+mod session;
 mod state;
+mod table;
 mod timeline;
 mod verdict;
 
@@ -18,21 +23,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use context::GroupTime;
+pub use cut::Cut;
 use directory::LogId;
 pub(crate) use entry::Run;
 pub use entry::{LoggedReport, reports_in};
 use epochs::Epochs;
 pub(crate) use epochs::Offer;
 use feed::Feed;
+use index::Index;
 use leader::{Bench, Leader};
 use ledger::{Aim, Command, Ledger};
 pub(crate) use reads::Reads;
 use reads::{Query, Read, Wanted};
 use recent::Recent;
 use replication::Replica;
+pub use roll::positions_at;
 use room::{MOST_CUTS_UNWRITTEN, Room};
 pub(crate) use state::State;
-pub use state::positions_at;
 pub(crate) use verdict::{Forwarded, KeyName, Packet, Verdict};
 use wire::{SessionId, ShardId};
 
@@ -42,6 +49,9 @@ use crate::{
     peers::{Asked, Asker, Call, Reply, Told},
 };
 
+/// Session ids are certified by the root, so nobody can choose them to collide.
+type BySession<T> = std::collections::HashMap<SessionId, T, foldhash::fast::FixedState>;
+
 /// How often to tell the control group that a move is complete, until the directory shows it.
 const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
 
@@ -49,6 +59,9 @@ pub(crate) struct Shard {
     id: ShardId,
     state: State,
     recent: Recent,
+    /// A leader has one. It is kept until the next cut after that, so that however long it takes to
+    /// build, a replica that loses the lead meanwhile is ready the next time.
+    index: Option<Index>,
     leader: Option<Leader>,
     pub reads: Reads,
     next_settled_report: Duration,
@@ -62,9 +75,16 @@ impl Shard {
         };
         let state = checkpoint.map(decode).unwrap_or_default();
         local.clock.recall(state.time);
-        let recent =
-            Recent::new(id, local.directory().cut_bytes, checkpoint.map_or(0, |checkpoint| checkpoint.cuts));
-        Self { id, state, recent, leader: None, reads: Reads::new(id), next_settled_report: Duration::ZERO }
+        let recent = Recent::new(id, local.directory().cut_bytes, checkpoint);
+        Self {
+            id,
+            state,
+            recent,
+            index: None,
+            leader: None,
+            reads: Reads::new(id),
+            next_settled_report: Duration::ZERO,
+        }
     }
 
     fn log(&self) -> LogId {
@@ -73,7 +93,11 @@ impl Shard {
 
     pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local, out: &mut Outbox) {
         let reports_before = self.state.reports;
-        let asked_to_cut = self.state.apply(entry, &mut self.recent);
+        let (entry, asked_to_cut) = self.state.apply(entry);
+        let number = self.recent.push(entry.clone());
+        if let Some(index) = &mut self.index {
+            index.add(number, &entry);
+        }
         local.reports_applied += self.state.reports - reports_before;
         local.clock.recall(self.state.time);
         let expire_before = self.state.ledger.expire_before;
@@ -81,18 +105,26 @@ impl Shard {
             && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
             || self.recent.is_due_for_a_cut(self.state.time)
         {
-            let entries = self.recent.cut();
             self.state.timeline.cut(expire_before);
-            let (expired_cuts, cuts) = (self.state.timeline.expired_cuts, self.recent.cuts);
-            let checkpoint =
-                Checkpoint { at: replica.checkpoint(), expired_cuts, cuts, state: self.state.encode() };
-            out.jobs.push(Job::Cut { log: self.log(), entries, checkpoint });
+            let cut = self.recent.cut(Checkpoint {
+                at: replica.checkpoint(),
+                expired_cuts: self.state.timeline.expired_cuts,
+                cuts: self.recent.cuts + 1,
+                state: self.state.encode(),
+                roll: Bytes::new(),
+            });
+            out.jobs.push(Job::Cut { log: self.log(), cut });
         }
     }
 
     /// Returns whether those cuts were made from the present state, not from one since replaced.
     pub fn cut_written(&mut self, cuts: u64) -> bool {
-        self.recent.release(cuts)
+        let was_ours = self.recent.release(cuts);
+        match &mut self.index {
+            Some(index) if self.leader.is_some() => index.release(&self.recent),
+            _ => self.index = None,
+        }
+        was_ours
     }
 
     /// The disk is so far behind with segments that this replica should take no more entries.
@@ -109,6 +141,9 @@ impl Shard {
             }
             self.reads.abandon();
             self.leader = term.map(|term| Leader::new(term, &self.state));
+            if self.leader.is_some() {
+                self.index.get_or_insert_with(|| Index::of(&self.recent));
+            }
         }
     }
 
@@ -119,7 +154,7 @@ impl Shard {
         leader.drop_unsound_keys(stamp, local);
         let room = Room::with(replica.uncommitted_bytes(), self.recent.cuts_unwritten());
         let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
-        Some((leader, Bench { state: &self.state, time, epochs, room }))
+        Some((leader, Bench { state: &self.state, index: self.index.as_ref()?, time, epochs, room }))
     }
 
     /// Gives the question back if this replica cannot answer it.
@@ -238,7 +273,9 @@ impl Shard {
     /// Gives the answers that were waiting for a commit or a confirmation.
     pub fn release(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
         let log = self.log();
-        if let Some(leader) = self.leader.as_mut().filter(|_| !replica.is_short()) {
+        if let Some(leader) = self.leader.as_mut().filter(|_| !replica.is_short())
+            && let Some(index) = &self.index
+        {
             leader.release(replica.applied(), log, local);
             let State { time, timeline, .. } = &self.state;
             // More may yet be dated in the last entry's millisecond, unless our clock has left it
@@ -250,7 +287,7 @@ impl Shard {
                 closed_before: GroupTime(time.0 + u64::from(is_over)),
                 end: None,
             };
-            self.reads.serve(replica.applied(), &self.state, &feed, local, out);
+            self.reads.serve(replica.applied(), index, &feed, local, out);
         }
     }
 
@@ -259,7 +296,8 @@ impl Shard {
         status.epoch = local
             .stamp()
             .map(|stamp| Epochs::new(ledger, ledger.floor, schedule, stamp.time()).offer.current);
-        status.sessions = self.state.sessions.len() as u64;
+        let as_of_last_cut = roll::rows(self.recent.roll()).len();
+        status.sessions = self.index.as_ref().map_or(as_of_last_cut, Index::sessions) as u64;
         status.reports = self.state.reports;
         status.last_rekey = ledger.rekeys.back().copied();
     }

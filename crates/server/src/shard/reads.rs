@@ -8,12 +8,12 @@ use std::{
 
 use context::GroupTime;
 use directory::LogId;
-use replication::{Index, Replica};
+use replication::Replica;
 use wire::{SessionId, ShardId};
 
 use super::{
     feed::{Feed, Next, Window},
-    state::State,
+    index::Index,
 };
 use crate::{
     Answer, Cursor, Found, Job, Kept, Outbox, Page, Refusal, Refused, Start,
@@ -79,7 +79,7 @@ pub(crate) struct Reads {
     /// The last token that the replica was asked to confirm.
     token: u64,
     /// The last token confirmed, and how much of the log its reads must see.
-    confirmed: (u64, Index),
+    confirmed: (u64, replication::Index),
     on_disk: BTreeMap<u64, (Read, OnDisk)>,
 }
 
@@ -125,7 +125,7 @@ impl Reads {
         }
     }
 
-    pub fn confirmed(&mut self, token: u64, index: Index) {
+    pub fn confirmed(&mut self, token: u64, index: replication::Index) {
         self.confirmed = self.confirmed.max((token, index));
     }
 
@@ -134,27 +134,34 @@ impl Reads {
         self.catching_up.clear();
     }
 
-    pub fn serve(&mut self, applied: Index, state: &State, feed: &Feed, local: &mut Local, out: &mut Outbox) {
-        let (confirmed, index) = self.confirmed;
+    pub fn serve(
+        &mut self,
+        applied: replication::Index,
+        index: &Index,
+        feed: &Feed,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let (confirmed, must_see) = self.confirmed;
         while let Some((_, read)) =
-            self.waiting.pop_front_if(|(token, _)| *token <= confirmed && index <= applied)
+            self.waiting.pop_front_if(|(token, _)| *token <= confirmed && must_see <= applied)
         {
-            self.serve_one(read, state, &Feed { end: Some(state.timeline.end), ..*feed }, local, out);
+            self.serve_one(read, index, &Feed { end: Some(feed.timeline.end), ..*feed }, local, out);
         }
         for _ in 0..MOST_CATCHING_UP_A_TURN {
             let Some(read) = self.catching_up.pop_front() else { break };
-            self.serve_one(read, state, feed, local, out);
+            self.serve_one(read, index, feed, local, out);
         }
     }
 
-    fn serve_one(&mut self, read: Read, state: &State, feed: &Feed, local: &mut Local, out: &mut Outbox) {
+    fn serve_one(&mut self, read: Read, index: &Index, feed: &Feed, local: &mut Local, out: &mut Outbox) {
         match read.wanted {
-            Wanted::Reports(query) => self.serve_reports(read, query, state, feed, local, out),
+            Wanted::Reports(query) => self.serve_reports(read, query, index, feed, local, out),
             Wanted::Summary(id, last_refusal) => {
-                let summary = state.sessions.get(&id).map(|session| session.summary(last_refusal));
+                let summary = index.session(id).map(|session| session.summary(last_refusal));
                 self.answer(read, Ok(Answer::Summary(summary)), local);
             }
-            Wanted::Presence(id) if state.sessions.contains_key(&id) => {
+            Wanted::Presence(id) if index.session(id).is_some() => {
                 self.answer(read, Ok(Answer::Found(Some(id))), local)
             }
             Wanted::Presence(_) => local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done),
@@ -180,19 +187,19 @@ impl Reads {
         &mut self,
         read: Read,
         query: Query,
-        state: &State,
+        index: &Index,
         &Feed { timeline, recent, .. }: &Feed,
         local: &mut Local,
         out: &mut Outbox,
     ) {
-        let session = state.sessions.get(&query.session).copied().unwrap_or_default();
+        let session = index.session(query.session).unwrap_or_default();
         let end = session.position.next;
         let from = match query.start {
             Start::From(seq) => seq.min(end),
             Start::Last(count) => end.saturating_sub(count),
         };
         let to = end.min(from + u64::from(query.limit.clamp(1, PAGE_REPORTS)));
-        let (reports, first_in_memory) = recent.read(session.last, from..to);
+        let (reports, first_in_memory) = index.read(query.session, from..to, recent);
         let (rest, first_in_memory) =
             (Page { reports, end, kept_from: query.kept_from }, first_in_memory.unwrap_or(end));
         let seqs = from..first_in_memory.min(to);

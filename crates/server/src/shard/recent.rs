@@ -1,50 +1,43 @@
 //! The reports that are not in a segment yet, and when to cut them into one.
 //!
-//! They stay where they are, in the log's entries. Each session's records are chained backwards, so
-//! indexing one costs a single push, and a query walks only the session that it wants.
+//! They stay where they are, in the log's entries. With the roll from before them, that is all there is
+//! to know about the shard's sessions.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use context::GroupTime;
 use wire::ShardId;
 
-use super::entry::{Record, Records};
-use crate::Report;
+use super::{
+    cut::{Cut, LaterRoll},
+    entry::Records,
+};
+use crate::Checkpoint;
 
 /// What an entry costs in memory beside its bytes, here and in the replica's log.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// Bounds how long a quiet shard's reports are kept out of its segments.
 const LONGEST_CUT_MS: u64 = 3_600_000;
 
-/// Counts records from 1. The default is no record.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Link(u64);
-
-struct Place {
-    /// Wraps. Far fewer entries than that are ever held.
-    entry: u32,
-    offset: u32,
-    previous: Link,
-}
-
 /// How far a cut reaches.
 #[derive(Clone, Copy, Default)]
 struct Mark {
     entries: u64,
-    places: u64,
+    reports: u64,
     bytes: usize,
 }
 
 pub(crate) struct Recent {
     cut_at_bytes: usize,
     entries: VecDeque<Bytes>,
-    places: VecDeque<Place>,
+    /// As it was before those entries.
+    roll: LaterRoll,
     /// All that has been dropped from the front, and all that has been pushed.
     released: Mark,
     pushed: Mark,
-    /// The cuts being written, each with the count of cuts that it completes.
-    writing: VecDeque<(u64, Mark)>,
+    /// The cuts being written, each with the count of cuts that it completes and the roll that it makes.
+    writing: VecDeque<(u64, Mark, LaterRoll)>,
     /// How many cuts the shard has had, those included.
     pub cuts: u64,
     /// The time of the first entry since the last cut.
@@ -53,13 +46,15 @@ pub(crate) struct Recent {
 
 impl Recent {
     /// Every replica must cut at the same entries, so `cut_bytes` is the same throughout a group.
-    pub fn new(shard: ShardId, cut_bytes: usize, cuts: u64) -> Self {
+    pub fn new(shard: ShardId, cut_bytes: usize, checkpoint: Option<&Checkpoint>) -> Self {
+        let (cuts, roll) =
+            checkpoint.map(|checkpoint| (checkpoint.cuts, checkpoint.roll.clone())).unwrap_or_default();
         // Shards with the same traffic would otherwise all write their segments at the same moment.
         let stagger = cut_bytes / 64 * (usize::from(shard.0) * 7 % 16);
         Self {
             cut_at_bytes: cut_bytes - stagger,
             entries: VecDeque::new(),
-            places: VecDeque::new(),
+            roll: Arc::new(roll.into()),
             released: Mark::default(),
             pushed: Mark::default(),
             writing: VecDeque::new(),
@@ -68,30 +63,37 @@ impl Recent {
         }
     }
 
-    pub fn push_entry(&mut self, entry: Bytes, time: GroupTime) {
+    /// Returns the entry's number, which wraps.
+    pub fn push(&mut self, entry: Bytes) -> u32 {
+        let Records { time, reports, .. } = Records::of(&entry).expect("it was applied");
         self.opened.get_or_insert(time);
         self.pushed.entries += 1;
+        self.pushed.reports += u64::from(reports);
         self.pushed.bytes += entry.len() + ENTRY_OVERHEAD_BYTES;
         self.entries.push_back(entry);
+        (self.pushed.entries - 1) as u32
     }
 
-    /// Chains the record at `offset` in the newest entry after its session's `previous` one.
-    pub fn link(&mut self, offset: usize, previous: Link) -> Link {
-        self.places.push_back(Place {
-            entry: (self.pushed.entries - 1) as u32,
-            offset: offset as u32,
-            previous,
-        });
-        self.pushed.places += 1;
-        Link(self.pushed.places)
+    pub fn roll(&self) -> &[u8] {
+        self.roll.get().expect("only a cut that has been made is released")
+    }
+
+    /// `None` if it has been released.
+    pub fn entry(&self, number: u32) -> Option<&Bytes> {
+        self.entries.get(number.wrapping_sub(self.released.entries as u32) as usize)
+    }
+
+    /// In order, each with its number.
+    pub fn entries(&self) -> impl Iterator<Item = (u32, &Bytes)> {
+        (self.released.entries..).map(|number| number as u32).zip(&self.entries)
     }
 
     fn last_cut(&self) -> Mark {
-        self.writing.back().map_or(self.released, |&(_, mark)| mark)
+        self.writing.back().map_or(self.released, |&(_, mark, _)| mark)
     }
 
     pub fn has_uncut_reports(&self) -> bool {
-        self.pushed.places > self.last_cut().places
+        self.pushed.reports > self.last_cut().reports
     }
 
     pub fn is_due_for_a_cut(&self, time: GroupTime) -> bool {
@@ -99,13 +101,15 @@ impl Recent {
             || self.opened.is_some_and(|opened| time.0 >= opened.0 + LONGEST_CUT_MS)
     }
 
-    /// Ends a cut here, and returns its entries. They are still read from here until it is released.
-    pub fn cut(&mut self) -> Vec<Bytes> {
+    /// Ends a cut here, to be completed by `checkpoint`. Its entries stay here until it is released.
+    pub fn cut(&mut self, checkpoint: Checkpoint) -> Cut {
         let start = (self.last_cut().entries - self.released.entries) as usize;
-        self.cuts += 1;
-        self.writing.push_back((self.cuts, self.pushed));
+        let before = self.writing.back().map_or(&self.roll, |(_, _, roll)| roll).clone();
+        let after = LaterRoll::default();
+        self.cuts = checkpoint.cuts;
+        self.writing.push_back((self.cuts, self.pushed, after.clone()));
         self.opened = None;
-        self.entries.range(start..).cloned().collect()
+        Cut { entries: self.entries.range(start..).cloned().collect(), checkpoint, before, after }
     }
 
     /// How many cuts the disk has yet to write.
@@ -121,10 +125,9 @@ impl Recent {
     /// The first `cuts` cuts are in segments. Returns whether that freed anything.
     pub fn release(&mut self, cuts: u64) -> bool {
         let before = self.writing.len();
-        while let Some((_, mark)) = self.writing.pop_front_if(|(completes, _)| *completes <= cuts) {
+        while let Some((_, mark, roll)) = self.writing.pop_front_if(|(completes, ..)| *completes <= cuts) {
             self.entries.drain(..(mark.entries - self.released.entries) as usize);
-            self.places.drain(..(mark.places - self.released.places) as usize);
-            self.released = mark;
+            (self.released, self.roll) = (mark, roll);
         }
         self.writing.len() < before
     }
@@ -135,32 +138,5 @@ impl Recent {
         let first = self.entries.partition_point(|entry| time_of(entry) < times.start);
         let from_first = self.entries.range(first..).map(move |entry| (time_of(entry), entry));
         from_first.take_while(move |(time, _)| *time < times.end)
-    }
-
-    /// Those of a session's reports in `seqs` that are here, in order. Any that are not come before the
-    /// sequence number that is returned with them, if the session has one here at all.
-    pub fn read(&self, last: Link, seqs: Range<u64>) -> (Vec<Report>, Option<u64>) {
-        let (mut found, mut oldest_seen) = (Vec::new(), None);
-        let mut link = last;
-        while link.0 > self.released.places {
-            let place = &self.places[(link.0 - self.released.places - 1) as usize];
-            let entry = &self.entries[place.entry.wrapping_sub(self.released.entries as u32) as usize];
-            let mut records = Records::starting_at(entry, place.offset as usize).expect("it was applied");
-            let Some(Record::Reports { first_seq, reports, .. }) = records.next() else {
-                unreachable!("only reports are linked")
-            };
-            let newer = found.len();
-            let wanted = (first_seq..).zip(reports).filter(|(seq, _)| seqs.contains(seq));
-            found.extend(wanted.map(|(seq, report)| Report {
-                seq,
-                received: records.time,
-                payload: entry.slice_ref(report),
-            }));
-            found[newer..].reverse();
-            oldest_seen = Some(first_seq);
-            link = if first_seq > seqs.start { place.previous } else { Link::default() };
-        }
-        found.reverse();
-        (found, oldest_seen)
     }
 }

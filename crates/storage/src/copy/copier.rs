@@ -31,7 +31,7 @@ pub fn fetch(shared: &Shared, replica: &Replica, from: ServerId) -> Result<Optio
                 if replica.history.is_some() {
                     tracing::info!("copied {} from peers, as far as cut {}", replica.log, checkpoint.cuts);
                 }
-                replica.save_checkpoint(checkpoint)?
+                replica.save_checkpoint(checkpoint, drop)?
             }
             Some(_) => break,
             None => {

@@ -106,7 +106,7 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { file, offset: 0 })
+        Ok(Cursor { file, offset: 0, last_write_bytes: 0 })
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
@@ -169,6 +169,7 @@ impl Handle for LogFile {
 pub struct Cursor {
     file: Arc<LogFile>,
     offset: u64,
+    last_write_bytes: usize,
 }
 
 impl Read for Cursor {
@@ -199,6 +200,7 @@ impl Write for Cursor {
         let LogFile { file, path, fuse, .. } = &*self.file;
         fuse.guard(path, || file.write_all_at(bytes, self.offset));
         self.offset += bytes.len() as u64;
+        self.last_write_bytes = bytes.len();
         Ok(bytes.len())
     }
 
@@ -226,8 +228,12 @@ impl WriteExt for Cursor {
     }
 
     /// Writes real zeros, because each sync that reaches a merely reserved block must also record that.
+    /// Beside large writes that is little, and writing everything twice would cost more.
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
         static ZEROS: [u8; 32 << 10] = [0; _];
+        if self.last_write_bytes >= ZEROS.len() {
+            return Ok(());
+        }
         let LogFile { file, path, fuse, .. } = &*self.file;
         let end = offset + size;
         let fill = |at: usize| file.write_all_at(&ZEROS[..ZEROS.len().min(end - at)], at as u64);

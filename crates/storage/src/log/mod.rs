@@ -20,9 +20,6 @@ use crate::{Failure, sealed};
 
 /// Part of the disk format: recovery takes an older file that is shorter than this to be damaged.
 const FILE_BYTES: u64 = 16 << 20;
-/// Old files are reused once the log is this long. Five replicas' entries since their last cuts make
-/// 160 MiB at most, and below that the engine would copy live entries only to see them cut.
-const PURGE_ABOVE_BYTES: u64 = 192 << 20;
 
 const HARD_STATE: &[u8] = b"hard state";
 
@@ -42,14 +39,14 @@ impl MessageExt for Entries {
 }
 
 impl Log {
-    fn open(folder: &Path, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
+    fn open(folder: &Path, log_bytes: u64, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
         let not_text = || raft_engine::Error::InvalidArgument("the path must be UTF-8".into());
         let config = Config {
             dir: folder.to_str().ok_or_else(not_text)?.to_owned(),
             // Off: entries live for seconds, and the disk costs less than the CPU would.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(FILE_BYTES),
-            purge_threshold: ReadableSize(PURGE_ABOVE_BYTES),
+            purge_threshold: ReadableSize(log_bytes),
             ..Config::default()
         };
         let engine = Engine::open_with_file_system(config, Arc::new(Files(fuse.clone())))?;

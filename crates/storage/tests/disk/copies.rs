@@ -10,7 +10,7 @@ use directory::{LogId, ServerId};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use server::{Done, Job};
 
-use crate::group::{Disk, Network, SHARD, checkpoint, eventually, flip};
+use crate::group::{Disk, Network, SHARD, checkpoint_job, eventually, flip};
 
 fn group<const N: usize>() -> (Arc<Network>, [Disk; N]) {
     let network = Arc::default();
@@ -37,11 +37,7 @@ fn a_fetch_brings_the_checkpoint_and_only_the_segments_that_are_lacking() {
 #[test]
 fn the_control_group_is_fetched_without_segments() {
     let (_, [source, empty]) = group();
-    source.storage().submit(Job::Cut {
-        log: LogId::Control,
-        entries: Vec::new(),
-        checkpoint: checkpoint(8, 0),
-    });
+    source.storage().submit(checkpoint_job(LogId::Control, 8));
     source.done();
     empty.storage().submit(Job::Fetch { log: LogId::Control, from: ServerId(1) });
     assert!(matches!(empty.done(), Done::Fetched { checkpoint: Some(fetched), .. } if fetched.at.index == 8));

@@ -1,16 +1,13 @@
 use std::sync::Arc;
 
-use server::{Checkpoint, Found, Job, Kept};
+use server::{Found, Job, Kept};
 use wire::ShardId;
 
-use crate::group::{
-    Disk, REPORTS_IN_A_CUT, SESSION, SHARD, checkpoint, eventually, flip, reports_of, time_of,
-};
+use crate::group::{Disk, REPORTS_IN_A_CUT, SESSION, cut_job, eventually, flip, time_of};
 
 /// Makes cut number `cut`, with which the first `expired_cuts` expire.
 fn cut_and_expire(disk: &Disk, cut: u64, expired_cuts: u64) {
-    let checkpoint = Checkpoint { expired_cuts, ..checkpoint(cut + 1, cut + 1) };
-    disk.storage().submit(Job::Cut { log: SHARD, entries: vec![reports_of(cut)], checkpoint });
+    disk.storage().submit(cut_job(cut, expired_cuts));
     disk.done();
 }
 

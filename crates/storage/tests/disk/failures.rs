@@ -41,7 +41,7 @@ fn a_cut_that_cannot_be_written_is_a_failure_and_leaves_the_checkpoint_alone() {
     let mut disk = Disk::alone();
     disk.cut(0..1);
     fs::create_dir(disk.segment(1, 1)).unwrap();
-    disk.storage().submit(cut_job(1));
+    disk.storage().submit(cut_job(1, 0));
     assert!(matches!(disk.event(), Event::Failed(Failure::Write { .. })));
     fs::remove_dir(disk.segment(1, 1)).unwrap();
     assert_eq!(disk.restart().replicas[&SHARD].checkpoint.as_ref().unwrap().cuts, 1);

@@ -24,8 +24,9 @@ use replication::{Checkpointed, Entry, HardState, LogWrite};
 use server::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Saved};
 use tempfile::TempDir;
 use wire::{RootKey, SessionId, ShardId};
-use wrenfield_storage::{CopySource, DataDir, Event, ReplicaStatus, Storage};
+use wrenfield_storage::{Allowance, CopySource, DataDir, Event, ReplicaStatus, Storage};
 
+const ALLOWANCE: Allowance = Allowance { log_bytes: 192 << 20, copy_bytes_per_s: 1 << 30 };
 pub const SHARD: LogId = LogId::Shard(ShardId(0));
 pub const SESSION: SessionId = SessionId(7);
 pub const REPORTS_IN_A_CUT: u64 = 50;
@@ -106,7 +107,7 @@ impl Disk {
         });
         let (notify, events) = mpsc::channel();
         let (storage, saved) =
-            Storage::open(&self.lock(), 1 << 30, dial, move |event| _ = notify.send(event)).unwrap();
+            Storage::open(&self.lock(), ALLOWANCE, dial, move |event| _ = notify.send(event)).unwrap();
         storage.set_directory(Arc::new(directory(0)));
         self.network.sources.lock().unwrap().insert(self.id, storage.copy_source());
         self.running = Some((storage, events));
@@ -158,7 +159,7 @@ impl Disk {
     /// Cut N holds one entry, at index N + 1.
     pub fn cut(&self, cuts: Range<u64>) {
         for cut in cuts {
-            self.storage().submit(cut_job(cut));
+            self.storage().submit(cut_job(cut, 0));
             assert!(matches!(self.done(), Done::Cut { cuts, .. } if cuts == cut + 1));
         }
     }
@@ -230,8 +231,10 @@ pub fn payload(seq: u64) -> Vec<u8> {
 
 /// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of cut `cut`.
 pub fn reports_of(cut: u64) -> Bytes {
-    let mut entry = vec![2];
+    let mut entry = vec![3];
     entry.put_u64_le(time_of(cut).0);
+    entry.put_u32_le(REPORTS_IN_A_CUT as u32);
+    entry.put_u8(0);
     for seq in cut * REPORTS_IN_A_CUT..(cut + 1) * REPORTS_IN_A_CUT {
         let payload = payload(seq);
         entry.put_u8(0);
@@ -249,14 +252,29 @@ pub fn time_of(cut: u64) -> GroupTime {
     GroupTime(1_800_000_000_000 + cut)
 }
 
-pub fn cut_job(cut: u64) -> Job {
-    Job::Cut { log: SHARD, entries: vec![reports_of(cut)], checkpoint: checkpoint(cut + 1, cut + 1) }
+/// Cut number `cut`, with which the first `expired_cuts` expire.
+pub fn cut_job(cut: u64, expired_cuts: u64) -> Job {
+    // The session's row, laid out as in `server`'s `shard/roll.rs`.
+    let mut roll = [SESSION.0, cut * REPORTS_IN_A_CUT].map(u64::to_le_bytes).concat();
+    roll.resize(44, 0);
+    let checkpoint = Checkpoint { expired_cuts, roll: roll.into(), ..checkpoint(cut + 1, cut + 1) };
+    Job::Cut { log: SHARD, cut: server::Cut::new(vec![reports_of(cut)], checkpoint) }
+}
+
+pub fn checkpoint_job(log: LogId, index: u64) -> Job {
+    Job::Cut { log, cut: server::Cut::new(Vec::new(), checkpoint(index, 0)) }
 }
 
 pub fn checkpoint(index: u64, cuts: u64) -> Checkpoint {
     let mut at = Checkpointed::default();
     at.index = index;
-    Checkpoint { at, expired_cuts: 0, cuts, state: format!("the state at {index}").into() }
+    Checkpoint {
+        at,
+        expired_cuts: 0,
+        cuts,
+        state: format!("the state at {index}").into(),
+        roll: Bytes::new(),
+    }
 }
 
 /// Appends and commits an application's entries.

@@ -35,7 +35,7 @@ fn a_discarded_replica_leaves_nothing_and_can_be_made_again() {
     eventually(|| (!disk.path("shards/0").exists()).then_some(()));
     assert!(disk.restart().replicas.is_empty());
 
-    for job in [cut_job(0), cut_job(1), Job::Discard { log: SHARD }, cut_job(0)] {
+    for job in [cut_job(0, 0), cut_job(1, 0), Job::Discard { log: SHARD }, cut_job(0, 0)] {
         disk.storage().submit(job);
     }
     (0..3).for_each(|_| drop(disk.done()));

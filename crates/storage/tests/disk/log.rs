@@ -4,10 +4,10 @@ use bytes::Bytes;
 use directory::LogId;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use replication::{Discard, SavedLog};
-use server::{Job, LogChange};
+use server::LogChange;
 use wire::ShardId;
 
-use crate::group::{Disk, SHARD, append, checkpoint, flip};
+use crate::group::{Disk, SHARD, append, checkpoint_job, flip};
 
 const MIB: usize = 1 << 20;
 
@@ -16,7 +16,7 @@ fn filled(bytes: usize) -> impl Fn(u64) -> Bytes {
 }
 
 fn save_checkpoint(disk: &Disk, log: LogId, index: u64) {
-    disk.storage().submit(Job::Cut { log, entries: Vec::new(), checkpoint: checkpoint(index, 0) });
+    disk.storage().submit(checkpoint_job(log, index));
     disk.done();
 }
 

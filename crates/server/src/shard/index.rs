@@ -1,0 +1,112 @@
+//! What a leader needs and a follower does not: every session as it stands, and its recent reports.
+//!
+//! It is built from the last roll and the entries since, when a replica first leads. Each session's
+//! records are chained backwards, so indexing one costs a single push, and a query walks only the
+//! session that it wants.
+
+use std::{collections::VecDeque, ops::Range};
+
+use wire::SessionId;
+
+use super::{
+    entry::{Record, Records, prefetch},
+    recent::Recent,
+    roll,
+    session::Session,
+    table::Table,
+};
+use crate::Report;
+
+/// Counts places from 1. The default is no place.
+#[derive(Clone, Copy, Default)]
+struct Link(u64);
+
+struct Place {
+    /// The entry's number in [`Recent`]. It wraps, since far fewer than that are ever held.
+    entry: u32,
+    offset: u32,
+    previous: Link,
+}
+
+pub(crate) struct Index {
+    sessions: Table<(Session, Link)>,
+    places: VecDeque<Place>,
+    /// How many places have been dropped from the front.
+    released: u64,
+}
+
+impl Index {
+    pub fn of(recent: &Recent) -> Self {
+        let rows = roll::rows(recent.roll());
+        let mut index =
+            Self { sessions: Table::with_room_for(rows.len()), places: VecDeque::new(), released: 0 };
+        for row in rows {
+            index.sessions.get_or_add(roll::id_in(row)).0 = roll::decode(row);
+        }
+        recent.entries().for_each(|(number, entry)| index.add(number, entry));
+        index
+    }
+
+    pub fn add(&mut self, number: u32, entry: &[u8]) {
+        prefetch([entry]);
+        let time = Records::of(entry).expect("it was applied").time;
+        self.warm(Records::placed_in(entry).filter_map(|(_, record)| record.session()));
+        for (offset, record) in Records::placed_in(entry) {
+            let Some(id) = record.session() else { continue };
+            let (session, last) = self.sessions.get_or_add(id);
+            session.apply(&record, time);
+            if let Record::Reports { .. } = record {
+                self.places.push_back(Place { entry: number, offset: offset as u32, previous: *last });
+                *last = Link(self.released + self.places.len() as u64);
+            }
+        }
+    }
+
+    /// Lets go of the reports that have gone from `recent` into segments.
+    pub fn release(&mut self, recent: &Recent) {
+        let gone = self.places.partition_point(|place| recent.entry(place.entry).is_none());
+        self.places.drain(..gone);
+        self.released += gone as u64;
+    }
+
+    pub fn sessions(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn session(&self, id: SessionId) -> Option<Session> {
+        self.sessions.get(id).map(|(session, _)| *session)
+    }
+
+    /// Brings sessions that are about to be looked up into the cache.
+    pub fn warm(&self, ids: impl Iterator<Item = SessionId>) {
+        self.sessions.warm(&Vec::from_iter(ids));
+    }
+
+    /// Those of a session's reports in `seqs` that are in `recent`, in order. Any that are not come before
+    /// the sequence number that is returned with them, if the session has one there at all.
+    pub fn read(&self, id: SessionId, seqs: Range<u64>, recent: &Recent) -> (Vec<Report>, Option<u64>) {
+        let (mut found, mut oldest_seen) = (Vec::new(), None);
+        let mut link = self.sessions.get(id).map_or_else(Link::default, |(_, last)| *last);
+        while link.0 > self.released {
+            let place = &self.places[(link.0 - self.released - 1) as usize];
+            let entry = recent.entry(place.entry).expect("its place would have been released with it");
+            let (Record::Reports { first_seq, reports, .. }, received) =
+                Record::at(entry, place.offset as usize)
+            else {
+                unreachable!("only reports are linked")
+            };
+            let newer = found.len();
+            let wanted = (first_seq..).zip(reports).filter(|(seq, _)| seqs.contains(seq));
+            found.extend(wanted.map(|(seq, report)| Report {
+                seq,
+                received,
+                payload: entry.slice_ref(report),
+            }));
+            found[newer..].reverse();
+            oldest_seen = Some(first_seq);
+            link = if first_seq > seqs.start { place.previous } else { Link::default() };
+        }
+        found.reverse();
+        (found, oldest_seen)
+    }
+}

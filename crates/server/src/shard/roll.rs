@@ -1,0 +1,44 @@
+//! The *roll*: a shard's sessions as of a cut, in rows of one width, in order of id.
+
+use bytes::{Buf, BufMut};
+use wire::{Epoch, Generation, Position, SessionId};
+
+use super::{KeyName, session::Session};
+use crate::Checkpoint;
+
+pub(super) type Row = [u8; 44];
+
+pub(super) fn rows(roll: &[u8]) -> &[Row] {
+    roll.as_chunks().0
+}
+
+pub(super) fn id_in(row: &Row) -> SessionId {
+    SessionId((&row[..]).get_u64_le())
+}
+
+pub(super) fn encode(id: SessionId, session: &Session) -> Row {
+    let mut row = [0; _];
+    let mut rest = &mut row[..];
+    rest.put_u64_le(id.0);
+    rest.put_u64_le(session.position.next);
+    rest.put_u64_le(session.position.hash);
+    rest.put_u64_le(session.key.generation.0);
+    rest.put_slice(&session.key.epoch.to_bytes());
+    rest.put_u8(session.revoked.into());
+    rest.put_u16_le(session.via);
+    rest.put_u32_le(session.heard_s);
+    row
+}
+
+pub(super) fn decode(row: &Row) -> Session {
+    let mut rest = &row[size_of::<SessionId>()..];
+    let position = Position { next: rest.get_u64_le(), hash: rest.get_u64_le() };
+    let generation = Generation(rest.get_u64_le());
+    let key = KeyName { generation, epoch: Epoch::from_bytes(std::array::from_fn(|_| rest.get_u8())) };
+    Session { position, key, revoked: rest.get_u8() != 0, via: rest.get_u16_le(), heard_s: rest.get_u32_le() }
+}
+
+/// How far each session had got at a shard's checkpoint.
+pub fn positions_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId, Position)> {
+    rows(&checkpoint.roll).iter().map(|row| (id_in(row), decode(row).position))
+}

@@ -1,0 +1,54 @@
+//! All that a shard knows about one session, and how a record changes it.
+
+use context::GroupTime;
+use directory::ServerId;
+use wire::Position;
+
+use super::{KeyName, entry::Record};
+use crate::{Refused, Summary};
+
+/// This is the replay state: only the report at `position.next` can be saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Session {
+    pub position: Position,
+    /// The newest key that it has used.
+    pub key: KeyName,
+    pub revoked: bool,
+    /// The server that received its last reports, or 0; and when, in seconds of group time.
+    pub via: u16,
+    pub heard_s: u32,
+}
+
+impl Session {
+    /// # Panics
+    /// If the record cannot follow those before it. Its leader judged it against exactly them, so
+    /// this replica's state would be wrong, and to go on would spread that.
+    pub fn apply(&mut self, record: &Record<'_>, time: GroupTime) {
+        match *record {
+            Record::Reports { session, first_seq, via, reports } => {
+                assert_eq!(first_seq, self.position.next, "session {session} would have a gap or a repeat");
+                self.position = reports.fold(self.position, Position::after);
+                (self.via, self.heard_s) = (via.0, (time.0 / 1000) as u32);
+            }
+            Record::Key { key, .. } => self.key = key,
+            Record::Revoke { .. } => self.revoked = true,
+            Record::Command(_) => unreachable!("a command is about no session"),
+        }
+    }
+
+    /// None of its reports was received after this.
+    pub fn heard_by(&self) -> GroupTime {
+        GroupTime(u64::from(self.heard_s) * 1000 + 999)
+    }
+
+    pub fn summary(&self, last_refusal: Option<Refused>) -> Summary {
+        let heard = (GroupTime(u64::from(self.heard_s) * 1000), ServerId(self.via));
+        Summary {
+            reports: self.position.next,
+            last_heard: (self.via != 0).then_some(heard),
+            epoch: self.key.epoch,
+            revoked: self.revoked,
+            last_refusal,
+        }
+    }
+}
