@@ -18,6 +18,7 @@ mod hosted;
 mod interface;
 mod local;
 mod peers;
+mod prefetch;
 mod receiver;
 mod requests;
 mod server;

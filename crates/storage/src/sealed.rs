@@ -12,6 +12,7 @@ use std::{
 };
 
 use history::NewFile;
+use postcard::ser_flavors::Size;
 use rustix::io::Errno;
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,8 +31,12 @@ pub enum Unreadable {
 }
 
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes =
-        postcard::to_extend(value, VERSION.to_le_bytes().to_vec()).expect("our types all serialize");
+    // Measured first, since a checkpoint is megabytes and a growing vector would copy it twice.
+    let length: usize =
+        postcard::serialize_with_flavor(value, Size::default()).expect("our types all serialize");
+    let mut bytes = Vec::with_capacity(size_of_val(&VERSION) + length + size_of::<u64>());
+    bytes.extend(VERSION.to_le_bytes());
+    postcard::to_io(value, &mut bytes).expect("it has just been measured");
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes
 }

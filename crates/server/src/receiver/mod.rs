@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// The window only saves shards some work, so it is kept small enough to stay in the cache.
-const WINDOW_PACKETS: usize = 28_000;
+const WINDOW_PACKETS: usize = 7_000;
 const WINDOW_SPAN: Duration = Duration::from_secs(5);
 /// Copies that wait for their original's verdict. Beyond this they are dropped.
 const MOST_COPIES: usize = 16_384;
@@ -154,14 +154,18 @@ impl Receiver {
         Ok(())
     }
 
-    pub fn on_verdict(
+    pub fn on_verdicts(
         &mut self,
-        id: u64,
-        verdict: Verdict,
+        verdicts: Vec<(u64, Verdict)>,
         offer: Offer,
         local: &mut Local,
         out: &mut Outbox,
     ) {
+        verdicts.iter().for_each(|(id, _)| self.pending.prefetch(*id));
+        verdicts.into_iter().for_each(|(id, verdict)| self.on_verdict(id, verdict, offer, local, out));
+    }
+
+    fn on_verdict(&mut self, id: u64, verdict: Verdict, offer: Offer, local: &mut Local, out: &mut Outbox) {
         let Some(slot) = self.pending.get_mut(id) else { return };
         match &mut slot.about {
             About::Packet { packet, verdict: kept @ None } => {

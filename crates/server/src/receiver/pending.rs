@@ -1,12 +1,13 @@
 //! The datagrams that this server has put to their shards, in order of arrival.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, slice, time::Duration};
 
 use context::Opened;
 use wire::{Greeted, Secret, SessionId, Tag};
 
 use crate::{
     ReturnPath,
+    prefetch::prefetch,
     shard::{KeyName, Offer, Verdict},
 };
 
@@ -73,6 +74,13 @@ impl Pending {
 
     pub fn get_mut(&mut self, id: u64) -> Option<&mut Slot> {
         self.slots.get_mut(usize::try_from(id.checked_sub(self.first_id)?).ok()?)
+    }
+
+    pub fn prefetch(&mut self, id: u64) {
+        if let Some(slot) = self.get_mut(id) {
+            prefetch(slice::from_ref(&slot.path));
+            prefetch(slice::from_ref(&slot.about));
+        }
     }
 
     /// Forgets what is of no more use. Returns how many of those were never answered.

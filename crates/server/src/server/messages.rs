@@ -82,11 +82,7 @@ impl Server {
             local.leaders.answered(log, leader, from, local.now);
         }
         match (told, log) {
-            (Told::Verdicts { offer, verdicts }, _) => {
-                verdicts
-                    .into_iter()
-                    .for_each(|(id, verdict)| self.receiver.on_verdict(id, verdict, offer, local, out));
-            }
+            (Told::Verdicts { offer, verdicts }, _) => self.receiver.on_verdicts(verdicts, offer, local, out),
             (Told::Reply { id, reply: Reply::Nonces { grant } }, LogId::Shard(shard)) => {
                 self.receiver.nonces.granted(id, NonceRange { shard, grant });
             }

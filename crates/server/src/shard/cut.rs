@@ -11,16 +11,16 @@ use wire::SessionId;
 
 use super::{
     LoggedReport,
-    entry::{Record, Records, prefetch},
+    entry::{Record, Records},
     roll,
     session::Session,
 };
-use crate::Checkpoint;
+use crate::{Checkpoint, prefetch::prefetch};
 
-/// As many records as the processor can usefully be asked to fetch at once.
-const PREFETCH_RECORDS: usize = 64;
-/// Covers a typical record.
-const PREFETCH_BYTES: usize = 192;
+/// Sorted records lie scattered through the log's memory, so each is asked for this many records early.
+const PREFETCH_AHEAD: usize = 12;
+/// Covers a typical record wherever it starts in a cache line.
+const PREFETCH_BYTES: usize = 256;
 
 /// A roll that may be yet to be made. A log's cuts are made in order, so each finds the last one's.
 pub(super) type LaterRoll = Arc<OnceLock<Bytes>>;
@@ -46,8 +46,12 @@ impl Place {
         SessionId((self.0 >> 64) as u64)
     }
 
-    fn entry_and_offset(self, entries: &[Bytes]) -> (&[u8], usize) {
-        (&entries[(self.0 >> 32) as u32 as usize], self.0 as u32 as usize)
+    fn entry(self) -> usize {
+        (self.0 >> 32) as u32 as usize
+    }
+
+    fn offset(self) -> usize {
+        self.0 as u32 as usize
     }
 }
 
@@ -64,7 +68,10 @@ impl Cut {
         let mut old = roll::rows(before);
         let places = self.sorted_places();
         let mut new = Vec::with_capacity(old.len() + old.len() / 16);
-        let (mut done, mut fetched) = (0, 0);
+        // Entries start on page boundaries, so their headers would all compete for one corner of the cache.
+        let times =
+            Vec::from_iter(self.entries.iter().map(|entry| Records::of(entry).expect("it was applied").time));
+        let mut ahead = places.iter().skip(PREFETCH_AHEAD);
         for of_session in places.chunk_by(|a, b| a.session() == b.session()) {
             let id = of_session[0].session();
             let untouched = old.iter().take_while(|row| roll::id_in(row) < id).count();
@@ -78,17 +85,16 @@ impl Cut {
             }
 
             for place in of_session {
-                if done == fetched {
-                    fetched = places.len().min(done + PREFETCH_RECORDS);
-                    self.prefetch(&places[done..fetched]);
+                if let Some(later) = ahead.next() {
+                    let from_record = &self.entries[later.entry()][later.offset()..];
+                    prefetch(&from_record[..from_record.len().min(PREFETCH_BYTES)]);
                 }
-                done += 1;
-                let (entry, offset) = place.entry_and_offset(&self.entries);
-                let (record, time) = Record::at(entry, offset);
+                let (record, time) =
+                    (Record::at(&self.entries[place.entry()], place.offset()), times[place.entry()]);
                 session.apply(&record, time);
                 record.reports(time).try_for_each(&mut save)?;
             }
-            new.push(roll::encode(id, &session));
+            roll::encode(id, &session, new.push_mut([0; _]));
         }
         new.extend_from_slice(old);
         let roll = self.after.get_or_init(|| new.into_flattened().into()).clone();
@@ -100,7 +106,7 @@ impl Cut {
             self.entries.iter().filter_map(|entry| Records::of(entry)).map(|it| it.reports as usize);
         let mut places = Vec::with_capacity(reports.sum());
         for (index, entry) in self.entries.iter().enumerate() {
-            prefetch([&entry[..]]);
+            prefetch(entry);
             let records = Records::placed_in(entry);
             places.extend(
                 records.filter_map(|(offset, record)| Some(Place::new(record.session()?, index, offset))),
@@ -108,13 +114,5 @@ impl Cut {
         }
         places.sort_unstable();
         places
-    }
-
-    /// Sorted records lie scattered through the log's memory.
-    fn prefetch(&self, places: &[Place]) {
-        prefetch(places.iter().map(|place| {
-            let (entry, offset) = place.entry_and_offset(&self.entries);
-            &entry[offset..entry.len().min(offset + PREFETCH_BYTES)]
-        }));
     }
 }

@@ -22,8 +22,6 @@ const REPORTS_AT: usize = 9;
 const HAS_COMMANDS_AT: usize = 13;
 const HEADER_BYTES: usize = 14;
 
-const CACHE_LINE_BYTES: usize = 64;
-
 const REPORTS: u8 = 0;
 const KEY: u8 = 1;
 const REVOKE: u8 = 2;
@@ -49,10 +47,37 @@ pub(crate) enum Record<'a> {
 }
 
 impl<'a> Record<'a> {
-    /// The record that [`Records::placed_in`] found at `offset`, and its entry's time.
-    pub fn at(entry: &'a [u8], offset: usize) -> (Self, GroupTime) {
-        let mut records = Records { rest: &entry[offset..], ..Records::of(entry).expect("it was applied") };
-        (records.next().expect("it was read before"), records.time)
+    /// The record that [`Records::placed_in`] found at `offset`.
+    #[inline]
+    pub fn at(entry: &'a [u8], offset: usize) -> Self {
+        Self::take(&mut &entry[offset..]).expect("it was read before")
+    }
+
+    #[inline(always)]
+    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        let mut rest = *bytes;
+        let session = |rest: &mut &[u8]| rest.try_get_u64_le().ok().map(SessionId);
+        let record = match rest.try_get_u8().ok()? {
+            REPORTS => {
+                let (session, packed) = (session(&mut rest)?, rest.try_get_u64_le().ok()?);
+                let (first_seq, via) = (packed & ((1 << 48) - 1), ServerId((packed >> 48) as u16));
+                Record::Reports { session, first_seq, via, reports: Run(take_sized(&mut rest)?) }
+            }
+            KEY => {
+                let (session, generation) = (session(&mut rest)?, Generation(rest.try_get_u64_le().ok()?));
+                let epoch = Epoch::from_bytes(rest.split_off(..Epoch::BYTES)?.try_into().ok()?);
+                Record::Key { session, key: KeyName { generation, epoch } }
+            }
+            REVOKE => Record::Revoke { session: session(&mut rest)? },
+            COMMAND => {
+                let command;
+                (command, rest) = postcard::take_from_bytes(rest).ok()?;
+                Record::Command(command)
+            }
+            _ => return None,
+        };
+        *bytes = rest;
+        Some(record)
     }
 
     /// Any reports that it holds.
@@ -221,29 +246,7 @@ impl<'a> Iterator for Records<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Record<'a>> {
-        let mut rest = self.rest;
-        let session = |rest: &mut &[u8]| rest.try_get_u64_le().ok().map(SessionId);
-        let record = match rest.try_get_u8().ok()? {
-            REPORTS => {
-                let (session, packed) = (session(&mut rest)?, rest.try_get_u64_le().ok()?);
-                let (first_seq, via) = (packed & ((1 << 48) - 1), ServerId((packed >> 48) as u16));
-                Record::Reports { session, first_seq, via, reports: Run(take_sized(&mut rest)?) }
-            }
-            KEY => {
-                let (session, generation) = (session(&mut rest)?, Generation(rest.try_get_u64_le().ok()?));
-                let epoch = Epoch::from_bytes(rest.split_off(..Epoch::BYTES)?.try_into().ok()?);
-                Record::Key { session, key: KeyName { generation, epoch } }
-            }
-            REVOKE => Record::Revoke { session: session(&mut rest)? },
-            COMMAND => {
-                let command;
-                (command, rest) = postcard::take_from_bytes(rest).ok()?;
-                Record::Command(command)
-            }
-            _ => return None,
-        };
-        self.rest = rest;
-        Some(record)
+        Record::take(&mut self.rest)
     }
 }
 
@@ -267,11 +270,4 @@ pub fn reports_in(entry: &[u8]) -> impl Iterator<Item = LoggedReport<'_>> {
         let received = records.time;
         records.flat_map(move |record| record.reports(received))
     })
-}
-
-/// Brings parts of entries into the cache. Read record by record, each line would wait alone for memory,
-/// since where a record starts depends on the one before. In this tight loop the waits overlap.
-pub(super) fn prefetch<'a>(parts: impl IntoIterator<Item = &'a [u8]>) {
-    let touch = |sum, part: &[u8]| part.iter().step_by(CACHE_LINE_BYTES).fold(sum, |sum, byte| sum ^ byte);
-    std::hint::black_box(parts.into_iter().fold(0, touch));
 }

@@ -9,13 +9,13 @@ use std::{collections::VecDeque, ops::Range};
 use wire::SessionId;
 
 use super::{
-    entry::{Record, Records, prefetch},
+    entry::{Record, Records},
     recent::Recent,
     roll,
     session::Session,
     table::Table,
 };
-use crate::Report;
+use crate::{Report, prefetch::prefetch};
 
 /// Counts places from 1. The default is no place.
 #[derive(Clone, Copy, Default)]
@@ -48,9 +48,9 @@ impl Index {
     }
 
     pub fn add(&mut self, number: u32, entry: &[u8]) {
-        prefetch([entry]);
+        prefetch(entry);
         let time = Records::of(entry).expect("it was applied").time;
-        self.warm(Records::placed_in(entry).filter_map(|(_, record)| record.session()));
+        self.prefetch(Records::placed_in(entry).filter_map(|(_, record)| record.session()));
         for (offset, record) in Records::placed_in(entry) {
             let Some(id) = record.session() else { continue };
             let (session, last) = self.sessions.get_or_add(id);
@@ -77,9 +77,9 @@ impl Index {
         self.sessions.get(id).map(|(session, _)| *session)
     }
 
-    /// Brings sessions that are about to be looked up into the cache.
-    pub fn warm(&self, ids: impl Iterator<Item = SessionId>) {
-        self.sessions.warm(&Vec::from_iter(ids));
+    /// For sessions that are about to be looked up.
+    pub fn prefetch(&self, ids: impl Iterator<Item = SessionId>) {
+        ids.for_each(|id| self.sessions.prefetch(id));
     }
 
     /// Those of a session's reports in `seqs` that are in `recent`, in order. Any that are not come before
@@ -90,9 +90,8 @@ impl Index {
         while link.0 > self.released {
             let place = &self.places[(link.0 - self.released - 1) as usize];
             let entry = recent.entry(place.entry).expect("its place would have been released with it");
-            let (Record::Reports { first_seq, reports, .. }, received) =
-                Record::at(entry, place.offset as usize)
-            else {
+            let received = Records::of(entry).expect("it was applied").time;
+            let Record::Reports { first_seq, reports, .. } = Record::at(entry, place.offset as usize) else {
                 unreachable!("only reports are linked")
             };
             let newer = found.len();

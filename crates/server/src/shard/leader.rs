@@ -162,7 +162,7 @@ impl Leader {
     /// Judges one receiver's batch of packets and hellos.
     pub fn judge(&mut self, asker: Asker, batch: &[u8], bench: &Bench<'_>, log: LogId, local: &mut Local) {
         let batch: Vec<_> = Forwarded::all_in(batch).collect();
-        bench.index.warm(batch.iter().map(Forwarded::session));
+        bench.index.prefetch(batch.iter().map(Forwarded::session));
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
             let (list, verdict) = match forwarded {

@@ -16,8 +16,8 @@ pub(super) fn id_in(row: &Row) -> SessionId {
     SessionId((&row[..]).get_u64_le())
 }
 
-pub(super) fn encode(id: SessionId, session: &Session) -> Row {
-    let mut row = [0; _];
+#[inline]
+pub(super) fn encode(id: SessionId, session: &Session, row: &mut Row) {
     let mut rest = &mut row[..];
     rest.put_u64_le(id.0);
     rest.put_u64_le(session.position.next);
@@ -27,9 +27,9 @@ pub(super) fn encode(id: SessionId, session: &Session) -> Row {
     rest.put_u8(session.revoked.into());
     rest.put_u16_le(session.via);
     rest.put_u32_le(session.heard_s);
-    row
 }
 
+#[inline]
 pub(super) fn decode(row: &Row) -> Session {
     let mut rest = &row[size_of::<SessionId>()..];
     let position = Position { next: rest.get_u64_le(), hash: rest.get_u64_le() };

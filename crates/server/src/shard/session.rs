@@ -23,6 +23,7 @@ impl Session {
     /// # Panics
     /// If the record cannot follow those before it. Its leader judged it against exactly them, so
     /// this replica's state would be wrong, and to go on would spread that.
+    #[inline]
     pub fn apply(&mut self, record: &Record<'_>, time: GroupTime) {
         match *record {
             Record::Reports { session, first_seq, via, reports } => {

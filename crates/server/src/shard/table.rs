@@ -9,6 +9,8 @@ use std::mem;
 
 use wire::SessionId;
 
+use crate::prefetch::prefetch;
+
 /// Fuller than this, a search would too often run on into lines that were not fetched.
 const MOST_PERCENT_FULL: usize = 70;
 
@@ -48,11 +50,9 @@ impl<T: Copy + Default> Table<T> {
         &mut slot.get_or_insert((id, T::default())).1
     }
 
-    /// Brings sessions into the cache. Nothing in this loop waits on what it reads, so the reads overlap.
-    pub fn warm(&self, ids: &[SessionId]) {
-        let is_taken = |place: usize| usize::from(self.slots[self.wrap(place)].0.is_some());
-        let homes = ids.iter().map(|id| self.home(*id));
-        std::hint::black_box(homes.map(|home| is_taken(home) + is_taken(home + 1)).sum::<usize>());
+    pub fn prefetch(&self, id: SessionId) {
+        let home = self.home(id);
+        prefetch(&self.slots[home..self.slots.len().min(home + 2)]);
     }
 
     /// Where the session is, or would go. Some slot is always free.
@@ -100,7 +100,7 @@ mod tests {
             // Few enough that many come again, and scattered enough to collide.
             let id = SessionId(rng.random_range(0..10_000_u64).pow(4));
             assert_eq!(sessions.get(id), expected.get(&id));
-            sessions.warm(&[id]);
+            sessions.prefetch(id);
             *sessions.get_or_add(id) += 1;
             *expected.entry(id).or_default() += 1;
             assert_eq!(sessions.len(), expected.len());
