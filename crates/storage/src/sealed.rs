@@ -7,15 +7,15 @@
 
 use std::{
     fs,
-    io::{ErrorKind, Write},
+    io::{self, BufWriter, ErrorKind, Write},
     path::Path,
 };
 
 use history::NewFile;
-use postcard::ser_flavors::Size;
+use postcard::ser_flavors::Flavor;
 use rustix::io::Errno;
 use serde::{Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::Failure;
 
@@ -31,14 +31,52 @@ pub enum Unreadable {
 }
 
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    // Measured first, since a checkpoint is megabytes and a growing vector would copy it twice.
-    let length: usize =
-        postcard::serialize_with_flavor(value, Size::default()).expect("our types all serialize");
-    let mut bytes = Vec::with_capacity(size_of_val(&VERSION) + length + size_of::<u64>());
-    bytes.extend(VERSION.to_le_bytes());
-    postcard::to_io(value, &mut bytes).expect("it has just been measured");
-    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    let mut bytes = Vec::new();
+    seal_in_pieces(value, |piece| bytes.write_all(piece)).expect("a vector never fills");
     bytes
+}
+
+/// A checkpoint is megabytes, which this hands to `put` from where they lie.
+fn seal_in_pieces(value: &impl Serialize, put: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    let mut pieces = Pieces { put, checksum: Xxh3::new(), outcome: Ok(()) };
+    pieces.add(&VERSION.to_le_bytes());
+    postcard::serialize_with_flavor(value, pieces).expect("our types all serialize")
+}
+
+struct Pieces<P> {
+    put: P,
+    checksum: Xxh3,
+    /// Kept for the end, since postcard would not pass on why a write failed.
+    outcome: io::Result<()>,
+}
+
+impl<P: FnMut(&[u8]) -> io::Result<()>> Pieces<P> {
+    fn add(&mut self, bytes: &[u8]) {
+        if self.outcome.is_ok() {
+            self.outcome = bytes.chunks(PIECE_BYTES).try_for_each(|piece| {
+                self.checksum.update(piece);
+                (self.put)(piece)
+            });
+        }
+    }
+}
+
+impl<P: FnMut(&[u8]) -> io::Result<()>> Flavor for Pieces<P> {
+    type Output = io::Result<()>;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.add(bytes);
+        Ok(())
+    }
+
+    fn finalize(mut self) -> postcard::Result<Self::Output> {
+        self.add(&self.checksum.digest().to_le_bytes());
+        Ok(self.outcome)
+    }
 }
 
 pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
@@ -56,10 +94,10 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
 /// Replaces the file at `path`, atomically and durably. `pace` is told each piece's length, and may sleep.
 pub fn save(path: &Path, value: &impl Serialize, mut pace: impl FnMut(u64)) -> Result<(), Failure> {
     let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?.steady();
-    for piece in seal(value).chunks(PIECE_BYTES) {
-        file.write_all(piece).map_err(Failure::writing(path))?;
-        pace(piece.len() as u64);
-    }
+    let mut buffered = BufWriter::new(&mut file);
+    let put = |piece: &[u8]| buffered.write_all(piece).map(|()| pace(piece.len() as u64));
+    seal_in_pieces(value, put).and_then(|()| buffered.flush()).map_err(Failure::writing(path))?;
+    drop(buffered);
     Ok(file.commit(path)?)
 }
 

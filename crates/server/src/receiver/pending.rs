@@ -78,8 +78,7 @@ impl Pending {
 
     pub fn prefetch(&mut self, id: u64) {
         if let Some(slot) = self.get_mut(id) {
-            prefetch(slice::from_ref(&slot.path));
-            prefetch(slice::from_ref(&slot.about));
+            prefetch(slice::from_ref(slot));
         }
     }
 

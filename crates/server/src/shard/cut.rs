@@ -1,12 +1,17 @@
 //! Turns a stretch of a shard's log into a segment's reports and the next roll, away from the loop.
 //!
-//! A segment is sorted by session, and so is the roll. So the one sort that a cut needs anyway also
-//! brings every session up to date, in a single pass from one roll to the next. That is the only
-//! work that a follower ever does on a session.
+//! Entries are sorted by session, as a segment and a roll are. So a single merge of them all writes the
+//! segment and brings every session up to date. That is the only work that a follower does on a session.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
+use context::GroupTime;
 use wire::SessionId;
 
 use super::{
@@ -17,10 +22,9 @@ use super::{
 };
 use crate::{Checkpoint, prefetch::prefetch};
 
-/// Sorted records lie scattered through the log's memory, so each is asked for this many records early.
-const PREFETCH_AHEAD: usize = 12;
-/// Covers a typical record wherever it starts in a cache line.
-const PREFETCH_BYTES: usize = 256;
+/// The processor cannot follow hundreds of entries at once by itself. These bytes beyond a record are
+/// typically the one after next.
+const PREFETCH: Range<usize> = 64..320;
 
 /// A roll that may be yet to be made. A log's cuts are made in order, so each finds the last one's.
 pub(super) type LaterRoll = Arc<OnceLock<Bytes>>;
@@ -31,28 +35,6 @@ pub struct Cut {
     pub checkpoint: Checkpoint,
     pub(super) before: LaterRoll,
     pub(super) after: LaterRoll,
-}
-
-/// Where a record is. These sort by session, and then as the log has them.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Place(u128);
-
-impl Place {
-    fn new(session: SessionId, entry: usize, offset: usize) -> Self {
-        Self(u128::from(session.0) << 64 | (entry as u128) << 32 | offset as u128)
-    }
-
-    fn session(self) -> SessionId {
-        SessionId((self.0 >> 64) as u64)
-    }
-
-    fn entry(self) -> usize {
-        (self.0 >> 32) as u32 as usize
-    }
-
-    fn offset(self) -> usize {
-        self.0 as u32 as usize
-    }
 }
 
 impl Cut {
@@ -66,31 +48,19 @@ impl Cut {
     pub fn make<E>(&self, mut save: impl FnMut(LoggedReport<'_>) -> Result<(), E>) -> Result<Checkpoint, E> {
         let before = self.before.get().expect("a log's cuts are made in order");
         let mut old = roll::rows(before);
-        let places = self.sorted_places();
         let mut new = Vec::with_capacity(old.len() + old.len() / 16);
-        // Entries start on page boundaries, so their headers would all compete for one corner of the cache.
-        let times =
-            Vec::from_iter(self.entries.iter().map(|entry| Records::of(entry).expect("it was applied").time));
-        let mut ahead = places.iter().skip(PREFETCH_AHEAD);
-        for of_session in places.chunk_by(|a, b| a.session() == b.session()) {
-            let id = of_session[0].session();
+        let mut records = Merge::of(&self.entries);
+        while let Some(id) = records.next_session() {
             let untouched = old.iter().take_while(|row| roll::id_in(row) < id).count();
-            new.extend_from_slice(&old[..untouched]);
-            old = &old[untouched..];
+            new.extend_from_slice(old.split_off(..untouched).expect("they were counted"));
+            assert!(new.last().is_none_or(|row| roll::id_in(row) < id), "an entry is out of order");
             let mut session = Session::default();
             if let [row, rest @ ..] = old
                 && roll::id_in(row) == id
             {
                 (session, old) = (roll::decode(row), rest);
             }
-
-            for place in of_session {
-                if let Some(later) = ahead.next() {
-                    let from_record = &self.entries[later.entry()][later.offset()..];
-                    prefetch(&from_record[..from_record.len().min(PREFETCH_BYTES)]);
-                }
-                let (record, time) =
-                    (Record::at(&self.entries[place.entry()], place.offset()), times[place.entry()]);
+            while let Some((record, time)) = records.take_if_of(id) {
                 session.apply(&record, time);
                 record.reports(time).try_for_each(&mut save)?;
             }
@@ -100,19 +70,46 @@ impl Cut {
         let roll = self.after.get_or_init(|| new.into_flattened().into()).clone();
         Ok(Checkpoint { roll, ..self.checkpoint.clone() })
     }
+}
 
-    fn sorted_places(&self) -> Vec<Place> {
-        let reports =
-            self.entries.iter().filter_map(|entry| Records::of(entry)).map(|it| it.reports as usize);
-        let mut places = Vec::with_capacity(reports.sum());
-        for (index, entry) in self.entries.iter().enumerate() {
-            prefetch(entry);
-            let records = Records::placed_in(entry);
-            places.extend(
-                records.filter_map(|(offset, record)| Some(Place::new(record.session()?, index, offset))),
-            );
+/// The records of many entries, in order of session and then as the log has them.
+struct Merge<'a> {
+    entries: Vec<Records<'a>>,
+    heads: BinaryHeap<Head>,
+}
+
+/// An entry's next session and then the entry's place, as one number because that compares without a branch.
+type Head = Reverse<u128>;
+
+fn head(place: usize, entry: &Records<'_>) -> Option<Head> {
+    Record::next_session(entry.rest).map(|session| Reverse(u128::from(session.0) << 64 | place as u128))
+}
+
+impl<'a> Merge<'a> {
+    fn of(entries: &'a [Bytes]) -> Self {
+        let mut entries =
+            Vec::from_iter(entries.iter().map(|entry| Records::of(entry).expect("it was applied")));
+        entries.iter_mut().for_each(|entry| entry.commands().for_each(drop));
+        let heads = entries.iter().enumerate().filter_map(|(place, entry)| head(place, entry)).collect();
+        Self { entries, heads }
+    }
+
+    fn next_session(&self) -> Option<SessionId> {
+        self.heads.peek().map(|Reverse(head)| SessionId((head >> 64) as u64))
+    }
+
+    #[inline]
+    fn take_if_of(&mut self, session: SessionId) -> Option<(Record<'a>, GroupTime)> {
+        self.next_session().filter(|next| *next == session)?;
+        let mut first = self.heads.peek_mut()?;
+        let place = first.0 as u64 as usize;
+        let entry = &mut self.entries[place];
+        let record = Record::take_committed(&mut entry.rest)?;
+        prefetch(entry.rest.get(PREFETCH).unwrap_or(entry.rest));
+        match head(place, entry) {
+            Some(next) => *first = next,
+            None => drop(PeekMut::pop(first)),
         }
-        places.sort_unstable();
-        places
+        Some((record, entry.time))
     }
 }

@@ -3,10 +3,12 @@
 //! Every report passes through five of these, so the layout is fixed-width and written by hand:
 //!
 //! ```text
-//! version 1 | group time 8 | how many reports 4 | whether there are commands 1 | records to the end
+//! version 1 | group time 8 | how many reports 4 | commands | other records, sorted by session
 //! ```
 //!
-//! The header is all that a follower need read of most entries, until it cuts them.
+//! So a follower reads only the front of an entry until it is cut, and a cut is a merge of sorted runs.
+
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use context::GroupTime;
@@ -18,9 +20,8 @@ use super::{Command, KeyName};
 use crate::{ReportKey, encoding};
 
 const VERSION: u8 = 3;
-const REPORTS_AT: usize = 9;
-const HAS_COMMANDS_AT: usize = 13;
-const HEADER_BYTES: usize = 14;
+const TIME_ENDS_AT: usize = 9;
+const HEADER_BYTES: usize = 13;
 
 const REPORTS: u8 = 0;
 const KEY: u8 = 1;
@@ -51,6 +52,21 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn at(entry: &'a [u8], offset: usize) -> Self {
         Self::take(&mut &entry[offset..]).expect("it was read before")
+    }
+
+    /// `None` only at the end of `bytes`.
+    ///
+    /// # Panics
+    /// If the record is unreadable. To leave it out would lose what was acknowledged.
+    #[inline]
+    pub fn take_committed(bytes: &mut &'a [u8]) -> Option<Self> {
+        (!bytes.is_empty())
+            .then(|| Self::take(bytes).expect("a log entry is unreadable; upgrade this server"))
+    }
+
+    /// The session of the next of an entry's sorted records, without reading the rest of it.
+    pub fn next_session(bytes: &[u8]) -> Option<SessionId> {
+        bytes.get(1..)?.try_get_u64_le().ok().map(SessionId)
     }
 
     #[inline(always)]
@@ -136,8 +152,11 @@ fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 
 /// The entry that a leader is filling.
 pub(crate) struct Draft {
+    /// The records as they came, and where each lies.
     bytes: Vec<u8>,
+    records: Vec<(Option<SessionId>, Range<u32>)>,
     reports: u32,
+    time: GroupTime,
     not_before: GroupTime,
 }
 
@@ -145,7 +164,8 @@ impl Draft {
     /// An earlier leader may have told the feed that the log's `last` millisecond is complete, and our
     /// clock may be a little behind that leader's.
     pub fn after(last: GroupTime) -> Self {
-        Self { bytes: Vec::new(), reports: 0, not_before: GroupTime(last.0 + 1) }
+        let not_before = GroupTime(last.0 + 1);
+        Self { bytes: Vec::new(), records: Vec::new(), reports: 0, time: not_before, not_before }
     }
 
     pub fn bytes(&self) -> usize {
@@ -157,16 +177,14 @@ impl Draft {
     }
 
     pub fn push(&mut self, record: &Record<'_>, time: GroupTime) {
-        let out = &mut self.bytes;
-        if out.is_empty() {
-            out.put_u8(VERSION);
-            out.put_u64_le(time.max(self.not_before).0);
-            out.resize(HEADER_BYTES, 0);
+        if self.is_empty() {
+            self.time = time.max(self.not_before);
         }
+        let (start, out) = (self.bytes.len() as u32, &mut self.bytes);
         match record {
             Record::Reports { session, first_seq, via, reports } => {
                 self.reports += reports.count() as u32;
-                out[REPORTS_AT..HAS_COMMANDS_AT].copy_from_slice(&self.reports.to_le_bytes());
+
                 out.put_u8(REPORTS);
                 out.put_u64_le(session.0);
                 // A sequence number has 40 bits on the wire, so the server's id fits above it.
@@ -185,20 +203,29 @@ impl Draft {
                 out.put_u64_le(session.0);
             }
             Record::Command(command) => {
-                out[HAS_COMMANDS_AT] = 1;
                 out.put_u8(COMMAND);
                 encoding::put(command, out);
             }
         }
+        self.records.push((record.session(), start..self.bytes.len() as u32));
     }
 
-    /// A copy with no spare capacity, since entries stay in memory until the next cut.
-    pub fn to_entry(&self) -> Bytes {
-        Bytes::copy_from_slice(&self.bytes)
+    /// It has no spare capacity, since entries stay in memory until the next cut.
+    pub fn finish(&mut self) -> Bytes {
+        self.records.sort_unstable_by_key(|(session, place)| (*session, place.start));
+        let mut entry = Vec::with_capacity(HEADER_BYTES + self.bytes.len());
+        entry.put_u8(VERSION);
+        entry.put_u64_le(self.time.0);
+        entry.put_u32_le(self.reports);
+        for (_, place) in &self.records {
+            entry.extend_from_slice(&self.bytes[place.start as usize..place.end as usize]);
+        }
+        entry.into()
     }
 
     pub fn clear(&mut self) {
         self.bytes.clear();
+        self.records.clear();
         self.reports = 0;
     }
 }
@@ -208,7 +235,7 @@ pub(crate) fn dated_from(earliest: GroupTime, entry: &Bytes) -> Bytes {
     if Records::of(entry).is_none_or(|records| records.time >= earliest) {
         return entry.clone();
     }
-    [&[VERSION][..], &earliest.0.to_le_bytes(), &entry[REPORTS_AT..]].concat().into()
+    [&[VERSION][..], &earliest.0.to_le_bytes(), &entry[TIME_ENDS_AT..]].concat().into()
 }
 
 /// Reads an entry's records in order. It stops early at anything that it cannot read.
@@ -216,28 +243,30 @@ pub(crate) fn dated_from(earliest: GroupTime, entry: &Bytes) -> Bytes {
 pub(crate) struct Records<'a> {
     pub time: GroupTime,
     pub reports: u32,
-    pub has_commands: bool,
-    rest: &'a [u8],
+    pub rest: &'a [u8],
 }
 
 impl<'a> Records<'a> {
     pub fn of(entry: &'a [u8]) -> Option<Self> {
         let mut rest = entry.strip_prefix(&[VERSION])?;
         let (time, reports) = (GroupTime(rest.try_get_u64_le().ok()?), rest.try_get_u32_le().ok()?);
-        Some(Self { time, reports, has_commands: rest.try_get_u8().ok()? != 0, rest })
+        Some(Self { time, reports, rest })
+    }
+
+    /// Moves past the commands at the front.
+    pub fn commands(&mut self) -> impl Iterator<Item = Command> {
+        std::iter::from_fn(|| {
+            (self.rest.first() == Some(&COMMAND)).then(|| match Record::take_committed(&mut self.rest) {
+                Some(Record::Command(command)) => command,
+                _ => unreachable!("it is marked as one"),
+            })
+        })
     }
 
     /// The records of a committed entry, each with its offset.
-    ///
-    /// # Panics
-    /// If any is unreadable. To leave it out would lose what was acknowledged.
     pub fn placed_in(entry: &'a [u8]) -> impl Iterator<Item = (usize, Record<'a>)> {
-        const UNREADABLE: &str = "a log entry is of an unknown version; upgrade this server";
-        let mut records = Self::of(entry).expect(UNREADABLE);
-        std::iter::from_fn(move || {
-            let offset = entry.len() - records.rest.len();
-            (offset < entry.len()).then(|| (offset, records.next().expect(UNREADABLE)))
-        })
+        let mut rest = &entry[HEADER_BYTES..];
+        std::iter::from_fn(move || Some((entry.len() - rest.len(), Record::take_committed(&mut rest)?)))
     }
 }
 
@@ -264,7 +293,7 @@ impl LoggedReport<'_> {
     }
 }
 
-/// The reports in one of a shard's log entries, in the order that they were accepted.
+/// The reports in one of a shard's log entries, in order of key.
 pub fn reports_in(entry: &[u8]) -> impl Iterator<Item = LoggedReport<'_>> {
     Records::of(entry).into_iter().flat_map(|records| {
         let received = records.time;

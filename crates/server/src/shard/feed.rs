@@ -165,7 +165,7 @@ mod tests {
     fn a_new_leader_with_a_slow_clock_adds_nothing_to_a_millisecond_that_readers_have_left() {
         let mut draft = Draft::after(GroupTime(100));
         draft.push(&Record::Command(Command::Cut), GroupTime(98));
-        assert_eq!(Records::of(&draft.to_entry()).unwrap().time, GroupTime(101));
+        assert_eq!(Records::of(&draft.finish()).unwrap().time, GroupTime(101));
     }
 
     #[test]

@@ -304,7 +304,7 @@ impl Leader {
     /// Proposes the draft. If the replica cannot take it just now, it stays for the next beat.
     pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
         let index = if !self.draft.is_empty() {
-            let Some(index) = replica.propose(self.draft.to_entry()) else { return };
+            let Some(index) = replica.propose(self.draft.finish()) else { return };
             local.counters.entries_proposed += 1;
             self.draft.clear();
             index

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Command, Ledger,
-    entry::{Record, Records, dated_from},
+    entry::{Records, dated_from},
     timeline::Timeline,
 };
 use crate::encoding;
@@ -27,19 +27,17 @@ impl State {
     /// Returns the entry as it is to be kept, and whether it asks for a cut.
     pub fn apply(&mut self, entry: &Bytes) -> (Bytes, bool) {
         let entry = dated_from(self.time.max(self.timeline.last_cut_end()), entry);
-        let header = Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");
+        let mut header =
+            Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");
         self.time = header.time;
         if header.reports > 0 {
             self.reports += u64::from(header.reports);
             self.timeline.add_reports(self.time);
         }
         let mut cut = false;
-        if header.has_commands {
-            for (_, record) in Records::placed_in(&entry) {
-                let Record::Command(command) = record else { continue };
-                cut |= matches!(command, Command::Cut | Command::Expire { .. });
-                self.ledger.apply(command);
-            }
+        for command in header.commands() {
+            cut |= matches!(command, Command::Cut | Command::Expire { .. });
+            self.ledger.apply(command);
         }
         (entry, cut)
     }

@@ -234,7 +234,6 @@ pub fn reports_of(cut: u64) -> Bytes {
     let mut entry = vec![3];
     entry.put_u64_le(time_of(cut).0);
     entry.put_u32_le(REPORTS_IN_A_CUT as u32);
-    entry.put_u8(0);
     for seq in cut * REPORTS_IN_A_CUT..(cut + 1) * REPORTS_IN_A_CUT {
         let payload = payload(seq);
         entry.put_u8(0);
