@@ -83,7 +83,7 @@ impl History {
 
     /// Begins the segment of `cut`. Repeating a cut does no harm.
     pub fn begin_cut(&self, cut: u64) -> Result<NewCut<'_>, WriteError> {
-        let writer = Writer::create(&self.folder, NewFile::create(&self.folder)?.steady())?;
+        let writer = Writer::create(&self.folder, NewFile::create(&self.folder)?)?;
         Ok(NewCut { history: self, cuts: CutRange::single(cut), writer })
     }
 

@@ -11,10 +11,7 @@ use crate::WriteError;
 
 /// Left to itself the kernel saves a big file up for the final sync, and every sync of the log then
 /// queues behind all of it. This is the most that we let wait.
-const WRITE_BACK_BYTES: usize = 1 << 20;
-
-/// A [steady](NewFile::steady) file does not wait, so it sends the disk less at a time.
-const STEADY_STEP_BYTES: usize = 256 << 10;
+const WRITE_BACK_BYTES: usize = 256 << 10;
 
 const TEMPORARY: &str = "tmp";
 
@@ -24,7 +21,6 @@ pub struct NewFile {
     temporary: PathBuf,
     delete_on_drop: bool,
     waiting_bytes: usize,
-    is_steady: bool,
 }
 
 impl NewFile {
@@ -34,15 +30,7 @@ impl NewFile {
         let temporary = folder.join(format!("{}.{TEMPORARY}", CREATED.fetch_add(1, Ordering::Relaxed)));
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary);
         let file = file.map_err(WriteError::at(&temporary))?;
-        Ok(Self { file, temporary, delete_on_drop: true, waiting_bytes: 0, is_steady: false })
-    }
-
-    /// For a file that reports are waiting on. Unlike others it does not slow down when the disk is
-    /// busy: the log would outrun it, and memory would fill.
-    #[must_use]
-    pub fn steady(mut self) -> Self {
-        self.is_steady = true;
-        self
+        Ok(Self { file, temporary, delete_on_drop: true, waiting_bytes: 0 })
     }
 
     /// Appends to whatever an earlier attempt left at `temporary`, and leaves it for the next. Also
@@ -51,7 +39,7 @@ impl NewFile {
         let file = File::options().write(true).create(true).truncate(false).open(&temporary);
         let mut file = file.map_err(WriteError::at(&temporary))?;
         let bytes = file.seek(SeekFrom::End(0)).map_err(WriteError::at(&temporary))?;
-        Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0, is_steady: false }, bytes))
+        Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0 }, bytes))
     }
 
     /// Deletes the files that a crash left uncommitted in `folder`, and makes durable any whose commit
@@ -90,12 +78,11 @@ impl NewFile {
 
 impl Write for NewFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let step = if self.is_steady { STEADY_STEP_BYTES } else { WRITE_BACK_BYTES };
-        let written = self.file.write(&bytes[..bytes.len().min(step)])?;
+        let written = self.file.write(&bytes[..bytes.len().min(WRITE_BACK_BYTES)])?;
         self.waiting_bytes += written;
-        if self.waiting_bytes >= step {
+        if self.waiting_bytes >= WRITE_BACK_BYTES {
             self.waiting_bytes = 0;
-            write_back(&self.file, !self.is_steady)?;
+            write_back(&self.file)?;
         }
         Ok(written)
     }
@@ -114,13 +101,13 @@ impl Drop for NewFile {
     }
 }
 
-/// Starts the next batch of pages on their way to the disk, having first waited for the last if asked to.
+/// Starts the next batch of pages on their way to the disk, having first waited for the last.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn write_back(file: &File, wait: bool) -> io::Result<()> {
+fn write_back(file: &File) -> io::Result<()> {
     use std::os::fd::AsRawFd;
 
-    let flags = libc::SYNC_FILE_RANGE_WRITE | if wait { libc::SYNC_FILE_RANGE_WAIT_BEFORE } else { 0 };
+    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_BEFORE;
     // SAFETY: the call takes no pointers, and the borrow of `file` keeps the descriptor open.
     match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
         0 => Ok(()),
@@ -129,7 +116,7 @@ fn write_back(file: &File, wait: bool) -> io::Result<()> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn write_back(file: &File, _wait: bool) -> io::Result<()> {
+fn write_back(file: &File) -> io::Result<()> {
     file.sync_data()
 }
 

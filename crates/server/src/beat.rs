@@ -20,6 +20,10 @@ const PROPOSE_AFTER: Duration = Duration::from_millis(5);
 /// the nearest leaders come within it, and it is those that a commit waits for.
 const WRITES_GATHER_FOR: u32 = 5;
 
+/// An ask from far away misses the proposal that it was sent for, and waits for the next. It should not
+/// have waited out a long beat here as well.
+const LONGEST_FORWARD_WAIT: Duration = Duration::from_millis(25);
+
 /// The beat for each load, in reports a second. A busier server fills a batch sooner, so it can spare
 /// its reports some of the wait for little CPU. Beats divide the tick, so that heartbeats share frames
 /// with entries, and divide each other, so that a quiet server is still in step with a busy one.
@@ -57,7 +61,7 @@ impl Beat {
     }
 
     pub fn forwarded(&mut self, local: &Local) {
-        self.forward_from = next(self.length, Duration::ZERO, local);
+        self.forward_from = next(self.length.min(LONGEST_FORWARD_WAIT), Duration::ZERO, local);
     }
 
     pub fn proposed(&mut self, local: &Local) {

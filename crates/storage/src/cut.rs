@@ -7,7 +7,7 @@ use bytes::Bytes;
 use history::History;
 use server::{Checkpoint, Cut, LoggedReport, reports_in};
 
-use crate::{Failure, replica::Replica, throttle::Throttle};
+use crate::{Failure, replica::Replica, strain::Strain, throttle::Throttle};
 
 /// A cut is written this many times faster than it filled, so that with its checkpoint it is long
 /// done when the next comes.
@@ -16,11 +16,17 @@ const TIMES_FASTER: u64 = 3;
 const LEAST_BYTES_PER_S: u64 = 16 << 20;
 
 /// A crash between the two writes leaves a segment that the replayed cut will find already there.
-pub fn write(replica: &Replica, cut: &Cut, must_hurry: impl Fn() -> bool) -> Result<(), Failure> {
+pub fn write(
+    replica: &Replica,
+    cut: &Cut,
+    strain: &Strain,
+    must_hurry: impl Fn() -> bool,
+) -> Result<(), Failure> {
     let throttle = Throttle::new(bytes_per_s(&cut.entries));
     let pace = |bytes| {
         if bytes > 0 && !must_hurry() {
             throttle.spend(bytes);
+            strain.slow_cut(bytes);
         }
     };
     let Checkpoint { expired_cuts, cuts, .. } = cut.checkpoint;

@@ -118,7 +118,7 @@ fn carry_out(shared: &Shared, job: Job, is_awaited: impl Fn() -> bool) -> Result
         Job::Cut { log, cut } => {
             let done = Done::Cut { log, at: cut.checkpoint.at.clone(), cuts: cut.checkpoint.cuts };
             let must_hurry = || shared.is_stopped() || is_awaited();
-            cut::write(&*replica(log)?, &cut, must_hurry)?;
+            cut::write(&*replica(log)?, &cut, &shared.strain, must_hurry)?;
             shared.wake_upkeep();
             Some(done)
         }

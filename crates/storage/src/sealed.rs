@@ -93,7 +93,7 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
 
 /// Replaces the file at `path`, atomically and durably. `pace` is told each piece's length, and may sleep.
 pub fn save(path: &Path, value: &impl Serialize, mut pace: impl FnMut(u64)) -> Result<(), Failure> {
-    let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?.steady();
+    let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?;
     let mut buffered = BufWriter::new(&mut file);
     let put = |piece: &[u8]| buffered.write_all(piece).map(|()| pace(piece.len() as u64));
     seal_in_pieces(value, put).and_then(|()| buffered.flush()).map_err(Failure::writing(path))?;

@@ -1,8 +1,9 @@
-//! Whether the log has lately found the disk busy. Acks wait on the log and nothing waits on a merge,
-//! so merges keep out of its way: they fall behind at a peak, and catch up after it.
+//! How busy the log has lately found the disk. Acks wait on the log, and on neither cuts nor merges,
+//! so those keep out of its way: they fall behind while the disk is slow, and catch up afterwards.
 
 use std::{
     sync::Mutex,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -11,21 +12,75 @@ use crate::lock;
 /// A sync on an idle disk takes a few milliseconds. One this long is half of the wait that we aim for.
 const SLOW_SYNC: Duration = Duration::from_millis(25);
 /// Long enough for a disk's cache to drain.
-const REST: Duration = Duration::from_secs(5);
+const MERGES_REST: Duration = Duration::from_secs(5);
+
+/// Cuts cannot wait as merges can, so they only slow down: to this much for each sync's length, between them.
+const CUT_BYTES_A_SYNC: f64 = (128 << 10) as f64;
+/// Quicker syncs than this do not slow them at all.
+const QUICK_SYNC: Duration = Duration::from_millis(5);
+/// So that a cut that is resting soon notices that it must hurry, or that the disk has recovered.
+const LONGEST_CUT_REST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub struct Strain {
-    last_slow_sync: Mutex<Option<Instant>>,
+pub struct Strain(Mutex<Syncs>);
+
+#[derive(Default)]
+struct Syncs {
+    last_took: Duration,
+    under_way_since: Option<Instant>,
+    last_slow: Option<Instant>,
+    cuts_rest_until: Option<Instant>,
 }
 
 impl Strain {
-    pub fn note_sync(&self, took: Duration) {
-        if took >= SLOW_SYNC {
-            *lock(&self.last_slow_sync) = Some(Instant::now());
+    pub fn time_sync<T>(&self, sync: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        lock(&self.0).under_way_since = Some(began);
+        let outcome = sync();
+        let mut syncs = lock(&self.0);
+        (syncs.last_took, syncs.under_way_since) = (began.elapsed(), None);
+        if syncs.last_took >= SLOW_SYNC {
+            syncs.last_slow = Some(Instant::now());
         }
+        outcome
     }
 
-    pub fn is_felt(&self) -> bool {
-        lock(&self.last_slow_sync).is_some_and(|at| at.elapsed() < REST)
+    pub fn stops_merges(&self) -> bool {
+        lock(&self.0).last_slow.is_some_and(|at| at.elapsed() < MERGES_REST)
+    }
+
+    /// Sleeps, after a cut has written `bytes`, for longer the slower the log is.
+    pub fn slow_cut(&self, bytes: u64) {
+        let rest = lock(&self.0).cut_rest(bytes, Instant::now());
+        thread::sleep(rest);
+    }
+}
+
+impl Syncs {
+    fn cut_rest(&mut self, bytes: u64, now: Instant) -> Duration {
+        let sync = self.last_took.max(self.under_way_since.map_or(Duration::ZERO, |began| now - began));
+        let rest = sync.saturating_sub(QUICK_SYNC).mul_f64(bytes as f64 / CUT_BYTES_A_SYNC);
+        if rest.is_zero() {
+            return rest;
+        }
+        let from = self.cuts_rest_until.map_or(now, |until| until.max(now));
+        *self.cuts_rest_until.insert((from + rest).min(now + LONGEST_CUT_REST)) - now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cuts_share_one_pace_that_falls_as_syncs_slow_and_never_stops() {
+        let (now, ms) = (Instant::now(), Duration::from_millis);
+        let rests = |last_took, under_way_since| {
+            let mut syncs = Syncs { last_took, under_way_since, ..Syncs::default() };
+            [(); 2].map(|()| syncs.cut_rest(128 << 10, now + ms(1000)))
+        };
+        assert_eq!(rests(ms(4), None), [ms(0); 2]);
+        assert_eq!(rests(ms(25), None), [ms(20), ms(40)]);
+        assert_eq!(rests(ms(1), Some(now)), [LONGEST_CUT_REST; 2], "a sync that has not ended counts too");
     }
 }

@@ -51,7 +51,7 @@ fn keep_merging(shared: &Shared) {
         let mut patience = GIVE_WAY_FOR;
         for (replica, history, block) in due {
             merge(shared, replica, history, block, &mut |bytes| {
-                while shared.strain.is_felt() && !patience.is_zero() {
+                while shared.strain.stops_merges() && !patience.is_zero() {
                     shared.pace(replica, &throttle, 0)?;
                     thread::sleep(GIVE_WAY_STEP);
                     patience = patience.saturating_sub(GIVE_WAY_STEP);

@@ -63,9 +63,7 @@ fn keep_writing(
                 break;
             }
         }
-        let began = Instant::now();
-        bytes_since_purge += log.write(&mut merged)? as u64;
-        shared.strain.note_sync(began.elapsed());
+        bytes_since_purge += shared.strain.time_sync(|| log.write(&mut merged))? as u64;
         shared.done(Done::Synced(number));
 
         // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
