@@ -21,6 +21,10 @@ use crate::{
     merge::interleave, segment::Writer,
 };
 
+/// Than writing the same bytes. A disk that is told of freed blocks takes time over them too, so a merge
+/// paces its deletions.
+const FREEING_IS_QUICKER_BY: u64 = 8;
+
 const POISONED: &str = "a panic on any thread stops the server";
 
 /// One shard's history, to be shared between threads. It keeps no file open and caches nothing, so
@@ -204,7 +208,13 @@ impl History {
         let ControlFlow::Continue(()) =
             self.noting(inputs.and_then(|inputs| interleave(inputs, FIRST_KEY, write)))?;
         let (file, bytes) = writer.finish(self.shard, block)?;
-        Ok(self.add(block, file, bytes)?)
+        let mut paced = Ok(());
+        for (cuts, bytes) in self.put_in_place(block, file, bytes)? {
+            self.delete_unless_listed(cuts)?;
+            // Told to stop, it deletes the rest at once.
+            paced = paced.and_then(|()| pace(bytes / FREEING_IS_QUICKER_BY));
+        }
+        paced
     }
 
     /// Checks every byte of the segment of `cuts`, unless it has gone.
@@ -249,18 +259,33 @@ impl History {
 
     /// Commits a finished segment, and only then deletes those that it makes redundant.
     pub(crate) fn add(&self, cuts: CutRange, file: NewFile, bytes: u64) -> Result<(), WriteError> {
+        let redundant = self.put_in_place(cuts, file, bytes)?;
+        redundant.into_iter().try_for_each(|(cuts, _)| self.delete_unless_listed(cuts))
+    }
+
+    /// Returns the segments that this one replaces, and their lengths.
+    fn put_in_place(
+        &self,
+        cuts: CutRange,
+        file: NewFile,
+        bytes: u64,
+    ) -> Result<Vec<(CutRange, u64)>, WriteError> {
         let _changing = self.changing.lock().expect(POISONED);
         if self.has_segment_around(cuts) {
             file.discard();
-            return Ok(());
+            return Ok(Vec::new());
         }
         file.commit(&self.path(cuts))?;
         let mut segments = self.segments_mut();
-        let redundant: Vec<_> = within(&segments, cuts).collect();
-        segments.retain(|other, _| !cuts.contains(*other));
+        let redundant = segments.extract_if(.., |other, _| cuts.contains(*other)).collect();
         segments.insert(cuts, bytes);
-        drop(segments);
-        redundant.into_iter().try_for_each(|cuts| self.delete(cuts))
+        Ok(redundant)
+    }
+
+    /// A repair may have brought it back, if its replacement has been found damaged since.
+    fn delete_unless_listed(&self, cuts: CutRange) -> Result<(), WriteError> {
+        let _changing = self.changing.lock().expect(POISONED);
+        if self.segments().contains_key(&cuts) { Ok(()) } else { self.delete(cuts) }
     }
 
     fn noting<T>(&self, result: Result<T, Error>) -> Result<T, Error> {

@@ -6,7 +6,6 @@
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, binary_heap::PeekMut},
-    ops::Range,
     sync::{Arc, OnceLock},
 };
 
@@ -22,9 +21,8 @@ use super::{
 };
 use crate::{Checkpoint, prefetch::prefetch};
 
-/// The processor cannot follow hundreds of entries at once by itself. These bytes beyond a record are
-/// typically the one after next.
-const PREFETCH: Range<usize> = 64..320;
+/// The processor cannot follow hundreds of entries at once by itself. This is a few typical records.
+const PREFETCH_BYTES: usize = 384;
 
 /// A roll that may be yet to be made. A log's cuts are made in order, so each finds the last one's.
 pub(super) type LaterRoll = Arc<OnceLock<Bytes>>;
@@ -105,7 +103,7 @@ impl<'a> Merge<'a> {
         let place = first.0 as u64 as usize;
         let entry = &mut self.entries[place];
         let record = Record::take_committed(&mut entry.rest)?;
-        prefetch(entry.rest.get(PREFETCH).unwrap_or(entry.rest));
+        prefetch(entry.rest.get(..PREFETCH_BYTES).unwrap_or(entry.rest));
         match head(place, entry) {
             Some(next) => *first = next,
             None => drop(PeekMut::pop(first)),
