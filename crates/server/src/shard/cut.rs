@@ -111,3 +111,83 @@ impl<'a> Merge<'a> {
         Some((record, entry.time))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use directory::ServerId;
+    use rand::{Rng, SeedableRng};
+    use wire::{Generation, ShardId};
+
+    use super::*;
+    use crate::shard::{Command, Index, KeyName, Recent, Run, entry::Draft};
+
+    const SESSIONS: u64 = 40;
+
+    /// Followers and leaders work sessions out in different ways, and a failover goes from one to the other.
+    #[test]
+    fn a_replica_that_only_cuts_knows_all_that_a_leader_does() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        let mut recent = Recent::new(ShardId(0), usize::MAX, None);
+        let mut leader = Index::of(&recent);
+        let (mut next, mut run) = ([0; SESSIONS as usize], Vec::new());
+        let mut waiting = Vec::new();
+        for second in 1..=200 {
+            let (mut draft, time) = (Draft::after(GroupTime(0)), GroupTime(second * 1000));
+            for _ in 0..rng.random_range(1..20) {
+                let session = SessionId(rng.random_range(0..SESSIONS));
+                let record = match rng.random_range(0..20) {
+                    0 => Record::Command(Command::GrantNonces),
+                    1 => Record::Revoke { session },
+                    2 => Record::Key {
+                        session,
+                        key: KeyName { generation: Generation(second), ..KeyName::default() },
+                    },
+                    _ => {
+                        let (count, next) = (rng.random_range(1..4), &mut next[session.0 as usize]);
+                        *next += count;
+                        let payload = rng.random::<[u8; 9]>();
+                        let reports = Run::pack((0..count).map(|_| &payload[..]), &mut run);
+                        Record::Reports {
+                            session,
+                            first_seq: *next - count,
+                            via: ServerId(second as u16),
+                            reports,
+                        }
+                    }
+                };
+                draft.push(&record, time);
+            }
+            let entry = draft.finish();
+            leader.add(recent.push(entry.clone()), &entry);
+
+            if rng.random_ratio(1, 4) {
+                let (at, state, roll) = Default::default();
+                waiting.push(recent.cut(Checkpoint {
+                    at,
+                    expired_cuts: 0,
+                    cuts: recent.cuts + 1,
+                    state,
+                    roll,
+                }));
+            }
+            // Often several cuts are waiting for the disk.
+            for cut in waiting.extract_if(.., |_| second % 10 == 0) {
+                let mut saved = Vec::new();
+                let save = |report: LoggedReport<'_>| {
+                    saved.push(report.key());
+                    Ok::<_, ()>(())
+                };
+                cut.make(save).unwrap();
+                let mut logged = Vec::from_iter(
+                    cut.entries.iter().flat_map(|it| crate::reports_in(it).map(|it| it.key())),
+                );
+                logged.sort();
+                assert_eq!(saved, logged);
+                recent.release(cut.checkpoint.cuts);
+            }
+            let successor = Index::of(&recent);
+            (0..SESSIONS).map(SessionId).for_each(|id| assert_eq!(successor.session(id), leader.session(id)));
+        }
+        assert!(recent.cuts_written() > 20);
+    }
+}
