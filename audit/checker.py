@@ -7,6 +7,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from functools import cached_property
 from itertools import accumulate
+from math import inf
 
 from group import shard_of
 from record import (
@@ -23,6 +24,7 @@ from record import (
     Sent,
     Tried,
     Welcomed,
+    WrittenOff,
 )
 from wire import ACK_BYTES, Outcome, Position
 
@@ -80,7 +82,12 @@ class Checker:
             for seq, report in enumerate(reports):
                 yield (session, seq, report) in offered, (f"session {session} never sent what is at {seq}",)
             expected = made[session] if history.drained else made[session][: len(reports)]
-            if session in made and expected and reports != expected:
+            if expected and shard_of(session) in self.written_off_shards:
+                yield (
+                    self.only_forfeits_missing(session, reports, expected),
+                    (f"session {session} lost more",),
+                )
+            elif expected and reports != expected:
                 yield (
                     False,
                     (f"session {session} made {len(expected)} reports, and has {len(reports)} that differ",),
@@ -105,12 +112,34 @@ class Checker:
             if grant.under and grant.epoch[0] != grant.under[0]:
                 yield False, ("a fresh key was sent under one that a thief may hold", grant)
 
+    def fencing(self):
+        """Once a later handshake is committed, or a later period's key used, the key before is dead."""
+        for packet, dead_since in self.fenced_packets:
+            accepted = self.accepted.get((packet.ticket, packet.number))
+            yield not accepted, (f"its key had been dead since {dead_since:.2f}", packet, accepted)
+
+    def generations_last(self):
+        """No failover or restart makes a shard forget a session's latest handshake."""
+        latest = defaultdict(Highest)
+        welcomed_at = {grant.ticket: grant.at for grant in self.record[Granted] if not grant.under}
+        for ticket, at in welcomed_at.items():
+            latest[self.grants[ticket].session].add(at, at)
+        for answer in self.record[Answered]:
+            generation = self.grants[answer.ticket].generation
+            sent = self.copies[answer.ticket, answer.ack.answers][0]
+            if (
+                self.committed_at.get(generation, inf) < sent.at
+                and latest[answer.session].before(answer.at) == welcomed_at[generation]
+                and shard_of(answer.session) not in self.written_off_shards
+            ):
+                yield answer.ack.outcome != Outcome.SUPERSEDED, ("superseded by nothing", answer)
+
     def queries(self):
         """An answer is the history, in order and unbroken, up to all that was acknowledged or read before."""
         read_before = defaultdict(Highest)
-        for read in sorted(self.record[Read], key=lambda read: read.at):
+        for read in sorted(self.reads, key=lambda read: read.at):
             read_before[read.session].add(read.at, read.end)
-        for read in self.record[Read]:
+        for read in self.reads:
             known = max(
                 self.acknowledged[read.session].before(read.began),
                 read_before[read.session].before(read.began),
@@ -139,7 +168,7 @@ class Checker:
 
     def revocation(self):
         """Nothing that a vehicle sends after `revoke` has returned is saved."""
-        for revoked in self.record[Revoked]:
+        for revoked in self.unless_forfeit(self.record[Revoked]):
             history = self.histories.get(revoked.session, [])
             packets = [packet for packet in self.record[Sent] if packet.session == revoked.session]
             in_time = {r for p in packets if p.at < revoked.at for r in enumerate(p.reports, p.first)}
@@ -162,9 +191,68 @@ class Checker:
             (event.held, ("not so:", event.what)) for event in self.record[Tried] if event.promise == promise
         )
 
+    def unless_forfeit(self, events):
+        """A write-off may undo what a shard did while only the lost servers need have known of it."""
+        for loss in self.record[WrittenOff]:
+            events = [
+                e for e in events if not (loss.began < e.at < loss.at and shard_of(e.session) in loss.shards)
+            ]
+        return events
+
+    def only_forfeits_missing(self, session, reports, made):
+        """Whether the reports are those made, in order, less any that were acknowledged and then forfeit."""
+        acks = [a for a in self.record[Answered] if a.session == session and a.ack.outcome == Outcome.SAVED]
+        forfeit = set()
+        for loss in self.record[WrittenOff]:
+            for answer in acks:
+                if loss.began < answer.at < loss.at:
+                    forfeit.update(self.copies[answer.ticket, answer.ack.answers][0].reports)
+        return [r for r in reports if r not in forfeit] == [r for r in made if r not in forfeit]
+
+    @cached_property
+    def written_off_shards(self):
+        return {shard for loss in self.record[WrittenOff] for shard in loss.shards}
+
     @cached_property
     def positions(self):
-        return [answer for answer in self.record[Answered] if answer.ack.position]
+        return self.unless_forfeit([answer for answer in self.record[Answered] if answer.ack.position])
+
+    @cached_property
+    def reads(self):
+        return self.unless_forfeit(self.record[Read])
+
+    @cached_property
+    def grants(self):
+        return {grant.ticket: grant for grant in self.record[Granted]}
+
+    @cached_property
+    def accepted(self):
+        """An ack that accepts each packet, if any did."""
+        return {(a.ticket, a.ack.answers): a for a in self.record[Answered] if accepts(a.ack)}
+
+    @cached_property
+    def committed_at(self):
+        """By when each generation had certainly been committed."""
+        opened = (answer for answer in reversed(self.record[Answered]) if answer.ack.position)
+        return {self.grants[answer.ticket].generation: answer.at for answer in opened}
+
+    @cached_property
+    def fenced_packets(self):
+        """Each packet that was first sent after its session had moved on from its key, and when that was."""
+        used_at = {a.ticket: a.at for a in reversed(self.record[Answered]) if a.ack.saved_now}
+        by_session, dead_since = defaultdict(list), {}
+        for grant in self.record[Granted]:
+            by_session[grant.session].append(grant)
+        for grant in self.record[Granted]:
+            welcomed_at, moments = self.grants[grant.generation].at, [inf]
+            for other in by_session[grant.session]:
+                if not other.under and other.at > welcomed_at:
+                    moments.append(self.committed_at.get(other.ticket, inf))
+                elif other.generation == grant.generation and other.epoch[:4] > grant.epoch[:4]:
+                    moments.append(used_at.get(other.ticket, inf))
+            dead_since[grant.ticket] = min(moments)
+        firsts = (copies[0] for copies in self.copies.values())
+        return [(p, dead_since[p.ticket]) for p in firsts if p.at > dead_since[p.ticket]]
 
     @cached_property
     def histories(self):
@@ -219,7 +307,7 @@ class Checker:
         """
         accepted = {}
         for answer in self.record[Answered]:
-            if answer.ack.outcome in (Outcome.SAVED, Outcome.GAP) or answer.ack.grant:
+            if accepts(answer.ack):
                 accepted[answer.ticket, answer.ack.answers, answer.by] = answer
         late = []
         for (ticket, number), copies in self.copies.items():
@@ -246,6 +334,10 @@ class Highest:
         return self._values[bisect_left(self._times, at)]
 
 
+def accepts(ack):
+    return ack.position or ack.grant
+
+
 def tried(promise):
     return lambda checker: checker.tried(promise)
 
@@ -258,6 +350,7 @@ PROMISES = {
     "No nonce is used twice": [Checker.nonces],
     "Any server opens any packet by itself": [tried("any server")],
     "An old key is dead within 10 s": [Checker.old_keys],
+    "A session has one live key, through any failover": [Checker.fencing, Checker.generations_last],
     "Queries are current, in order and without gaps": [Checker.queries],
     "The feed gives each report once, in order": [Checker.feed],
     "A revoked vehicle saves nothing more": [Checker.revocation],
@@ -265,6 +358,7 @@ PROMISES = {
     "Forged datagrams achieve nothing": [tried("forgery")],
     "The API opens only to the right credential": [tried("api")],
     "A removed server is locked out": [tried("theft")],
+    "A write-off costs only what it says": [tried("write-off")],
     "Service goes on, or comes back": [tried("service")],
 }
 

@@ -3,8 +3,9 @@
 from dataclasses import replace
 
 from checker import OLD_KEY_LIMIT_S, Checker
-from record import Answered, Disks, Fed, Granted, History, Read, Rekeyed, Revoked, Sent
-from wire import Position
+from group import shard_of
+from record import Answered, Disks, Fed, Granted, History, Read, Rekeyed, Revoked, Sent, WrittenOff
+from wire import Outcome, Position
 
 
 class NothingToAlter(Exception):
@@ -81,6 +82,32 @@ def a_rekey_returned_earlier(record):
     return record.replacing(rekey, rekey._replace(at=rekey.began - OLD_KEY_LIMIT_S - 5))
 
 
+def a_fenced_off_packet_is_accepted(record):
+    packet, _ = last(Checker(record).fenced_packets)
+    answer = a_saving_ack(record)
+    ack = replace(answer.ack, answers=packet.number)
+    return record.replacing(answer, answer, answer._replace(ticket=packet.ticket, ack=ack))
+
+
+def a_handshake_is_forgotten(record):
+    if record[WrittenOff]:
+        raise NothingToAlter
+    session = a_history(record).session
+    welcome = last(grant for grant in record[Granted] if grant.session == session and not grant.under)
+    answer = last(a for a in record[Answered] if a.ticket == welcome.ticket and a.ack.saved_now)
+    return record.replacing(answer, answer._replace(ack=replace(answer.ack, outcome=Outcome.SUPERSEDED)))
+
+
+def a_write_off_is_not_announced(record):
+    return record.replacing(last(record[WrittenOff]))
+
+
+def a_write_off_loses_what_a_survivor_had(record):
+    loss = last(record[WrittenOff])
+    history = last(h for h in record[History] if h.drained and shard_of(h.session) in loss.shards)
+    return record.replacing(history, history._replace(reports=history.reports[1:]))
+
+
 def a_query_skips_a_report(record):
     read = a_read(record)
     return record.replacing(read, read._replace(reports=read.reports[:1] + read.reports[2:]))
@@ -125,6 +152,10 @@ FORGERIES = {
     a_nonce_recurs: Checker.nonces,
     a_period_ended_earlier: Checker.old_keys,
     a_rekey_returned_earlier: Checker.old_keys,
+    a_fenced_off_packet_is_accepted: Checker.fencing,
+    a_handshake_is_forgotten: Checker.generations_last,
+    a_write_off_is_not_announced: Checker.saved,
+    a_write_off_loses_what_a_survivor_had: Checker.exactly_what_was_sent,
     a_query_skips_a_report: Checker.queries,
     a_query_swaps_two_reports: Checker.queries,
     a_query_is_one_report_stale: Checker.queries,

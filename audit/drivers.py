@@ -1,5 +1,6 @@
-"""The audit's vehicles: one kind that follows the rules, and two that break them on purpose."""
+"""The audit's vehicles: two kinds that follow the rules, and three that break them on purpose."""
 
+import itertools
 import os
 import random
 import time
@@ -43,6 +44,7 @@ class Driver:
 
 class Honest(Driver):
     REPORTS_PER_S = 8
+    WEIGHTS_BY_SIZE = {1: 1, 40: 16, 300: 2, 1024: 1}
 
     def __init__(self, credentials, record, reboots):
         super().__init__(credentials, record)
@@ -52,7 +54,7 @@ class Honest(Driver):
     def step(self, now):
         if self.working and now >= self._report_due:
             self._report_due = now + random.expovariate(self.REPORTS_PER_S)
-            report = os.urandom(random.choices([1, 40, 300, 1024], weights=[1, 16, 2, 1])[0])
+            report = os.urandom(random.choices(*zip(*self.WEIGHTS_BY_SIZE.items(), strict=True))[0])
             self._record.add(Made(now, self.session, report))
             self.vehicle.push(report)
         datagram = self.vehicle.poll(now)
@@ -61,6 +63,13 @@ class Honest(Driver):
             self._reboot_due = now + random.uniform(5, 40)
             self.vehicle = Vehicle(self.vehicle.credentials, self.vehicle.held, self.vehicle.position)
         return [datagram] if datagram else []
+
+
+class Hauler(Honest):
+    """Sends enough that its shard makes and merges segments all the time."""
+
+    REPORTS_PER_S = 14
+    WEIGHTS_BY_SIZE = {1024: 1}
 
 
 class Stubborn(Vehicle):
@@ -124,3 +133,61 @@ class Equivocator(Straggler):
 
     def packets(self, first):
         return [self.vehicle.seal(first + ahead, os.urandom(16)) for ahead in (1, 0, 0, 0, 0, 0, 1)]
+
+
+class Hoarder(Driver):
+    """Keeps every key and packet that it ever had, and goes on trying them all.
+
+    It uses its live key only in short spells, so that a new leader usually knows it only from a checkpoint.
+    """
+
+    vehicle_type = Stubborn
+    BETWEEN_PACKETS_S = 0.2
+    SPELL_S = 0.7
+    NEWEST_KEYS = 10
+
+    def __init__(self, credentials, record):
+        super().__init__(credentials, record)
+        # A scenario's thread sets these.
+        self.between_spells_s = (1, 7)
+        self.clings = False  # never handshakes again
+        self._numbers = itertools.count(1 << 24)  # beyond those of any opening
+        self._packets = []
+        self._packet_due = self._next = 0
+        self._spell_began, self._spell_due, self._saved_in_spell = 0, 0, True
+
+    def step(self, now):
+        if not self.working:
+            return []
+        if not self.vehicle.is_open():
+            self._spell_began, self._spell_due = now, now + random.uniform(*self.between_spells_s)
+            datagrams = list(filter(None, [None if self.clings else self.vehicle.poll(now)]))
+        elif now >= self._spell_due:
+            if not self.clings and (not self._saved_in_spell or random.random() < 0.5):
+                self.vehicle = Stubborn(self.vehicle.credentials)
+            self._spell_began, self._spell_due = now, now + random.uniform(*self.between_spells_s)
+            self._saved_in_spell, datagrams = False, []
+        else:
+            datagrams = []
+        if now >= self._packet_due:
+            self._packet_due = now + self.BETWEEN_PACKETS_S
+            datagrams += self._try_keys(now)
+        return datagrams
+
+    def on_ack(self, ack):
+        super().on_ack(ack)
+        self._saved_in_spell |= bool(ack.saved_now)
+        if ack.position:
+            self._next = ack.position.next
+
+    def _try_keys(self, now):
+        grants, generations = list(self.link.grants.values()), self.link.generations
+        newest = next(reversed(dict.fromkeys(generations.values())), None)
+        begun = [grant for grant in grants if generations[grant.ticket] == newest and grant.starts <= now]
+        live = max(begun, key=lambda grant: grant.epoch, default=None)
+        keys = [live] if self.vehicle.is_open() and live and now < self._spell_began + self.SPELL_S else []
+        if others := [grant for grant in grants if grant is not live]:
+            keys += [random.choice(others[-self.NEWEST_KEYS :]), random.choice(others)]
+        packets = [key.seal_packet(next(self._numbers), self._next, [os.urandom(16)], True) for key in keys]
+        self._packets += packets[:1]
+        return packets + random.sample(self._packets, min(1, len(self._packets)))

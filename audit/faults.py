@@ -1,12 +1,12 @@
 """Hurts servers, and writes each fault in the record."""
 
-import json
 import shutil
+import signal
 import subprocess
 import time
 
+from group import positions_in
 from record import Disks, Fault, Paused, Tried
-from wire import Position
 
 NO_CUTS = "flush ruleset; add table ip cuts; add chain ip cuts input { type filter hook input priority 0; }"
 
@@ -20,6 +20,11 @@ class Faults:
         self._note("kill", servers)
         for server in servers:
             self._end(server)
+
+    def terminate(self, *servers):
+        self._note("orderly stop", servers)
+        for server in servers:
+            self._end(server, signal.SIGTERM)
 
     def start(self, *servers):
         for server in servers:
@@ -93,13 +98,13 @@ class Faults:
             return {}
         # On a copy, so that it is the server that has to recover from the disk as it lay.
         copy = shutil.copytree(server.disk.data, self._group.scratch / "inspected")
-        rows = map(json.loads, self._group.run_once(["inspect", "--json", copy]).stdout.splitlines())
+        listing = self._group.run_once(["inspect", "--json", copy]).stdout
         shutil.rmtree(copy)
-        return {int(row["session"], 16): Position(row["next"], row["hash"]) for row in rows}
+        return positions_in(listing)
 
-    def _end(self, server):
+    def _end(self, server, how=signal.SIGKILL):
         self.note_if_exited(server)
-        server.kill()
+        server.kill(how)
 
     def _note(self, kind, servers):
         self._record.add(Fault(time.monotonic(), kind, [server.host for server in servers]))

@@ -7,8 +7,6 @@ import selectors
 import threading
 import time
 
-from group import ROUTER_HOST
-
 TICK_S = 0.01
 RACED = 0.08  # of datagrams: copies reach every server ahead of the original
 REPLAYED = 0.04  # copies reach every server later
@@ -67,6 +65,6 @@ class Fleet(threading.Thread):
         link.send(datagram, self._hosts(), through=link.attackers_socket)
 
     def _hosts(self):
-        if self._group.routed:
-            return [ROUTER_HOST] * ROUTED_COPIES
+        if self._group.router:
+            return [self._group.router] * ROUTED_COPIES
         return [server.host for server in self._group.servers]

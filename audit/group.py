@@ -1,24 +1,20 @@
-"""A group of real server processes, as its operator sees it. It needs a network namespace of its own."""
+"""A running group, as its operator sees it: through the command line."""
 
 import json
-import signal
+import os
 import subprocess
 import time
 import traceback
-from pathlib import Path
 
-from disk import Disk
 from handshake import Credentials
+from wire import Position
 
 VEHICLES_PORT, PEERS_PORT, API_PORT = 7100, 7101, 7102
-ROUTER_HOST = "127.0.0.2"
 
 # Far beyond anything that a working group needs, even on a busy machine: only a stall reaches it.
 PATIENCE_S = 90
 WORTH_MENTIONING_S = 15
-
-# The default of 32 MiB would leave segments, merges and fetches out of so short a run.
-CUT_BYTES = 128 * 1024
+SCENARIO_FILES = ("scenarios.py", "cuts.py", "write_offs.py")
 
 
 class Stalled(Exception):
@@ -44,75 +40,32 @@ def wait_until(what, condition):
 
 
 def place_in_scenario(frames):
-    lines = [f"scenarios.py:{frame.lineno}" for frame in frames if frame.filename.endswith("scenarios.py")]
+    places = [(os.path.basename(frame.filename), frame.lineno) for frame in frames]
+    lines = [f"{name}:{line}" for name, line in places if name in SCENARIO_FILES]
     return lines[0] if lines else "a scenario's end"
 
 
-class Server:
-    def __init__(self, group, number, site):
-        self.id, self.site = number, site
-        self.host = f"127.0.{site}.{number}"
-        self.folder = group.dir / "servers" / str(number)
-        self.disk = Disk(group.scratch / "disks" / str(number), group.can_lose_power)
-        self.process = None
-        self.frozen_at = None
-        self._group = group
+def positions_in(listing):
+    """Reads what `wrenfield inspect --json` printed."""
+    rows = map(json.loads, listing.splitlines())
+    return {int(row["session"], 16): Position(row["next"], row["hash"]) for row in rows}
 
-    def start(self):
-        self.process = self._group.spawn(
-            f"server-{self.id}",
-            "server",
-            "--config",
-            self.folder / "server.toml",
-            "--data-dir",
-            self.disk.data,
-        )
 
-    def freeze(self):
-        """Returns once every thread has stopped."""
-        self.process.send_signal(signal.SIGSTOP)
-        wait_until(f"server {self.id} to freeze", lambda: self.exited() or self._threads_stopped())
-        self.frozen_at = time.monotonic()
-
-    def thaw(self):
-        self.frozen_at = None
-        self.process.send_signal(signal.SIGCONT)
-
-    def kill(self):
-        self.process.kill()
-        self.process.wait()
-        self.process = self.frozen_at = None
-
-    def exited(self):
-        return self.process is not None and self.process.poll() is not None
-
-    def _threads_stopped(self):
-        try:
-            threads = list(Path(f"/proc/{self.process.pid}/task").iterdir())
-            return all((t / "stat").read_text().rpartition(") ")[2][0] == "T" for t in threads)
-        except OSError:  # a thread ended as we looked
-            return False
+def set_cut_bytes(directory, cut_bytes):
+    """Only before a group's first start."""
+    for path in directory.rglob("founding.json"):
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"cut_bytes": cut_bytes}))
 
 
 class Group:
-    def __init__(self, binary, scratch, servers_by_site, period_s=3600, routed=False, can_lose_power=False):
-        self.binary, self.scratch, self.can_lose_power = binary, scratch, can_lose_power
-        self.dir, self.logs = scratch / "group", scratch / "logs"
+    def __init__(self, binary, directory, scratch):
+        self.binary, self.dir, self.scratch = binary, directory, scratch
+        self.logs = scratch / "logs"
         self.logs.mkdir(parents=True)
-        self.sites, self.routed = len(servers_by_site), routed
+        self.sites = []  # their names
+        self.servers = []  # each with an id, a site and a host
+        self.router = None  # its host, if vehicles go through one
         self._spawned = []
-        sites = [site for site, count in enumerate(servers_by_site, 1) for _ in range(count)]
-        self.servers = [Server(self, number, site) for number, site in enumerate(sites, 1)]
-        self._last_id = len(self.servers)
-
-        (scratch / "plan.toml").write_text(self._plan(period_s))
-        self.command("init", scratch / "plan.toml")
-        for path in self.dir.rglob("founding.json"):
-            path.write_text(json.dumps(json.loads(path.read_text()) | {"cut_bytes": CUT_BYTES}))
-        for server in self.servers:
-            server.start()
-        if routed:
-            self.spawn("router", "router")
 
     def command(self, *arguments):
         """Runs an operator's command until it succeeds, and gives what it printed."""
@@ -143,25 +96,6 @@ class Group:
             json.loads((self.dir / "vehicles" / name / "credentials.json").read_text())
         )
 
-    def add(self, site):
-        self._last_id += 1
-        server = Server(self, self._last_id, site)
-        ports = (VEHICLES_PORT, PEERS_PORT, API_PORT)
-        self.command(
-            "add", "--site", f"s{site}", "--listen", ",".join(f"{server.host}:{port}" for port in ports)
-        )
-        server.start()
-        self.servers = [*self.servers, server]
-        return server
-
-    def found_another(self, folder):
-        """The same plan under another root key. Its servers never run."""
-        subprocess.run(
-            [self.binary, "--dir", folder, "init", self.scratch / "plan.toml"],
-            capture_output=True,
-            check=True,
-        )
-
     def forget(self, server):
         self.servers = [other for other in self.servers if other is not server]
 
@@ -178,6 +112,16 @@ class Group:
 
         return wait_until("a leader", leader)
 
+    def shards_with_three_on(self, servers):
+        ids = {server.id for server in servers}
+        shards = wait_until("a status", self.status)["shards"]
+        return {shard["id"]["shard"] for shard in shards if len(ids & set(shard["voters"])) >= 3}
+
+    def count_cuts(self):
+        """The most cuts that a replica has made, and how many segments its merges have left of them."""
+        servers = [s for s in wait_until("a status", self.status)["servers"] if s["counters"]]
+        return max((r["cuts"], r["segments"]) for s in servers for r in s["counters"]["storage"]["replicas"])
+
     def wait_until_repaired(self):
         """Twice over, since a leader takes a moment to notice that a replica has restarted."""
         wait_until(
@@ -190,6 +134,9 @@ class Group:
             process = subprocess.Popen(self._argv(arguments), **streams)
         self._spawned.append(process)
         return process
+
+    def is_running(self, command):
+        return any(command in process.args and process.poll() is None for process in self._spawned)
 
     def close(self):
         for process in self._spawned:
@@ -208,20 +155,3 @@ class Group:
 
     def _argv(self, arguments):
         return [str(word) for word in (self.binary, "--dir", self.dir, *arguments)]
-
-    def _plan(self, period_s):
-        lines = [f"rekey_period_s = {period_s}"]
-        if self.routed:
-            lines += [
-                "[router]",
-                f'listen = "{ROUTER_HOST}:{VEHICLES_PORT}"',
-                f'control = "{ROUTER_HOST}:7103"',
-            ]
-            lines += ['also_from = ["127.0.0.1"]']
-        for site in range(1, self.sites + 1):
-            lines += ["[[site]]", f'name = "s{site}"', f"location = [{site}.0, 0.0]"]
-        for server in self.servers:
-            lines += ["[[server]]", f'site = "s{server.site}"', f'dial_from = "{server.host}"']
-            for name, port in (("vehicles", VEHICLES_PORT), ("peers", PEERS_PORT), ("api", API_PORT)):
-                lines.append(f'listen.{name} = "{server.host}:{port}"')
-        return "\n".join(lines)

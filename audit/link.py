@@ -2,6 +2,7 @@
 
 import socket
 import time
+from contextlib import suppress
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
@@ -14,20 +15,19 @@ class Link:
     def __init__(self, session, record):
         self.session, self._record = session, record
         self.socket, self.attackers_socket = open_socket(), open_socket()
-        self._grants = {}
+        self.grants, self.generations = {}, {}  # by ticket
 
     def learn(self, grant, under=None):
-        if grant.ticket not in self._grants:
-            self._grants[grant.ticket] = grant
-            times = grant.starts, grant.ends
-            self._record.add(
-                Granted(time.monotonic(), self.session, grant.ticket, grant.epoch, *times, under)
-            )
+        if grant.ticket not in self.grants:
+            generation = self.generations[under.ticket] if under else grant.ticket
+            self.grants[grant.ticket], self.generations[grant.ticket] = grant, generation
+            key = grant.ticket, grant.epoch, grant.starts, grant.ends
+            self._record.add(Granted(time.monotonic(), self.session, *key, under and under.epoch, generation))
 
     def send(self, datagram, hosts, through=None):
         if datagram[0] == Kind.PACKET:
             ticket, packet_number = datagram[6:22], number(datagram[22:26])
-            first, reports = open_packet(datagram, self._grants[ticket].packet_key)
+            first, reports = open_packet(datagram, self.grants[ticket].packet_key)
             self._record.add(
                 Sent(
                     time.monotonic(),
@@ -41,7 +41,8 @@ class Link:
                 )
             )
         for host in hosts:
-            (through or self.socket).sendto(datagram, (host, VEHICLES_PORT))
+            with suppress(BlockingIOError):  # a full link loses it
+                (through or self.socket).sendto(datagram, (host, VEHICLES_PORT))
 
     def receive(self, through=None):
         """Every datagram that is waiting, with its sender and its meaning if it is an ack."""
@@ -56,11 +57,11 @@ class Link:
 
     def _tap_ack(self, datagram, host):
         now = time.monotonic()
-        for grant in reversed(self._grants.values()):
+        for grant in reversed(self.grants.values()):
             if ack := grant.open_ack(datagram, now):
                 self._record.add(Answered(now, self.session, grant.ticket, ack, len(datagram), host))
                 if ack.grant:
-                    self.learn(ack.grant, under=grant.epoch)
+                    self.learn(ack.grant, under=grant)
                 return ack
         self._record.add(
             Tried(now, "any server", False, f"an ack from {host} opens under a key that was granted")
@@ -70,7 +71,7 @@ class Link:
 
 def open_socket():
     opened = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-    opened.bind(("127.0.0.1", 0))
+    opened.bind(("", 0))
     opened.setblocking(False)
     return opened
 

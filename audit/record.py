@@ -26,6 +26,7 @@ class Granted(NamedTuple):
     starts: float
     ends: float
     under: bytes | None  # the epoch of the ack that carried it; None for a welcome
+    generation: bytes  # the ticket of the welcome from which it descends
 
 
 class Sent(NamedTuple):
@@ -102,6 +103,14 @@ class Rekeyed(NamedTuple):
 class Revoked(NamedTuple):
     at: float
     session: int
+
+
+class WrittenOff(NamedTuple):
+    """These shards lost three replicas. What they said between these times, only those may have known."""
+
+    began: float
+    at: float
+    shards: set[int]
 
 
 class Paused(NamedTuple):

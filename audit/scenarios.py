@@ -1,4 +1,4 @@
-"""What is done to each group. No scenario loses more than two disks between repairs.
+"""What is done to each group. Only those of write_offs.py lose more than two disks between repairs.
 
 Each takes a function that founds a group and puts it under load, and a seeded source of choices.
 """
@@ -6,6 +6,8 @@ Each takes a function that founds a group and puts it under load, and a seeded s
 from time import sleep
 
 import attacks
+from cuts import cuts
+from write_offs import lost_cold, lost_fresh, lost_twice
 
 PAST_THE_LIMIT_S = 12.5  # an old key may live for 10 s: keep trying it for a while longer
 
@@ -263,4 +265,10 @@ def hostile(found, dice):
     attacks.on_the_api(stage)
 
 
-SCENARIOS = {s.__name__: s for s in (routes, spray, rekeys, schedule, disks, damage, chaos, members, hostile)}
+SCENARIOS = {
+    scenario.__name__: scenario
+    for scenario in (
+        *(routes, spray, rekeys, schedule, disks, damage, chaos, members, hostile),
+        *(cuts, lost_twice, lost_cold, lost_fresh),
+    )
+}

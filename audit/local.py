@@ -1,0 +1,115 @@
+"""A group whose servers are processes on this machine. It needs a network namespace of its own."""
+
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from disk import Disk
+from group import API_PORT, PEERS_PORT, VEHICLES_PORT, Group, set_cut_bytes, wait_until
+
+ROUTER_HOST = "127.0.0.2"
+
+# The default of 32 MiB would leave segments, merges and fetches out of so short a run.
+CUT_BYTES = 128 * 1024
+
+
+class LocalGroup(Group):
+    def __init__(self, binary, scratch, servers_by_site, period_s=3600, routed=False, can_lose_power=False):
+        super().__init__(binary, scratch / "group", scratch)
+        self.can_lose_power = can_lose_power
+        self.sites = [f"s{site}" for site in range(1, len(servers_by_site) + 1)]
+        self.router = ROUTER_HOST if routed else None
+        sites = [site for site, count in enumerate(servers_by_site, 1) for _ in range(count)]
+        self.servers = [Server(self, number, site) for number, site in enumerate(sites, 1)]
+        self._last_id = len(self.servers)
+
+        (scratch / "plan.toml").write_text(self._plan(period_s))
+        self.command("init", scratch / "plan.toml")
+        set_cut_bytes(self.dir, CUT_BYTES)
+        for server in self.servers:
+            server.start()
+        if routed:
+            self.spawn("router", "router")
+
+    def add(self, site):
+        self._last_id += 1
+        server = Server(self, self._last_id, site)
+        ports = (VEHICLES_PORT, PEERS_PORT, API_PORT)
+        self.command(
+            "add", "--site", f"s{site}", "--listen", ",".join(f"{server.host}:{port}" for port in ports)
+        )
+        server.start()
+        self.servers = [*self.servers, server]
+        return server
+
+    def found_another(self, folder):
+        """The same plan under another root key. Its servers never run."""
+        subprocess.run(
+            [self.binary, "--dir", folder, "init", self.scratch / "plan.toml"],
+            capture_output=True,
+            check=True,
+        )
+
+    def _plan(self, period_s):
+        lines = [f"rekey_period_s = {period_s}"]
+        if self.router:
+            lines += [
+                "[router]",
+                f'listen = "{ROUTER_HOST}:{VEHICLES_PORT}"',
+                f'control = "{ROUTER_HOST}:7103"',
+            ]
+            lines += ['also_from = ["127.0.0.1"]']
+        for site in range(1, len(self.sites) + 1):
+            lines += ["[[site]]", f'name = "s{site}"', f"location = [{site}.0, 0.0]"]
+        for server in self.servers:
+            lines += ["[[server]]", f'site = "s{server.site}"', f'dial_from = "{server.host}"']
+            for name, port in (("vehicles", VEHICLES_PORT), ("peers", PEERS_PORT), ("api", API_PORT)):
+                lines.append(f'listen.{name} = "{server.host}:{port}"')
+        return "\n".join(lines)
+
+
+class Server:
+    def __init__(self, group, number, site):
+        self.id, self.site = number, site
+        self.host = f"127.0.{site}.{number}"
+        self.folder = group.dir / "servers" / str(number)
+        self.disk = Disk(group.scratch / "disks" / str(number), group.can_lose_power)
+        self.process = None
+        self.frozen_at = None
+        self._group = group
+
+    def start(self):
+        self.process = self._group.spawn(
+            f"server-{self.id}",
+            "server",
+            "--config",
+            self.folder / "server.toml",
+            "--data-dir",
+            self.disk.data,
+        )
+
+    def freeze(self):
+        """Returns once every thread has stopped."""
+        self.process.send_signal(signal.SIGSTOP)
+        wait_until(f"server {self.id} to freeze", lambda: self.exited() or self._threads_stopped())
+        self.frozen_at = time.monotonic()
+
+    def thaw(self):
+        self.frozen_at = None
+        self.process.send_signal(signal.SIGCONT)
+
+    def kill(self, how=signal.SIGKILL):
+        self.process.send_signal(how)
+        self.process.wait()
+        self.process = self.frozen_at = None
+
+    def exited(self):
+        return self.process is not None and self.process.poll() is not None
+
+    def _threads_stopped(self):
+        try:
+            threads = list(Path(f"/proc/{self.process.pid}/task").iterdir())
+            return all((t / "stat").read_text().rpartition(") ")[2][0] == "T" for t in threads)
+        except OSError:  # a thread ended as we looked
+            return False

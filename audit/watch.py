@@ -1,0 +1,145 @@
+"""A group under load: its vehicles, its readers and its operator, and the record of what they see."""
+
+import random
+import time
+
+from api import Connection, Reader, tls_context
+from drivers import Equivocator, Hauler, Hoarder, Honest, Straggler
+from feed import Feed
+from fleet import Fleet
+from group import shard_of, wait_until
+from record import Fault, Fed, History, Rekeyed, Revoked, Tried, WrittenOff
+
+MOST_READERS = 7
+
+
+class Watch:
+    def __init__(
+        self, group, record, honest=16, stragglers=4, equivocators=2, haulers=0, hoarders=0, reboots=True
+    ):
+        self.group, self.record = group, record
+        self.reader_tls = tls_context(group.dir / "reader", group.dir / "reader")
+        self._enrolled = self._series = 0
+        self.honest = [Honest(self.enroll(), record, reboots) for _ in range(honest)]
+        self.stragglers = [Straggler(self.enroll(), record) for _ in range(stragglers)]
+        equivocators = [Equivocator(self.enroll(), record) for _ in range(equivocators)]
+        # These share a home, so that the shards that cut most often hold the sessions that try dead keys.
+        self.haulers = [Hauler(self.enroll(group.sites[0]), record, reboots) for _ in range(haulers)]
+        self.hoarders = [Hoarder(self.enroll(group.sites[0]), record) for _ in range(hoarders)]
+        self.honest += self.haulers
+        self.drivers = self.honest + self.stragglers + equivocators + self.hoarders
+
+        group.wait_until_repaired()
+        self._feed = Feed(group)
+        self._fleet = Fleet(group, self.drivers)
+        self._readers = [
+            Reader(Connection(server.host, self.reader_tls), self.drivers, record)
+            for server in random.sample(group.servers, min(MOST_READERS, len(group.servers)))
+        ]
+        for thread in (self._fleet, *self._readers):
+            thread.start()
+        self.expect_progress("at the start", self.drivers)
+
+    def enroll(self, home=None):
+        self._enrolled += 1
+        sites = self.group.sites
+        return self.group.enroll(f"van-{self._enrolled}", home or sites[self._enrolled % len(sites)])
+
+    def tried(self, promise, held, what):
+        self.record.add(Tried(time.monotonic(), promise, bool(held), what))
+
+    def expect_progress(self, when, drivers=None):
+        drivers = drivers or [driver for driver in self.honest if driver.working]
+        # Two, since the ack for the first may already be on its way.
+        goals = [(driver, driver.acknowledged + 2) for driver in drivers]
+        wait_until(
+            f"every vehicle to get acks {when}", lambda: all(d.acknowledged >= goal for d, goal in goals)
+        )
+        self.tried("service", True, f"every vehicle gets acks {when}")
+
+    def rekey(self, fresh=False, through=None):
+        began = time.monotonic()
+        self.group.command("rekey", *(["--fresh"] if fresh else []), *asking(through))
+        self._series += fresh
+        self.record.add(Rekeyed(began, time.monotonic(), self._series))
+        self.record.add(Fault(began, "fresh rekey" if fresh else "forced rekey", []))
+
+    def revoke(self, driver, through=None):
+        self.group.command("revoke", f"{driver.session:016x}", *asking(through))
+        self.record.add(Revoked(time.monotonic(), driver.session))
+        self.record.add(Fault(time.monotonic(), "revocation", []))
+
+    def cut(self, through):
+        """Asks once, and does not wait for every shard."""
+        admin = tls_context(self.group.dir / "reader", self.group.dir / "admin")
+        self.record.add(Fault(time.monotonic(), "call to cut", []))
+        Connection(through.host, admin).call("POST", "/v1/cut")
+
+    def write_off(self, lost, shards, safe_until):
+        """The lost must have been dead until their last acks have arrived."""
+        self.record.add(WrittenOff(safe_until, time.monotonic(), shards))
+        for server in lost:
+            self.group.forget(server)
+        for driver in self.drivers:
+            if shard_of(driver.session) in shards:
+                driver.acknowledged = 0
+        self.record.add(Fault(time.monotonic(), "write-off", []))
+        ids, command = [server.id for server in lost], None
+
+        def has_taken_effect():
+            nonlocal command
+            if command is None or command.poll():  # it refuses until every survivor answers
+                command = self.group.spawn("write-off", "write-off", *ids, "--accept-data-loss")
+            status = self.group.status()
+            return status and not any(server["id"] in ids for server in status["servers"])
+
+        wait_until("the write-off to take effect", has_taken_effect)
+        self._feed.start_over()  # as the operating guide tells readers to
+
+    def operate(self, *arguments):
+        self.record.add(Fault(time.monotonic(), arguments[0], []))
+        self.group.command(*arguments)
+
+    def renew_stragglers(self):
+        for straggler in self.stragglers:
+            straggler.asleep = straggler.clings = False
+            straggler.starts_over = True
+        self.expect_progress("under new keys", self.stragglers)
+
+    def drain(self):
+        for driver in self.drivers:
+            driver.working = False
+        wait_until("every report to be acknowledged", lambda: all(map(is_done, self.honest)))
+
+    def stop(self):
+        for thread in (self._fleet, *self._readers):
+            thread.stopping = True
+        for thread in (self._fleet, *self._readers):
+            thread.join()
+
+    def read_everything(self):
+        self.stop()
+        for driver in self.drivers:
+            wait_until(f"session {driver.session:016x} to be read", lambda d=driver: self._read_all(d))
+        for session, reports in wait_until("the feed to catch up", self._feed_if_caught_up).items():
+            self.record.add(Fed(time.monotonic(), session, reports))
+
+    def _feed_if_caught_up(self):
+        fed = self._feed.so_far()
+        return all(set(h.reports[-1:]) <= set(fed[h.session]) for h in self.record[History]) and fed
+
+    def _read_all(self, driver):
+        read = Connection(random.choice(self.group.servers).host, self.reader_tls, 20).read(driver.session)
+        if read:
+            drained = driver in self.honest and not driver.vehicle.held
+            self.record.add(read)
+            self.record.add(History(read.at, driver.session, read.reports, drained))
+        return read
+
+
+def asking(server):
+    return ["--server", server.id] if server else []
+
+
+def is_done(driver):
+    return driver.vehicle.revoked or not driver.vehicle.held

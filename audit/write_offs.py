@@ -1,0 +1,158 @@
+"""Three of a shard's servers learn things that the other two never hear of, and are then written off."""
+
+import re
+import time
+from time import sleep
+
+from group import shard_of, wait_until
+from record import Answered, Granted, WrittenOff
+
+PERIOD_S = 45
+HOARDING_S = 8
+FLEET = {"honest": 8, "stragglers": 4, "haulers": 4, "hoarders": 10}
+
+
+def lost_twice(found, dice):
+    """In a group of eight, where other shards must lose nothing. The second time, a newcomer may go too."""
+    stage = found([2, 2, 2, 2], period_s=PERIOD_S, can_lose_power=True, **FLEET)
+    faults, group = stage.faults, stage.group
+    for kept, undone in (stage.hoarders[:2], stage.hoarders[2:4]):
+        shard = shard_of(stage.hoarders[-1].session)
+        voters = next(s["voters"] for s in group.status()["shards"] if s["id"] == {"shard": shard})
+        *lost, best, stale = dice.sample([server for server in group.servers if server.id in voters], 5)
+        bystanders = [server for server in group.servers if server.id not in voters]
+        shards = group.shards_with_three_on(lost)
+        wait_for_a_new_period(stage)
+        stage.revoke(kept)
+
+        # With one of the doomed cut off, every ack needs a survivor, and only one survivor can be reached.
+        faults.cut_off(lost[0], stale)
+        stage.expect_progress("with two servers cut off")
+        safe_until = time.monotonic()
+        faults.heal()
+        faults.cut_off(best, stale)
+        learn_in_secret(stage, undone, through=lost[1])
+        restart(stage, bystanders)  # for ranges of nonces
+
+        faults.kill(*lost)
+        faults.heal()
+        write_off(stage, lost, shards, safe_until)
+        for server in lost:
+            group.add(server.site)
+        carry_on(stage, undone)
+        faults.black_out_and_read_disks()
+        stage.recover()
+
+
+def lost_cold(found, dice):
+    """In the smallest group. The two that are left start from old disks, so that nobody remembers."""
+    stage = found([2, 2, 1], period_s=PERIOD_S, **FLEET)
+    faults, group = stage.faults, stage.group
+    *lost, first, second = dice.sample(group.servers, 5)
+    shards = group.shards_with_three_on(lost)
+    wait_for_a_new_period(stage)
+    faults.cut_off(lost[0])
+    stage.expect_progress("with a server cut off")
+    safe_until = time.monotonic()
+    faults.back_up(first, second)
+    faults.heal()
+    for server in group.servers:
+        restart(stage, [server])
+        group.wait_until_repaired()
+    learn_in_secret(stage, stage.hoarders[0], through=lost[0])
+
+    faults.kill(*group.servers)
+    faults.roll_back(first, second)
+    faults.start(first, second)
+    write_off(stage, lost, shards, safe_until)
+    since = time.monotonic()
+    sleep(6)
+    acks = [answer for answer in stage.record[Answered] if answer.at > since and answer.ack.position]
+    stage.tried("write-off", not acks, f"two servers acknowledge nothing: {acks[:1]}")
+    for server in lost:
+        group.add(server.site)
+    carry_on(stage, stage.hoarders[0])
+
+
+def lost_fresh(found, dice):
+    """Only the lost know of a fresh rekey, whose handshake key the vehicles have already stored."""
+    stage = found([2, 2, 1], **FLEET)
+    faults, group = stage.faults, stage.group
+    *lost, first, second = dice.sample(group.servers, 5)
+    shards = group.shards_with_three_on(lost)
+    faults.cut_off(lost[0])
+    stage.expect_progress("with a server cut off")
+    safe_until = time.monotonic()
+    faults.heal()
+    faults.cut_off(first, second)
+    stage.rekey(fresh=True, through=lost[0])
+    wait_until(
+        "every vehicle to learn the new handshake key",
+        lambda: all(driver.vehicle.credentials.series == 1 for driver in stage.honest),
+    )
+    stage.expect_progress("under the new series")
+
+    faults.kill(*lost)
+    faults.heal()
+    write_off(stage, lost, shards, safe_until)
+    for server in lost:
+        group.add(server.site)
+    stage.recover()
+    sleep(12)
+
+
+def wait_for_a_new_period(stage):
+    """So that the keys which hoarders collect ahead of time begin only after the write-off."""
+    now = time.monotonic()
+    sleep((stage.record[Granted][-1].ends - now) % PERIOD_S + 1)
+
+
+def learn_in_secret(stage, revoked, through):
+    """A rekey, a revocation and many handshakes. Half the hoarders then leave their sessions as they are."""
+    stage.expect_progress("through the doomed servers")
+    stage.rekey(through=through)
+    stage.revoke(revoked, through=through)
+    for hoarder in stage.hoarders:
+        hoarder.between_spells_s = (0.7, 1)
+    sleep(HOARDING_S)
+    for hoarder in stage.hoarders:
+        hoarder.between_spells_s = (1, 7)
+    for driver in stage.hoarders[::2] + stage.stragglers[::2]:
+        driver.clings = True
+
+
+def restart(stage, servers):
+    stage.faults.kill(*servers)
+    stage.faults.start(*servers)
+    sleep(2)
+
+
+def write_off(stage, lost, shards, safe_until):
+    sleep(2)
+    members = len(stage.group.status()["servers"])
+    stage.group.run_once(["write-off", *(server.id for server in lost)])
+    unchanged = len(stage.group.status()["servers"]) == members
+    stage.tried("write-off", unchanged, "without --accept-data-loss, nobody is removed")
+    stage.write_off(lost, shards, safe_until)
+    if len(stage.group.servers) < 5:
+        # The operating guide's next step is `add`, so the command must return, or else ask for that.
+        sleep(5)
+        said = (stage.group.logs / "write-off.log").read_text()
+        stage.tried(
+            "write-off",
+            not stage.group.is_running("write-off") or re.search(r"\badd\b", said),
+            f"`write-off` returns or says to add servers: {said!r}",
+        )
+
+
+def carry_on(stage, revoked):
+    """Repeats the revocation, has every server take new nonces, and waits for the next period's keys."""
+    stage.recover()
+    stage.revoke(revoked)
+    for pair in zip(stage.group.servers[::2], stage.group.servers[1::2], strict=False):
+        restart(stage, pair)
+        stage.recover()
+    hoarded = (grant for grant in stage.record[Granted] if grant.at < stage.record[WrittenOff][-1].at)
+    sleep(max(0, max(grant.starts for grant in hoarded) + 10 - time.monotonic()))
+    for driver in stage.hoarders + stage.stragglers:
+        driver.clings = False
