@@ -99,7 +99,11 @@ def a_handshake_is_forgotten(record):
 
 
 def a_write_off_is_not_announced(record):
-    return record.replacing(last(record[WrittenOff]))
+    loss, checker = last(record[WrittenOff]), Checker(record)
+    saves = (a for a in record[Answered] if a.ack.saved_now and loss.began < a.at < loss.at)
+    reports = ((a.session, checker.copies[a.ticket, a.ack.answers][0].reports[-1]) for a in saves)
+    last(report for session, report in reports if report not in checker.histories[session])  # one was lost
+    return record.replacing(loss)
 
 
 def a_write_off_loses_what_a_survivor_had(record):

@@ -44,6 +44,7 @@ class Driver:
 
 class Honest(Driver):
     REPORTS_PER_S = 8
+    MOST_HELD = float("inf")
     WEIGHTS_BY_SIZE = {1: 1, 40: 16, 300: 2, 1024: 1}
 
     def __init__(self, credentials, record, reboots):
@@ -52,7 +53,7 @@ class Honest(Driver):
         self._reboot_due = self._report_due + random.uniform(5, 40) if reboots else float("inf")
 
     def step(self, now):
-        if self.working and now >= self._report_due:
+        if self.working and now >= self._report_due and len(self.vehicle.held) < self.MOST_HELD:
             self._report_due = now + random.expovariate(self.REPORTS_PER_S)
             report = os.urandom(random.choices(*zip(*self.WEIGHTS_BY_SIZE.items(), strict=True))[0])
             self._record.add(Made(now, self.session, report))
@@ -68,7 +69,8 @@ class Honest(Driver):
 class Hauler(Honest):
     """Sends enough that its shard makes and merges segments all the time."""
 
-    REPORTS_PER_S = 14
+    REPORTS_PER_S = 30
+    MOST_HELD = 8  # so that a slow path leaves no backlog
     WEIGHTS_BY_SIZE = {1024: 1}
 
 

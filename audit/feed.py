@@ -2,17 +2,19 @@
 
 import base64
 import json
+import subprocess
 from collections import defaultdict
 
 
 class Feed:
-    def __init__(self, group):
+    def __init__(self, group, sessions):
+        self._patterns = "\n".join(f"{session:016x}" for session in sessions)
         self._group, self._path = group, group.scratch / "feed.jsonl"
         self._follow()
 
     def start_over(self):
         self._process.kill()
-        self._process.wait()
+        self._filter.wait()
         self._follow()
 
     def so_far(self):
@@ -24,5 +26,8 @@ class Feed:
         return sessions
 
     def _follow(self):
+        """Keeps only the audit's own sessions, since other load may be far greater."""
+        self._process = self._group.spawn("feed", "feed", "--follow", output=subprocess.PIPE)
         with open(self._path, "w") as output:
-            self._process = self._group.spawn("feed", "feed", "--follow", output=output)
+            only_ours = ["grep", "--line-buffered", "--fixed-strings", self._patterns]
+            self._filter = subprocess.Popen(only_ours, stdin=self._process.stdout, stdout=output)

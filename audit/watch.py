@@ -30,7 +30,7 @@ class Watch:
         self.drivers = self.honest + self.stragglers + equivocators + self.hoarders
 
         group.wait_until_repaired()
-        self._feed = Feed(group)
+        self._feed = Feed(group, [driver.session for driver in self.drivers])
         self._fleet = Fleet(group, self.drivers)
         self._readers = [
             Reader(Connection(server.host, self.reader_tls), self.drivers, record)
