@@ -37,13 +37,19 @@ impl Pacer {
         self.poll.registry()
     }
 
-    /// Returns when the next turn should start, having passed on what is ready.
-    pub fn wait(&mut self, next: NextTurn, mut note: impl FnMut(&Event)) -> io::Result<()> {
-        let earliest = self.last_start + self.turn;
+    /// Returns when the next turn should start, having passed on what is ready. Unless input is backing up,
+    /// that is `not_before` the given time.
+    pub fn wait(
+        &mut self,
+        next: NextTurn,
+        not_before: Duration,
+        mut note: impl FnMut(&Event),
+    ) -> io::Result<()> {
+        let earliest = not_before.max(self.last_start + self.turn);
         match next {
             NextTurn::AtOnce => self.poll(Duration::ZERO, &mut note)?,
             // Either order would be right. Guessing it makes one wake-up a turn instead of two.
-            NextTurn::By(deadline) if self.busy => {
+            NextTurn::By(deadline) if self.busy || deadline <= earliest => {
                 sleep_until(earliest);
                 self.poll(deadline, &mut note)?;
             }

@@ -138,7 +138,7 @@ impl Process {
                 retry_at = clock::now() + RETRY_DISK_AFTER;
             }
             let next = if self.vehicles.is_backed_up() { NextTurn::AtOnce } else { NextTurn::By(retry_at) };
-            self.pacer.wait(next, |_| self.vehicles.note_readable())?;
+            self.pacer.wait(next, Duration::ZERO, |_| self.vehicles.note_readable())?;
         }
     }
 }

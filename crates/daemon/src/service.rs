@@ -103,7 +103,7 @@ impl<'p> Service<'p> {
             }
             let next = self.next_turn(due.min(self.process.vehicles.dozes_until.unwrap_or(due)));
             let Process { pacer, vehicles, .. } = self.process;
-            pacer.wait(next, |event| match event.token() {
+            pacer.wait(next, self.server.rests_until(), |event| match event.token() {
                 INBOX => {}
                 VEHICLES => vehicles.note_readable(),
                 _ => self.mesh.note(event),

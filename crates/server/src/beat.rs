@@ -6,23 +6,32 @@
 //! every later step happens at once. A report waits once, and a follower gets all its leaders' entries
 //! together and syncs them once.
 //!
+//! Reports for a far site's shards are the slowest of all, so they do not wait out a long beat. They
+//! and the proposals that they cause keep to its *steps*.
+//!
+//! ```text
+//! 0 ms          5         10                        25            30        35                50
+//! forward all   propose   write, then ack, tell     forward far   propose   write, ack, tell  forward all
+//! ```
+//!
 //! Nothing but cost depends on servers agreeing about the beat.
 
 use std::{mem, time::Duration};
 
 use replication::TICK;
 
-use crate::local::Local;
+use crate::{local::Local, receiver::Reach};
 
 /// From the beat until leaders propose: time for the servers of a site to open and forward a batch.
 const PROPOSE_AFTER: Duration = Duration::from_millis(5);
-/// The share of a beat, after leaders propose, for which writes gather to share one sync. Entries from
+/// The share of a step, after leaders propose, for which writes gather to share one sync. Entries from
 /// the nearest leaders come within it, and it is those that a commit waits for.
 const WRITES_GATHER_FOR: u32 = 5;
-
-/// An ask from far away misses the proposal that it was sent for, and waits for the next. It should not
-/// have waited out a long beat here as well.
-const LONGEST_FORWARD_WAIT: Duration = Duration::from_millis(25);
+const LONGEST_STEP: Duration = Duration::from_millis(25);
+/// For this long after a report for a far shard, datagrams are looked at every step.
+const FAR_LATELY: Duration = Duration::from_secs(1);
+/// Under a beat longer than a step, the least time between turns, so that replies share a wake-up.
+const SLOW_TURN: Duration = Duration::from_millis(4);
 
 /// The beat for each load, in reports a second. A busier server fills a batch sooner, so it can spare
 /// its reports some of the wait for little CPU. Beats divide the tick, so that heartbeats share frames
@@ -31,19 +40,23 @@ const BEATS: [(u64, Duration); 4] = [
     // With nothing to batch a short beat is free, and a sudden load finds it ready.
     (0, Duration::from_micros(12_500)),
     (1, Duration::from_millis(50)),
-    (200, Duration::from_millis(25)),
+    (2_000, Duration::from_millis(25)),
     (8_000, Duration::from_micros(12_500)),
 ];
 
 pub(crate) struct Beat {
     length: Duration,
-    /// Work is let through once a beat, from these times on. If none came they stay in the past, so a
-    /// quiet group adds no wait at all.
-    pub forward_from: Duration,
-    pub propose_from: Duration,
-    pub next_tick: Duration,
+    is_idle: bool,
+    /// Reports are let through from these times on. While none come they stay in the past, so a quiet
+    /// group adds no wait at all.
+    near_from: Duration,
+    far_from: Duration,
+    far_until: Duration,
+    /// When the proposal that has been begun is to be made.
+    propose_at: Option<Duration>,
+    next_tick: Duration,
     /// Until when the log write that has been begun may wait for more.
-    pub write_by: Option<Duration>,
+    write_by: Option<Duration>,
     /// When the load was last measured, and the count of reports then.
     measured: (Duration, u64),
 }
@@ -52,26 +65,83 @@ impl Beat {
     pub fn new(now: Duration) -> Self {
         Self {
             length: BEATS[0].1,
-            forward_from: now,
-            propose_from: now,
+            is_idle: true,
+            near_from: now,
+            far_from: now,
+            far_until: now,
+            propose_at: None,
             next_tick: now,
             write_by: None,
             measured: (now, 0),
         }
     }
 
-    pub fn forwarded(&mut self, local: &Local) {
-        self.forward_from = next(self.length.min(LONGEST_FORWARD_WAIT), Duration::ZERO, local);
+    fn step(&self) -> Duration {
+        self.length.min(LONGEST_STEP)
     }
 
-    pub fn proposed(&mut self, local: &Local) {
-        self.propose_from = next(self.length, PROPOSE_AFTER, local);
+    /// Which of the reports that are `waiting` to forward now. They are taken to have gone.
+    pub fn forwards(&mut self, waiting: Reach, local: &Local) -> Reach {
+        let now = local.now;
+        let going =
+            Reach { near: waiting.near && now >= self.near_from, far: waiting.far && now >= self.far_from };
+        if going.near {
+            self.near_from = next(self.length, Duration::ZERO, local);
+        }
+        if waiting.far {
+            self.far_until = now + FAR_LATELY;
+        }
+        if (self.far_from..self.far_until).contains(&now) {
+            self.far_from = next(self.step(), Duration::ZERO, local);
+        }
+        going
     }
 
-    /// A write that comes at any other time, as it does from a far leader, is made at once.
-    pub fn wrote(&mut self, local: &Local) {
-        let proposals_began = next(self.length, PROPOSE_AFTER, local).saturating_sub(self.length);
-        self.write_by.get_or_insert(proposals_began + self.length / WRITES_GATHER_FOR);
+    /// Whether to propose now what is waiting. The first ask of a beat waits for the others.
+    pub fn proposes(&mut self, is_waiting: bool, local: &Local) -> bool {
+        self.leaves_proposal(is_waiting, local);
+        self.propose_at.take_if(|at| self.is_idle || local.now >= *at).is_some()
+    }
+
+    /// Notes whether anything is still to be proposed.
+    pub fn leaves_proposal(&mut self, is_waiting: bool, local: &Local) {
+        let first_chance = || next(self.step(), PROPOSE_AFTER, local);
+        self.propose_at = is_waiting.then(|| self.propose_at.unwrap_or_else(first_chance));
+    }
+
+    /// Whether to write now what is waiting. A write that comes at no usual time, as it does from a far
+    /// leader, is made at once.
+    pub fn writes(&mut self, is_waiting: bool, local: &Local) -> bool {
+        if is_waiting && self.write_by.is_none() {
+            let proposals_began = next(self.step(), PROPOSE_AFTER, local).saturating_sub(self.step());
+            self.write_by = Some(proposals_began + self.step() / WRITES_GATHER_FOR);
+        }
+        self.write_by.take_if(|by| local.now >= *by).is_some()
+    }
+
+    /// When the next turn is due if nothing arrives, with these reports waiting.
+    pub fn next_turn(&self, waiting: Reach) -> Duration {
+        let forwards = [waiting.near.then_some(self.near_from), waiting.far.then_some(self.far_from)];
+        forwards
+            .into_iter()
+            .chain([self.propose_at, self.write_by])
+            .flatten()
+            .fold(self.next_tick, Duration::min)
+    }
+
+    /// Whatever arrives before this would only wait, or is better taken together with what follows it.
+    /// Far reports have no time to spare for that.
+    pub fn rests_until(&self, waiting: Reach, now: Duration) -> Duration {
+        let due = self.next_turn(waiting);
+        match self.length > LONGEST_STEP && now >= self.far_until {
+            true if due <= now + PROPOSE_AFTER => due,
+            true => now + SLOW_TURN,
+            false => now,
+        }
+    }
+
+    pub fn takes_datagrams_at(&self, now: Duration) -> Duration {
+        if now < self.far_until { self.far_from } else { self.near_from }
     }
 
     /// Whether a tick is due. If so, it is taken to have been made.
@@ -91,6 +161,7 @@ impl Beat {
         let reports = local.reports_applied / directory::REPLICAS as u64;
         let (since, reports_then) = mem::replace(&mut self.measured, (local.now, reports));
         let a_second = (reports - reports_then) * 1000 / (local.now - since).as_millis().max(1) as u64;
+        self.is_idle = a_second == 0;
         self.length = BEATS.iter().rfind(|(load, _)| a_second >= *load).expect("the first is for no load").1;
     }
 }

@@ -4,24 +4,26 @@
 
 mod admission;
 mod answers;
+mod forwards;
 mod greeter;
 mod nonces;
 mod pending;
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use context::{GroupSecret, Keyring, Responder, Sighting, Unopened, Window};
-use directory::{Directory, LogId};
+use directory::Directory;
+use forwards::Forwards;
+pub(crate) use forwards::Reach;
 use greeter::Greeter;
 pub use greeter::{Handshake, WorkedHandshake};
 use nonces::Nonces;
 use pending::{About, Pending, SHARE_FOR, Slot, ToAnswer};
-use wire::{Buffer, Datagram, Malformed, Reply, SealedPacket, ShardId};
+use wire::{Buffer, Datagram, Malformed, Reply, SealedPacket};
 
 use crate::{
-    Dropped, Outbox, ReturnPath, encoding,
+    Dropped, Outbox, ReturnPath,
     local::Local,
-    peers::Asked,
     shard::{Forwarded, KeyName, Offer, Packet, Run, Verdict},
 };
 
@@ -30,8 +32,6 @@ const WINDOW_PACKETS: usize = 7_000;
 const WINDOW_SPAN: Duration = Duration::from_secs(5);
 /// Copies that wait for their original's verdict. Beyond this they are dropped.
 const MOST_COPIES: usize = 16_384;
-
-const FULL_ASK_BYTES: usize = 256 << 10;
 
 pub(crate) struct Receiver {
     secret: GroupSecret,
@@ -43,8 +43,7 @@ pub(crate) struct Receiver {
     pending: Pending,
     /// By the id of the original, then in order of arrival.
     copies: BTreeMap<(u64, u64), ReturnPath>,
-    /// This beat's questions for each shard.
-    forwards: BTreeMap<ShardId, Vec<u8>>,
+    forwards: Forwards,
     plaintext: Box<Buffer>,
     run: Vec<u8>,
 }
@@ -60,7 +59,7 @@ impl Receiver {
             greeter: Greeter::default(),
             pending: Pending::default(),
             copies: BTreeMap::new(),
-            forwards: BTreeMap::new(),
+            forwards: Forwards::default(),
             plaintext: Box::new([0; _]),
             run: Vec::new(),
         }
@@ -116,7 +115,7 @@ impl Receiver {
         let key = KeyName { generation: opened.generation, epoch: sealed.header.epoch };
         let packet =
             Packet { session, key, first_seq: body.first, reports: Run::pack(body.reports, &mut self.run) };
-        encoding::put(&Forwarded::Packet { id, packet }, self.forwards.entry(session.shard()).or_default());
+        self.forwards.push(&Forwarded::Packet { id, packet }, local);
 
         let (packet_number, tag, wants_grant) = (sealed.header.packet_number, sealed.tag, body.wants_grant);
         let packet = ToAnswer { session, key, ack_key: opened.ack_key, packet_number, tag, wants_grant };
@@ -149,7 +148,7 @@ impl Receiver {
     pub fn on_handshake(&mut self, worked: WorkedHandshake, local: &Local) -> Result<(), Dropped> {
         let (greeted, path) = self.greeter.on_worked(worked)?;
         let (id, session) = (self.pending.next_id(), greeted.session());
-        encoding::put(&Forwarded::Hello { id, session }, self.forwards.entry(session.shard()).or_default());
+        self.forwards.push(&Forwarded::Hello { id, session }, local);
         self.pending.push(Slot { arrived: local.now, path, about: About::Hello(Some(greeted)) });
         Ok(())
     }
@@ -196,20 +195,12 @@ impl Receiver {
         }
     }
 
-    pub fn has_forwards(&self) -> bool {
-        !self.forwards.is_empty()
+    pub fn waiting(&self) -> Reach {
+        self.forwards.waiting()
     }
 
-    /// More is waiting than there is any gain in batching.
-    pub fn is_brimming(&self) -> bool {
-        self.forwards.values().any(|batch| batch.len() >= FULL_ASK_BYTES)
-    }
-
-    /// Puts the datagrams that have come since the last time to their shards, one ask for each.
-    pub fn forward(&mut self, local: &mut Local) {
-        for (shard, batch) in mem::take(&mut self.forwards) {
-            local.ask(LogId::Shard(shard), Asked::Verdicts(batch.into()));
-        }
+    pub fn forward(&mut self, going: Reach, local: &mut Local) {
+        self.forwards.send(going, local);
     }
 
     pub fn forget_the_old(&mut self, local: &mut Local) {

@@ -171,15 +171,12 @@ impl Server {
         self.follow_directory(out);
         self.local.refresh_header();
 
-        if self.receiver.has_forwards() && (now >= self.beat.forward_from || self.receiver.is_brimming()) {
-            self.receiver.forward(&mut self.local);
-            self.beat.forwarded(&self.local);
-        }
+        let going = self.beat.forwards(self.receiver.waiting(), &self.local);
+        self.receiver.forward(going, &mut self.local);
         self.receiver.forget_the_old(&mut self.local);
         self.read_own_post(out);
-        if now >= self.beat.propose_from && self.has_proposal() {
+        if self.beat.proposes(self.has_proposal(), &self.local) {
             self.hosted.values_mut().for_each(|hosted| hosted.propose(&mut self.local, out));
-            self.beat.proposed(&self.local);
         }
         if self.beat.ticks(&self.local) {
             self.tick(out);
@@ -197,17 +194,18 @@ impl Server {
             counters.frame_bytes_sent += frame.len() as u64;
             out.frames.push((to, frame));
         }
-        let forward_at = self.receiver.has_forwards().then_some(self.beat.forward_from);
-        let propose_at = self.has_proposal().then_some(self.beat.propose_from);
-        [forward_at, propose_at, self.beat.write_by]
-            .into_iter()
-            .flatten()
-            .fold(self.beat.next_tick, Duration::min)
+        self.beat.leaves_proposal(self.has_proposal(), &self.local);
+        self.beat.next_turn(self.receiver.waiting())
     }
 
     /// A datagram that arrives before this would only wait, so it need not wake anyone.
     pub fn takes_datagrams_at(&self) -> Duration {
-        self.beat.forward_from
+        self.beat.takes_datagrams_at(self.local.now)
+    }
+
+    /// Nothing that arrives before this need wake anyone.
+    pub fn rests_until(&self) -> Duration {
+        self.beat.rests_until(self.receiver.waiting(), self.local.now)
     }
 
     pub fn health(&self) -> Health {
@@ -259,14 +257,13 @@ impl Server {
 
     /// Sends and writes what every replica has made ready.
     fn replicate(&mut self, out: &mut Outbox) {
-        let (number, now) = (self.last_batch + 1, self.local.now);
+        let number = self.last_batch + 1;
         for (&log, hosted) in &mut self.hosted {
             if let Some(change) = hosted.end_turn(number, &mut self.output, &mut self.local, out) {
                 self.changes.push((log, change));
-                self.beat.wrote(&self.local);
             }
         }
-        if self.beat.write_by.take_if(|by| now >= *by).is_some() {
+        if self.beat.writes(!self.changes.is_empty(), &self.local) {
             self.last_batch = number;
             out.log = Some(LogBatch { number, changes: std::mem::take(&mut self.changes) });
         }
@@ -291,7 +288,7 @@ impl Server {
             };
             for (log, _) in self.hosted.extract_if(.., |&log, hosted| !is_held(log) && hosted.is_at_rest()) {
                 self.changes.push((log, LogChange::Discard));
-                self.beat.wrote(local);
+
                 out.jobs.push(Job::Discard { log });
             }
         }
