@@ -28,7 +28,7 @@ pub(crate) struct Hosted {
     machine: Machine,
     replace_after: Duration,
     pub fetching: bool,
-    cuts_on_disk_queue: usize,
+    pub cuts_on_disk_queue: usize,
     known_leader: Option<ServerId>,
     hand_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
@@ -89,10 +89,10 @@ impl Hosted {
         }
     }
 
-    pub fn step(&mut self, from: ServerId, message: replication::Message, now: Duration) {
-        let swamped = matches!(&self.machine, Machine::Shard(shard) if shard.is_swamped());
+    pub fn step(&mut self, from: ServerId, message: replication::Message, local: &Local) {
+        let swamped = matches!(&self.machine, Machine::Shard(shard) if shard.is_swamped(local));
         if !swamped || self.replica.leading().is_some() {
-            self.replica.step(from, message, now);
+            self.replica.step(from, message, local.now);
         }
     }
 

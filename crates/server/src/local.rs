@@ -30,6 +30,8 @@ pub(crate) struct Local {
     pub counters: Counters,
     /// By all of this process's replicas: the measure of its load.
     pub reports_applied: u64,
+    /// By all of them too.
+    pub cuts_unwritten: usize,
     pub rng: ChaCha12Rng,
 }
 

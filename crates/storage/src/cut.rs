@@ -15,19 +15,29 @@ const TIMES_FASTER: u64 = 3;
 /// Its entries stay in memory until it is written, and any disk can spare this much.
 const LEAST_BYTES_PER_S: u64 = 16 << 20;
 
+pub enum Haste {
+    None,
+    /// It goes as fast as the log's syncs allow.
+    Awaited,
+    /// It goes as fast as the disk can.
+    Urgent,
+}
+
 /// A crash between the two writes leaves a segment that the replayed cut will find already there.
 pub fn write(
     replica: &Replica,
     cut: &Cut,
     strain: &Strain,
-    must_hurry: impl Fn() -> bool,
+    haste: impl Fn() -> Haste,
 ) -> Result<(), Failure> {
     let throttle = Throttle::new(bytes_per_s(&cut.entries));
-    let pace = |bytes| {
-        if bytes > 0 && !must_hurry() {
+    let pace = |bytes| match (bytes > 0).then(&haste) {
+        Some(Haste::None) => {
             throttle.spend(bytes);
             strain.slow_cut(bytes);
         }
+        Some(Haste::Awaited) => strain.slow_cut(bytes),
+        Some(Haste::Urgent) | None => {}
     };
     let Checkpoint { expired_cuts, cuts, .. } = cut.checkpoint;
     let is_wanted = |history: &&History| cuts > expired_cuts && !history.missing(cuts - 1..cuts).is_empty();

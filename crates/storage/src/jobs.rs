@@ -14,8 +14,17 @@ use history::History;
 use server::{Done, Found, Job};
 use wire::ShardId;
 
-use crate::{Failure, Threads, copy, cut, lock, reads, replica::Replica, sealed, shared::Shared};
+use crate::{
+    Failure, Threads, copy,
+    cut::{self, Haste},
+    lock, reads,
+    replica::Replica,
+    sealed,
+    shared::Shared,
+};
 
+/// With these and the jobs in hand, the server is close to refusing reports for want of memory.
+const URGENT_JOBS_WAITING: usize = 7;
 const READ_THREADS: usize = 2;
 /// Over a second's work. Further reads fail at once, and their callers ask again.
 const MOST_READS_WAITING: usize = 1024;
@@ -45,7 +54,7 @@ impl Jobs {
         let mut threads = Threads::default();
         for _ in 0..READ_THREADS {
             let (shared, waiting) = (shared.clone(), waiting.clone());
-            threads.spawn("read", move || work(&shared, || lock(&waiting).recv().ok(), || false));
+            threads.spawn("read", move || work(&shared, || lock(&waiting).recv().ok(), || Haste::None));
         }
         Self { shared: shared.clone(), lanes: Arc::default(), reads, threads: Mutex::new(threads) }
     }
@@ -79,9 +88,20 @@ impl Jobs {
         lanes.insert(lane, VecDeque::from([job]));
         let (shared, lanes) = (self.shared.clone(), self.lanes.clone());
         lock(&self.threads).spawn("job", move || {
-            let is_awaited = || !lock(&lanes)[&lane].is_empty();
-            work(&shared, || next_in_lane(&lanes, lane), is_awaited);
+            work(&shared, || next_in_lane(&lanes, lane), || haste(&lanes, lane));
         });
+    }
+}
+
+/// How much the job in hand in `lane` is holding up.
+fn haste(lanes: &Lanes, lane: Lane) -> Haste {
+    let lanes = lock(lanes);
+    if lanes.values().map(VecDeque::len).sum::<usize>() >= URGENT_JOBS_WAITING {
+        Haste::Urgent
+    } else if lanes[&lane].is_empty() {
+        Haste::None
+    } else {
+        Haste::Awaited
     }
 }
 
@@ -94,14 +114,13 @@ fn next_in_lane(lanes: &Lanes, lane: Lane) -> Option<Job> {
     job
 }
 
-/// `is_awaited` says whether another job is waiting for the present one to end.
-fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>, is_awaited: impl Fn() -> bool) {
+fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>, haste: impl Fn() -> Haste) {
     while let Some(job) = next() {
         // The next start redoes a cut, but may need this directory's keys while no peer is there to ask.
         if shared.is_stopped() && (shared.has_failed() || !matches!(job, Job::SaveDirectory(_))) {
             continue;
         }
-        match carry_out(shared, job, &is_awaited) {
+        match carry_out(shared, job, &haste) {
             Ok(Some(done)) => shared.done(done),
             Ok(None) => {}
             Err(failure) => shared.fail(failure),
@@ -109,7 +128,7 @@ fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>, is_awaited: impl
     }
 }
 
-fn carry_out(shared: &Shared, job: Job, is_awaited: impl Fn() -> bool) -> Result<Option<Done>, Failure> {
+fn carry_out(shared: &Shared, job: Job, haste: impl Fn() -> Haste) -> Result<Option<Done>, Failure> {
     let replica = |log| match shared.replica(log) {
         Some(replica) => Ok(replica),
         None => Replica::open(shared.data_dir.path(), log).map(|replica| shared.add_replica(replica)),
@@ -117,8 +136,8 @@ fn carry_out(shared: &Shared, job: Job, is_awaited: impl Fn() -> bool) -> Result
     Ok(match job {
         Job::Cut { log, cut } => {
             let done = Done::Cut { log, at: cut.checkpoint.at.clone(), cuts: cut.checkpoint.cuts };
-            let must_hurry = || shared.is_stopped() || is_awaited();
-            cut::write(&*replica(log)?, &cut, &shared.strain, must_hurry)?;
+            let haste = || if shared.is_stopped() { Haste::Urgent } else { haste() };
+            cut::write(&*replica(log)?, &cut, &shared.strain, haste)?;
             shared.wake_upkeep();
             Some(done)
         }

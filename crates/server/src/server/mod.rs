@@ -78,6 +78,7 @@ impl Server {
             post,
             counters,
             reports_applied: 0,
+            cuts_unwritten: 0,
             rng,
         };
         let mut server = Self {
@@ -137,7 +138,7 @@ impl Server {
         }
         for (log, message) in frame.raft {
             if let Some(hosted) = self.hosted.get_mut(&log) {
-                hosted.step(from, message, now);
+                hosted.step(from, message, local);
             }
         }
         for message in frame.messages {
@@ -183,6 +184,7 @@ impl Server {
             self.read_own_post(out);
         }
         self.replicate(out);
+        self.local.cuts_unwritten = self.hosted.values().map(|hosted| hosted.cuts_on_disk_queue).sum();
         // Verdicts for our own receiver go out in this turn.
         self.read_own_post(out);
 

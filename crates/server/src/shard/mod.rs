@@ -38,7 +38,7 @@ use reads::{Query, Read, Wanted};
 use recent::Recent;
 use replication::Replica;
 pub use roll::positions_at;
-use room::{MOST_CUTS_UNWRITTEN, Room};
+use room::{Room, Unwritten};
 pub(crate) use state::State;
 pub(crate) use verdict::{Forwarded, KeyName, Packet, Verdict};
 use wire::{SessionId, ShardId};
@@ -128,8 +128,12 @@ impl Shard {
     }
 
     /// The disk is so far behind with segments that this replica should take no more entries.
-    pub fn is_swamped(&self) -> bool {
-        self.recent.cuts_unwritten() > MOST_CUTS_UNWRITTEN
+    pub fn is_swamped(&self, local: &Local) -> bool {
+        self.unwritten(local).is_too_many()
+    }
+
+    fn unwritten(&self, local: &Local) -> Unwritten {
+        Unwritten { of_shard: self.recent.cuts_unwritten(), of_server: local.cuts_unwritten }
     }
 
     /// Takes up or lays down leadership as the replica has. Everything committed must have been applied.
@@ -149,10 +153,11 @@ impl Shard {
 
     /// The leader and what it judges by, if this replica is fit to judge anything now.
     fn preside(&mut self, replica: &Replica, local: &Local) -> Option<(&mut Leader, Bench<'_>)> {
+        let room = Room::with(replica.uncommitted_bytes(), self.unwritten(local));
         let leader = self.leader.as_mut().filter(|_| local.holds_lease(replica) && replica.can_propose())?;
         let stamp = local.stamp()?;
         leader.drop_unsound_keys(stamp, local);
-        let room = Room::with(replica.uncommitted_bytes(), self.recent.cuts_unwritten());
+
         let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
         Some((leader, Bench { state: &self.state, index: self.index.as_ref()?, time, epochs, room }))
     }

@@ -8,8 +8,33 @@ const MOST_UNCOMMITTED_BYTES: usize = 8 << 20;
 const MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS: usize = MOST_UNCOMMITTED_BYTES / 4;
 /// A retry may have picked up one more report. A packet with more than that carries a backlog.
 const FRESH_REPORTS: usize = 2;
-/// With this many cuts unwritten a leader accepts no more, which bounds its memory.
-pub(crate) const MOST_CUTS_UNWRITTEN: usize = 3;
+/// A shard that has this many cuts unwritten is behind.
+const CUTS_BEHIND: usize = 2;
+/// Once all of a server's replicas have this many between them, one that is behind takes nothing, which
+/// bounds memory. Short of it, a disk that turns slow for a while costs memory instead of waits.
+const MOST_CUTS_UNWRITTEN: usize = 14;
+
+/// The cuts that the disk has yet to write.
+#[derive(Clone, Copy)]
+pub(crate) struct Unwritten {
+    pub of_shard: usize,
+    pub of_server: usize,
+}
+
+impl Unwritten {
+    fn is_behind(self) -> bool {
+        self.of_shard >= CUTS_BEHIND
+    }
+
+    /// Backlogs come far faster than any disk cuts them, and must leave room for fresh reports.
+    fn shuts_out_backlogs(self) -> bool {
+        self.is_behind() || self.of_server >= MOST_CUTS_UNWRITTEN / 2
+    }
+
+    pub fn is_too_many(self) -> bool {
+        self.is_behind() && self.of_server >= MOST_CUTS_UNWRITTEN
+    }
+}
 
 /// In bytes.
 pub(crate) struct Room {
@@ -18,13 +43,13 @@ pub(crate) struct Room {
 }
 
 impl Room {
-    pub fn with(uncommitted_bytes: usize, cuts_unwritten: usize) -> Self {
-        let room = |most_bytes: usize, most_cuts| {
-            if cuts_unwritten < most_cuts { most_bytes.saturating_sub(uncommitted_bytes) } else { 0 }
+    pub fn with(uncommitted_bytes: usize, unwritten: Unwritten) -> Self {
+        let room = |most_bytes: usize, is_shut| {
+            if is_shut { 0 } else { most_bytes.saturating_sub(uncommitted_bytes) }
         };
         Self {
-            for_fresh: room(MOST_UNCOMMITTED_BYTES, MOST_CUTS_UNWRITTEN),
-            for_backlogs: room(MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS, MOST_CUTS_UNWRITTEN - 1),
+            for_fresh: room(MOST_UNCOMMITTED_BYTES, unwritten.is_too_many()),
+            for_backlogs: room(MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS, unwritten.shuts_out_backlogs()),
         }
     }
 
