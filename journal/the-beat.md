@@ -14,7 +14,7 @@ At 27,000 reports/s a server: `fleet.toml` cut to 25 s with a smaller audit, alt
 | Fixed 2 ms turn, `ba2ef4b` | 27.4, 22.0, 23.5 | 15, 15, 16 | 107, 68, 82 | 0.10 |
 | The first beat, 25 ms, `2eaf676` | 17.1, 17.2, 17.0 | 37, 38, 39 | 119, 110, 125 | 0.022 |
 
-At 833 reports/s a server we have no alternating runs. On [30 separate machines](../docs/performance.md#on-separate-machines), the fixed turn took 112 µs and
+At 833 reports/s a server we have no alternating runs. On [30 separate machines](the-full-size.md#other-runs), the fixed turn took 112 µs and
 2.65 messages a report, with a calm p99 of 84 ms. With the beat, 120 machines took 41 µs and 0.54, with 122 ms. Those two differ in size and in other commits too.
 On a busy server the beat saves a quarter of the CPU, and it seems to save more at the real load, for 20 to 30 ms on the median wait. We kept it.
 
