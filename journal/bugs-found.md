@@ -30,3 +30,8 @@
 | [The audit](audit.md), finding 5 | With three replicas removed from two sides of a partition, `status` said that an election "takes about a second", and the shard was stuck for good | It named only silent voters, and a removed one is not waited for | It names the loss, and `write-off` accepts it. See [losing-three-replicas](losing-three-replicas.md) |
 | Reading how a server stops | A server that was stopping, or whose disk had failed, waited out the 10 s timeout of a copy from a stalled peer. A copy from a server that had just been removed went on | Only the copies that it was giving were cut off | So are those that it is taking |
 | Reading recovery beside `Replica::new` | Nothing seen. A log that had silently lost later writes could have had replaced entries applied as committed | Replication drops a log whose commit index is beyond its end, but recovery always lowered the index first | It does so only where it has itself cut the log back |
+| [The audit](audit.md), finding 7 | After a write-off, a key that a later handshake had ended worked again in the next period | Only the current period's keys were given up, and the handshake was among what was lost | Every write-off is a fresh rekey too. See [losing-three-replicas](losing-three-replicas.md) |
+| The same, finding 8 | A write-off undid a `rekey --fresh`: the old series worked, vehicles with the new handshake key were locked out, and another `rekey --fresh` was refused | The directory went back a series, and the group took only the very next one | The same, to a series beyond any that the root has signed. Any later series is taken |
+| The same, finding 9 | `rekey --fresh` sent its seed to a written-off server that had been restarted, and waited on it for 90 s | `write-off` had been interrupted before it updated `revoked.txt`, and a command stayed with any server that answered | The file is updated first, which no test interrupts. A command moves on from a server that is out of touch |
+| Asking what else a write-off loses, then a test | Reports expired by an age that had been lifted | Only the lost servers knew that it had | A control group that is short turns retention off |
+| The same | A server that only the lost had known of brought their directory back | Its version was higher | The series is compared first |

@@ -23,13 +23,38 @@ Each row was undone in turn, and a test failed.
 |---|---|---|
 | An ack on two disks | A leader with fewer than three voters answers nobody | `two_replicas_acknowledge_nothing_...` |
 | A grant of nonces that only the lost three knew of | A grant's top 8 bits count the group's write-offs, and the shard moves to the new count before it may repair itself | `nonces_that_only_the_lost_servers_knew_...` |
-| A rekey that only they knew of | The floor goes to the period's last step | `a_key_that_only_the_lost_servers_knew_...` |
+| A key that only they knew to have ended | The shard moves to a new series before it may repair itself | `a_key_that_only_the_lost_servers_knew_...` |
 | A learner has applied more than the voters that are left | Every holder must vote, member or not | `a_learner_that_has_committed_more_...` |
 | A log that ends in a later term lacks a committed entry (figure 8 of the Raft paper) | A vote names the voter's last committed entry, and counts only if the candidate has it | `a_voter_with_a_later_log_...` |
 
 Two more dangers are beyond what a replica can see, so `wrenfield write-off` checks for them and refuses. A server that is running but
 cut off may know a later directory, or be one of the lost three. And a survivor that was part way through a copy may hold a segment of the
 history that is lost, under the number that the shard's next cut will take.
+
+## What else only they knew
+
+The first rule for keys raised the floor to the period's last step. [The audit](audit.md) got round it twice. A key collected for the *next*
+period came back, though a later handshake had ended it (finding 7). And a lost `rekey --fresh` brought back the old series, while vehicles
+that had stored the new handshake key were locked out, with `status` healthy (finding 8). Again none of the options was measured.
+
+| Option | Why not |
+|---|---|
+| Change the next period's step, as a new era does | The lost three may have had an era of their own, and reached that step. It does nothing for finding 8 |
+| Count write-offs in each generation | Sound for finding 7, and spares other shards. But finding 8 needs a new series anyway, so it would be a second rule |
+| Tell the operator to repeat `rekey --fresh` | The old series works until then. And the same series with other seeds makes vehicles' packets look forged, which draws no hint |
+| **Make every write-off a fresh rekey** | Chosen. One rule ends every key, however it had been ended. It costs the root key, and a handshake for every vehicle |
+
+The authority notes each series before anyone sees it, so the write-off's is beyond even an interrupted command's. Its signed key spreads
+in the same message as the write-off, so no server knows of one without the other, and the command can be interrupted. We then went through
+all else that a log holds:
+
+| Lost | What happens |
+|---|---|
+| Seeds minted ahead | They go with their series |
+| A longer retention, or none | The shorter age would have deleted reports for good, so a control group that is short turns retention off |
+| An `add` | That server's directory had a higher version, and replaced the group's when it next started. Directories now compare by series first |
+| A `remove` | If it was run beside the root key, `revoked.txt` still names that server, so `write-off` finds it silent and stops |
+| A `drain` or a `revoke` | It is undone, and the command says to repeat it |
 
 ## The simulation
 

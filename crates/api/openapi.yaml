@@ -234,7 +234,7 @@ paths:
       operationId: rekeyAfresh
       summary: Replace every seed
       requestBody:
-        description: The next series' handshake seed, signed by the root. Only `wrenfield rekey --fresh` can make one.
+        description: A later series' handshake seed, signed by the root. Only `wrenfield rekey --fresh` can make one.
         required: true
         content: { application/json: { schema: { type: object } } }
       responses: *command
@@ -298,7 +298,7 @@ paths:
   /v1/write-off:
     post:
       operationId: writeOff
-      summary: Remove servers even if that loses acknowledged reports
+      summary: Remove servers even if that loses acknowledged reports, and replace every seed
       description: >-
         They must have stopped, and every other server must be running and in touch.
         `wrenfield write-off` checks that first, and this call does not.
@@ -306,7 +306,12 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, required: [servers], properties: { servers: { type: array, items: { type: integer } } } }
+            schema:
+              type: object
+              required: [servers, handshake]
+              properties:
+                servers: { type: array, items: { type: integer } }
+                handshake: { type: object, description: "As for a fresh rekey, of a series that those servers cannot have known." }
       responses: *command
 
 components:

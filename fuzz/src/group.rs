@@ -50,6 +50,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         layout,
         schedule,
         seeds,
+        write_off_key: None,
         cut_bytes: 4096,
         retention: None,
     };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, num::NonZeroU64};
 
 use bytes::Bytes;
-use context::{GroupTime, Schedule};
+use context::{GroupTime, HandshakeSeed, Schedule};
 use directory::{Directory, Layout, LogId, Member, Retention, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use server::{Refusal, Start};
@@ -89,7 +89,7 @@ pub struct PublicDirectory {
     pub version: u64,
     pub layout: Layout,
     pub schedule: Schedule,
-    /// How many fresh rekeys there have been.
+    /// Each fresh rekey and each write-off raises it.
     pub series: u8,
     pub retention: Option<Retention>,
 }
@@ -126,6 +126,7 @@ pub struct Retain {
 #[serde(deny_unknown_fields)]
 pub struct WriteOff {
     pub servers: BTreeSet<ServerId>,
+    pub handshake: HandshakeSeed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -194,9 +194,14 @@ impl Client {
     }
 
     /// Removes servers even if only they had some acknowledged reports. They must have stopped, and every
-    /// other server must be running and in touch.
-    pub fn write_off(&self, servers: BTreeSet<ServerId>) -> Result<Progress, Error> {
-        self.call(self.request(Method::POST, "write-off").json(&WriteOff { servers }))
+    /// other server must be running and in touch. `handshake` must be of a series that they cannot have known.
+    pub fn write_off(
+        &self,
+        servers: &BTreeSet<ServerId>,
+        handshake: &HandshakeSeed,
+    ) -> Result<Progress, Error> {
+        let body = WriteOff { servers: servers.clone(), handshake: handshake.clone() };
+        self.call(self.request(Method::POST, "write-off").json(&body))
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -61,6 +61,7 @@ impl Authority {
         authority.root.issue(&Identity::Reader("analyst".into()), &authority.paths.reader())?;
         authority.save_plan(plan.clone())?;
         authority.adopt_handshake_key(handshake_key)?;
+        files::write_secret_json(&authority.paths.last_series(), &handshake_key.series)?;
         files::write_secret_json(&authority.paths.founding_file(), &authority.founding)?;
         Ok(authority)
     }
@@ -131,10 +132,14 @@ impl Authority {
         self.save_plan(plan)
     }
 
-    /// What `rekey --fresh` sends. It is the same each time for one series, so an interrupted
-    /// command can be run again.
-    pub fn fresh_handshake_key(&self, series: u8) -> HandshakeSeed {
-        self.root.handshake_seed(series)
+    /// A key of a series after `in_use`, and after every one signed here. It is noted before anyone sees
+    /// it, since a command that is interrupted may yet have reached servers that are then lost.
+    pub fn fresh_handshake_key(&self, in_use: u8) -> Result<HandshakeSeed, Error> {
+        let (_lock, file) = (self.lock()?, self.paths.last_series());
+        let signed: u8 = files::read_json(&file)?;
+        let series = signed.max(in_use).checked_add(1).ok_or(Error::NoSeriesLeft)?;
+        files::write_secret_json(&file, &series)?;
+        Ok(self.root.handshake_seed(series))
     }
 
     /// Call this once the group uses `key`. Vehicles enrolled from then on never trust an older one.
@@ -194,9 +199,12 @@ impl Authority {
 
     /// Reads the plan anew under a lock, so that two commands at once cannot give out one id.
     fn lock_plan(&self) -> Result<(File, Plan), Error> {
+        Ok((self.lock()?, self.paths.read_plan()?))
+    }
+
+    fn lock(&self) -> Result<File, Error> {
         let folder = self.paths.authority();
-        let lock = File::open(&folder).and_then(|lock| lock.lock().map(|()| lock));
-        Ok((lock.map_err(Error::io("lock", &folder))?, self.paths.read_plan()?))
+        File::open(&folder).and_then(|lock| lock.lock().map(|()| lock)).map_err(Error::io("lock", &folder))
     }
 
     /// Brings the router's list of servers into line too, and keeps its other settings.
@@ -258,6 +266,7 @@ fn first_directory(root: &Root, layout: Layout, rekey_period_s: f64) -> Director
         layout,
         schedule,
         seeds: Seeds::new(root.handshake_seed(0), &schedule, now, &mut rng),
+        write_off_key: None,
         cut_bytes: Directory::USUAL_CUT_BYTES,
         retention: None,
     }

@@ -29,6 +29,8 @@ pub enum Error {
     SessionTaken(Name, SessionId),
     #[error("no vehicle named {0} is enrolled here; run `wrenfield enroll {0}` first")]
     NotEnrolled(Name),
+    #[error("this group has had all of its 255 fresh rekeys; found a new one")]
+    NoSeriesLeft,
     #[error(transparent)]
     Plan(#[from] PlanError),
     #[error(transparent)]

@@ -106,6 +106,10 @@ impl Paths {
         self.authority().join("handshake-key.json")
     }
 
+    pub(crate) fn last_series(&self) -> PathBuf {
+        self.authority().join("last-series.json")
+    }
+
     pub(crate) fn authority(&self) -> PathBuf {
         self.dir.join("authority")
     }

@@ -147,8 +147,18 @@ fn what_is_derived_from_the_root_key_is_the_same_wherever_it_is_opened() {
     van.certificate.verify(&authority.directory().root).unwrap();
     assert_eq!(van, reopened.enroller().derive("van", SiteId(1)));
     assert_ne!(van.private_key, reopened.enroller().derive("bike", SiteId(1)).private_key);
-    assert_eq!(authority.fresh_handshake_key(1), reopened.fresh_handshake_key(1));
-    assert_ne!(reopened.fresh_handshake_key(1).handshake_key().public, van.handshake_key.public);
+}
+
+#[test]
+fn no_series_is_signed_twice_even_if_the_group_has_not_heard_of_it() {
+    let (dir, authority) = found();
+    let sign = |in_use| Authority::open(dir.path()).unwrap().fresh_handshake_key(in_use);
+
+    let keys = [0, 0, 7, 1].map(|in_use| *sign(in_use).unwrap().handshake_key());
+
+    assert_eq!(keys.map(|key| key.series), [1, 2, 8, 9]);
+    assert_ne!(keys[0].public, authority.handshake_key().public);
+    assert!(sign(u8::MAX).is_err());
 }
 
 #[test]

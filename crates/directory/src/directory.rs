@@ -1,6 +1,6 @@
 //! Everything that the control group decides, as one value that servers copy from each other.
 
-use context::{GroupTime, Schedule, Seeds};
+use context::{GroupTime, HandshakeSeed, Schedule, Seeds};
 use serde::{Deserialize, Serialize};
 use wire::RootPublic;
 
@@ -24,6 +24,9 @@ pub struct Directory {
     pub layout: Layout,
     pub schedule: Schedule,
     pub seeds: Seeds,
+    /// Begins the series that the latest write-off calls for. It spreads with that write-off, and the
+    /// control group then mints its seeds.
+    pub write_off_key: Option<HandshakeSeed>,
     /// A shard cuts a segment after about this much log. It never changes, since all of a shard's
     /// replicas must cut at the same entries.
     pub cut_bytes: usize,
@@ -32,7 +35,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 2;
+    pub const FORMAT: u32 = 3;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
 
@@ -44,12 +47,42 @@ impl Directory {
         by_seeds.max(self.retention.and_then(Retention::time_reached))
     }
 
-    /// What is known from both: the later version, and every removal and write-off in either.
+    /// The series of the seeds or, just after a write-off, the one that they are about to move to.
+    pub fn latest_series(&self) -> u8 {
+        self.seeds.series().max(self.write_off_series())
+    }
+
+    /// 0 if there has been no write-off.
+    pub fn write_off_series(&self) -> u8 {
+        self.write_off_key.as_ref().map_or(0, HandshakeSeed::series)
+    }
+
+    /// Whether merging with `other` would change anything.
+    pub fn can_learn_from(&self, other: &Directory) -> bool {
+        other.is_later_than(self)
+            || !self.layout.knows_removals_of(&other.layout)
+            || other.write_off_series() > self.write_off_series()
+    }
+
+    /// What is known from both: the later one, and every removal and write-off in either.
     #[must_use]
     pub fn merged(&self, other: &Directory) -> Directory {
-        let (later, earlier) = if other.version > self.version { (other, self) } else { (self, other) };
+        let (later, earlier) = if other.is_later_than(self) { (other, self) } else { (self, other) };
         let mut merged = later.clone();
-        merged.layout.learn_removals(&earlier.layout);
+        merged.learn_removals(earlier);
         merged
+    }
+
+    /// Takes on all in `other` that spreads without a quorum.
+    pub fn learn_removals(&mut self, other: &Directory) {
+        self.layout.learn_removals(&other.layout);
+        if other.write_off_series() > self.write_off_series() {
+            self.write_off_key.clone_from(&other.write_off_key);
+        }
+    }
+
+    /// The series counts first, since a control group that was written off may have reached any version.
+    fn is_later_than(&self, other: &Directory) -> bool {
+        (self.seeds.series(), self.version) > (other.seeds.series(), other.version)
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use context::{GroupTime, Seeds};
+use context::{GroupTime, HandshakeSeed, Seeds};
 use directory::{Directory, LogId, Retention, ServerId};
 use replication::{Index, Replica};
 
@@ -126,8 +126,16 @@ impl Control {
     pub fn tick(&mut self, replica: &mut Replica, local: &mut Local) {
         let Some(leader) = self.leader.as_mut().filter(|_| local.holds_lease(replica)) else { return };
         let draft = &mut leader.draft;
-        draft.layout.learn_removals(local.layout());
+        draft.learn_removals(local.directory());
+        if replica.is_short() {
+            // The lost entries may have raised the age, and what expires cannot be had back.
+            draft.retention = None;
+        }
         if let Some(stamp) = local.stamp() {
+            if let Some(key) = draft.write_off_key.as_ref().filter(|key| key.series() > draft.seeds.series())
+            {
+                draft.seeds = Seeds::new(key.clone(), &draft.schedule, stamp.time(), &mut local.rng);
+            }
             draft.seeds.mint_ahead(&draft.schedule, stamp.time(), &mut local.rng);
             draft.seeds.erase_ended(&draft.schedule, stamp.time());
         }
@@ -220,23 +228,26 @@ impl Leader {
             Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
             Change::Drain(id) => draft.layout.drain(*id)?,
             Change::Remove(id) => draft.layout.remove(*id)?,
-            Change::WriteOff(servers) => draft.layout.write_off(servers)?,
+            // Gossip brings it, together with its key.
+            Change::WriteOff(_) => {}
             Change::Retain { age_s } if retained_s(draft) == *age_s => {}
             Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
             Change::FreshRekey(handshake) if draft.seeds.handshake_key() == handshake.handshake_key() => {}
             Change::FreshRekey(handshake) => {
-                let expected = u16::from(draft.seeds.series()) + 1;
-                if u16::from(handshake.series()) != expected
-                    || handshake.handshake_key().verify(&draft.root).is_err()
-                {
-                    return Err(Refusal::WrongHandshakeKey { expected });
-                }
+                check_is_fresh(handshake, draft)?;
                 let time = local.stamp().ok_or(Refusal::Unavailable(LogId::Control))?.time();
                 draft.seeds = Seeds::new(handshake.clone(), &draft.schedule, time, &mut local.rng);
             }
         }
         Ok(())
     }
+}
+
+/// It may skip series: the root signs each only once, and some never reach the group or are lost by it.
+pub(crate) fn check_is_fresh(handshake: &HandshakeSeed, directory: &Directory) -> Result<(), Refusal> {
+    let after = directory.latest_series();
+    let is_fresh = handshake.series() > after && handshake.handshake_key().verify(&directory.root).is_ok();
+    is_fresh.then_some(()).ok_or(Refusal::WrongHandshakeKey { after })
 }
 
 fn retained_s(directory: &Directory) -> Option<u64> {
@@ -252,7 +263,10 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
             layout.logs_held_by(*id).collect()
         }
         Change::Remove(id) if layout.removed.contains(id) => layout.logs_held_by(*id).collect(),
-        Change::WriteOff(servers) if servers.is_subset(&layout.write_offs.servers) => {
+        Change::WriteOff(servers)
+            if servers.is_subset(&layout.write_offs.servers)
+                && committed.seeds.series() == committed.latest_series() =>
+        {
             let unrepaired =
                 layout.placements().filter(|(_, placement)| !placement.holders.is_disjoint(servers));
             unrepaired.map(|(log, _)| log).collect()

@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use directory::{Directory, Layout, LayoutError, LogId, ServerId};
+use context::HandshakeSeed;
+use directory::{Directory, LogId, ServerId};
 use wire::{SessionId, ShardId};
 
 use crate::{
@@ -133,11 +134,11 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::Remove { id } => {
-            change_by_gossip(local, |layout| layout.remove(id))?;
+            change_by_gossip(local, |directory| Ok(directory.layout.remove(id)?))?;
             to_control(Change::Remove(id))
         }
-        Request::WriteOff { servers } => {
-            change_by_gossip(local, |layout| layout.write_off(&servers))?;
+        Request::WriteOff { servers, handshake } => {
+            change_by_gossip(local, |directory| write_off(directory, &servers, handshake))?;
             to_control(Change::WriteOff(servers))
         }
     }
@@ -146,10 +147,25 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
 /// For a change that the control group may be unable to elect a leader without. It takes effect here.
 fn change_by_gossip(
     local: &mut Local,
-    change: impl FnOnce(&mut Layout) -> Result<(), LayoutError>,
-) -> Result<(), LayoutError> {
+    change: impl FnOnce(&mut Directory) -> Result<(), Refusal>,
+) -> Result<(), Refusal> {
     let mut directory = Directory::clone(local.directory());
-    change(&mut directory.layout).map(|()| local.gossip.learn(&directory))
+    change(&mut directory).map(|()| local.gossip.learn(&directory))
+}
+
+fn write_off(
+    directory: &mut Directory,
+    servers: &BTreeSet<ServerId>,
+    handshake: HandshakeSeed,
+) -> Result<(), Refusal> {
+    let is_repeat = servers.is_subset(&directory.layout.write_offs.servers)
+        && handshake.series() <= directory.latest_series();
+    if !is_repeat {
+        control::check_is_fresh(&handshake, directory)?;
+        directory.layout.write_off(servers)?;
+        directory.write_off_key = Some(handshake);
+    }
+    Ok(())
 }
 
 impl Open {

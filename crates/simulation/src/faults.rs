@@ -136,12 +136,12 @@ impl World {
             }
             Fault::WriteOff(servers) => {
                 self.gone.extend(&servers);
-                self.command(Request::WriteOff { servers: servers.into_iter().collect() });
+                let handshake = self.fresh_handshake_key();
+                self.command(Request::WriteOff { servers: servers.into_iter().collect(), handshake });
             }
             Fault::Rekey => self.command(Request::Rekey { id: now.as_nanos() as u64 }),
             Fault::FreshRekey => {
-                self.series += 1;
-                let handshake = HandshakeSeed::new(self.series, &self.secret, &self.root, &mut self.rng);
+                let handshake = self.fresh_handshake_key();
                 self.command(Request::FreshRekey { handshake });
             }
             Fault::Revoke(index) => {
@@ -167,6 +167,11 @@ impl World {
                 }
             }
         }
+    }
+
+    fn fresh_handshake_key(&mut self) -> HandshakeSeed {
+        self.series += 1;
+        HandshakeSeed::new(self.series, &self.secret, &self.root, &mut self.rng)
     }
 
     pub(crate) fn inflict_after(&mut self, delay: Duration, fault: Fault) {

@@ -301,7 +301,7 @@ impl<'a> Spell<'a> {
         }
     }
 
-    /// One at a time, since each needs a key signed for the series after the last.
+    /// One at a time, since a later one that overtook it would have it refused.
     fn rekey_afresh(&mut self) {
         if !std::mem::replace(&mut self.has_rekeyed_afresh, true) {
             self.world.inflict(Fault::FreshRekey);

@@ -151,6 +151,7 @@ impl World {
                 layout,
                 schedule,
                 seeds,
+                write_off_key: None,
                 cut_bytes,
                 retention: None,
             },

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use directory::{ServerId, SiteId};
+use server::Request;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const LOST: [ServerId; 3] = [ServerId(1), ServerId(2), ServerId(3)];
@@ -10,7 +11,11 @@ const KEPT: [ServerId; 2] = [ServerId(4), ServerId(5)];
 const PATIENCE: Duration = Duration::from_secs(60);
 
 fn running(seed: u64) -> World {
-    let mut world = World::new(seed, Shape::calm(5, 1, 4));
+    running_as(seed, Shape::calm(5, 1, 4))
+}
+
+fn running_as(seed: u64, shape: Shape) -> World {
+    let mut world = World::new(seed, shape);
     world.run_until_whole(PATIENCE);
     report(&mut world);
     world
@@ -28,6 +33,26 @@ fn cut_off(world: &mut World, from: &[ServerId], lasts: Duration) {
 
 fn add_three(world: &mut World) {
     (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+}
+
+/// The doomed three alone carry out the commands that `in_secret` gives, and then stop.
+fn lose_after(world: &mut World, in_secret: impl FnOnce(&mut World)) {
+    let until = world.now() + 5 * PATIENCE;
+    cut_off(world, &KEPT, 5 * PATIENCE);
+    in_secret(world);
+    finish_commands(world);
+    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world.run_for(until - world.now());
+}
+
+fn finish_commands(world: &mut World) {
+    world.run_until(PATIENCE, |world| (!world.has_done_all_commands()).then(|| "a command waits".into()));
+}
+
+fn write_off_and_repair(world: &mut World) {
+    world.inflict(Fault::WriteOff(LOST.into()));
+    add_three(world);
+    finish_commands(world);
 }
 
 #[test]
@@ -106,6 +131,66 @@ fn a_key_that_only_the_lost_servers_knew_to_be_dead_stays_dead() {
     add_three(&mut world);
     world.run_until_whole(PATIENCE);
     world.inflict(Fault::Spray(0));
+    report(&mut world);
+    world.audit();
+}
+
+/// A later handshake, which only the lost servers knew of, may have ended it.
+#[test]
+fn a_key_collected_for_the_next_period_does_not_outlive_a_write_off() {
+    let period = Duration::from_secs(100);
+    let mut world = running_as(1, Shape { rekey_period: period, ..Shape::calm(5, 1, 4) });
+    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    write_off_and_repair(&mut world);
+    assert!(world.now() < period / 2);
+    world.run_for(period);
+
+    let hellos = world.hellos_sent();
+    world.push_reports(0, 1);
+    world.run_until_acked(PATIENCE);
+    assert!(world.hellos_sent() > hellos, "the key that it had collected still worked");
+    world.audit();
+}
+
+#[test]
+fn reports_do_not_expire_by_an_age_that_only_the_lost_servers_knew_to_be_lifted() {
+    let age = 10 * PATIENCE;
+    let mut world = running_as(1, Shape { retention: Some(age), ..Shape::calm(5, 1, 4) });
+    lose_after(&mut world, |world| world.command(Request::Retain { age_s: None }));
+    write_off_and_repair(&mut world);
+
+    world.run_for(age);
+    world.audit();
+    assert_eq!(world.expired(0), 0);
+}
+
+/// `write-off` cannot ask it to answer, since none of those that are left has heard of it.
+#[test]
+fn a_server_that_only_the_lost_knew_of_cannot_bring_their_directory_back() {
+    let (mut world, stranger) = (running(1), ServerId(6));
+    lose_after(&mut world, |world| {
+        let with_stranger = KEPT.into_iter().map(|kept| Fault::Partition {
+            from: vec![kept],
+            to: vec![stranger],
+            lasts: 5 * PATIENCE,
+            one_way: false,
+            stalls: false,
+        });
+        with_stranger.for_each(|cut| world.inflict(cut));
+        world.inflict(Fault::Add(SiteId(1)));
+        // Enough versions that the repair does not overtake them.
+        for days in 1..=40 {
+            world.command(Request::Retain { age_s: Some(days * 24 * 3600) });
+            finish_commands(world);
+        }
+        world.run_for(Duration::from_secs(3));
+        world.inflict(Fault::CutPower(stranger));
+    });
+    write_off_and_repair(&mut world);
+
+    world.inflict(Fault::Restart(stranger, OnDisk::Kept));
+    world.run_for(PATIENCE);
+    assert!(!world.directory().layout.members.contains_key(&stranger));
     report(&mut world);
     world.audit();
 }

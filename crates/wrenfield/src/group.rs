@@ -140,7 +140,13 @@ impl Group {
         loop {
             let news = match self.try_each(&mut command)? {
                 Ok(progress) if progress.is_done() => return Ok(()),
-                Ok(progress) => format!("waiting for {}", text::logs(&progress.waiting_for)),
+                Ok(progress) => {
+                    // It may be this server that is out of touch, and not those logs.
+                    if matches!(self.last_to_answer().health(), Ok(Health::NoTime | Health::CutOff)) {
+                        self.servers.rotate_left(1);
+                    }
+                    format!("waiting for {}", text::logs(&progress.waiting_for))
+                }
                 Err(Setback::NotNow(error)) => format!("waiting: {error}"),
                 Err(setback) => return Err(self.explain(setback)),
             };

@@ -83,7 +83,9 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
         ("/v1/servers/{id}/drain", post(async |api, Path(id)| ask(api, Request::Drain { id }).await)),
         (
             "/v1/write-off",
-            post(async |api, Json(WriteOff { servers })| ask(api, Request::WriteOff { servers }).await),
+            post(async |api, Json(WriteOff { servers, handshake })| {
+                ask(api, Request::WriteOff { servers, handshake }).await
+            }),
         ),
     ]
 }

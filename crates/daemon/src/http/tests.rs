@@ -92,7 +92,7 @@ impl Served {
         let commands = || {
             [
                 client.rekey(1),
-                client.rekey_fresh(&authority.fresh_handshake_key(1)),
+                client.rekey_fresh(&authority.fresh_handshake_key(0).unwrap()),
                 client.revoke(SESSION),
                 client.cut(),
                 client.retain(None),

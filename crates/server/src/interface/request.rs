@@ -41,7 +41,7 @@ pub enum Request {
     Rekey {
         id: u64,
     },
-    /// Replaces every seed, and the handshake key with this one, whose series must be the next.
+    /// Replaces every seed, and the handshake key with this one, whose series must be a later one.
     FreshRekey {
         handshake: context::HandshakeSeed,
     },
@@ -69,9 +69,11 @@ pub enum Request {
         id: ServerId,
     },
     /// Likewise, but logs go on even if only these servers had some of what was acknowledged. They must
-    /// have stopped, and every other server must be running and in touch.
+    /// have stopped, and every other server must be running and in touch. Nobody can tell which keys they
+    /// had ended, so it is a fresh rekey too, to a series later than any that they can have known.
     WriteOff {
         servers: BTreeSet<ServerId>,
+        handshake: context::HandshakeSeed,
     },
 }
 
@@ -150,8 +152,10 @@ pub enum Refusal {
     ForeignCursor,
     #[error("this period has had too many forced rekeys; wait for the next scheduled one")]
     TooManyRekeys,
-    #[error("the handshake key is not signed by this group's root for series {expected}; make a new one")]
-    WrongHandshakeKey { expected: u16 },
+    #[error(
+        "the handshake key is not signed by this group's root for a series after {after}; make a new one"
+    )]
+    WrongHandshakeKey { after: u8 },
     #[error(transparent)]
     Layout(#[from] LayoutError),
 }

@@ -64,8 +64,7 @@ impl Gossip {
 
     pub fn learn(&mut self, other: &Directory) {
         let ours = &self.directory;
-        let is_news = other.version > ours.version || !ours.layout.knows_removals_of(&other.layout);
-        if is_news && other.group == ours.group && other.format == ours.format {
+        if ours.can_learn_from(other) && other.group == ours.group && other.format == ours.format {
             *self = Self { next_ask: self.next_ask, given: self.given, ..Self::new(ours.merged(other)) };
         }
     }
@@ -76,9 +75,10 @@ impl Gossip {
     }
 }
 
-/// FNV-1a over all that spreads without a quorum: removals and write-offs.
+/// FNV-1a over all that can be news whatever the version: removals, write-offs and the series.
 fn digest(directory: &Directory) -> u32 {
     let Layout { removed, write_offs, .. } = &directory.layout;
-    let words = removed.iter().chain(&write_offs.servers).map(|id| id.0).chain([write_offs.count.into()]);
+    let counts = [write_offs.count, directory.write_off_series(), directory.seeds.series()].map(u16::from);
+    let words = removed.iter().chain(&write_offs.servers).map(|id| id.0).chain(counts);
     words.fold(0x811c_9dc5, |hash, word| (hash ^ u32::from(word)).wrapping_mul(0x0100_0193))
 }

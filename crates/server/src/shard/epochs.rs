@@ -76,6 +76,11 @@ impl Epochs {
             && (epoch <= self.floor || epoch.step == self.offer.first_step)
     }
 
+    /// Where a new series begins: above any first step, so that it is accepted whichever this era has.
+    pub fn first_of(&self, series: u8) -> Epoch {
+        Epoch { series, period: self.offer.current.period, step: FIRST_STEPS }
+    }
+
     /// The first epoch that no vehicle can have used yet.
     pub fn unused(&self) -> Epoch {
         match self.newest.step.checked_add(1) {

@@ -15,13 +15,12 @@ use std::{
 use context::GroupTime;
 use directory::LogId;
 use replication::Replica;
-use wire::{Epoch, SessionId};
+use wire::SessionId;
 
 use super::{
     BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
     entry::{Draft, Record},
     epochs::{Epochs, Grace, MOST_FORCED_STEPS},
-    ledger::FIRST_STEPS,
     refusals::Refusals,
     reorder::{Held, Reorder},
     room::Room,
@@ -97,8 +96,7 @@ impl Leader {
         let series = local.directory().seeds.series();
         let epochs = self.epochs(stamp.time(), local);
         let floor = if series > self.ledger.floor.series {
-            // Above any first step, so that it is accepted whichever this era has.
-            Epoch { series, period: epochs.offer.current.period, step: FIRST_STEPS }
+            epochs.first_of(series)
         } else if stamp.era != self.ledger.era {
             epochs.unused()
         } else {
@@ -109,10 +107,11 @@ impl Leader {
     }
 
     /// After a write-off, skips every grant and every key that the lost entries could have got to.
+    /// It does not wait for the new series' seeds: until they come, no key is better than an old one.
     pub fn allow_for_loss(&mut self, bench: &Bench<'_>, local: &Local) {
         let count = local.layout().write_offs.count;
         if count > self.ledger.write_offs() {
-            let floor = Epoch { step: u8::MAX, ..bench.epochs.newest };
+            let floor = bench.epochs.first_of(local.directory().latest_series()).max(self.ledger.floor);
             self.grace = Grace::default();
             self.command(Command::RaiseFloor { floor, era: self.ledger.era, rekey: None }, bench.time);
             self.command(Command::WriteOff { count }, bench.time);

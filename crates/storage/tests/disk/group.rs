@@ -315,6 +315,7 @@ pub fn directory(version: u64) -> Directory {
         },
         schedule,
         seeds: Seeds::new(handshake, &schedule, GroupTime(0), &mut rng),
+        write_off_key: None,
         cut_bytes: Directory::USUAL_CUT_BYTES,
         retention: None,
     }

@@ -1,6 +1,5 @@
 //! `rekey` and `revoke`: putting an end to keys.
 
-use anyhow::Context;
 use authority::{Authority, Name, Paths};
 
 use crate::group::Target;
@@ -30,10 +29,8 @@ impl Rekey {
         }
 
         let mut authority = Authority::open(paths.dir())?;
-        // A server's directory may lag, and asking for a series that is in use would change nothing.
-        let in_use = group.ask(api::Client::directory)?.series.max(authority.handshake_key().series);
-        let series = in_use.checked_add(1).context("this group has had all of its 255 fresh rekeys")?;
-        let handshake = authority.fresh_handshake_key(series);
+        let handshake = authority.fresh_handshake_key(group.ask(api::Client::directory)?.series)?;
+        let series = handshake.series();
         group.finish(|server| server.rekey_fresh(&handshake))?;
         authority.adopt_handshake_key(*handshake.handshake_key())?;
         println!("rekeyed: every seed is new (series {series}), and vehicles are handshaking again");

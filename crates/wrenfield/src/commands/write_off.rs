@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
 use api::PublicDirectory;
-use authority::Paths;
+use authority::{Authority, Paths};
 use directory::{Layout, LogId, ServerId};
 
 use super::membership::note_removal;
@@ -18,6 +18,8 @@ use crate::{
 /// It is for servers whose disks are gone for good, when `remove` refuses or `status` asks for it. Each
 /// such shard goes on from the best replica that is left, and has lost whatever that one had not been
 /// sent. The lost servers must have stopped, and every other one must answer.
+///
+/// It is also a `rekey --fresh`, so it needs the root key, and makes every vehicle handshake again.
 #[derive(clap::Args)]
 pub struct WriteOff {
     /// The ids or names of lost servers that have not been removed yet
@@ -32,6 +34,7 @@ pub struct WriteOff {
 
 impl WriteOff {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths)?;
         let directory = group.ask(api::Client::directory)?;
         let mut layout = directory.layout.clone();
@@ -65,14 +68,24 @@ impl WriteOff {
             "{stake}; if they cannot be brought back with their disks, repeat this with --accept-data-loss"
         );
 
-        // As with a removal, it holds from the first answer on.
-        let _repair = group.ask(|server| server.write_off(lost.clone()))?;
+        // First, so that wherever this is interrupted, no command trusts one of them that comes back.
         for id in lost.difference(&directory.layout.removed) {
             note_removal(paths, *id, &layout.members[id])?;
         }
-        println!("wrote off servers {}; once repair is done, repeat any recent `revoke`", text::list(&lost));
+        let mut group = self.target.connect(paths)?;
+        let handshake = authority.fresh_handshake_key(directory.series)?;
+        // As with a removal, it holds from the first answer on.
+        let _repair = group.ask(|server| server.write_off(&lost, &handshake))?;
+        authority.adopt_handshake_key(*handshake.handshake_key())?;
+        println!("wrote off servers {}, and every vehicle must handshake again", text::list(&lost));
+        println!("once repair is done, repeat any recent `revoke`");
+        if at_stake.contains(&LogId::Control) {
+            println!(
+                "and any recent `add`, `drain` or `remove`; retention is off until you run `retain` again"
+            );
+        }
         println!("waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`)");
-        group.finish(|server| server.write_off(lost.clone()))?;
+        group.finish(|server| server.write_off(&lost, &handshake))?;
         println!("every replica that they held has been rebuilt elsewhere");
         Ok(())
     }

@@ -6,6 +6,7 @@ use std::{
     net::TcpStream,
 };
 
+use directory::ServerId;
 use serde_json::Value;
 
 use crate::rig::{Group, assert_mentions, wait_for, wait_until};
@@ -44,6 +45,18 @@ fn health_fails_for_a_server_that_is_cut_off_or_dead() {
 
     group.kill(1);
     assert_mentions(&group.refuse(&health), &["no answer"]);
+}
+
+#[test]
+fn a_command_does_not_wait_for_ever_on_a_server_that_its_peers_ignore() {
+    let group = Group::new();
+    group.kill(1);
+    // Not by the command, so that the files here go on naming it as the first to ask.
+    wait_until("the removal", || group.api(2).remove(ServerId(1)).is_ok_and(|progress| progress.is_done()));
+    let _ignored = group.start_server(1);
+    wait_until("it to start", || group.api(1).health().is_ok());
+
+    group.run("rekey");
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use directory::ServerId;
+use vehicle::Outbox;
+use wire::Kind;
 
 use crate::rig::{Group, assert_mentions, wait_for, wait_until};
 
@@ -43,6 +45,48 @@ fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted()
     assert_eq!(group.query("van"), ["report 0", "report 2"]);
     assert!(van.epoch() > before && van.acks.iter().any(|ack| ack.renumbered.is_some()));
     assert_eq!(BTreeSet::from_iter(van.acks.iter().map(|ack| ack.nonce)).len(), van.acks.len());
+}
+
+#[test]
+fn a_fresh_rekey_that_only_the_lost_servers_knew_of_is_not_undone_and_locks_no_vehicle_out() {
+    let group = Group::new();
+    let (mut parked, mut van) = (group.enroll("parked"), group.enroll("van"));
+    parked.report(group.router());
+    let under_the_old_series = parked.capture();
+    group.wait_until_healthy();
+    let [a, b, c] = *group.voters("/control").first_chunk().unwrap();
+    let kept = Vec::from_iter((1..=6).filter(|server| ![a, b, c].contains(server)));
+
+    // Some shard now lacks a quorum, so the command is interrupted before it learns that it took effect.
+    kept.iter().for_each(|&server| group.kill(server));
+    let rekey = group.start("rekey --fresh", "");
+    wait_until("the new seeds", || group.api(a).directory().unwrap().series == 1);
+    van.queue();
+    wait_until("the van to store the new handshake key", || {
+        van.step(group.server(a));
+        van.vehicle.outbox().handshake_key().is_some()
+    });
+    drop(rekey);
+    [a, b, c].into_iter().for_each(|server| group.kill(server));
+    let _kept: Vec<_> = kept.iter().map(|&server| group.start_server(server)).collect();
+    wait_until("all to answer", || {
+        group.start(&format!("write-off {a} {b} {c}"), "").fails().contains("--accept-data-loss")
+    });
+
+    let write_off = group.start(&format!("write-off {a} {b} {c} --accept-data-loss"), "");
+    wait_until("the write-off", || write_off.stdout().contains("wrote off"));
+    drop(write_off);
+    for lost in [a, b, c] {
+        group.run(&format!("add --site {}", lost.div_ceil(2)));
+    }
+    group.wait_until_healthy();
+
+    van.flush(group.router());
+    assert_eq!(van.epoch().series, 2);
+    let reply = parked.exchange(group.server(kept[0]), &under_the_old_series.bytes);
+    assert_eq!(Kind::of(&reply), Ok(Kind::Expired));
+    group.enroll("newcomer").report(group.router());
+    group.run("rekey --fresh");
 }
 
 #[test]
