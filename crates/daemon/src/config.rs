@@ -57,9 +57,6 @@ pub struct Tuning {
     /// this only limits wake-ups, and a report may wait this long at every hop.
     pub turn_ms: u64,
     pub handshake_threads: usize,
-    /// How long the write-ahead log grows before its files are reused. With this much, a shard that has
-    /// a twentieth of the server's traffic is cut before its entries are in the way.
-    pub log_mib: u64,
     /// The most that this server copies to rebuild replicas.
     pub repair_mib_per_s: u64,
     /// How long a server may stay away before its replicas are rebuilt elsewhere.
@@ -68,7 +65,7 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { turn_ms: 2, handshake_threads: 2, log_mib: 768, repair_mib_per_s: 64, replace_after_s: 300 }
+        Self { turn_ms: 2, handshake_threads: 2, repair_mib_per_s: 64, replace_after_s: 300 }
     }
 }
 
@@ -103,11 +100,10 @@ impl Config {
     }
 
     fn check(&self) -> Result<(), &'static str> {
-        let Tuning { turn_ms, handshake_threads, log_mib, repair_mib_per_s, replace_after_s } = self.tuning;
+        let Tuning { turn_ms, handshake_threads, repair_mib_per_s, replace_after_s } = self.tuning;
         let rules = [
             (turn_ms <= 50, "set tuning.turn_ms to 50 or less; longer turns would delay heartbeats"),
             ((1..=64).contains(&handshake_threads), "set tuning.handshake_threads between 1 and 64"),
-            ((192..=16_384).contains(&log_mib), "set tuning.log_mib between 192 and 16384"),
             (repair_mib_per_s > 0, "set tuning.repair_mib_per_s to 1 or more, or no replica is ever rebuilt"),
             (replace_after_s > 0, "set tuning.replace_after_s to 1 or more"),
             (

@@ -53,11 +53,8 @@ impl<'p> Service<'p> {
         let for_storage = dialler.clone();
         let dial: storage::Dial = Arc::new(move |to| Ok(Box::new(for_storage.dial(to)?)));
         let notify = move |event| inbox.send(Input::Storage(event));
-        let allowance = storage::Allowance {
-            log_bytes: tuning.log_mib << 20,
-            copy_bytes_per_s: tuning.repair_mib_per_s.saturating_mul(1 << 20),
-        };
-        let (storage, saved) = Storage::open(&process.data_dir, allowance, dial, notify)?;
+        let repair_bytes_per_s = tuning.repair_mib_per_s.saturating_mul(1 << 20);
+        let (storage, saved) = Storage::open(&process.data_dir, repair_bytes_per_s, dial, notify)?;
 
         let source = storage.copy_source();
         let copies = copies::Copies::new(dialler, move |stream| source.serve(stream));

@@ -6,12 +6,12 @@
 //! every later step happens at once. A report waits once, and a follower gets all its leaders' entries
 //! together and syncs them once.
 //!
-//! Reports for a far site's shards are the slowest of all, so they do not wait out a long beat. They
-//! and the proposals that they cause keep to its *steps*.
+//! Reports for a far site's shards are the slowest of all, and miss the proposal that they were sent
+//! for. So they may have a quicker beat of their own. At the brief's 833 reports a second:
 //!
 //! ```text
-//! 0 ms          5         10                        25            30        35                50
-//! forward all   propose   write, then ack, tell     forward far   propose   write, ack, tell  forward all
+//! 0 ms          5         10                 25            30        35                 50
+//! forward all   propose   write, ack, tell   forward far   propose   write, ack, tell   forward all
 //! ```
 //!
 //! Nothing but cost depends on servers agreeing about the beat.
@@ -24,28 +24,44 @@ use crate::{local::Local, receiver::Reach};
 
 /// From the beat until leaders propose: time for the servers of a site to open and forward a batch.
 const PROPOSE_AFTER: Duration = Duration::from_millis(5);
-/// The share of a step, after leaders propose, for which writes gather to share one sync. Entries from
+/// The share of the time between proposals for which writes gather to share one sync. Entries from
 /// the nearest leaders come within it, and it is those that a commit waits for.
 const WRITES_GATHER_FOR: u32 = 5;
-const LONGEST_STEP: Duration = Duration::from_millis(25);
-/// For this long after a report for a far shard, datagrams are looked at every step.
+/// For this long after a report for a far shard, datagrams are looked at on the far beat.
 const FAR_LATELY: Duration = Duration::from_secs(1);
-/// Under a beat longer than a step, the least time between turns, so that replies share a wake-up.
+/// The least time between a resting server's turns, so that replies share a wake-up.
 const SLOW_TURN: Duration = Duration::from_millis(4);
 
-/// The beat for each load, in reports a second. A busier server fills a batch sooner, so it can spare
-/// its reports some of the wait for little CPU. Beats divide the tick, so that heartbeats share frames
-/// with entries, and divide each other, so that a quiet server is still in step with a busy one.
-const BEATS: [(u64, Duration); 4] = [
-    // With nothing to batch a short beat is free, and a sudden load finds it ready.
-    (0, Duration::from_micros(12_500)),
-    (1, Duration::from_millis(50)),
-    (2_000, Duration::from_millis(25)),
-    (8_000, Duration::from_micros(12_500)),
+/// How often each step is taken. These divide the tick, so that heartbeats share frames with entries,
+/// and divide each other, so that a quiet server is still in step with a busy one.
+#[derive(Clone, Copy)]
+struct Tempo {
+    forward_near: Duration,
+    forward_far: Duration,
+    propose: Duration,
+    /// Whether wake-ups are most of its cost, and worth a few milliseconds to avoid.
+    rests: bool,
+}
+
+const fn tempo(near_us: u64, far_us: u64, propose_us: u64, rests: bool) -> Tempo {
+    let (forward_near, forward_far) = (Duration::from_micros(near_us), Duration::from_micros(far_us));
+    Tempo { forward_near, forward_far, propose: Duration::from_micros(propose_us), rests }
+}
+
+/// By load, in reports a second. A busier server fills a batch sooner, so it can spare its reports some
+/// of the wait for little CPU.
+const TEMPOS: [(u64, Tempo); 5] = [
+    // With nothing to batch a quick beat is free, and a sudden load finds it ready.
+    (0, tempo(12_500, 12_500, 12_500, false)),
+    // So few reports seldom share an ask however long they wait, but they can share an entry.
+    (1, tempo(25_000, 25_000, 100_000, true)),
+    (200, tempo(50_000, 25_000, 25_000, true)),
+    (2_000, tempo(25_000, 25_000, 25_000, false)),
+    (8_000, tempo(12_500, 12_500, 12_500, false)),
 ];
 
 pub(crate) struct Beat {
-    length: Duration,
+    tempo: Tempo,
     is_idle: bool,
     /// Reports are let through from these times on. While none come they stay in the past, so a quiet
     /// group adds no wait at all.
@@ -64,7 +80,7 @@ pub(crate) struct Beat {
 impl Beat {
     pub fn new(now: Duration) -> Self {
         Self {
-            length: BEATS[0].1,
+            tempo: TEMPOS[0].1,
             is_idle: true,
             near_from: now,
             far_from: now,
@@ -76,23 +92,19 @@ impl Beat {
         }
     }
 
-    fn step(&self) -> Duration {
-        self.length.min(LONGEST_STEP)
-    }
-
     /// Which of the reports that are `waiting` to forward now. They are taken to have gone.
     pub fn forwards(&mut self, waiting: Reach, local: &Local) -> Reach {
         let now = local.now;
         let going =
             Reach { near: waiting.near && now >= self.near_from, far: waiting.far && now >= self.far_from };
         if going.near {
-            self.near_from = next(self.length, Duration::ZERO, local);
+            self.near_from = next(self.tempo.forward_near, Duration::ZERO, local);
         }
         if waiting.far {
             self.far_until = now + FAR_LATELY;
         }
         if (self.far_from..self.far_until).contains(&now) {
-            self.far_from = next(self.step(), Duration::ZERO, local);
+            self.far_from = next(self.tempo.forward_far, Duration::ZERO, local);
         }
         going
     }
@@ -105,7 +117,7 @@ impl Beat {
 
     /// Notes whether anything is still to be proposed.
     pub fn leaves_proposal(&mut self, is_waiting: bool, local: &Local) {
-        let first_chance = || next(self.step(), PROPOSE_AFTER, local);
+        let first_chance = || next(self.tempo.propose, PROPOSE_AFTER, local);
         self.propose_at = is_waiting.then(|| self.propose_at.unwrap_or_else(first_chance));
     }
 
@@ -113,8 +125,9 @@ impl Beat {
     /// leader, is made at once.
     pub fn writes(&mut self, is_waiting: bool, local: &Local) -> bool {
         if is_waiting && self.write_by.is_none() {
-            let proposals_began = next(self.step(), PROPOSE_AFTER, local).saturating_sub(self.step());
-            self.write_by = Some(proposals_began + self.step() / WRITES_GATHER_FOR);
+            let proposals_began =
+                next(self.tempo.propose, PROPOSE_AFTER, local).saturating_sub(self.tempo.propose);
+            self.write_by = Some(proposals_began + self.tempo.propose / WRITES_GATHER_FOR);
         }
         self.write_by.take_if(|by| local.now >= *by).is_some()
     }
@@ -133,7 +146,7 @@ impl Beat {
     /// Far reports have no time to spare for that.
     pub fn rests_until(&self, waiting: Reach, now: Duration) -> Duration {
         let due = self.next_turn(waiting);
-        match self.length > LONGEST_STEP && now >= self.far_until {
+        match self.tempo.rests && now >= self.far_until {
             true if due <= now + PROPOSE_AFTER => due,
             true => now + SLOW_TURN,
             false => now,
@@ -162,7 +175,7 @@ impl Beat {
         let (since, reports_then) = mem::replace(&mut self.measured, (local.now, reports));
         let a_second = (reports - reports_then) * 1000 / (local.now - since).as_millis().max(1) as u64;
         self.is_idle = a_second == 0;
-        self.length = BEATS.iter().rfind(|(load, _)| a_second >= *load).expect("the first is for no load").1;
+        self.tempo = TEMPOS.iter().rfind(|(load, _)| a_second >= *load).expect("the first is for no load").1;
     }
 }
 

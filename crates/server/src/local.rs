@@ -31,6 +31,7 @@ pub(crate) struct Local {
     /// By all of this process's replicas: the measure of its load.
     pub reports_applied: u64,
     /// By all of them too.
+    pub bytes_applied: u64,
     pub cuts_unwritten: usize,
     pub rng: ChaCha12Rng,
 }

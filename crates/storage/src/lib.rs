@@ -58,17 +58,6 @@ pub enum Event {
     Failed(Failure),
 }
 
-/// How much of the disk a server may take.
-#[derive(Clone, Copy)]
-pub struct Allowance {
-    /// The log's files are reused once it is this long. A quiet shard's entries that are still uncut by
-    /// then must first be picked out of the old files and written again, which stalls every sync.
-    pub log_bytes: u64,
-    /// For all copies together, in each direction. It must be well above the rate at which this
-    /// server's shards grow.
-    pub copy_bytes_per_s: u64,
-}
-
 /// A server's disk. No method waits for it. Dropping this finishes the log's writes, abandons other
 /// work and joins every thread. It cannot wake one that is blocked on a [`Stream`], so close those first.
 pub struct Storage {
@@ -79,10 +68,11 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// Recovers what the disk holds. `notify` is called on any thread, and must not block.
+    /// Recovers what the disk holds. `copy_bytes_per_s` limits all copies together, in each direction,
+    /// and must be well above the rate at which this server's shards grow. `notify` is called on any thread, and must not block.
     pub fn open(
         data_dir: &DataDir,
-        Allowance { log_bytes, copy_bytes_per_s }: Allowance,
+        copy_bytes_per_s: u64,
         dial: Dial,
         notify: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Self, Saved), OpenError> {
@@ -102,7 +92,7 @@ impl Storage {
                 .insert(id, SavedReplica { checkpoint: replica.checkpoint(), ..Default::default() });
             shared.add_replica(replica);
         }
-        let log = Log::recover(&data_dir::log_folder(data_dir.path()), log_bytes, &mut saved.replicas)?;
+        let log = Log::recover(&data_dir::log_folder(data_dir.path()), &mut saved.replicas)?;
         let storage = Self {
             log: LogWriter::start(log, &shared),
             jobs: Jobs::start(&shared),

@@ -146,8 +146,7 @@ fn data_dir() -> (TempDir, DataDir) {
 
 fn open(data_dir: &DataDir, dial: Dial) -> Result<(Storage, mpsc::Receiver<Event>), OpenError> {
     let (notify, events) = mpsc::channel();
-    let allowance = storage::Allowance { log_bytes: 192 << 20, copy_bytes_per_s: 1 << 40 };
-    let (storage, _) = Storage::open(data_dir, allowance, dial, move |event| _ = notify.send(event))?;
+    let (storage, _) = Storage::open(data_dir, 1 << 40, dial, move |event| _ = notify.send(event))?;
     Ok((storage, events))
 }
 

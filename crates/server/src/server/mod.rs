@@ -78,6 +78,7 @@ impl Server {
             post,
             counters,
             reports_applied: 0,
+            bytes_applied: 0,
             cuts_unwritten: 0,
             rng,
         };

@@ -55,6 +55,10 @@ type BySession<T> = std::collections::HashMap<SessionId, T, foldhash::fast::Fixe
 /// How often to tell the control group that a move is complete, until the directory shows it.
 const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
 
+/// A server's replicas share one log, whose files cannot be reused while a quiet shard has entries in
+/// them. So a leader asks for a cut once its server has applied this many cuts' worth since the last.
+const CUT_AFTER_OTHERS: u64 = directory::REPLICAS as u64 + 1;
+
 pub(crate) struct Shard {
     id: ShardId,
     state: State,
@@ -65,6 +69,8 @@ pub(crate) struct Shard {
     leader: Option<Leader>,
     pub reads: Reads,
     next_settled_report: Duration,
+    /// [`Local::bytes_applied`] when the last cut was made or asked for.
+    cut_at_applied: u64,
 }
 
 impl Shard {
@@ -84,6 +90,7 @@ impl Shard {
             leader: None,
             reads: Reads::new(id),
             next_settled_report: Duration::ZERO,
+            cut_at_applied: local.bytes_applied,
         }
     }
 
@@ -98,6 +105,7 @@ impl Shard {
         if let Some(index) = &mut self.index {
             index.add(number, &entry);
         }
+        local.bytes_applied += entry.len() as u64;
         local.reports_applied += self.state.reports - reports_before;
         local.clock.recall(self.state.time);
         let expire_before = self.state.ledger.expire_before;
@@ -105,6 +113,7 @@ impl Shard {
             && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
             || self.recent.is_due_for_a_cut(self.state.time)
         {
+            self.cut_at_applied = local.bytes_applied;
             self.state.timeline.cut(expire_before);
             let cut = self.recent.cut(Checkpoint {
                 at: replica.checkpoint(),
@@ -213,6 +222,13 @@ impl Shard {
 
     pub fn tick(&mut self, replica: &Replica, local: &mut Local) {
         let log = self.log();
+        let lingers = local.bytes_applied - self.cut_at_applied
+            >= CUT_AFTER_OTHERS * local.directory().cut_bytes as u64
+            && self.recent.is_worth_a_cut();
+        if lingers && let Some((leader, bench)) = self.preside(replica, local) {
+            leader.command(Command::Cut, bench.time);
+            self.cut_at_applied = local.bytes_applied;
+        }
         let Some((leader, bench)) = self.preside(replica, local) else { return };
         leader.judge_overdue(&bench, local);
         if replica.is_short() {

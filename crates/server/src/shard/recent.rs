@@ -101,6 +101,11 @@ impl Recent {
             || self.opened.is_some_and(|opened| time.0 >= opened.0 + LONGEST_CUT_MS)
     }
 
+    /// Whether a cut now would be large enough to be worth a segment.
+    pub fn is_worth_a_cut(&self) -> bool {
+        self.pushed.bytes - self.last_cut().bytes >= self.cut_at_bytes / 32 && self.has_uncut_reports()
+    }
+
     /// Ends a cut here, to be completed by `checkpoint`. Its entries stay here until it is released.
     pub fn cut(&mut self, checkpoint: Checkpoint) -> Cut {
         let start = (self.last_cut().entries - self.released.entries) as usize;

@@ -20,6 +20,9 @@ use crate::{Failure, sealed};
 
 /// Part of the disk format: recovery takes an older file that is shorter than this to be damaged.
 const FILE_BYTES: u64 = 16 << 20;
+/// Old files are reused once the log is this long, by when every shard has normally been cut. Entries that
+/// linger must be picked out and written again. With a longer log, a busy disk stalled more often.
+const PURGE_ABOVE_BYTES: u64 = 192 << 20;
 
 const HARD_STATE: &[u8] = b"hard state";
 
@@ -39,14 +42,14 @@ impl MessageExt for Entries {
 }
 
 impl Log {
-    fn open(folder: &Path, log_bytes: u64, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
+    fn open(folder: &Path, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
         let not_text = || raft_engine::Error::InvalidArgument("the path must be UTF-8".into());
         let config = Config {
             dir: folder.to_str().ok_or_else(not_text)?.to_owned(),
             // Off: entries live for seconds, and the disk costs less than the CPU would.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(FILE_BYTES),
-            purge_threshold: ReadableSize(log_bytes),
+            purge_threshold: ReadableSize(PURGE_ABOVE_BYTES),
             ..Config::default()
         };
         let engine = Engine::open_with_file_system(config, Arc::new(Files(fuse.clone())))?;

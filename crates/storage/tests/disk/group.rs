@@ -24,9 +24,8 @@ use replication::{Checkpointed, Entry, HardState, LogWrite};
 use server::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Saved};
 use tempfile::TempDir;
 use wire::{RootKey, SessionId, ShardId};
-use wrenfield_storage::{Allowance, CopySource, DataDir, Event, ReplicaStatus, Storage};
+use wrenfield_storage::{CopySource, DataDir, Event, ReplicaStatus, Storage};
 
-const ALLOWANCE: Allowance = Allowance { log_bytes: 192 << 20, copy_bytes_per_s: 1 << 30 };
 pub const SHARD: LogId = LogId::Shard(ShardId(0));
 pub const SESSION: SessionId = SessionId(7);
 pub const REPORTS_IN_A_CUT: u64 = 50;
@@ -107,7 +106,7 @@ impl Disk {
         });
         let (notify, events) = mpsc::channel();
         let (storage, saved) =
-            Storage::open(&self.lock(), ALLOWANCE, dial, move |event| _ = notify.send(event)).unwrap();
+            Storage::open(&self.lock(), 1 << 30, dial, move |event| _ = notify.send(event)).unwrap();
         storage.set_directory(Arc::new(directory(0)));
         self.network.sources.lock().unwrap().insert(self.id, storage.copy_source());
         self.running = Some((storage, events));
