@@ -65,6 +65,10 @@ impl Platter {
         }
     }
 
+    pub fn cuts_of(&self, log: LogId) -> u64 {
+        self.cuts.get(&log).map_or(0, |(checkpoint, _)| checkpoint.cuts)
+    }
+
     /// Every report that it holds, in segments or in a log.
     pub fn reports(&self) -> impl Iterator<Item = (SessionId, u64, &[u8])> {
         let segments =

@@ -326,6 +326,12 @@ impl World {
         self.machines.values().map(|machine| machine.disk.platter.reports().count()).sum()
     }
 
+    /// How many cuts of a vehicle's shard are on its first founder's disk.
+    pub fn cuts_of(&self, vehicle: usize) -> u64 {
+        let shard = LogId::Shard(self.fleet[vehicle].vehicle.session().shard());
+        self.machines[&self.founders_of(vehicle)[0]].disk.platter.cuts_of(shard)
+    }
+
     pub fn hellos_sent(&self) -> u64 {
         self.promises.hellos
     }

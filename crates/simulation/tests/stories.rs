@@ -133,6 +133,24 @@ fn a_server_that_stays_away_is_replaced_by_itself() {
 }
 
 #[test]
+fn a_quiet_shard_is_cut_before_it_holds_up_the_log_that_it_shares_with_a_busy_one() {
+    let mut world = running(Shape { cut_bytes: 32 << 10, ..Shape::calm(5, 1, 8) });
+    let busy = (1..8).find(|&vehicle| world.founders_of(vehicle) != world.founders_of(0)).unwrap();
+    world.push_reports(0, 20);
+    world.run_until_acked(seconds(5));
+
+    while world.cuts_of(busy) < 10 {
+        assert!(world.cuts_of(busy) > 4 || world.cuts_of(0) == 0, "it was cut before it was in the way");
+        world.push_reports(busy, 50);
+        world.run_until_acked(seconds(5));
+    }
+    world.run_for(seconds(1));
+
+    assert_eq!(world.cuts_of(0), 1);
+    world.audit();
+}
+
+#[test]
 fn retention_frees_the_disks_but_one_wrong_clock_cannot_hurry_it() {
     let mut world = running(Shape { retention: Some(seconds(60)), ..Shape::calm(5, 1, 8) });
     let control_leader = world.holders(LogId::Control)[0];
