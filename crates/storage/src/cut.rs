@@ -36,8 +36,12 @@ pub fn write(
             throttle.spend(bytes);
             strain.slow_cut(bytes);
         }
-        Some(Haste::Awaited) => strain.slow_cut(bytes),
-        Some(Haste::Urgent) | None => {}
+        Some(Haste::Awaited) => {
+            strain.note_cut_behind();
+            strain.slow_cut(bytes);
+        }
+        Some(Haste::Urgent) => strain.note_cut_behind(),
+        None => {}
     };
     let Checkpoint { expired_cuts, cuts, .. } = cut.checkpoint;
     let is_wanted = |history: &&History| cuts > expired_cuts && !history.missing(cuts - 1..cuts).is_empty();

@@ -28,7 +28,8 @@ pub struct Strain(Mutex<Syncs>);
 struct Syncs {
     last_took: Duration,
     under_way_since: Option<Instant>,
-    last_slow: Option<Instant>,
+    /// When a sync was last slow, or a cut was last behind.
+    last_felt: Option<Instant>,
     cuts_rest_until: Option<Instant>,
 }
 
@@ -40,13 +41,18 @@ impl Strain {
         let mut syncs = lock(&self.0);
         (syncs.last_took, syncs.under_way_since) = (began.elapsed(), None);
         if syncs.last_took >= SLOW_SYNC {
-            syncs.last_slow = Some(Instant::now());
+            syncs.last_felt = Some(Instant::now());
         }
         outcome
     }
 
+    /// Backlogs are refused until the cuts catch up, so merges should leave them the disk.
+    pub fn note_cut_behind(&self) {
+        lock(&self.0).last_felt = Some(Instant::now());
+    }
+
     pub fn stops_merges(&self) -> bool {
-        lock(&self.0).last_slow.is_some_and(|at| at.elapsed() < MERGES_REST)
+        lock(&self.0).last_felt.is_some_and(|at| at.elapsed() < MERGES_REST)
     }
 
     /// Sleeps, after a cut has written `bytes`, for longer the slower the log is.
