@@ -145,6 +145,7 @@ class Operator:
         for driver in self._fleet.hoarders[::2]:
             driver.clings = True
         self._fleet.write_off(*self._doomed)
+        self._fleet.finish_write_off()
 
     def end(self):
         """By now every fault must be over."""

@@ -96,6 +96,12 @@ class Watch:
         wait_until("the write-off to take effect", has_taken_effect)
         self._feed.start_over()  # as the operating guide tells readers to
 
+    def finish_write_off(self):
+        """Once there are servers enough. It is also a fresh rekey, of every shard."""
+        wait_until("`write-off` to return", lambda: not self.group.is_running("write-off"))
+        self._series += 1
+        self.record.add(Rekeyed(self.record[WrittenOff][-1].at, time.monotonic(), self._series))
+
     def operate(self, *arguments):
         self.record.add(Fault(time.monotonic(), arguments[0], []))
         self.group.command(*arguments)

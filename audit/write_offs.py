@@ -97,6 +97,7 @@ def lost_fresh(found, dice):
     write_off(stage, lost, shards, safe_until)
     for server in lost:
         group.add(server.site)
+    stage.finish_write_off()
     stage.recover()
     sleep(12)
 
@@ -147,6 +148,7 @@ def write_off(stage, lost, shards, safe_until):
 
 def carry_on(stage, revoked):
     """Repeats the revocation, has every server take new nonces, and waits for the next period's keys."""
+    stage.finish_write_off()
     stage.recover()
     stage.revoke(revoked)
     for pair in zip(stage.group.servers[::2], stage.group.servers[1::2], strict=False):
