@@ -51,8 +51,10 @@ fn run(seed: u64, trace: bool) -> Seen {
     if applied < world.checker.applied {
         world.checker.saw("loss");
     }
-    // A server gives up its reads with its lead, which the write-off ends.
-    target.iter().for_each(|&id| world.process(id).reads.clear());
+    // A read that is under way must still see all that is not lost.
+    for id in target {
+        world.process(id).reads.iter_mut().for_each(|(_, must_see)| *must_see = applied.min(*must_see));
+    }
     let proposals_made = world.proposals_made;
     world.checker.on_write_off(applied, &lost, proposals_made);
     (world.removed, world.written_off) = (lost.clone(), lost);
