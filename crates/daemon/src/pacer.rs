@@ -37,8 +37,8 @@ impl Pacer {
         self.poll.registry()
     }
 
-    /// Returns when the next turn should start, having passed on what is ready. Unless input is backing up,
-    /// that is `not_before` the given time.
+    /// Returns when the next turn should start, having passed on what is ready. Only input that is backing
+    /// up starts it sooner than `not_before`.
     pub fn wait(
         &mut self,
         next: NextTurn,

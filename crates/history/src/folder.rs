@@ -21,8 +21,8 @@ use crate::{
     merge::interleave, segment::Writer,
 };
 
-/// Than writing the same bytes. A disk that is told of freed blocks takes time over them too, so a merge
-/// paces its deletions.
+/// A disk that is told of freed blocks takes time over them, so a merge paces its deletions too. Freeing
+/// is taken to be this many times quicker than writing the same bytes.
 const FREEING_IS_QUICKER_BY: u64 = 8;
 
 const POISONED: &str = "a panic on any thread stops the server";

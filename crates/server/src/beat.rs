@@ -67,6 +67,7 @@ pub(crate) struct Beat {
     /// group adds no wait at all.
     near_from: Duration,
     far_from: Duration,
+    /// See [`FAR_LATELY`].
     far_until: Duration,
     /// When the proposal that has been begun is to be made.
     propose_at: Option<Duration>,
@@ -111,12 +112,12 @@ impl Beat {
 
     /// Whether to propose now what is waiting. The first ask of a beat waits for the others.
     pub fn proposes(&mut self, is_waiting: bool, local: &Local) -> bool {
-        self.leaves_proposal(is_waiting, local);
+        self.plan_proposal(is_waiting, local);
         self.propose_at.take_if(|at| self.is_idle || local.now >= *at).is_some()
     }
 
-    /// Notes whether anything is still to be proposed.
-    pub fn leaves_proposal(&mut self, is_waiting: bool, local: &Local) {
+    /// Sets a time for what is waiting to be proposed, unless it has one.
+    pub fn plan_proposal(&mut self, is_waiting: bool, local: &Local) {
         let first_chance = || next(self.tempo.propose, PROPOSE_AFTER, local);
         self.propose_at = is_waiting.then(|| self.propose_at.unwrap_or_else(first_chance));
     }

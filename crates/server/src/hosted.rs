@@ -28,7 +28,8 @@ pub(crate) struct Hosted {
     machine: Machine,
     replace_after: Duration,
     pub fetching: bool,
-    pub cuts_on_disk_queue: usize,
+    /// Any that were made from a state since replaced by a fetch count too: they hold memory all the same.
+    pub cuts_unwritten: usize,
     known_leader: Option<ServerId>,
     hand_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
@@ -73,7 +74,7 @@ impl Hosted {
             machine: Machine::new(log, checkpoint, replace_after, local),
             replace_after,
             fetching: false,
-            cuts_on_disk_queue: 0,
+            cuts_unwritten: 0,
             known_leader: None,
             hand_back_after: HAND_BACK_AFTER,
             steady_since: local.now,
@@ -105,7 +106,7 @@ impl Hosted {
                 Machine::Control(control) => control.apply(&entry, &self.replica, local, out),
             }
         }
-        self.cuts_on_disk_queue += out.jobs.len() - jobs;
+        self.cuts_unwritten += out.jobs.len() - jobs;
         match &mut self.machine {
             Machine::Shard(shard) => shard.follow_role(&self.replica, local),
             Machine::Control(control) => control.follow_role(&self.replica, local),
@@ -242,7 +243,7 @@ impl Hosted {
     }
 
     pub fn cut_written(&mut self, at: &Checkpointed, cuts: u64) {
-        self.cuts_on_disk_queue -= 1;
+        self.cuts_unwritten -= 1;
         let is_current = match &mut self.machine {
             Machine::Shard(shard) => shard.cut_written(cuts),
             Machine::Control(_) => true,
@@ -267,6 +268,6 @@ impl Hosted {
 
     /// The disk owes it no answer that a successor in this process could take for its own.
     pub fn is_at_rest(&self) -> bool {
-        !self.fetching && self.cuts_on_disk_queue == 0
+        !self.fetching && self.cuts_unwritten == 0
     }
 }

@@ -30,8 +30,9 @@ pub(crate) struct Local {
     pub counters: Counters,
     /// By all of this process's replicas: the measure of its load.
     pub reports_applied: u64,
-    /// By all of them too.
+    /// By all its shards' replicas: how far the log that they share has moved on.
     pub bytes_applied: u64,
+    /// The cuts that all its replicas are waiting for the disk to write, as of the last turn.
     pub cuts_unwritten: usize,
     pub rng: ChaCha12Rng,
 }

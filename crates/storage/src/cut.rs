@@ -15,11 +15,13 @@ const TIMES_FASTER: u64 = 3;
 /// Its entries stay in memory until it is written, and any disk can spare this much.
 const LEAST_BYTES_PER_S: u64 = 16 << 20;
 
+/// How much a cut is holding up.
 pub enum Haste {
+    /// Nothing, so it goes no faster than its shard needs.
     None,
-    /// It goes as fast as the log's syncs allow.
+    /// Its log's next job, so it goes as fast as the log's syncs allow.
     Awaited,
-    /// It goes as fast as the disk can.
+    /// The whole server, so it goes as fast as the disk can.
     Urgent,
 }
 

@@ -117,6 +117,7 @@ fn next_in_lane(lanes: &Lanes, lane: Lane) -> Option<Job> {
 fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>, haste: impl Fn() -> Haste) {
     while let Some(job) = next() {
         // The next start redoes a cut, but may need this directory's keys while no peer is there to ask.
+        // Nor could a cut be made after one that failed, since it needs that one's roll.
         if shared.is_stopped() && (shared.has_failed() || !matches!(job, Job::SaveDirectory(_))) {
             continue;
         }

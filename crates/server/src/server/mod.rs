@@ -185,7 +185,7 @@ impl Server {
             self.read_own_post(out);
         }
         self.replicate(out);
-        self.local.cuts_unwritten = self.hosted.values().map(|hosted| hosted.cuts_on_disk_queue).sum();
+        self.local.cuts_unwritten = self.hosted.values().map(|hosted| hosted.cuts_unwritten).sum();
         // Verdicts for our own receiver go out in this turn.
         self.read_own_post(out);
 
@@ -197,7 +197,7 @@ impl Server {
             counters.frame_bytes_sent += frame.len() as u64;
             out.frames.push((to, frame));
         }
-        self.beat.leaves_proposal(self.has_proposal(), &self.local);
+        self.beat.plan_proposal(self.has_proposal(), &self.local);
         self.beat.next_turn(self.receiver.waiting())
     }
 
@@ -291,7 +291,6 @@ impl Server {
             };
             for (log, _) in self.hosted.extract_if(.., |&log, hosted| !is_held(log) && hosted.is_at_rest()) {
                 self.changes.push((log, LogChange::Discard));
-
                 out.jobs.push(Job::Discard { log });
             }
         }

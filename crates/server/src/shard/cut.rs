@@ -43,6 +43,9 @@ impl Cut {
     }
 
     /// Shows `save` every report in order of key, and returns the finished checkpoint.
+    ///
+    /// # Panics
+    /// If the log's cut before this one has not been made. A disk that fails one must make no more.
     pub fn make<E>(&self, mut save: impl FnMut(LoggedReport<'_>) -> Result<(), E>) -> Result<Checkpoint, E> {
         let before = self.before.get().expect("a log's cuts are made in order");
         let mut old = roll::rows(before);

@@ -20,8 +20,8 @@ use super::{Command, KeyName};
 use crate::{ReportKey, encoding};
 
 const VERSION: u8 = 3;
-const TIME_ENDS_AT: usize = 9;
-const HEADER_BYTES: usize = 13;
+const TIME_ENDS_AT: usize = 1 + 8;
+const HEADER_BYTES: usize = TIME_ENDS_AT + 4;
 
 const REPORTS: u8 = 0;
 const KEY: u8 = 1;
@@ -184,7 +184,6 @@ impl Draft {
         match record {
             Record::Reports { session, first_seq, via, reports } => {
                 self.reports += reports.count() as u32;
-
                 out.put_u8(REPORTS);
                 out.put_u64_le(session.0);
                 // A sequence number has 40 bits on the wire, so the server's id fits above it.
@@ -210,8 +209,10 @@ impl Draft {
         self.records.push((record.session(), start..self.bytes.len() as u32));
     }
 
-    /// It has no spare capacity, since entries stay in memory until the next cut.
+    /// The entry, with no spare capacity, since it stays in memory until the next cut. The draft remains,
+    /// in case the replica cannot take it.
     pub fn finish(&mut self) -> Bytes {
+        // Commands have no session, so they come first. Each session's records keep their order.
         self.records.sort_unstable_by_key(|(session, place)| (*session, place.start));
         let mut entry = Vec::with_capacity(HEADER_BYTES + self.bytes.len());
         entry.put_u8(VERSION);

@@ -82,8 +82,8 @@ impl Index {
         ids.for_each(|id| self.sessions.prefetch(id));
     }
 
-    /// Those of a session's reports in `seqs` that are in `recent`, in order. Any that are not come before
-    /// the sequence number that is returned with them, if the session has one there at all.
+    /// Those of a session's reports in `seqs` that are in `recent`, in order, and the sequence number before
+    /// which the others lie. That is `None` if `recent` holds none of the session's reports.
     pub fn read(&self, id: SessionId, seqs: Range<u64>, recent: &Recent) -> (Vec<Report>, Option<u64>) {
         let (mut found, mut oldest_seen) = (Vec::new(), None);
         let mut link = self.sessions.get(id).map_or_else(Link::default, |(_, last)| *last);

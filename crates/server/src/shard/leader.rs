@@ -62,7 +62,7 @@ struct Withheld {
 }
 
 /// What a judgement depends on, besides the packet.
-pub(crate) struct Bench<'a> {
+pub(crate) struct Grounds<'a> {
     pub state: &'a State,
     pub index: &'a Index,
     pub time: GroupTime,
@@ -108,41 +108,41 @@ impl Leader {
 
     /// After a write-off, skips every grant and every key that the lost entries could have got to.
     /// It does not wait for the new series' seeds: until they come, no key is better than an old one.
-    pub fn allow_for_loss(&mut self, bench: &Bench<'_>, local: &Local) {
+    pub fn allow_for_loss(&mut self, grounds: &Grounds<'_>, local: &Local) {
         let count = local.layout().write_offs.count;
         if count > self.ledger.write_offs() {
-            let floor = bench.epochs.first_of(local.directory().latest_series()).max(self.ledger.floor);
+            let floor = grounds.epochs.first_of(local.directory().latest_series()).max(self.ledger.floor);
             self.grace = Grace::default();
-            self.command(Command::RaiseFloor { floor, era: self.ledger.era, rekey: None }, bench.time);
-            self.command(Command::WriteOff { count }, bench.time);
+            self.command(Command::RaiseFloor { floor, era: self.ledger.era, rekey: None }, grounds.time);
+            self.command(Command::WriteOff { count }, grounds.time);
         }
     }
 
     /// Drafts what a call asks for. The reply, if there is to be one, must be withheld.
-    pub fn carry_out(&mut self, call: &Call, bench: &Bench<'_>, local: &Local) -> Option<Reply> {
+    pub fn carry_out(&mut self, call: &Call, grounds: &Grounds<'_>, local: &Local) -> Option<Reply> {
         match *call {
             Call::GrantNonces => {
                 let grant = self.ledger.next_grant()?;
-                self.command(Command::GrantNonces, bench.time);
+                self.command(Command::GrantNonces, grounds.time);
                 return Some(Reply::Nonces { grant });
             }
             Call::Rekey { id } if self.ledger.rekeys.contains(&id) => {}
-            Call::Rekey { .. } if bench.epochs.newest.step >= MOST_FORCED_STEPS => {
+            Call::Rekey { .. } if grounds.epochs.newest.step >= MOST_FORCED_STEPS => {
                 return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
             }
-            Call::Rekey { id } => self.rekey(id, bench, local),
+            Call::Rekey { id } => self.rekey(id, grounds, local),
             Call::ReachSeries(series) if self.ledger.floor.series >= series => {}
-            Call::Revoke { session } => self.revoke(session, bench),
-            Call::Cut => self.command(Command::Cut, bench.time),
+            Call::Revoke { session } => self.revoke(session, grounds),
+            Call::Cut => self.command(Command::Cut, grounds.time),
             _ => return None,
         }
         Some(Reply::Done)
     }
 
-    fn rekey(&mut self, id: u64, bench: &Bench<'_>, local: &Local) {
+    fn rekey(&mut self, id: u64, grounds: &Grounds<'_>, local: &Local) {
         self.grace.begin(self.ledger.floor, local.now);
-        let (floor, era) = (bench.epochs.unused(), self.ledger.era);
-        self.command(Command::RaiseFloor { floor, era, rekey: Some(id) }, bench.time);
+        let (floor, era) = (grounds.epochs.unused(), self.ledger.era);
+        self.command(Command::RaiseFloor { floor, era, rekey: Some(id) }, grounds.time);
     }
 
     pub fn command(&mut self, command: Command, time: GroupTime) {
@@ -150,33 +150,40 @@ impl Leader {
         self.draft.push(&Record::Command(command), time);
     }
 
-    fn revoke(&mut self, id: SessionId, bench: &Bench<'_>) {
-        let mut session = self.session(id, bench);
+    fn revoke(&mut self, id: SessionId, grounds: &Grounds<'_>) {
+        let mut session = self.session(id, grounds);
         if !mem::replace(&mut session.revoked, true) {
-            self.draft.push(&Record::Revoke { session: id }, bench.time);
+            self.draft.push(&Record::Revoke { session: id }, grounds.time);
             self.change(id, session);
         }
     }
 
     /// Judges one receiver's batch of packets and hellos.
-    pub fn judge(&mut self, asker: Asker, batch: &[u8], bench: &Bench<'_>, log: LogId, local: &mut Local) {
+    pub fn judge(
+        &mut self,
+        asker: Asker,
+        batch: &[u8],
+        grounds: &Grounds<'_>,
+        log: LogId,
+        local: &mut Local,
+    ) {
         let batch: Vec<_> = Forwarded::all_in(batch).collect();
-        bench.index.prefetch(batch.iter().map(Forwarded::session));
+        grounds.index.prefetch(batch.iter().map(Forwarded::session));
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
             let (list, verdict) = match forwarded {
-                _ if !self.has_room(&forwarded, bench) => (&mut refusals, Verdict::OVERLOADED),
-                Forwarded::Hello { session, .. } => (&mut verdicts, self.greet(session, bench)),
-                Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, bench) {
+                _ if !self.has_room(&forwarded, grounds) => (&mut refusals, Verdict::OVERLOADED),
+                Forwarded::Hello { session, .. } => (&mut verdicts, self.greet(session, grounds)),
+                Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, grounds) {
                     Verdict::Gap { .. } if self.reorder.hold(asker, id, packet, local.now) => continue,
                     verdict => (&mut verdicts, verdict),
                 },
             };
             list.push((forwarded.id(), verdict));
-            self.refusals.note(forwarded.session(), verdict, asker.origin.server, bench.time);
-            self.judge_followers(forwarded.session(), verdict, bench);
+            self.refusals.note(forwarded.session(), verdict, asker.origin.server, grounds.time);
+            self.judge_followers(forwarded.session(), verdict, grounds);
         }
-        let offer = bench.epochs.offer;
+        let offer = grounds.epochs.offer;
         if !verdicts.is_empty() {
             self.withhold(asker, Told::Verdicts { offer, verdicts });
         }
@@ -186,30 +193,30 @@ impl Leader {
         }
     }
 
-    fn has_room(&self, forwarded: &Forwarded<'_>, bench: &Bench<'_>) -> bool {
+    fn has_room(&self, forwarded: &Forwarded<'_>, grounds: &Grounds<'_>) -> bool {
         let fits_the_log = match forwarded {
             // It writes nothing, and a refusal would throw away its curve work, at both ends.
             Forwarded::Hello { .. } => true,
-            Forwarded::Packet { packet, .. } => bench.room.fits(packet.reports, self.draft.bytes()),
+            Forwarded::Packet { packet, .. } => grounds.room.fits(packet.reports, self.draft.bytes()),
         };
         fits_the_log && self.withheld_count < MOST_WITHHELD
     }
 
     /// A hello only reads, so a replayed one changes nothing.
-    fn greet(&self, id: SessionId, bench: &Bench<'_>) -> Verdict {
-        match self.session(id, bench) {
+    fn greet(&self, id: SessionId, grounds: &Grounds<'_>) -> Verdict {
+        match self.session(id, grounds) {
             Session { revoked: true, .. } => Verdict::Revoked,
             Session { key, .. } => Verdict::Known { generation: key.generation },
         }
     }
 
-    fn judge_packet(&mut self, asker: Asker, packet: Packet<'_>, bench: &Bench<'_>) -> Verdict {
+    fn judge_packet(&mut self, asker: Asker, packet: Packet<'_>, grounds: &Grounds<'_>) -> Verdict {
         let Packet { session: id, key, first_seq, mut reports } = packet;
-        let mut session = self.session(id, bench);
+        let mut session = self.session(id, grounds);
         let (had_key, had_position) = (session.key, session.position);
 
         let same_generation = key.generation == had_key.generation;
-        if !bench.epochs.accepts(key.epoch) || same_generation && key.epoch < had_key.epoch {
+        if !grounds.epochs.accepts(key.epoch) || same_generation && key.epoch < had_key.epoch {
             return Verdict::Expired;
         } else if session.revoked {
             return Verdict::Revoked;
@@ -218,7 +225,7 @@ impl Leader {
         }
         if key != had_key {
             session.key = key;
-            self.draft.push(&Record::Key { session: id, key }, bench.time);
+            self.draft.push(&Record::Key { session: id, key }, grounds.time);
         }
 
         let next = had_position.next;
@@ -231,7 +238,7 @@ impl Leader {
         let position = session.position;
         if position != had_position {
             let via = asker.origin.server;
-            self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports }, bench.time);
+            self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports }, grounds.time);
         }
         if key != had_key || position != had_position {
             self.change(id, session);
@@ -244,36 +251,36 @@ impl Leader {
     }
 
     /// Judges the held packets that were waiting for the one that got `verdict`.
-    fn judge_followers(&mut self, session: SessionId, verdict: Verdict, bench: &Bench<'_>) {
+    fn judge_followers(&mut self, session: SessionId, verdict: Verdict, grounds: &Grounds<'_>) {
         let Verdict::Saved { position, now: 1.. } = verdict else { return };
         let mut next = position.next;
         while let Some(held) = self.reorder.take_ready(session, next) {
-            if let Verdict::Saved { position, .. } = self.judge_held(&held, bench) {
+            if let Verdict::Saved { position, .. } = self.judge_held(&held, grounds) {
                 next = position.next;
             }
         }
     }
 
     /// Answers the held packets whose predecessors have not come.
-    pub fn judge_overdue(&mut self, bench: &Bench<'_>, local: &Local) {
+    pub fn judge_overdue(&mut self, grounds: &Grounds<'_>, local: &Local) {
         while let Some(held) = self.reorder.take_overdue(local.now) {
-            self.judge_held(&held, bench);
+            self.judge_held(&held, grounds);
         }
     }
 
-    fn judge_held(&mut self, held: &Held, bench: &Bench<'_>) -> Verdict {
-        let verdict = self.judge_packet(held.asker, held.packet(), bench);
-        self.refusals.note(held.packet().session, verdict, held.asker.origin.server, bench.time);
+    fn judge_held(&mut self, held: &Held, grounds: &Grounds<'_>) -> Verdict {
+        let verdict = self.judge_packet(held.asker, held.packet(), grounds);
+        self.refusals.note(held.packet().session, verdict, held.asker.origin.server, grounds.time);
         self.withhold(
             held.asker,
-            Told::Verdicts { offer: bench.epochs.offer, verdicts: vec![(held.id, verdict)] },
+            Told::Verdicts { offer: grounds.epochs.offer, verdicts: vec![(held.id, verdict)] },
         );
         verdict
     }
 
-    fn session(&self, id: SessionId, bench: &Bench<'_>) -> Session {
+    fn session(&self, id: SessionId, grounds: &Grounds<'_>) -> Session {
         let changing = self.sessions.get(&id).map(|(session, _)| *session);
-        changing.or_else(|| bench.index.session(id)).unwrap_or_default()
+        changing.or_else(|| grounds.index.session(id)).unwrap_or_default()
     }
 
     fn change(&mut self, id: SessionId, session: Session) {

@@ -31,7 +31,7 @@ use epochs::Epochs;
 pub(crate) use epochs::Offer;
 use feed::Feed;
 use index::Index;
-use leader::{Bench, Leader};
+use leader::{Grounds, Leader};
 use ledger::{Aim, Command, Ledger};
 pub(crate) use reads::Reads;
 use reads::{Query, Read, Wanted};
@@ -63,14 +63,14 @@ pub(crate) struct Shard {
     id: ShardId,
     state: State,
     recent: Recent,
-    /// A leader has one. It is kept until the next cut after that, so that however long it takes to
-    /// build, a replica that loses the lead meanwhile is ready the next time.
+    /// Built on taking the lead, and kept until the first cut after losing it. So a replica that is
+    /// deposed because the building took too long is ready the next time.
     index: Option<Index>,
     leader: Option<Leader>,
     pub reads: Reads,
     next_settled_report: Duration,
     /// [`Local::bytes_applied`] when the last cut was made or asked for.
-    cut_at_applied: u64,
+    applied_at_last_cut: u64,
 }
 
 impl Shard {
@@ -90,7 +90,7 @@ impl Shard {
             leader: None,
             reads: Reads::new(id),
             next_settled_report: Duration::ZERO,
-            cut_at_applied: local.bytes_applied,
+            applied_at_last_cut: local.bytes_applied,
         }
     }
 
@@ -113,7 +113,7 @@ impl Shard {
             && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
             || self.recent.is_due_for_a_cut(self.state.time)
         {
-            self.cut_at_applied = local.bytes_applied;
+            self.applied_at_last_cut = local.bytes_applied;
             self.state.timeline.cut(expire_before);
             let cut = self.recent.cut(Checkpoint {
                 at: replica.checkpoint(),
@@ -161,14 +161,14 @@ impl Shard {
     }
 
     /// The leader and what it judges by, if this replica is fit to judge anything now.
-    fn preside(&mut self, replica: &Replica, local: &Local) -> Option<(&mut Leader, Bench<'_>)> {
+    fn preside(&mut self, replica: &Replica, local: &Local) -> Option<(&mut Leader, Grounds<'_>)> {
         let room = Room::with(replica.uncommitted_bytes(), self.unwritten(local));
         let leader = self.leader.as_mut().filter(|_| local.holds_lease(replica) && replica.can_propose())?;
         let stamp = local.stamp()?;
         leader.drop_unsound_keys(stamp, local);
 
         let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
-        Some((leader, Bench { state: &self.state, index: self.index.as_ref()?, time, epochs, room }))
+        Some((leader, Grounds { state: &self.state, index: self.index.as_ref()?, time, epochs, room }))
     }
 
     /// Gives the question back if this replica cannot answer it.
@@ -181,13 +181,13 @@ impl Shard {
     ) -> Result<(), Asked> {
         let (shard, log) = (self.id, self.log());
         // With fewer than three voters, a leader is there only to repair the shard.
-        let Some((leader, bench)) = self.preside(replica, local).filter(|_| !replica.is_short()) else {
+        let Some((leader, grounds)) = self.preside(replica, local).filter(|_| !replica.is_short()) else {
             return Err(asked);
         };
         let (id, call) = match asked {
             Asked::Call { id, call } => (id, call),
             Asked::Verdicts(batch) => {
-                leader.judge(asker, &batch, &bench, log, local);
+                leader.judge(asker, &batch, &grounds, log, local);
                 if leader.has_full_draft() {
                     leader.propose(replica, local);
                 }
@@ -206,7 +206,7 @@ impl Shard {
                 return Ok(());
             }
             call => {
-                if let Some(reply) = leader.carry_out(&call, &bench, local) {
+                if let Some(reply) = leader.carry_out(&call, &grounds, local) {
                     leader.withhold(asker, Told::Reply { id, reply });
                 }
                 return Ok(());
@@ -222,23 +222,22 @@ impl Shard {
 
     pub fn tick(&mut self, replica: &Replica, local: &mut Local) {
         let log = self.log();
-        let lingers = local.bytes_applied - self.cut_at_applied
-            >= CUT_AFTER_OTHERS * local.directory().cut_bytes as u64
-            && self.recent.is_worth_a_cut();
-        if lingers && let Some((leader, bench)) = self.preside(replica, local) {
-            leader.command(Command::Cut, bench.time);
-            self.cut_at_applied = local.bytes_applied;
+        if self.is_in_the_logs_way(local)
+            && let Some((leader, grounds)) = self.preside(replica, local)
+        {
+            leader.command(Command::Cut, grounds.time);
+            self.applied_at_last_cut = local.bytes_applied;
         }
-        let Some((leader, bench)) = self.preside(replica, local) else { return };
-        leader.judge_overdue(&bench, local);
+        let Some((leader, grounds)) = self.preside(replica, local) else { return };
+        leader.judge_overdue(&grounds, local);
         if replica.is_short() {
-            leader.allow_for_loss(&bench, local);
+            leader.allow_for_loss(&grounds, local);
         }
         if let Some(before) = local.directory().retention.map(|retention| retention.expire_before)
             && before > leader.ledger.expire_before
-            && bench.state.timeline.holds_reports()
+            && grounds.state.timeline.holds_reports()
         {
-            leader.command(Command::Expire { before }, bench.time);
+            leader.command(Command::Expire { before }, grounds.time);
         }
         let Some(placement) = local.layout().placement(log) else { return };
         let (revision, target) = (placement.revision, placement.target);
@@ -252,8 +251,14 @@ impl Shard {
                 local.layout().is_spread(&target),
                 "{log} was aimed at servers whose majority may be in one site"
             );
-            leader.command(Command::Aim(Aim { revision, target }), bench.time);
+            leader.command(Command::Aim(Aim { revision, target }), grounds.time);
         }
+    }
+
+    fn is_in_the_logs_way(&self, local: &Local) -> bool {
+        let applied_since_cut = local.bytes_applied - self.applied_at_last_cut;
+        applied_since_cut >= CUT_AFTER_OTHERS * local.directory().cut_bytes as u64
+            && self.recent.is_worth_a_cut()
     }
 
     /// Moves the membership towards the committed aim. Not while another aim is on its way, or a

@@ -28,6 +28,14 @@ struct Mark {
     bytes: usize,
 }
 
+/// A cut that the disk has yet to write.
+struct Writing {
+    /// How many cuts the shard has had, with this one.
+    cuts: u64,
+    end: Mark,
+    roll: LaterRoll,
+}
+
 pub(crate) struct Recent {
     cut_at_bytes: usize,
     entries: VecDeque<Bytes>,
@@ -36,9 +44,8 @@ pub(crate) struct Recent {
     /// All that has been dropped from the front, and all that has been pushed.
     released: Mark,
     pushed: Mark,
-    /// The cuts being written, each with the count of cuts that it completes and the roll that it makes.
-    writing: VecDeque<(u64, Mark, LaterRoll)>,
-    /// How many cuts the shard has had, those included.
+    writing: VecDeque<Writing>,
+    /// How many cuts the shard has had, those being written included.
     pub cuts: u64,
     /// The time of the first entry since the last cut.
     opened: Option<GroupTime>,
@@ -89,7 +96,7 @@ impl Recent {
     }
 
     fn last_cut(&self) -> Mark {
-        self.writing.back().map_or(self.released, |&(_, mark, _)| mark)
+        self.writing.back().map_or(self.released, |cut| cut.end)
     }
 
     pub fn has_uncut_reports(&self) -> bool {
@@ -109,10 +116,10 @@ impl Recent {
     /// Ends a cut here, to be completed by `checkpoint`. Its entries stay here until it is released.
     pub fn cut(&mut self, checkpoint: Checkpoint) -> Cut {
         let start = (self.last_cut().entries - self.released.entries) as usize;
-        let before = self.writing.back().map_or(&self.roll, |(_, _, roll)| roll).clone();
+        let before = self.writing.back().map_or(&self.roll, |cut| &cut.roll).clone();
         let after = LaterRoll::default();
         self.cuts = checkpoint.cuts;
-        self.writing.push_back((self.cuts, self.pushed, after.clone()));
+        self.writing.push_back(Writing { cuts: self.cuts, end: self.pushed, roll: after.clone() });
         self.opened = None;
         Cut { entries: self.entries.range(start..).cloned().collect(), checkpoint, before, after }
     }
@@ -130,9 +137,9 @@ impl Recent {
     /// The first `cuts` cuts are in segments. Returns whether that freed anything.
     pub fn release(&mut self, cuts: u64) -> bool {
         let before = self.writing.len();
-        while let Some((_, mark, roll)) = self.writing.pop_front_if(|(completes, ..)| *completes <= cuts) {
-            self.entries.drain(..(mark.entries - self.released.entries) as usize);
-            (self.released, self.roll) = (mark, roll);
+        while let Some(Writing { end, roll, .. }) = self.writing.pop_front_if(|cut| cut.cuts <= cuts) {
+            self.entries.drain(..(end.entries - self.released.entries) as usize);
+            (self.released, self.roll) = (end, roll);
         }
         self.writing.len() < before
     }

@@ -36,7 +36,7 @@ impl Unwritten {
     }
 }
 
-/// In bytes.
+/// How many more bytes a leader can take, of each kind of packet.
 pub(crate) struct Room {
     for_fresh: usize,
     for_backlogs: usize,
