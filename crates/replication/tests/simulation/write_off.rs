@@ -15,7 +15,24 @@ const LOST: usize = 3;
 
 #[test]
 fn the_replicas_left_after_a_write_off_never_differ() {
-    let seen = crate::run_seeds(run);
+    judge(crate::run_seeds(|seed, trace| {
+        let mut world = World::new(seed);
+        world.trace = trace;
+        world.expect_recovery(secs(2));
+        run(world)
+    }));
+}
+
+#[test]
+fn nor_do_they_if_the_faults_begin_before_the_group_has() {
+    judge(crate::run_seeds(|seed, trace| {
+        let mut world = World::new(seed);
+        world.trace = trace;
+        run(world)
+    }));
+}
+
+fn judge(seen: Seen) {
     let count = |what| seen.get(what).copied().unwrap_or(0);
     if crate::is_replay() {
         return;
@@ -24,10 +41,7 @@ fn the_replicas_left_after_a_write_off_never_differ() {
     assert!(count("recovery") > 10 * count("wait"), "{seen:?}");
 }
 
-fn run(seed: u64, trace: bool) -> Seen {
-    let mut world = World::new(seed);
-    world.trace = trace;
-    world.expect_recovery(secs(2));
+fn run(mut world: World) -> Seen {
     let span = ms(world.rng.random_range(2_000..30_000));
     world.run_with_faults(span);
 
@@ -47,6 +61,7 @@ fn run(seed: u64, trace: bool) -> Seen {
     // Until the last of what the lost servers sent has arrived.
     world.run_for(secs(8));
 
+    let had_begun = world.checker.applied > 0;
     let applied = target.iter().map(|&id| world.process(id).replica.applied()).max().unwrap();
     if applied < world.checker.applied {
         world.checker.saw("loss");
@@ -60,6 +75,11 @@ fn run(seed: u64, trace: bool) -> Seen {
     (world.removed, world.written_off) = (lost.clone(), lost);
     world.log(format_args!("WRITE OFF {:?}, with {applied} applied", world.written_off));
     world.run_for(secs(30));
-    world.checker.saw(if world.has_recovered_since(proposals_made) { "recovery" } else { "wait" });
+    world.checker.saw(match world.has_recovered_since(proposals_made) {
+        true => "recovery",
+        false if had_begun => "wait",
+        // Founding takes all five, and a group that has committed nothing has nothing to go on from.
+        false => "never begun",
+    });
     world.checker.seen
 }
