@@ -35,3 +35,4 @@
 | The same, finding 9 | `rekey --fresh` sent its seed to a written-off server that had been restarted, and waited on it for 90 s | `write-off` had been interrupted before it updated `revoked.txt`, and a command stayed with any server that answered | The file is updated first, which no test interrupts. A command moves on from a server that is out of touch |
 | Asking what else a write-off loses, then a test | Reports expired by an age that had been lifted | Only the lost servers knew that it had | A control group that is short turns retention off |
 | The same | A server that only the lost had known of brought their directory back | Its version was higher | The series is compared first |
+| Asking whether a failure of the write-off simulation was really its own | Nothing seen outside it. A survivor could have installed a lost server's checkpoint just after a write-off, and differed from the others for good | A fetch saves a checkpoint, and then asks each peer for a later one. While it waited on the dead, it showed as no copy at all | It shows as a fetch, and `write-off` refuses until it ends. The first is tested, and the refusal is not |

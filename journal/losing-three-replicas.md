@@ -67,5 +67,8 @@ Of 20,000 seeds, 18,132 got as far as a write-off; the rest had already lost mor
 finished move, and two had a learner ahead of the voters. [The operating guide](../docs/operating.md) covers both; the first has no cure.
 
 The simulation's first two failures were its own: it fetched a checkpoint from a dead server's disk, and judged a read from before the write-off
-by entries that had since been lost. The first is what suggested the danger of half a copy. With the rules for learners and for figure 8
-undone, its default 400 seeds still pass, so only the scripted tests guard those.
+by entries that had since been lost. The first is what suggested the danger of half a copy. A review then found that a real fetch can do the
+same, by saving a checkpoint and only installing it once its dead peers have timed out, so `write-off` refuses while one is under way. It also
+put back what those mends had dropped: reads under way are judged by what is left, and a second test starts the faults before the group is
+founded. There, 421 of 4,000 seeds had committed nothing and never began, since founding takes all five. With the rules for learners and for
+figure 8 undone, its default 400 seeds still pass, so only the scripted tests guard those.

@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex, mpsc},
+    sync::{Arc, Mutex, atomic::Ordering, mpsc},
 };
 
 use directory::LogId;
@@ -143,7 +143,11 @@ fn carry_out(shared: &Shared, job: Job, haste: impl Fn() -> Haste) -> Result<Opt
             Some(done)
         }
         Job::Fetch { log, from } => {
-            Some(Done::Fetched { log, checkpoint: copy::fetch(shared, &*replica(log)?, from)? })
+            let replica = replica(log)?;
+            replica.is_fetching.store(true, Ordering::SeqCst);
+            let fetched = copy::fetch(shared, &replica, from);
+            replica.is_fetching.store(false, Ordering::SeqCst);
+            Some(Done::Fetched { log, checkpoint: fetched? })
         }
         Job::Read { id, shard, session, seqs, kept, most_bytes } => {
             Some(read(shared, id, shard, |history| reads::read(history, session, seqs, kept, most_bytes)))

@@ -23,6 +23,7 @@ pub struct Replica {
     pub history: Option<History>,
     /// Held by whoever is copying segments in, since a history takes one at a time.
     pub copying: Mutex<()>,
+    pub is_fetching: AtomicBool,
     pub progress: Mutex<Option<CopyProgress>>,
     folder: PathBuf,
     /// The durable checkpoint. Peers are served from this copy, and a damaged file is rewritten from it.
@@ -49,6 +50,7 @@ impl Replica {
             log,
             history,
             copying: Mutex::default(),
+            is_fetching: AtomicBool::new(false),
             progress: Mutex::default(),
             checkpoint: Mutex::new(sealed::load(&folder.join(CHECKPOINT))?),
             saving: Mutex::default(),

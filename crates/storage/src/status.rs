@@ -1,6 +1,6 @@
 //! What an operator can see of a server's disk.
 
-use std::ops::Range;
+use std::{ops::Range, sync::atomic::Ordering};
 
 use directory::{LogId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub struct ReplicaStatus {
     pub missing_cuts: u64,
     /// Cuts beyond the checkpoint whose segments are here, as they are part way through a fetch.
     pub cuts_ahead: u64,
+    /// A fetch has begun and not ended. It may have a checkpoint that the server has yet to install.
+    pub is_fetching: bool,
     pub copy: Option<CopyProgress>,
 }
 
@@ -49,6 +51,7 @@ impl Status {
                 history_bytes: segments.iter().map(|(_, bytes)| bytes).sum(),
                 cuts_ahead: segments.last().map_or(0, |(last, _)| last.cuts().end.saturating_sub(cuts.end)),
                 missing_cuts: count(&replica.missing(cuts)),
+                is_fetching: replica.is_fetching.load(Ordering::SeqCst),
                 copy: *lock(&replica.progress),
             }
         });

@@ -10,7 +10,7 @@ use directory::{LogId, ServerId};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use server::{Done, Job};
 
-use crate::group::{Disk, Network, SHARD, checkpoint_job, eventually, flip};
+use crate::group::{Disk, Network, REPORTS_IN_A_CUT, SESSION, SHARD, checkpoint_job, eventually, flip};
 
 fn group<const N: usize>() -> (Arc<Network>, [Disk; N]) {
     let network = Arc::default();
@@ -29,7 +29,10 @@ fn a_fetch_brings_the_checkpoint_and_only_the_segments_that_are_lacking() {
     behind.cut(0..9);
     assert_eq!(behind.fetch(1), Some(10));
     assert!(network.bytes_delivered.load(Ordering::SeqCst) < 60_000);
-    assert_eq!(behind.restart().replicas[&SHARD].checkpoint.as_ref().unwrap().state, "the state at 10");
+    let checkpoint = behind.restart().replicas.remove(&SHARD).unwrap().checkpoint.unwrap();
+    assert_eq!(checkpoint.state, "the state at 10");
+    let sessions = server::positions_at(&checkpoint).map(|(session, position)| (session, position.next));
+    assert_eq!(Vec::from_iter(sessions), [(SESSION, 10 * REPORTS_IN_A_CUT)]);
     assert!(behind.can_read(10));
     assert_eq!(behind.fetch(1), Some(10), "ours is as good as the source's");
 }
@@ -69,6 +72,27 @@ fn a_broken_fetch_shows_how_many_cuts_it_left_ahead_of_the_checkpoint() {
     *network.on_read.lock().unwrap() = None;
     assert_eq!(behind.fetch(1), Some(10));
     assert_eq!(behind.status().cuts_ahead, 0);
+}
+
+/// Its peers may have died by then, and each takes a timeout to give up on.
+#[test]
+fn a_fetch_shows_while_it_has_saved_a_checkpoint_and_is_asking_for_a_later_one() {
+    let (network, [source, empty]) = group();
+    source.cut(0..2);
+    let ((announce, reads), (allow, allowed)) = (mpsc::channel(), mpsc::channel());
+    let one_at_a_time = move |_| {
+        announce.send(()).ok().and_then(|()| allowed.recv().ok()).ok_or(io::ErrorKind::TimedOut.into())
+    };
+    *network.on_read.lock().unwrap() = Some(Box::new(one_at_a_time));
+
+    empty.storage().submit(Job::Fetch { log: SHARD, from: ServerId(1) });
+    reads.iter().take_while(|()| empty.status().cuts < 2).for_each(|()| allow.send(()).unwrap());
+    let waiting = empty.status();
+    drop(allow);
+
+    assert_eq!((waiting.is_fetching, waiting.cuts_ahead, waiting.copy), (true, 0, None));
+    assert!(matches!(empty.done(), Done::Fetched { checkpoint: Some(_), .. }));
+    assert!(!empty.status().is_fetching);
 }
 
 #[test]

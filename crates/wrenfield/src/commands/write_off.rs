@@ -115,14 +115,19 @@ fn check_who_answers(group: &Group, seen: &PublicDirectory, afterwards: &Layout)
     Ok(())
 }
 
-/// Segments are known by their numbers alone. One copied from a lost server, ahead of the checkpoint that
-/// would have come with it, would be taken for the different one that its shard will now cut.
+/// A fetch that ended after the write-off could install a lost server's checkpoint, which no other replica
+/// has. And segments are known by their numbers alone. One copied from a lost server, ahead of the checkpoint
+/// that would have come with it, would be taken for the different one that its shard will now cut.
 fn check_for_half_copies(group: &Group, layout: &Layout, at_stake: &[LogId]) -> anyhow::Result<()> {
     for (id, member) in layout.servers() {
-        for replica in group.at(member).counters()?.storage.replicas {
-            if let LogId::Shard(shard) = replica.log
-                && at_stake.contains(&replica.log)
-            {
+        let replicas = group.at(member).counters()?.storage.replicas;
+        for replica in replicas.iter().filter(|replica| at_stake.contains(&replica.log)) {
+            ensure!(
+                !replica.is_fetching,
+                "server {id} is still copying {}; try again when it has finished or given up",
+                replica.log
+            );
+            if let LogId::Shard(shard) = replica.log {
                 ensure!(
                     replica.cuts_ahead == 0,
                     "server {id} was part way through copying shard {shard}; stop it, move shards/{shard} \
