@@ -22,14 +22,15 @@ A receiver that cannot reach a leader goes through another of the shard's replic
 half a minute into the flap the provider's list of silent links had it cut off from about half the group, including all five replicas of at least one shard. It stayed healthy, rightly,
 since it reached its own site's shards. We did not trace the waiting vehicles to it, so this cause is likely and not shown. At 120 servers the flap's longest wait was 0.35 s.
 
-No promise was broken, and we have changed nothing. There are two cures, neither built:
+No promise was broken. We saw two cures:
 
 | Cure | Costs |
 |---|---|
-| After all five replicas, try any peer in our own site as a go-between | A third hop, and a rule against loops, in the path of every report. It does not help when a whole site is cut off |
+| After all five replicas, try any peer in our own site as a go-between | One more hop, only then. It does not help when a whole site is cut off |
 | Declare ourselves unhealthy when far shards do not answer | One dead region would make every server that has one of its vehicles unhealthy |
 
-The first is the one to build if a real network ever fails in this way. Until then, [deploying.md](../docs/deploying.md) says to check that every server has connected to every other.
+We built the first, after this run. In simulation a report from such a server used to wait out the partition, and now gets through in a few seconds, and the next in under one.
+It has not met a real network that failed in this way, so [deploying.md](../docs/deploying.md) still says to check that every server has connected to every other.
 
 ## Other runs
 

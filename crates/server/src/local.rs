@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use directory::{Directory, Layout, LogId, ServerId};
+use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha12Rng;
 use replication::Replica;
 
@@ -59,9 +60,20 @@ impl Local {
     }
 
     pub fn ask(&mut self, log: LogId, asked: Asked) {
-        let Some(placement) = self.gossip.directory().layout.placement(log) else { return };
-        let to = self.leaders.route(log, placement, self.now);
-        self.post.send(to, Message::Ask(Ask { log, origin: self.origin(), asked }));
+        if let Some(to) = self.route(log) {
+            self.post.send(to, Message::Ask(Ask { log, origin: self.origin(), asked }));
+        }
+    }
+
+    /// Our best guess at the way to `log`'s leader.
+    pub fn route(&mut self, log: LogId) -> Option<ServerId> {
+        let layout = &self.gossip.directory().layout;
+        let neighbour = || {
+            let site = layout.members.get(&self.me)?.site;
+            let others = layout.servers().filter(|(id, member)| member.site == site && *id != self.me);
+            others.map(|(id, _)| id).choose(&mut self.rng)
+        };
+        Some(self.leaders.route(log, layout.placement(log)?, self.now, neighbour))
     }
 
     pub fn call(&mut self, log: LogId, id: u64, call: Call) {

@@ -50,6 +50,34 @@ fn a_session_outlives_the_server_that_ran_its_handshake() {
 }
 
 #[test]
+fn a_server_that_reaches_none_of_a_far_shards_replicas_goes_through_a_neighbour() {
+    let mut world = running(Shape::calm(10, 5, 8));
+    let site_of = |server| world.directory().layout.members[&server].site;
+    let is_far = |&vehicle: &usize| {
+        let receiver = world.route_of(vehicle).unwrap();
+        world.shard_servers(vehicle).into_iter().all(|replica| site_of(replica) != site_of(receiver))
+    };
+    let vehicle = (0..8).find(is_far).unwrap();
+    let (receiver, to) = (world.route_of(vehicle).unwrap(), world.shard_servers(vehicle));
+
+    world.inflict(Fault::Partition {
+        from: vec![receiver],
+        to,
+        lasts: seconds(40),
+        one_way: false,
+        stalls: false,
+    });
+    world.push_reports(vehicle, 1);
+    world.run_until_acked(seconds(10));
+    world.push_reports(vehicle, 1);
+    world.run_until_acked(seconds(1));
+
+    assert_eq!(world.route_of(vehicle), Some(receiver), "the route moved, so nothing was shown");
+    world.run_for(seconds(40));
+    world.audit();
+}
+
+#[test]
 fn routes_that_move_with_every_packet_cause_no_handshake() {
     let mut world = running(Shape { route_churn: 1.0, ..Shape::calm(5, 3, 16) });
     let hellos = world.hellos_sent();

@@ -9,6 +9,8 @@ use directory::{LogId, Placement, ServerId};
 const PATIENCE: Duration = Duration::from_millis(300);
 /// How long to keep going through another replica to a leader that we could not reach ourselves.
 const DETOUR: Duration = Duration::from_secs(3);
+/// Likewise through a neighbour. It is longer, because finding that way again takes a lap of the replicas.
+const LONG_DETOUR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Leaders(BTreeMap<LogId, Route>);
@@ -21,14 +23,28 @@ struct Route {
     answered_at: Option<Duration>,
     /// The leader that we last gave up on, and when.
     avoided: Option<(ServerId, Duration)>,
+    /// How many replicas have been given up on since the last answer, or the last neighbour.
+    given_up: usize,
+    /// A server of our own site that is being asked in place of `to`, and since when.
+    neighbour: Option<(ServerId, Duration)>,
 }
 
 impl Leaders {
-    /// Where to send an ask now. After silence it moves on to the log's next replica.
-    pub fn route(&mut self, log: LogId, placement: &Placement, now: Duration) -> ServerId {
+    /// Where to send an ask now. After silence it moves on to the log's next replica. After a lap of
+    /// those it tries a `neighbour`, in case it is only our own links that are at fault.
+    pub fn route(
+        &mut self,
+        log: LogId,
+        placement: &Placement,
+        now: Duration,
+        neighbour: impl FnOnce() -> Option<ServerId>,
+    ) -> ServerId {
         let route = self.0.entry(log).or_default();
         let mut to = route.to.filter(|to| placement.holders.contains(to)).unwrap_or(placement.target[0]);
-        if now >= *route.waiting_since.get_or_insert(now) + PATIENCE {
+        let is_silent = now >= *route.waiting_since.get_or_insert(now) + PATIENCE;
+        if route.neighbour.take_if(|(_, since)| is_silent || now >= *since + LONG_DETOUR).is_some() {
+            route.waiting_since = Some(now);
+        } else if is_silent {
             if route.avoided.is_none_or(|(_, since)| now >= since + DETOUR) {
                 route.avoided = Some((to, now));
             }
@@ -37,17 +53,23 @@ impl Leaders {
             let in_turn = placement.target.iter().chain(leaving).cycle();
             to = *in_turn.skip_while(|id| **id != to).nth(1).expect("the cycle is endless");
             route.waiting_since = Some(now);
+            route.given_up = (route.given_up + 1) % placement.holders.len();
+            if route.given_up == 0 {
+                route.neighbour = neighbour().map(|neighbour| (neighbour, now));
+            }
         }
-        *route.to.insert(to)
+        route.to = Some(to);
+        route.neighbour.map_or(to, |(neighbour, _)| neighbour)
     }
 
-    /// `leader` has answered, directly or `through` another replica.
+    /// `leader` has answered, directly or `through` another server.
     pub fn answered(&mut self, log: LogId, leader: ServerId, through: ServerId, now: Duration) {
         let route = self.0.entry(log).or_default();
         let unreachable =
             route.avoided.is_some_and(|(avoided, since)| avoided == leader && now < since + DETOUR);
         route.to = Some(if unreachable { through } else { leader });
-        route.waiting_since = None;
+        route.neighbour.take_if(|(neighbour, _)| *neighbour != through);
+        (route.waiting_since, route.given_up) = (None, 0);
         route.answered_at = Some(now);
     }
 

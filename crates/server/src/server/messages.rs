@@ -23,6 +23,7 @@ impl Server {
             Message::Ask(ask) => self.on_ask(from, ask, out),
             Message::Tell(tell) if tell.origin == local.origin() => self.on_tell(from, tell, out),
             Message::Tell(tell) if tell.origin.server != local.me => {
+                tell.leader.inspect(|&leader| local.leaders.answered(tell.log, leader, from, local.now));
                 local.post.send(tell.origin.server, Message::Tell(tell))
             }
             Message::WhatTime { run, asked_at } => {
@@ -60,6 +61,10 @@ impl Server {
                 Ok(()) => return,
                 Err(asked) => (asked, hosted.other_leader(local)),
             },
+            // A neighbour that cannot reach the replicas itself.
+            None if from == origin.server && from != local.me => {
+                (asked, local.route(log).filter(|to| *to != local.me))
+            }
             None => (asked, None),
         };
         match (leader.filter(|_| from == origin.server), asked) {
