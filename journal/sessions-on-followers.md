@@ -19,8 +19,8 @@ varied by 10% between runs, so read the lines and not the sums.
 
 **Choice.** A checkpoint holds the *roll*, every session in order of id. A cut sorts its reports by session anyway, so one pass on a disk thread
 now writes both the segment and the next roll. An entry's header counts its reports, so a follower's loop reads nothing else. Only a leader has a
-table, built from the roll and the entries since when it is elected. On a quiet VM a typical second's p99 is now 32 ms, cuts or no cuts, where the
-old code's cuts made seconds of 74 and 127.
+table, built from the roll and the entries since when it is elected. On a quiet VM whose memory had been touched beforehand the stall had been much shorter, and a typical
+second's p99 went only from 36 ms to 32.
 
 **What it costs.** A new leader must build its table first. That did not show in a failover, which routes dominate: the worst second of a power loss
 in `surge.toml` was 1.43 s before and 1.41 s after. A replica keeps the table until the next cut even if it loses the lead, so that a slow machine
