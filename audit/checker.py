@@ -201,12 +201,18 @@ class Checker:
 
     def only_forfeits_missing(self, session, reports, made):
         """Whether the reports are those made, in order, less any that were acknowledged and then forfeit."""
-        acks = [a for a in self.record[Answered] if a.session == session and a.ack.outcome == Outcome.SAVED]
-        forfeit = set()
+        acks = [a for a in self.record[Answered] if a.session == session and a.ack.position]
+        packets = [packet for packet in self.record[Sent] if packet.session == session]
+        forfeit, since = set(), -inf
         for loss in self.record[WrittenOff]:
-            for answer in acks:
-                if loss.began < answer.at < loss.at:
-                    forfeit.update(self.copies[answer.ticket, answer.ack.answers][0].reports)
+            # By position, since an ack for any packet tells of every report before it.
+            told = max((a.ack.position.next for a in acks if loss.began < a.at < loss.at), default=0)
+            numbers = range(self.acknowledged[session].before(loss.began), told)
+            offers = (
+                offer for p in packets if since < p.at < loss.at for offer in enumerate(p.reports, p.first)
+            )
+            forfeit.update(report for seq, report in offers if seq in numbers)
+            since = loss.at
         return [r for r in reports if r not in forfeit] == [r for r in made if r not in forfeit]
 
     @cached_property

@@ -6,9 +6,10 @@ from the brief, the README, `docs/` and `--help` alone, in Python, without readi
 
 ## Method
 
-Nine groups of real server processes run at once, each under 11 to 26 vehicles, some readers and a feed consumer. Every datagram goes
+Thirteen groups of real server processes run at once, each under 11 to 36 vehicles, some readers and a feed consumer. Every datagram goes
 to a server drawn anew, and an attacker sprays 13% of them to every server, just ahead of the original or up to 15 s later. Besides
-honest vehicles, which also reboot, some cling to dead keys, and some offer each server a different report for one sequence number.
+honest vehicles, which also reboot, some cling to dead keys, some offer each server a different report for one sequence number,
+and some keep every key and packet that they ever had, and go on trying them.
 
 | Scenario | Servers | What happens |
 |---|---|---|
@@ -21,46 +22,113 @@ honest vehicles, which also reboot, some cling to dead keys, and some offer each
 | `chaos` | 7 | Seven rounds of random kills, pauses, cuts, power losses, wipes and rollbacks that overlap |
 | `members` | 6 to 8 | Revocation, adding, removing the live, the dead and the stolen, then disks from before all that |
 | `hostile` | 5 | Forged datagrams, hellos and API calls |
+| `cuts` | 6 | Sixteen blows, each within 30 ms of a change to the leader's segments or checkpoint, most just after a revocation or a rekey. Half the cuts come by load, and half by the API |
+| `lost_twice` | 8 | Three servers learn of reports, a rekey, a revocation, handshakes and nonce grants that two never hear of, and are written off. Twice |
+| `lost_cold` | 5 | The same, but the two that are left start from old disks |
+| `lost_fresh` | 5 | Only the lost three know of a `rekey --fresh` |
 
-Cuts are nftables drops. Power is lost by halting an ext4 loop device without a flush, and an unsynced file must vanish each time.
+Links are cut by nftables. Power is lost by halting an ext4 loop device without a flush, and an unsynced file must vanish each time.
 The one setting changed is `cut_bytes` in the founding file, to 128 KiB, so that so short a run has segments.
 
 ## Promises and evidence
 
-It was last run at 47fe9a8, after the latest change to the servers, and every promise was kept.
-
-Counts are from one run at d331427. Eight whole runs, on five builds up to ae6c807 with five seeds, kept every promise. Another
-stalled because a race in the audit's own client killed its thread; that was mended, and such a run is now inconclusive.
+Counts are from one whole run at cb1ffb2, which kept every promise, as did the next, at 3a459fb with another seed. A third, at cc7b2bf, failed one
+check, which proved to be [the checker's mistake](#findings). The run before them, at e08f234, found 7 and 8 below. Eight runs of the first nine scenarios, on builds
+up to ae6c807, had kept every promise; another stalled because a race in the audit's own client killed its thread, and such a run is now inconclusive.
 
 | Promise | Stated in | Evidence | Broken |
 |---|---|---|---|
-| An acknowledged report stays readable | brief, README | 143,861 acked positions lie on the final history's hash chain | 0 |
-| It is on 3 servers in 2 sites | brief, README | 176 counts of a session's copies, on disks as a blackout left them | 0 |
-| A (session, sequence number) is accepted at most once, even if sprayed | brief, README | 98,108 acceptances, under 9,784 sprays | 0 |
-| A vehicle that follows the rules has each report saved once, in order | protocol | 98,554 reports compared with what was sent | 0 |
-| No key and nonce is used twice | brief, README | 153,443 ack nonces and welcome keys, all distinct within a group | 0 |
+| An acknowledged report stays readable | brief, README | 288,598 acked positions lie on the final history's hash chain | 0 |
+| It is on 3 servers in 2 sites | brief, README | 304 counts of a session's copies, on disks as a blackout left them | 0 |
+| A (session, sequence number) is accepted at most once, even if sprayed | brief, README | 175,967 acceptances, under 30,680 sprays | 0 |
+| A vehicle that follows the rules has each report saved once, in order | protocol | 178,883 reports compared with what was sent | 0 |
+| No key and nonce is used twice | brief, README | 341,948 ack nonces and welcome keys, all distinct within a group | 0 |
 | Any server decrypts with no round trip | brief, README | One that is cut off from all others seals a Busy. All four save while the handshake's server is dead | 0 |
 | Flaps and forced rekeys cause no handshake | README | None among 16 vehicles, over three flaps and a rekey | 0 |
-| An old key dies within 10 s (7 s, says the protocol) | brief, README | 10,871 later packets refused. 5,777 packets were tried at 9 to 12 s. The oldest accepted was 7.0 s | 0 |
-| A query is in order, has no gaps, and has all acknowledged before it | brief, README | 17,475 queries, also held to every earlier query | 0 |
-| The feed gives each report once, in order | `feed --help` | 179 whole sessions, followed through every fault | 0 |
+| An old key dies within 10 s (7 s, says the protocol) | brief, README | 66,255 later packets refused. 9,693 packets were tried at 9 to 12 s. The oldest accepted was 7.0 s | 0 |
+| A later handshake or period's key ends the one before, and no failover forgets the latest | protocol | 256,333 packets and acks | 0 |
+| A write-off loses only what the lost alone had, reuses no nonce and revives no key; two servers acknowledge nothing | operating | Four write-offs, under all the checks here | 0 |
+| A query is in order, has no gaps, and has all acknowledged before it | brief, README | 33,052 queries, also held to every earlier query | 0 |
+| The feed gives each report once, in order | `feed --help` | 299 whole sessions, followed through every fault | 0 |
 | Reports flow with any two servers dead; five that return from a blackout are a quorum; `remove` frees a shard; damage is repaired | README, architecture | Every vehicle got acks again within 90 s each time, and no server exited unasked | 0 |
-| A revoked vehicle saves nothing more | README | 631 later packets, across a blackout and two rollbacks | 0 |
-| Reports of 1 to 1,024 bytes; acks of 48; no reply longer than its request | README, protocol | 151,420 acks | 0 |
+| A revoked vehicle saves nothing more | README | 11,889 later packets, across cuts, blackouts, rollbacks and write-offs | 0 |
+| Reports of 1 to 1,024 bytes; acks of 48; no reply longer than its request | README, protocol | 337,507 acks | 0 |
 | Forged and altered datagrams, replayed hellos and old generations achieve nothing | protocol, threat model | 16 attacks, among them every single-bit change to a packet | 0 |
 | The API opens only to the right certificate | threat model | 36 calls | 0 |
 | A removed server is locked out by `rekey --fresh` | threat model | Its certificate is refused; keys derived from its folder, for nearby epochs too, save nothing | 0 |
 
+## On separate machines
+
+Eight one-core virtual machines in four sites ran cb1ffb2, and a ninth the clients. Packets were at most 1,500 bytes, and took 8 to 12 ms each
+way; 0.2% were lost and 1% reordered. Each of the storms' 40 losses of power took an unsynced file with it. Each run was made once, and kept every promise.
+
+| | [Storm](../audit/timelines/storm.txt), each datagram to any server | The same, through the router | [Write-off](../audit/timelines/write-off.txt) |
+|---|---|---|---|
+| Period, and size of a cut | 45 s, 256 KiB | An hour, 32 MiB | 45 s, 256 KiB |
+| Other load | | 25,000 vehicles, 5,000 reports/s | |
+| Cuts in the busiest shard, and segments left | 235, 18 | 14, 14 | 150, 8 |
+| Acked positions on the final history | 258,506 | 151,377 | 136,847 |
+| Counts of copies after two blackouts | 196 | 136 | |
+| Acceptances, and sprays | 142,364, 26,448 | 92,679, 19,321 | 84,718, 16,867 |
+| Distinct nonces | 293,389 | 174,132 | 176,527 |
+| Packets refused under old keys; the oldest accepted | 71,926; 7.0 s | 17,696; 6.9 s | 34,058; 7.0 s |
+| Queries | 7,617 | 6,583 | 3,098 |
+
+A storm has three partitions, pauses, kills, two wiped and two rolled-back disks, three revocations and six rekeys; through the router, five flap commands too.
+
+## Figures
+
+Those not in the table above, checked by hand at e08f234. [`docs/performance.md`](../docs/performance.md) and
+[`docs/deploying.md`](../docs/deploying.md) give measurements at a scale that the audit did not repeat. For 480 machines, the counts, calm waits,
+longest wait, CPU, messages, bytes and memory agree with that run's own results; the rest were not checked.
+
+| Stated | In | How checked | Found |
+|---|---|---|---|
+| 400,000 packets/s, 190 million messages/s, 833 reports/s and 4,167 sessions a server | brief, deploying | Arithmetic | 2 million / 5; times 479 is 191.6 million; each over 480 |
+| `up` has 6 servers, 3 sites, 100 vehicles and 4 buttons; the tour works as printed | README | Reproduced | So |
+| The smoke drill takes half a minute | README | Reproduced | 35 s |
+| The smallest group is 5 servers in 3 sites, at most 2 a site | README, operating | Reproduced | Sites of 2+2+1 are founded; 2+1+1, 3+2 and 3+1+1 are refused |
+| Every datagram's length and layout, 48 bytes a packet, a grant of 93, the vectors, the derivation of keys and session ids | README, protocol | Reproduced | The vehicle and the thief are built on them |
+| 1,200 bytes, 255 reports a packet, 1,024 a report | protocol | Reproduced | More is dropped |
+| A shard holds 64 early packets for 100 ms | protocol | Reproduced | 64 of 80 were saved; alone, one drew Gap after 109 ms |
+| A key lives from 1 s before its period to 7 s after | protocol | Reproduced | First seen accepted 0.96 s before; last, 7.0 s after |
+| The library's window starts at 2,400 bytes; retries wait 250 ms at least, half as long again each time, up to 2 s, and 8 s after a minute | protocol | Reproduced, by `send` through a relay that went silent | Three packets of 1,170 (the last may overrun it); 0.26, 0.42, 0.70, 1.03, 1.41, then up to 2.0 s; 7.4 s from 60 s |
+| Seeds are held a day ahead, and dropped a minute after their period | protocol, architecture | Reproduced | 28 h in hand. At 91 s, with 20 s periods, only the first was gone from `directory` |
+| SRTP adds 22 or 28 bytes, and TLS 22 | protocol | Arithmetic | 12 + 10, 12 + 16, and 5 + 1 + 16 |
+| A server replicates with about eight peers | architecture | Reproduced, on the plan for 480 | 4 to 8, and 8 at the median |
+| A cut is 32 MiB, and a segment at most 128 cuts | architecture, data | Reproduced | The founding file's value. 303 cuts left segments of 128, 16 and 1 |
+| 128 cuts are about 10 hours at 833 reports/s | data | Arithmetic | 11 hours at 130 bytes a report |
+| A page is at most 4,096 reports or about 256 KiB | the API | Reproduced | 4,096 small ones; 262 of 1,000 bytes |
+| `export` has all that was acknowledged; saved cursors give each report once | data | Reproduced | 10,232 rows in DuckDB; 10,404 reports over three interrupted runs |
+| Expiry gives `kept_from` and 410, and still refuses a replay | data | Reproduced | So |
+| The feed follows 400,000 reports/s 150 ms behind, and reads a million a second | data | Against [its journal entry](feed-cursor.md) | One run, whose p99 was up to 420 ms. The page now says both |
+| 2 million enrolments take a minute of CPU and 1.5 GB; one bad row enrols nobody | data | Reproduced at a tenth | 5.7 s and 149 MB |
+| One fleet in 140 has a clash of names | data | Arithmetic | (2 million)² / 2⁴⁹ is 1 in 141 |
+| A dead server is replaced after five minutes | operating | Reproduced | 301 s |
+| `health` waits 2 s; a stop takes at most 3 s | `--help`, the unit | Reproduced | 2.01 s and 1.51 s |
+| An unknown version of the API, a cursor, a data directory, a founding file or credentials is refused | operating | Reproduced | 404, 400, and the rest by name. The other formats were not tried |
+| `revoked.txt` shuts out a reader; logs hold no keys | operating, threat model | Reproduced | So, for seeds, the group secret and packet keys in hex |
+| `remove` refuses a third; `write-off` refuses if a lost server runs or another is silent | operating | Reproduced | So |
+| The threat model's 22 tests exist | threat model | By name only | All do |
+| The tests take about 8 minutes on 2 cores | README | Not checked | |
+| Far reports are forwarded within 25 ms; a handshake queue of 2,048, with 8 for an address; four connections a turn | architecture, threat model | Not checked: unseen from outside | |
+| The library's 96 packets, 400 ms at first, and a handshake every 20 to 28 hours | protocol | Not checked | |
+| Expiry is up to two hours late, and a quiet shard's bytes stay 5 days | data | Not checked | They agree with a cut each hour |
+| The drill's own timings, and its 80 bytes a record | drill, deploying | Not checked | |
+
 ## The audit can fail
 
-Every run doctors its own records in 15 ways, one event each, and is inconclusive unless the checker catches them all. Once, `disks`
+Every run doctors its own records in 19 ways, one event each, and is inconclusive unless the checker catches them all. Once, `disks`
 was also run with `fsync` preloaded to do nothing. The first such run crashed the audit instead of failing the system, since the data
 directory had vanished. With that mended it exited 1, with 176 of 176 counts short of copies, 21,759 numbers accepted twice, 29,552
 nonces repeated and 4,634 bad queries. So the nonce promise, like the others, rests on the disks.
 
+`lost_cold` was once run with the three servers started on empty disks in place of the write-off, as the operating guide says not to do.
+The checker found 3,118 nonces repeated and 60 packets accepted under dead keys. So that scenario does put both at risk.
+
 ## Findings
 
-None broke one of the brief's five promises.
+Only 8 broke one of the brief's five promises, and it needs three of a shard's disks to be lost first.
 
 | | Finding | How it was seen | Outcome |
 |---|---|---|---|
@@ -70,18 +138,28 @@ None broke one of the brief's five promises.
 | 4 | In a group of five, `remove --now` waits without saying that a server must be added | It had not returned after 8 s, and named only the shards | The operating guide says to `add` first |
 | 5 | The refusal of a third removal is local, so a partition gets round it. The group then rightly acknowledges nothing, but `status` says that an election "takes about a second" | Three dead servers, removed through two that could not reach each other | `status` now says why, and `write-off` goes on: see [losing three replicas](losing-three-replicas.md) |
 | 6 | The protocol did not say to erase the ephemeral key after a welcome, to forget older ack keys, or what counts as sent after a reboot. The first could make a vehicle reuse a nonce | Writing the vehicle | Document mended |
+| 7 | `write-off` killed only the current period's keys. A superseded generation's key for the next period came back, and a replay under it could unseat the vehicle | `lost_twice`: 21 and 19 such packets accepted, in two runs | Fixed in cb1ffb2: every write-off is a fresh rekey. The same scenario and seed now pass |
+| 8 | `write-off` undid a `rekey --fresh` that only the lost knew of. The dead series came back, vehicles that had the new handshake key were locked out, `status` said healthy, and no later `rekey --fresh` was accepted | `lost_fresh`: 5,153 packets accepted up to 113 s late, and no ack in 90 s | Fixed and checked likewise |
+| 9 | A `write-off` that is interrupted after it takes effect leaves `revoked.txt` behind. `rekey --fresh` then chose a written-off server that had been restarted, and waited on it | By hand: the survivors were killed as the command ran | It did not recur in one try at cc7b2bf |
+| 10 | `feed --follow` waits "through any outage", but exits if no server answers as it starts | In that same try | Open; it says why, and loses nothing |
 
 Tried once by hand, with nothing found: forced rekeys until they are refused (at step 200, until the next period), a server and a whole
-site restarted behind a cut with clocks 30 days ahead, and blackouts with clocks 2 hours behind and 30 days ahead.
+site restarted behind a cut with clocks 30 days ahead, and blackouts with clocks 2 hours behind and 30 days ahead. Also
+blackouts aimed at the merge of 128 cuts, `rekey --fresh` given up without a quorum and tried again, and three written-off servers restarted.
+
+The audit was itself wrong three times. Its first write-off scenarios waited for the command to return before adding servers, though it says that it
+waits for them. And one run of `cuts` saw three paused servers die of SIGHUP, because the shell that had started it ended; a paused `sleep` did the same.
+Lastly, it let a write-off lose only reports whose own packet had drawn an ack, and so failed a run in which two had been acknowledged by the position in another
+packet's. It now goes by position. That session's record passes, and fails if the report just before or just after the loss is taken out.
 
 ## Not shown
 
-- **Separate machines.** Everything ran on one kernel and one clock, with no delay or random loss between servers.
 - **Scale.** The brief's 2 million vehicles, 400,000 packets a second, 480 servers in 60 sites, and 30% of them moving in a second
-  were not tried, nor any figure for CPU, memory, waits or messages a report. A group here takes a few hundred reports a second.
-- **Overload**, cookies under a flood, the peer port, `revoked.txt`, `export`, `retain`, feed cursors saved to a file, and the
-  recipes and figures of `docs/operating.md` and `docs/data.md`.
-- **Torn sectors**, and more than two lost disks.
+  were not tried, nor any figure for CPU, memory, waits or messages a report. The audit's own vehicles send under a thousand reports a second.
+- **Overload**, cookies under a flood, the peer port, and the recipes for systemd, BGP, Prometheus and upgrades.
+- **A write-off during a move or a copy**, and the two stuck cases that the operating guide describes after it.
+- **Merges of cuts of the usual size.** The one run with those made too few.
+- **Torn sectors**, and clocks that differ between machines.
 - **Independence in two places.** Copies on a disk are counted by `wrenfield inspect`, and `wrenfield status` says when a repair is
-  done. The rounds of `disks` that leave one good copy do not rely on the first.
+  done. The rounds that leave one good copy do not rely on the first.
 - **The primitives.** They were checked against other implementations, not analysed.
