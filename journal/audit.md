@@ -140,7 +140,7 @@ Only 8 broke one of the brief's five promises, and it needs three of a shard's d
 | 6 | The protocol did not say to erase the ephemeral key after a welcome, to forget older ack keys, or what counts as sent after a reboot. The first could make a vehicle reuse a nonce | Writing the vehicle | Document mended |
 | 7 | `write-off` killed only the current period's keys. A superseded generation's key for the next period came back, and a replay under it could unseat the vehicle | `lost_twice`: 21 and 19 such packets accepted, in two runs | Fixed in cb1ffb2: every write-off is a fresh rekey. The same scenario and seed now pass |
 | 8 | `write-off` undid a `rekey --fresh` that only the lost knew of. The dead series came back, vehicles that had the new handshake key were locked out, `status` said healthy, and no later `rekey --fresh` was accepted | `lost_fresh`: 5,153 packets accepted up to 113 s late, and no ack in 90 s | Fixed and checked likewise |
-| 9 | A `write-off` that is interrupted after it takes effect leaves `revoked.txt` behind. `rekey --fresh` then chose a written-off server that had been restarted, and waited on it | By hand: the survivors were killed as the command ran | It did not recur in one try at cc7b2bf |
+| 9 | A `write-off` that is interrupted after it takes effect leaves `revoked.txt` behind. `rekey --fresh` then chose a written-off server that had been restarted, and waited on it | By hand: the survivors were killed as the command ran | Fixed in cb1ffb2; it did not recur in one try |
 | 10 | `feed --follow` waits "through any outage", but exits if no server answers as it starts | In that same try | Open; it says why, and loses nothing |
 
 Tried once by hand, with nothing found: forced rekeys until they are refused (at step 200, until the next period), a server and a whole
@@ -150,7 +150,7 @@ blackouts aimed at the merge of 128 cuts, `rekey --fresh` given up without a quo
 The audit was itself wrong three times. Its first write-off scenarios waited for the command to return before adding servers, though it says that it
 waits for them. And one run of `cuts` saw three paused servers die of SIGHUP, because the shell that had started it ended; a paused `sleep` did the same.
 Lastly, it let a write-off lose only reports whose own packet had drawn an ack, and so failed a run in which two had been acknowledged by the position in another
-packet's. It now goes by position. That session's record passes, and fails if the report just before or just after the loss is taken out.
+packet's. It now goes by position. That session's record passes, and fails without the last report acknowledged in safety, or the first after the loss.
 
 ## Not shown
 
