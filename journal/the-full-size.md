@@ -32,9 +32,20 @@ No promise was broken. We saw two cures:
 We built the first, after this run. In simulation a report from such a server used to wait out the partition, and now gets through in a few seconds, and the next in under one.
 It has not met a real network that failed in this way, so [deploying.md](../docs/deploying.md) still says to check that every server has connected to every other.
 
+## Again, after the beat and the cuts changed
+
+At `cc7b2bf` we repeated the run of 120, once, on new machines. Every path was open from the start, and every fault came within half a second of its time, or 0.7 s for the dead site's
+power, by when it was already silent. It held all 12 checks, and the three failures cost what they had before. CPU fell from 106 to 59 µs a report, which looked like a great gain.
+
+It seems to be mostly the machines. We kept 30 of them and played `flap.toml` six times, with the two binaries in turn, each on a newly founded group. The old binary took 4.7% of a core in calm there,
+where it had taken 7.8% on the earlier machines, with 30 queries a second besides. The new one took 3.8%. Over whole runs it saved 13% of the CPU and 18% of the messages, for 19 ms more at the calm median and 28 ms at the p99.
+During the flap itself it saved only 4%, as we should expect: a server that has far reports [keeps the quicker beat](the-beat.md#spending-the-slack) for them.
+
+All six held the 10 checks that this workload gives evidence for, with no handshake. [performance.md](../docs/performance.md#on-separate-machines) has each run's figures.
+
 ## Other runs
 
-These five-minute runs were on other machines than the three in performance.md. Each held all 12 checks, and its flap caused no handshake.
+These five-minute runs were on other machines than those in performance.md. Each held all 12 checks, and its flap caused no handshake.
 
 | | 30 servers, `ebfe490`, no beat | 30 servers, `47fe9a8` | 30 servers, `98795b3` | 120 servers, `fedc3ea` |
 |---|---|---|---|---|
