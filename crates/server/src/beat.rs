@@ -55,7 +55,7 @@ const TEMPOS: [(u64, Tempo); 5] = [
     (0, tempo(12_500, 12_500, 12_500, false)),
     // So few reports seldom share an ask however long they wait, but they can share an entry.
     (1, tempo(25_000, 25_000, 100_000, true)),
-    (200, tempo(50_000, 25_000, 25_000, true)),
+    (100, tempo(50_000, 25_000, 25_000, true)),
     (2_000, tempo(25_000, 25_000, 25_000, false)),
     (8_000, tempo(12_500, 12_500, 12_500, false)),
 ];
