@@ -32,6 +32,13 @@ const FAR_LATELY: Duration = Duration::from_secs(1);
 /// The least time between a resting server's turns, so that replies share a wake-up.
 const SLOW_TURN: Duration = Duration::from_millis(4);
 
+/// A vehicle with one packet in flight sends only as fast as it is answered. For this long after
+/// one seems to be doing so, proposals come at least this often.
+const PRESSED_LATELY: Duration = Duration::from_secs(1);
+const PRESSED_PROPOSE: Duration = Duration::from_millis(25);
+/// A tick with this many reports a second is believed at once.
+const SUDDEN_LOAD: u64 = 2_000;
+
 /// How often each step is taken. These divide the tick, so that heartbeats share frames with entries,
 /// and divide each other, so that a quiet server is still in step with a busy one.
 #[derive(Clone, Copy)]
@@ -62,6 +69,8 @@ const TEMPOS: [(u64, Tempo); 5] = [
 
 pub(crate) struct Beat {
     tempo: Tempo,
+    /// In reports a second, smoothed.
+    load: u64,
     is_idle: bool,
     /// Reports are let through from these times on. While none come they stay in the past, so a quiet
     /// group adds no wait at all.
@@ -82,6 +91,7 @@ impl Beat {
     pub fn new(now: Duration) -> Self {
         Self {
             tempo: TEMPOS[0].1,
+            load: 0,
             is_idle: true,
             near_from: now,
             far_from: now,
@@ -176,7 +186,12 @@ impl Beat {
         let (since, reports_then) = mem::replace(&mut self.measured, (local.now, reports));
         let a_second = (reports - reports_then) * 1000 / (local.now - since).as_millis().max(1) as u64;
         self.is_idle = a_second == 0;
-        self.tempo = TEMPOS.iter().rfind(|(load, _)| a_second >= *load).expect("the first is for no load").1;
+        // A tick holds few reports at a low load, and one late batch must not change the tempo.
+        self.load = if a_second >= SUDDEN_LOAD { a_second } else { (3 * self.load + a_second) / 4 };
+        self.tempo = TEMPOS.iter().rfind(|(load, _)| self.load >= *load).expect("the first is for no load").1;
+        if local.pressed_at.is_some_and(|at| local.now < at + PRESSED_LATELY) {
+            self.tempo.propose = self.tempo.propose.min(PRESSED_PROPOSE);
+        }
     }
 }
 

@@ -35,6 +35,8 @@ pub(crate) struct Local {
     pub bytes_applied: u64,
     /// The cuts that all its replicas are waiting for the disk to write, as of the last turn.
     pub cuts_unwritten: usize,
+    /// When a vehicle last seemed to be waiting on one of our shards' acks before it sent more.
+    pub pressed_at: Option<Duration>,
     pub rng: ChaCha12Rng,
 }
 

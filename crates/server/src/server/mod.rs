@@ -79,6 +79,7 @@ impl Server {
             counters,
             reports_applied: 0,
             bytes_applied: 0,
+            pressed_at: None,
             cuts_unwritten: 0,
             rng,
         };

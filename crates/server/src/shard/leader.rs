@@ -48,6 +48,8 @@ pub(crate) struct Leader {
     reorder: Reorder,
     pub refusals: Refusals,
     draft: Draft,
+    /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
+    is_pressed: bool,
     /// What waits for the draft, and for each entry before it that has yet to commit.
     drafted: Withheld,
     proposed: VecDeque<(replication::Index, Withheld)>,
@@ -80,6 +82,7 @@ impl Leader {
             reorder: Reorder::default(),
             refusals: Refusals::default(),
             draft: Draft::after(state.time),
+            is_pressed: false,
             drafted: Withheld::default(),
             proposed: VecDeque::new(),
             withheld_count: 0,
@@ -183,6 +186,9 @@ impl Leader {
             self.refusals.note(forwarded.session(), verdict, asker.origin.server, grounds.time);
             self.judge_followers(forwarded.session(), verdict, grounds);
         }
+        if mem::take(&mut self.is_pressed) {
+            local.pressed_at = Some(local.now);
+        }
         let offer = grounds.epochs.offer;
         if !verdicts.is_empty() {
             self.withhold(asker, Told::Verdicts { offer, verdicts });
@@ -237,6 +243,7 @@ impl Leader {
         }
         let position = session.position;
         if position != had_position {
+            self.is_pressed |= grounds.time <= session.heard_by();
             let via = asker.origin.server;
             self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports }, grounds.time);
         }
