@@ -80,3 +80,7 @@ That left `storm.toml` too little margin, so a server that has far reports does 
 | **25, resting** | **100** | **557** | **4.3** | **214** |
 
 We had expected the longer wait for a proposal to show. It did not, since a report had often been waiting two short beats anyway. So few reports seldom share an ask however long they wait, but they do share an entry, and its five syncs.
+
+It did show in two other places. `upload.toml`, at 150 reports/s a server and with a 100 ms link, had a calm p99 of 254 ms, so the slowest beat now ends at 100 reports/s, not 200, and the load is
+smoothed so that `wide.toml` stays under that. And the audit's vehicles, which have one packet in flight, could no longer send their 14 a second. So a leader that hears from a session twice in a second proposes every 25 ms.
+Below 100 reports/s a server, a link of 100 ms still leaves no margin.

@@ -78,6 +78,24 @@ fn a_server_that_reaches_none_of_a_far_shards_replicas_goes_through_a_neighbour(
 }
 
 #[test]
+fn a_vehicle_that_waits_for_each_ack_is_not_held_to_a_quiet_groups_slowest_beat() {
+    const VEHICLES: usize = 12;
+    let mut world = running(Shape::calm(5, 1, VEHICLES));
+    let (until, mut sent) = (world.now() + seconds(4), [1; VEHICLES]);
+    while world.now() < until {
+        for (vehicle, sent) in sent.iter_mut().enumerate() {
+            if world.acceptances(vehicle) == *sent {
+                world.push_reports(vehicle, 1);
+                *sent += 1;
+            }
+        }
+        world.run_for(Duration::from_millis(1));
+    }
+    // The slowest beat allows ten a second. Distance alone holds some of these vehicles to that.
+    assert!(sent.iter().any(|sent| *sent > 4 * 15), "only {sent:?} reports in four simulated seconds");
+}
+
+#[test]
 fn routes_that_move_with_every_packet_cause_no_handshake() {
     let mut world = running(Shape { route_churn: 1.0, ..Shape::calm(5, 3, 16) });
     let hellos = world.hellos_sent();
