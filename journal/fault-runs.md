@@ -7,7 +7,12 @@ All ran on one machine of 32 cores and one disk, beside builds and other runs. *
 the p99 of how late the driver made a report, and is the better sign of a starved run. Times that miss an aim are bold.
 A commit marked * is that commit's change, built just before it was rebased.
 
-## The latest series
+## After the cuts and the beat were reworked
+
+All the runs of these commits passed. At `1bc2dae` they are in [performance.md](../docs/performance.md#failures-bursts-and-keys): storm twice, with 2,727 and 3,393 handshakes, surge twice, and slow-disk.
+At `b3213cd`, one each: disks with a calm p99 of 173 ms, keys with 430 (its link holds 2% of exchanges for 400 ms), and churn. The simulation passed 10,000 seeds there.
+
+## The series before that
 
 At `c026e83`, two drills side by side and no builds (load 18 to 35). All seven passed, and they are all the runs of that commit.
 
