@@ -8,6 +8,7 @@ from collections import defaultdict
 from functools import cached_property
 from itertools import accumulate
 from math import inf
+from os.path import commonprefix
 
 from group import shard_of
 from record import (
@@ -200,20 +201,16 @@ class Checker:
         return events
 
     def only_forfeits_missing(self, session, reports, made):
-        """Whether the reports are those made, in order, less any that were acknowledged and then forfeit."""
+        """Whether the reports are those made, less a run that was first acknowledged in each loss's time."""
         acks = [a for a in self.record[Answered] if a.session == session and a.ack.position]
-        packets = [packet for packet in self.record[Sent] if packet.session == session]
-        forfeit, since = set(), -inf
+        at_risk = []
         for loss in self.record[WrittenOff]:
-            # By position, since an ack for any packet tells of every report before it.
-            told = max((a.ack.position.next for a in acks if loss.began < a.at < loss.at), default=0)
-            numbers = range(self.acknowledged[session].before(loss.began), told)
-            offers = (
-                offer for p in packets if since < p.at < loss.at for offer in enumerate(p.reports, p.first)
-            )
-            forfeit.update(report for seq, report in offers if seq in numbers)
-            since = loss.at
-        return [r for r in reports if r not in forfeit] == [r for r in made if r not in forfeit]
+            if shard_of(session) in loss.shards:
+                # By position, since an ack for any packet tells of every report before it.
+                safe = self.acknowledged[session].before(loss.began)
+                told = max([safe, *(a.ack.position.next for a in acks if loss.began < a.at < loss.at)])
+                at_risk.append((safe, told))
+        return lacks_only_runs(reports, made, at_risk)
 
     @cached_property
     def written_off_shards(self):
@@ -338,6 +335,21 @@ class Highest:
 
     def before(self, at):
         return self._values[bisect_left(self._times, at)]
+
+
+def lacks_only_runs(reports, made, spans):
+    """Whether taking one unbroken run out of each span of numbers, in turn, can turn `made` into `reports`.
+
+    Runs are found by place, never by content, since short reports are often alike.
+    """
+    if not spans:
+        return reports == made
+    (start, end), *later = spans
+    alike = len(commonprefix([reports, made]))
+    runs = ((min(alike, end - length), length) for length in range(end - start + 1))
+    return alike >= start and any(
+        lacks_only_runs(reports, made[:first] + made[first + length :], later) for first, length in runs
+    )
 
 
 def accepts(ack):

@@ -1,6 +1,5 @@
 """Three of a shard's servers learn things that the other two never hear of, and are then written off."""
 
-import re
 import time
 from time import sleep
 
@@ -141,7 +140,7 @@ def write_off(stage, lost, shards, safe_until):
         said = (stage.group.logs / "write-off.log").read_text()
         stage.tried(
             "write-off",
-            not stage.group.is_running("write-off") or re.search(r"\badd\b", said),
+            not stage.group.is_running("write-off") or "`wrenfield add`" in said,
             f"`write-off` returns or says to add servers: {said!r}",
         )
 
