@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import notes
+from drivers import FarHauler
 from group import Group, Stalled, set_cut_bytes, wait_until
 from record import Answered, Record, Tried
 from verdict import collect_errors_of_threads, examine, exit_with, report
@@ -23,6 +24,10 @@ class Machine(NamedTuple):
     id: int
     site: str
     host: str
+
+
+class FarWatch(Watch):
+    hauler_type = FarHauler
 
 
 class Watched(NamedTuple):
@@ -73,7 +78,7 @@ def watch(options):
         group.sites, group.router = list(dict.fromkeys(m.site for m in machines)), options.router
         if group.router:
             group.spawn("router", "router")
-        fleet = Watch(group, record, haulers=options.haulers, hoarders=16)
+        fleet = FarWatch(group, record, haulers=options.haulers, hoarders=16)
         try:
             Operator(fleet).follow(options.timeline, began)
             group.wait_until_repaired()

@@ -69,9 +69,15 @@ class Honest(Driver):
 class Hauler(Honest):
     """Sends enough that its shard makes and merges segments all the time."""
 
-    REPORTS_PER_S = 30
-    MOST_HELD = 8  # so that a slow path leaves no backlog
+    REPORTS_PER_S = 14
     WEIGHTS_BY_SIZE = {1024: 1}
+
+
+class FarHauler(Hauler):
+    """For a real network, whose round trip may not allow a fixed rate: sends as fast as its acks come."""
+
+    REPORTS_PER_S = 30
+    MOST_HELD = 8
 
 
 class Stubborn(Vehicle):

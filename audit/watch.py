@@ -14,6 +14,8 @@ MOST_READERS = 7
 
 
 class Watch:
+    hauler_type = Hauler
+
     def __init__(
         self, group, record, honest=16, stragglers=4, equivocators=2, haulers=0, hoarders=0, reboots=True
     ):
@@ -24,7 +26,9 @@ class Watch:
         self.stragglers = [Straggler(self.enroll(), record) for _ in range(stragglers)]
         equivocators = [Equivocator(self.enroll(), record) for _ in range(equivocators)]
         # These share a home, so that the shards that cut most often hold the sessions that try dead keys.
-        self.haulers = [Hauler(self.enroll(group.sites[0]), record, reboots) for _ in range(haulers)]
+        self.haulers = [
+            self.hauler_type(self.enroll(group.sites[0]), record, reboots) for _ in range(haulers)
+        ]
         self.hoarders = [Hoarder(self.enroll(group.sites[0]), record) for _ in range(hoarders)]
         self.honest += self.haulers
         self.drivers = self.honest + self.stragglers + equivocators + self.hoarders
