@@ -78,8 +78,12 @@ def a_period_ended_earlier(record):
 
 
 def a_rekey_returned_earlier(record):
-    rekey = last(record[Rekeyed])
-    return record.replacing(rekey, rekey._replace(at=rekey.began - OLD_KEY_LIMIT_S - 5))
+    """Timed from the last report saved before it, since none may be for many seconds before a write-off."""
+    rekey, checker = last(record[Rekeyed]), Checker(record)
+    saves = (a for a in record[Answered] if a.ack.saved_now and a.at < rekey.began)
+    answer = last(a for a in saves if checker.grants[a.ticket].starts < rekey.began)
+    sent = checker.copies[answer.ticket, answer.ack.answers][0]
+    return record.replacing(rekey, rekey._replace(at=sent.at - OLD_KEY_LIMIT_S - 0.01))
 
 
 def a_fenced_off_packet_is_accepted(record):
