@@ -32,7 +32,7 @@ The one setting changed is `cut_bytes` in the founding file, to 128 KiB, so that
 
 ## Promises and evidence
 
-Counts are from one whole run at cb1ffb2, which kept every promise, as did the next, at 3a459fb with another seed. A third, at cc7b2bf, failed one
+[The last repeat](#the-last-repeat) is below. Counts here are from one whole run at cb1ffb2, which kept every promise, as did the next, at 3a459fb with another seed. A third, at cc7b2bf, failed one
 check, which proved to be [the checker's mistake](#findings). The run before them, at e08f234, found 7 and 8 below. Eight runs of the first nine scenarios, on builds
 up to ae6c807, had kept every promise; another stalled because a race in the audit's own client killed its thread, and such a run is now inconclusive.
 
@@ -75,6 +75,46 @@ way; 0.2% were lost and 1% reordered. Each of the storms' 40 losses of power too
 | Queries | 7,617 | 6,583 | 3,098 |
 
 A storm has three partitions, pauses, kills, two wiped and two rolled-back disks, three revocations and six rekeys; through the router, five flap commands too.
+
+## The last repeat
+
+Made by a second auditor, who also did not read `crates/`. These are all its runs on one machine, in order. The servers' code is final at 4b24fbb.
+
+| Servers' commit | Scenarios | Seed | Haulers | Outcome |
+|---|---|---|---|---|
+| d203be8 | All | 1, then 3 | Eased | Every promise kept |
+| d203be8 | `cuts` and the three write-offs | 1 | Original | **`cuts` failed**: finding 11 |
+| d3e6f3b | All | 1 | Original | **`cuts` failed** likewise |
+| d3e6f3b | `cuts` and the three write-offs | 1 | Eased | Every promise kept |
+| 4b24fbb | All | 1 | Original | Every promise kept, but **inconclusive**: one doctored record was not caught |
+| 4b24fbb | All, with that forgery mended | 1 | Original | **Every promise kept**, and all 19 doctored records caught: 279,118 acked positions, 171,274 acceptances, 328,907 nonces, 33,548 queries |
+
+These are all its runs on separate machines, laid out as above, with two groups side by side for the storms. Each kept every promise. Faults came up to 9 s late.
+
+| Run | Servers' commit | Other load | Acked positions | Counts of copies | Acceptances | Nonces | Queries | Oldest key accepted |
+|---|---|---|---|---|---|---|---|---|
+| Storm, to any server | d3e6f3b | | 217,039 | 196 | 122,399 | 250,575 | 7,280 | 7.0 s |
+| Storm, through the router | d3e6f3b | 25,000 vehicles | 115,480 | 136 | 73,863 | 143,474 | 4,889 | 6.9 s |
+| Write-off | 4b24fbb | | 133,432 | | 82,484 | 172,470 | 3,003 | 6.9 s |
+| Storm, to any server | 4b24fbb | | 244,604 | 196 | 135,869 | 283,307 | 7,423 | 7.0 s |
+| Storm, through the router | 4b24fbb | **None** | 178,366 | 136 | 107,722 | 198,373 | 7,938 | 6.9 s |
+
+The last was meant to have the 25,000 vehicles too, but we had left the earlier run's files in their way, and they never started. That leaves one thing **unexplained**. At d3e6f3b their
+backlog stayed over 100,000 reports for about a minute after the first blackout, through the next two faults, where at cb1ffb2 it had cleared in about 20 s. One server copied the
+same shard four times in that minute. The machines were different, and we do not know whether the final code does the same.
+
+The second auditor also read each change to the audit's own tests. That and these runs found four things to mend.
+
+- **The haulers had been eased.** They once made 14 large reports a second whatever happened. For separate machines they were made to hold at most 8, everywhere, which
+  hid finding 11. On one machine they have their fixed rate again.
+- **What a write-off may lose.** The first check was indeed wrong: the two reports that it missed were first sent 67 ms into the time at risk. But it and its
+  replacement both excused reports by content, wherever they lay. Now only one unbroken run may be missing. On that run's record, 2,938 reports were each repeated in turn: the
+  first check let 18 through, its replacement 19, and this one none. Each was also dropped: 18, 19 and 11 got through, and all 11 were first acknowledged in the time at risk.
+- **That `write-off` says to add servers** could not fail, since any `add` in its output matched, and there is another. It must now name the command.
+- **The doctored rekey** was moved 15 s earlier, which breaks nothing if no packet is accepted in the 5 s before it. Before a write-off none is, for 4.1 s in the one record
+  measured. We take that for the miss, whose record was not kept. It is now timed from an accepted packet, to be 10 ms over the limit.
+
+The [figures](#figures) were not checked by hand again, nor was anything else that was tried by hand.
 
 ## Figures
 
@@ -142,6 +182,7 @@ Only 8 broke one of the brief's five promises, and it needs three of a shard's d
 | 8 | `write-off` undid a `rekey --fresh` that only the lost knew of. The dead series came back, vehicles that had the new handshake key were locked out, `status` said healthy, and no later `rekey --fresh` was accepted | `lost_fresh`: 5,153 packets accepted up to 113 s late, and no ack in 90 s | Fixed and checked likewise |
 | 9 | A `write-off` that is interrupted after it takes effect leaves `revoked.txt` behind. `rekey --fresh` then chose a written-off server that had been restarted, and waited on it | By hand: the survivors were killed as the command ran | Fixed in cb1ffb2; it did not recur in one try |
 | 10 | `feed --follow` waits "through any outage", but exits if no server answers as it starts | In that same try | Open; it says why, and loses nothing |
+| 11 | In a quiet group every ack took about 94 ms, on loopback. A vehicle with one packet in flight could send ten a second at most, and its backlog grew | `cuts`, with the original haulers: not drained 90 s after the last report was made. Nothing was lost | Fixed in 4b24fbb. The same scenario and seed pass, and drain without a wait worth printing |
 
 Tried once by hand, with nothing found: forced rekeys until they are refused (at step 200, until the next period), a server and a whole
 site restarted behind a cut with clocks 30 days ahead, and blackouts with clocks 2 hours behind and 30 days ahead. Also
@@ -150,7 +191,7 @@ blackouts aimed at the merge of 128 cuts, `rekey --fresh` given up without a quo
 The audit was itself wrong three times. Its first write-off scenarios waited for the command to return before adding servers, though it says that it
 waits for them. And one run of `cuts` saw three paused servers die of SIGHUP, because the shell that had started it ended; a paused `sleep` did the same.
 Lastly, it let a write-off lose only reports whose own packet had drawn an ack, and so failed a run in which two had been acknowledged by the position in another
-packet's. It now goes by position. That session's record passes, and fails without the last report acknowledged in safety, or the first after the loss.
+packet's. It was changed to go by position. That session's record passes, and fails without the last report acknowledged in safety, or the first after the loss.
 
 ## Not shown
 
