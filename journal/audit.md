@@ -181,7 +181,7 @@ Only 8 broke one of the brief's five promises, and it needs three of a shard's d
 | 7 | `write-off` killed only the current period's keys. A superseded generation's key for the next period came back, and a replay under it could unseat the vehicle | `lost_twice`: 21 and 19 such packets accepted, in two runs | Fixed in cb1ffb2: every write-off is a fresh rekey. The same scenario and seed now pass |
 | 8 | `write-off` undid a `rekey --fresh` that only the lost knew of. The dead series came back, vehicles that had the new handshake key were locked out, `status` said healthy, and no later `rekey --fresh` was accepted | `lost_fresh`: 5,153 packets accepted up to 113 s late, and no ack in 90 s | Fixed and checked likewise |
 | 9 | A `write-off` that is interrupted after it takes effect leaves `revoked.txt` behind. `rekey --fresh` then chose a written-off server that had been restarted, and waited on it | By hand: the survivors were killed as the command ran | Fixed in cb1ffb2; it did not recur in one try |
-| 10 | `feed --follow` waits "through any outage", but exits if no server answers as it starts | In that same try | Open; it says why, and loses nothing |
+| 10 | `feed --follow` waits "through any outage", but exits if no server answers as it starts | In that same try | The claim was corrected. It says why it exits, and loses nothing |
 | 11 | In a quiet group every ack took about 94 ms, on loopback. A vehicle with one packet in flight could send ten a second at most, and its backlog grew | `cuts`, with the original haulers: not drained 90 s after the last report was made. Nothing was lost | Fixed in 4b24fbb. The same scenario and seed pass, and drain without a wait worth printing |
 
 Tried once by hand, with nothing found: forced rekeys until they are refused (at step 200, until the next period), a server and a whole

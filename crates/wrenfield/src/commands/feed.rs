@@ -37,7 +37,7 @@ pub struct Feed {
     /// Carry on from the cursors in this file, if it exists, and keep them up to date
     #[arg(long, value_name = "FILE")]
     cursors: Option<PathBuf>,
-    /// Wait for new reports, through any outage, until interrupted
+    /// Wait for new reports until interrupted, through any outage that begins after it has connected
     #[arg(long, short)]
     follow: bool,
     #[command(flatten)]
