@@ -204,3 +204,6 @@ packet's. It was changed to go by position. That session's record passes, and fa
 - **Independence in two places.** Copies on a disk are counted by `wrenfield inspect`, and `wrenfield status` says when a repair is
   done. The rounds that leave one good copy do not rely on the first.
 - **The primitives.** They were checked against other implementations, not analysed.
+
+A second reader accepted the change to the forgery `a_rekey_returned_earlier` as stricter. Why the old one went uncaught is inferred, not shown: that run's record was not kept. In another, the last packet under the old
+key was within 0.85 s of leaving the forgery nothing illegal to show. A missed forgery should keep its record and name its scenario, and does not yet.
