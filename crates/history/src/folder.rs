@@ -87,7 +87,7 @@ impl History {
 
     /// Begins the segment of `cut`. Repeating a cut does no harm.
     pub fn begin_cut(&self, cut: u64) -> Result<NewCut<'_>, WriteError> {
-        let writer = Writer::create(&self.folder, NewFile::create(&self.folder)?)?;
+        let writer = Writer::create(&self.folder)?;
         Ok(NewCut { history: self, cuts: CutRange::single(cut), writer })
     }
 
@@ -197,7 +197,7 @@ impl History {
             }
             inputs.into_iter().map(|cuts| self.open_segment(cuts)).collect()
         };
-        let mut writer = Writer::create(&self.folder, NewFile::create(&self.folder)?)?.compressing();
+        let mut writer = Writer::create(&self.folder)?.compressing();
         let write = |report: Report<&[u8]>| {
             let written = writer.push(report)?;
             if written > 0 {

@@ -36,8 +36,8 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn create(folder: &'a Path, file: NewFile) -> Result<Self, WriteError> {
-        let file = BufWriter::with_capacity(WRITE_BYTES, file);
+    pub fn create(folder: &'a Path) -> Result<Self, WriteError> {
+        let file = BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?);
         let mut parquet =
             SerializedFileWriter::new(file, SCHEMA.root_schema_ptr(), Codec::Plain.properties())
                 .map_err(failed(folder))?;
