@@ -8,7 +8,7 @@ use std::{
 
 use wire::{Credentials, MAX_DATAGRAM_BYTES};
 
-use crate::{Event, Outbox, PushError, Vehicle};
+use crate::{Acked, Event, Outbox, PushError, Renumbered, Vehicle};
 
 /// Sends a vehicle's reports to the group's address. It has no thread: it works only while one of
 /// [`step`](Self::step), [`run_for`](Self::run_for) and [`flush`](Self::flush) is running.
@@ -28,6 +28,14 @@ pub enum ClientError {
          check that the group is running there, and that these credentials are from that group"
     )]
     Stalled { group: SocketAddr, unacknowledged: usize, patience: Duration },
+    /// A warning, returned as an error so that it cannot be overlooked: it is the only sign of a cloned
+    /// vehicle. The client has already adopted the new numbers, and the next call carries on.
+    #[error(
+        "the session was renumbered: this vehicle expected report {} to be next, and the group expects {}. \
+         Either its storage was rolled back, or another device has its credentials; if so, revoke it",
+        .0.from.next, .0.to.next
+    )]
+    Renumbered(Renumbered),
     #[error("the UDP socket failed: {0}")]
     Socket(io::Error),
     #[error("the outbox failed: {0}")]
@@ -93,7 +101,10 @@ impl<O: Outbox> Client<O> {
         match self.socket.recv(&mut buffer) {
             Ok(len) => {
                 let event = self.vehicle.handle_datagram(self.started.elapsed(), rng, &buffer[..len]);
-                event.map(Some).map_err(ClientError::Outbox)
+                match event.map_err(ClientError::Outbox)? {
+                    Event::Acked(Acked { renumbered: Some(it), .. }) => Err(ClientError::Renumbered(it)),
+                    event => Ok(Some(event)),
+                }
             }
             Err(error) if is_passing(&error) => Ok(None),
             Err(error) => Err(ClientError::Socket(error)),

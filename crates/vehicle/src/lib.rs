@@ -9,7 +9,7 @@
 //!
 //! ```no_run
 //! use std::{fs, time::Duration};
-//! use wrenfield_vehicle::{Client, DiskOutbox, PushError};
+//! use wrenfield_vehicle::{Client, ClientError, DiskOutbox, PushError};
 //!
 //! # fn read_position() -> Vec<u8> { Vec::new() }
 //! fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -24,7 +24,10 @@
 //!             pushed => pushed?,
 //!         }
 //!         // Handshakes, sends, retries and changes keys as it must.
-//!         client.run_for(Duration::from_secs(5))?;
+//!         match client.run_for(Duration::from_secs(5)) {
+//!             Err(warning @ ClientError::Renumbered(_)) => eprintln!("{warning}"),
+//!             ran => ran?,
+//!         }
 //!     }
 //! }
 //! ```

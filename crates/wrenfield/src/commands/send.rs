@@ -107,7 +107,7 @@ impl Sender {
                 Ok(line) => line,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Err(RecvTimeoutError::Timeout) => {
-                    self.client.step(Duration::ZERO)?;
+                    self.carry_on(|client| client.step(Duration::ZERO))?;
                     continue;
                 }
             };
@@ -125,13 +125,27 @@ impl Sender {
     }
 
     fn flush(&mut self) -> anyhow::Result<()> {
-        self.client.flush(self.patience).map_err(|error| match error {
+        let patience = self.patience;
+        self.carry_on(|client| client.flush(patience)).map_err(|error| match error {
             ClientError::Stalled { .. } => anyhow!(
                 "{error}. The next `send` delivers them first, so do not repeat the {} that this one took",
                 count(self.taken, "line")
             ),
             error => error.into(),
         })
+    }
+
+    /// Does `work` to its end. A renumbering loses nothing, so it is only a warning.
+    fn carry_on<T>(
+        &mut self,
+        work: impl Fn(&mut Client<DiskOutbox>) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        loop {
+            match work(&mut self.client) {
+                Err(warning @ ClientError::Renumbered(_)) => eprintln!("warning: {warning}"),
+                done => return done,
+            }
+        }
     }
 }
 

@@ -38,6 +38,25 @@ fn send_stops_at_a_line_that_cannot_be_a_report() {
 }
 
 #[test]
+fn send_warns_a_vehicle_whose_credentials_another_device_has_used() {
+    let group = Group::new();
+    group.run("enroll van");
+    let send = |line: &str, input: &str| {
+        let mut send = group.start(line, input);
+        send.succeeds();
+        send.stderr()
+    };
+    assert!(!send("send van", "one\n").contains("warning"));
+    let credentials = group.paths.vehicle_credentials(&"van".parse().unwrap());
+    std::fs::copy(credentials, group.path("clone.json")).unwrap();
+    send("send --credentials clone.json", "two\n");
+
+    assert_mentions(&send("send van", "three\n"), &["warning", "renumbered", "another device"]);
+
+    assert_eq!(group.query("van"), ["one", "two", "three"]);
+}
+
+#[test]
 fn lines_sent_while_the_group_is_down_are_delivered_by_the_next_send() {
     let mut group = Group::new();
     group.run("enroll van");
