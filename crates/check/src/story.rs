@@ -18,6 +18,8 @@ pub(crate) struct Story<'a> {
     pub(crate) sent: Highest,
     /// The sequence number just past what servers have told anyone is saved.
     pub(crate) acknowledged: Highest,
+    /// Of all the reports that fell due.
+    pub(crate) payload_bytes: u64,
     /// Where the session must stand after none, one, two ... of this run's reports.
     positions: Vec<Position>,
 }
@@ -88,12 +90,13 @@ impl<'a> Story<'a> {
         let mut before_any_report = answers.iter().take_while(|answer| sent.before(answer.at) == 0);
         let opening = before_any_report.find_map(Answer::position).filter(|_| !scene.founded);
         let mut positions = vec![opening.unwrap_or_default()];
-        let mut buffer = [0; _];
+        let (mut buffer, mut payload_bytes) = ([0; _], 0);
         for counter in 0..due {
             let report = scene.workload.payload(vehicle, counter, &mut buffer);
+            payload_bytes += report.len() as u64;
             positions.push(positions[counter as usize].after(report));
         }
-        Ok(Self { vehicle, session, seen, answers, sent, acknowledged, positions })
+        Ok(Self { vehicle, session, seen, answers, sent, acknowledged, payload_bytes, positions })
     }
 
     /// The sequence number of this run's first report.

@@ -116,13 +116,16 @@ impl Drill {
         eprintln!("playing {:?} of workload", self.workload.duration);
         let stage =
             Stage { timeline, group, remote: &remote, logbook: &logbook, surveys: &surveys, clock: &clock };
-        let (drained, spent) = with_progress(&remote, clock.zero, || self.play(fleet, &stage))?;
+        let (drained, [at_zero, at_end]) = with_progress(&remote, clock.zero, || self.play(fleet, &stage))?;
 
         eprintln!("reading sessions back, and then the disks");
         with_progress(&remote, clock.zero, || drained.audit())?;
         cut_history(group);
+        // Work that was put off beyond the drain is no saving, so what is written counts until now.
+        let at_rest = group.spent();
         let histories = surveys.finish(group, &logbook)?;
-        for (&server, Spent { cpu, peak_rss_bytes, sent }) in group.servers.keys().zip(spent) {
+        for (nth, &server) in group.servers.keys().enumerate() {
+            let Spent { cpu, peak_rss_bytes, sent, .. } = at_end[nth].since(at_zero[nth]);
             let history = histories.get(&server).copied().unwrap_or_default();
             logbook.note(Note::Usage(Usage {
                 server,
@@ -132,13 +135,15 @@ impl Drill {
                 peer_bytes: sent.bytes,
                 history_bytes: history.bytes,
                 history_reports: history.reports,
+                written_bytes: Some(at_rest[nth].since(at_zero[nth]).written_bytes),
+                stored_bytes: Some(history.stored_bytes),
             }));
         }
         Ok(logbook.finish()?)
     }
 
-    /// From time 0 to the end of the drain. Also returns what each server used in that time.
-    fn play<'a>(&self, fleet: Fleet<'a>, stage: &Stage) -> anyhow::Result<(Drained<'a>, Vec<Spent>)> {
+    /// From time 0 to the end of the drain. Also returns what each server had used at those two times.
+    fn play<'a>(&self, fleet: Fleet<'a>, stage: &Stage) -> anyhow::Result<(Drained<'a>, [Vec<Spent>; 2])> {
         let work = Work::default();
         thread::scope(|scope| {
             let load = scope.spawn(|| fleet.run(stage.clock.zero.into()));
@@ -150,9 +155,8 @@ impl Drill {
             stage.clock.end();
             watched.inspect_err(|_| stage.remote.interrupt())?;
             stage.group.ask_counters();
-            let spent =
-                stage.group.spent().into_iter().zip(before).map(|(after, before)| after.since(before));
-            Ok((load.join().expect("a panic ends the drill")?, spent.collect()))
+            let after = stage.group.spent();
+            Ok((load.join().expect("a panic ends the drill")?, [before, after]))
         })
     }
 

@@ -41,6 +41,7 @@ pub struct Surveys(BTreeMap<usize, OnceLock<Time>>);
 pub struct History {
     pub bytes: u64,
     pub reports: u64,
+    pub stored_bytes: u64,
 }
 
 impl Surveys {
@@ -134,7 +135,14 @@ fn read(
         let found =
             storage::inspect(&dir).inspect_err(|error| eprintln!("server {server}'s disk: {error}")).ok()?;
         logbook.disk(survey, server, found.sessions);
-        Some((server, History { bytes: found.history_bytes, reports: found.history_reports }))
+        Some((
+            server,
+            History {
+                bytes: found.history_bytes,
+                reports: found.history_reports,
+                stored_bytes: found.stored_bytes,
+            },
+        ))
     };
     present.into_par_iter().filter_map(inspect).collect()
 }

@@ -16,6 +16,8 @@ pub struct Inspection {
     pub sessions: Vec<(SessionId, Position)>,
     pub history_bytes: u64,
     pub history_reports: u64,
+    /// Of every file that holds a needed report: history, and the log unless history has all that it has.
+    pub stored_bytes: u64,
 }
 
 /// Changes nothing. It takes a checkpoint's word only for a shard whose first reports have expired, since
@@ -31,9 +33,11 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
     }
     let mut follow = |report: Report<&[u8]>| {
         let position = positions.entry(report.session).or_default();
-        if report.seq == position.next {
+        let is_next = report.seq == position.next;
+        if is_next {
             *position = position.after(report.payload);
         }
+        is_next
     };
     for log in data_dir::replica_folders(path)? {
         let LogId::Shard(shard) = log else { continue };
@@ -43,6 +47,7 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
         });
         inspection.history_bytes += scanned.map_err(Failure::from)?;
     }
+    let mut needs_log = false;
     for (log, saved) in Log::peek(&data_dir::log_folder(path))? {
         if log != LogId::Control {
             saved
@@ -51,10 +56,17 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
                 .filter_map(replication::proposal_in)
                 .flat_map(server::reports_in)
                 .map(for_history)
-                .for_each(&mut follow);
+                .for_each(|report| needs_log |= follow(report));
         }
     }
+    let log_bytes = if needs_log { bytes_in(&data_dir::log_folder(path)) } else { 0 };
+    inspection.stored_bytes = inspection.history_bytes + log_bytes;
     inspection.sessions = positions.into_iter().collect();
     inspection.sessions.sort_unstable_by_key(|(session, _)| *session);
     Ok(inspection)
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    let files = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
 }

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use serde::Deserialize;
 
 use crate::{
-    Bucket, Error, Site, Workload, draw,
+    Content, Error, Site, Workload, draw,
     keys::{Amount, Interval, Keys, Seconds},
 };
 
@@ -21,7 +21,7 @@ pub struct Group {
     /// The mean time between one vehicle's reports.
     pub period: Duration,
     pub arrivals: Arrivals,
-    pub payload: Vec<Bucket>,
+    pub content: Content,
     /// A vehicle starts, with no session, at a uniform time between these. `None`: it has shaken hands
     /// before time 0.
     pub start: Option<[Duration; 2]>,
@@ -67,7 +67,7 @@ impl Group {
             Some(&[Seconds(from), Seconds(to)]) if from <= to => Some([from, to]),
             Some(_) => return Err(keys.invalid("`start_s` must be [] or [earliest, latest]")),
         };
-        Ok(Self { name, vehicles: first..end, period, arrivals, payload: Bucket::parse_all(keys)?, start })
+        Ok(Self { name, vehicles: first..end, period, arrivals, content: Content::parse(keys)?, start })
     }
 }
 

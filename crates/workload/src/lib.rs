@@ -14,6 +14,7 @@ mod payload;
 mod roster;
 mod servers;
 mod timeline;
+mod track;
 
 use std::{
     fs, io,
@@ -25,7 +26,7 @@ pub use cluster::{Cluster, Site};
 pub use event::{Action, ClockOf, Disk, Event, JunkKind, StopHow};
 pub use fleet::{Arrivals, Group, QueryStream, Vehicle, VehicleFilter};
 pub use link::{Link, LinkOverride};
-pub use payload::{Bucket, PayloadBuffer, payload_owner};
+pub use payload::{Bucket, Content, PayloadBuffer, payload_owner};
 pub use servers::{ServerName, Servers};
 pub use timeline::{Newest, Phase, Run, Step, Target, Timeline};
 

@@ -3,10 +3,13 @@
 
 use std::ops::RangeInclusive;
 
+use serde::Deserialize;
+
 use crate::{
     Error, Vehicle, Workload,
     draw::{self, GAMMA},
     keys::{Amount, Keys},
+    track,
 };
 
 /// The vehicle's number and its report counter, each 8 bytes, little-endian.
@@ -17,6 +20,32 @@ const PAYLOAD_STREAM: u64 = 2;
 /// Room for any payload.
 pub type PayloadBuffer = [u8; MAX_BYTES];
 
+/// What follows the header in a group's reports.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Content {
+    /// Bytes that do not compress, in sizes drawn from these.
+    Random(Vec<Bucket>),
+    /// A position and a few readings, as JSON.
+    Track,
+}
+
+impl Content {
+    pub(crate) fn parse(keys: &mut Keys) -> Result<Self, Error> {
+        #[derive(Deserialize)]
+        #[serde(rename_all = "lowercase")]
+        enum Kind {
+            Random,
+            Track,
+        }
+
+        let (kind, buckets) = (keys.optional("content")?, Bucket::parse_all(keys)?);
+        Ok(match kind {
+            None | Some(Kind::Random) => Self::Random(buckets),
+            Some(Kind::Track) => Self::Track,
+        })
+    }
+}
+
 /// A range of report sizes, and how often it is picked.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Bucket {
@@ -25,7 +54,7 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    pub(crate) fn parse_all(keys: &mut Keys) -> Result<Vec<Self>, Error> {
+    fn parse_all(keys: &mut Keys) -> Result<Vec<Self>, Error> {
         let rows: Vec<(Amount, usize, usize)> =
             keys.optional("payload")?.unwrap_or(vec![(Amount(1.0), 40, 200)]);
         keys.ensure(
@@ -45,29 +74,36 @@ impl Bucket {
 impl Workload {
     /// The report that `vehicle` makes after `counter` earlier ones.
     pub fn payload<'a>(&self, vehicle: Vehicle, counter: u64, buffer: &'a mut PayloadBuffer) -> &'a [u8] {
-        let mut state = self.payload_seed(vehicle, counter);
-        let len = self.payload_len(vehicle, counter);
+        let vehicle_seed = self.draw(PAYLOAD_STREAM, vehicle.into());
+        let seed = draw::mix(vehicle_seed.wrapping_add(counter));
         let (words, _) = buffer.as_chunks_mut::<8>();
         words[0] = u64::from(vehicle).to_le_bytes();
         words[1] = counter.to_le_bytes();
-        for word in &mut words[HEADER_BYTES / 8..len.div_ceil(8)] {
-            state = state.wrapping_add(GAMMA);
-            *word = draw::mix(state).to_le_bytes();
-        }
+        let len = match &self.group_of(vehicle).content {
+            Content::Random(buckets) => {
+                let (len, mut state) = (draw_len(buckets, seed), seed);
+                for word in &mut words[HEADER_BYTES / 8..len.div_ceil(8)] {
+                    state = state.wrapping_add(GAMMA);
+                    *word = draw::mix(state).to_le_bytes();
+                }
+                len
+            }
+            Content::Track => {
+                HEADER_BYTES + track::write(vehicle_seed, seed, counter, &mut buffer[HEADER_BYTES..])
+            }
+        };
         &buffer[..len]
     }
 
     pub fn payload_len(&self, vehicle: Vehicle, counter: u64) -> usize {
-        let seed = self.payload_seed(vehicle, counter);
-        let buckets = &self.group_of(vehicle).payload;
-        let bytes = &buckets[draw::by_weight(seed, buckets.iter().map(|bucket| bucket.weight))].bytes;
-        let sizes = bytes.end() - bytes.start() + 1;
-        bytes.start() + (draw::fraction(draw::mix(seed)) * sizes as f64) as usize
+        self.payload(vehicle, counter, &mut [0; _]).len()
     }
+}
 
-    fn payload_seed(&self, vehicle: Vehicle, counter: u64) -> u64 {
-        draw::mix(self.draw(PAYLOAD_STREAM, vehicle.into()).wrapping_add(counter))
-    }
+fn draw_len(buckets: &[Bucket], seed: u64) -> usize {
+    let bytes = &buckets[draw::by_weight(seed, buckets.iter().map(|bucket| bucket.weight))].bytes;
+    let sizes = bytes.end() - bytes.start() + 1;
+    bytes.start() + (draw::fraction(draw::mix(seed)) * sizes as f64) as usize
 }
 
 /// The vehicle and counter that a payload claims, if it is long enough to claim any.

@@ -175,3 +175,36 @@ fn an_invalid_setting_is_refused_with_its_reason() {
         assert!(error.contains(reason), "{to}: {error}");
     }
 }
+
+#[test]
+fn a_track_drifts_by_its_vehicles_own_step() {
+    let workload = Workload::parse(
+        r#"name = "t"
+           seed = 1
+           duration_s = 1
+           cluster = { sites = 5, servers_per_site = 1 }
+           group = [{ name = "vans", count = 100, period_s = 5, content = "track" }]"#,
+    )
+    .unwrap();
+    let read = |vehicle, counter| {
+        let payload = workload.payload(vehicle, counter, &mut [0; _]).to_vec();
+        assert_eq!(payload_owner(&payload), Some((vehicle.into(), counter)));
+        let text = String::from_utf8(payload[16..].to_vec()).unwrap();
+        let fields = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap().split(',');
+        let (names, values): (Vec<_>, Vec<_>) = fields.map(|field| field.split_once(':').unwrap()).unzip();
+        assert_eq!(names.concat(), r#""t""lat""lon""kmh""deg""fuel""#);
+        let decimals = values.iter().map(|value| value.split_once('.').map_or(0, |(_, after)| after.len()));
+        assert_eq!(Vec::from_iter(decimals), [0, 6, 6, 0, 0, 1]);
+        Vec::from_iter(values.iter().map(|value| value.parse::<f64>().unwrap()))
+    };
+    for vehicle in 0..100 {
+        let [first, middle, last] = [0, 500, 1000].map(|counter| read(vehicle, counter));
+        assert_eq!((last[0], first[5], last[5]), (1_800_005_000.0, 100.0, 90.0));
+        assert!((35.9..60.1).contains(&first[1]) && (-9.1..30.1).contains(&first[2]));
+        assert!(last[3] <= 90.0 && last[4] <= 359.0);
+        for axis in [1, 2] {
+            assert!((last[axis] - first[axis]).abs() < 0.4003);
+            assert!((first[axis] + last[axis] - 2.0 * middle[axis]).abs() < 0.000_41);
+        }
+    }
+}

@@ -73,6 +73,12 @@ pub struct PerReport {
     pub peer_bytes: Option<f64>,
     /// One copy's share of history, the log aside.
     pub disk_bytes: Option<f64>,
+    /// The mean report.
+    pub payload_bytes: Option<f64>,
+    /// By every server, until every report is in its long-term form.
+    pub written_bytes: Option<f64>,
+    /// All copies of every file that still holds a needed report at that point.
+    pub stored_bytes: Option<f64>,
 }
 
 /// What has been counted in some part of a record.
@@ -100,17 +106,20 @@ impl Tally {
     pub(crate) fn conclude(self, scene: &Scene, findings: &[Finding]) -> Figures {
         let Self { waits, traffic } = self;
         let per_second = waits.per_second();
+        let due = per_second.iter().map(|second| second.due).sum();
         let acked = per_second.iter().map(|second| second.acks).sum();
         let usages =
             || scene.notes.iter().filter_map(|note| if let Note::Usage(it) = note { Some(it) } else { None });
         let total = |field: fn(&Usage) -> u64| usages().map(field).reduce(u64::saturating_add);
+        let total_if_known =
+            |field: fn(&Usage) -> Option<u64>| usages().map(field).reduce(|a, b| a?.checked_add(b?))?;
         let per_report = |total: Option<u64>| ratio(total?, acked);
         let cpu_us = total(|usage| usage.cpu_us);
         let queries = traffic.query_times.summary();
 
         Figures {
             vehicles: traffic.vehicles,
-            due: per_second.iter().map(|second| second.due).sum(),
+            due,
             acked,
             handshakes: traffic.handshakes,
             told_busy: traffic.told_busy,
@@ -139,6 +148,9 @@ impl Tally {
                 disk_bytes: total(|usage| usage.history_bytes)
                     .zip(total(|usage| usage.history_reports))
                     .and_then(|(bytes, reports)| ratio(bytes, reports)),
+                payload_bytes: ratio(traffic.payload_bytes, due),
+                written_bytes: per_report(total_if_known(|usage| usage.written_bytes)),
+                stored_bytes: per_report(total_if_known(|usage| usage.stored_bytes)),
             },
             packet_overhead_bytes: traffic.overheads.median(),
             ack_bytes: traffic.ack_sizes.median(),

@@ -16,6 +16,7 @@ pub(super) struct Traffic {
     pub(super) told_busy: u64,
     pub(super) datagrams: u64,
     pub(super) bytes: u64,
+    pub(super) payload_bytes: u64,
     pub(super) overheads: Distribution,
     pub(super) ack_sizes: Distribution,
     pub(super) lag: Distribution,
@@ -30,6 +31,7 @@ pub(super) struct Traffic {
 impl Traffic {
     pub(super) fn vehicle(&mut self, scene: &Scene, story: &Story) {
         self.vehicles += 1;
+        self.payload_bytes += story.payload_bytes;
         for item in story.seen.iter().filter(|item| item.at >= scene.zero) {
             match &item.what {
                 Seen::Due { lag_us } => self.lag.add_time(Duration::from_micros((*lag_us).into())),
@@ -88,6 +90,7 @@ impl Traffic {
         self.told_busy += other.told_busy;
         self.datagrams += other.datagrams;
         self.bytes += other.bytes;
+        self.payload_bytes += other.payload_bytes;
         self.overheads.merge(&other.overheads);
         self.ack_sizes.merge(&other.ack_sizes);
         self.lag.merge(&other.lag);

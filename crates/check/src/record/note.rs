@@ -68,4 +68,10 @@ pub struct Usage {
     /// Its history segments at the end, and how many reports they hold.
     pub history_bytes: u64,
     pub history_reports: u64,
+    /// These two run on until every report is in its long-term form. A driver that does not own the
+    /// server's machine cannot tell them.
+    #[serde(default)]
+    pub written_bytes: Option<u64>,
+    #[serde(default)]
+    pub stored_bytes: Option<u64>,
 }

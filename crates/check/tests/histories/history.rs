@@ -89,6 +89,8 @@ impl History {
         history.query(15_500, VAN, Asked::Last(3), 13..16);
         history.survey(0, 72_000, &[server(1, 1), server(1, 2), server(2, 1)], 30);
         history.notes.push(Note::Usage(Usage {
+            written_bytes: Some(6_000),
+            stored_bytes: None,
             server: server(1, 1),
             cpu_us: 600,
             peak_rss_bytes: 64 << 20,

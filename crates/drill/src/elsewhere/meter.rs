@@ -27,6 +27,8 @@ impl<'a> Meter<'a> {
                 && run.servers.contains(&server.name)
         });
         let usage = Usage {
+            written_bytes: None,
+            stored_bytes: None,
             server: server.name,
             cpu_us: 0,
             peak_rss_bytes: 0,

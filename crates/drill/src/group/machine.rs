@@ -42,6 +42,7 @@ enum State {
 pub struct Spent {
     pub cpu: Duration,
     pub peak_rss_bytes: u64,
+    pub written_bytes: u64,
     pub sent: Sent,
 }
 
@@ -59,7 +60,8 @@ impl Spent {
             messages: self.sent.messages.saturating_sub(earlier.sent.messages),
             bytes: self.sent.bytes.saturating_sub(earlier.sent.bytes),
         };
-        Self { cpu: self.cpu.saturating_sub(earlier.cpu), sent, ..self }
+        let written_bytes = self.written_bytes.saturating_sub(earlier.written_bytes);
+        Self { cpu: self.cpu.saturating_sub(earlier.cpu), written_bytes, sent, ..self }
     }
 }
 
@@ -150,10 +152,11 @@ impl Machine {
 
     pub fn spent(&mut self) -> Spent {
         let usage = self.process.as_mut().map(Process::usage).unwrap_or_default();
-        let Spent { cpu, peak_rss_bytes, sent } = self.spent;
+        let Spent { cpu, peak_rss_bytes, written_bytes, sent } = self.spent;
         Spent {
             cpu: cpu + usage.cpu,
             peak_rss_bytes: peak_rss_bytes.max(usage.peak_rss_bytes),
+            written_bytes: written_bytes + usage.written_bytes,
             sent: Sent { messages: sent.messages + self.sent.messages, bytes: sent.bytes + self.sent.bytes },
         }
     }

@@ -24,6 +24,8 @@ pub struct Process {
 pub struct Usage {
     pub cpu: Duration,
     pub peak_rss_bytes: u64,
+    /// To storage, counted as pages are dirtied.
+    pub written_bytes: u64,
 }
 
 impl Process {
@@ -66,19 +68,25 @@ impl Process {
         if self.ended.is_none() {
             self.usage.cpu = sys::cpu_time(self.pid).unwrap_or(self.usage.cpu);
             self.usage.peak_rss_bytes = self.peak_rss_bytes().unwrap_or(self.usage.peak_rss_bytes);
+            self.usage.written_bytes =
+                self.read_proc("io", "write_bytes:").unwrap_or(self.usage.written_bytes);
         }
         self.usage
     }
 
     /// `wait4` gives a peak too, but that one starts from the size of the drill itself.
     fn peak_rss_bytes(&self) -> Option<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? * 1024)
+        Some(self.read_proc("status", "VmHWM:")? * 1024)
+    }
+
+    /// The number after `label` in one of the process's files in `/proc`.
+    fn read_proc(&self, file: &str, label: &str) -> Option<u64> {
+        let text = fs::read_to_string(format!("/proc/{}/{file}", self.pid)).ok()?;
+        text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
     }
 
     fn signal(&mut self, signal: libc::c_int) -> io::Result<()> {
-        // This may be the last chance to read its peak memory.
+        // This may be the last chance to read its peak memory, and what it wrote.
         self.usage();
         if self.ended.is_some() { Ok(()) } else { sys::kill(self.pid, signal) }
     }

@@ -19,7 +19,13 @@ fn a_kept_record_is_judged_the_same_alone() {
     let result = drill.passes();
     assert_eq!((&result["due"], &result["acked"]), (&120.into(), &120.into()));
     let per_report = &result["per_report"];
-    for measured in [&result["cpu_us_per_report"], &per_report["peer_bytes"], &per_report["disk_bytes"]] {
+    for measured in [
+        &result["cpu_us_per_report"],
+        &per_report["peer_bytes"],
+        &per_report["disk_bytes"],
+        &per_report["payload_bytes"],
+        &per_report["stored_bytes"],
+    ] {
         assert!(measured.as_f64().unwrap() > 0.0, "{result}");
     }
 
