@@ -57,7 +57,7 @@ paths:
                     description: As far as its shard's present leader remembers.
                     type: [object, "null"]
                     properties:
-                      why: { enum: [expired, superseded, revoked, gap, busy] }
+                      why: { enum: [expired, superseded, revoked, gap, busy, over_quota] }
                       at: { $ref: "#/components/schemas/Time" }
                       via: { type: integer, description: The server that received it. }
         default: { $ref: "#/components/responses/Problem" }
@@ -167,7 +167,7 @@ paths:
   /v1/directory:
     get:
       operationId: directory
-      summary: Sites, members, placement, the key schedule and retention, as this server knows them
+      summary: Sites, members, placement, the key schedule, retention and the quota, as this server knows them
       responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
 
   /v1/counters:
@@ -214,6 +214,23 @@ paths:
               type: object
               properties: { age_s: { type: [integer, "null"], minimum: 1, description: Null keeps them for ever. } }
       responses: &command { "200": { $ref: "#/components/responses/Progress" }, default: { $ref: "#/components/responses/Problem" } }
+
+  /v1/quota:
+    put:
+      operationId: setQuota
+      summary: Set how much each vehicle may save. One that sends more is told when to retry
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reports_per_s, bytes_per_s, backlog]
+              properties:
+                reports_per_s: { type: integer, minimum: 1 }
+                bytes_per_s: { type: integer, minimum: 1 }
+                backlog: { type: integer, minimum: 0, description: Reports that a vehicle which has been quiet may save at once. }
+      responses: *command
 
   /v1/rekey:
     post:

@@ -53,6 +53,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         write_off_key: None,
         cut_bytes: 4096,
         retention: None,
+        quota: Default::default(),
     };
     Founding { secret, directory, vehicle }
 });

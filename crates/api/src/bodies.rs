@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, num::NonZeroU64};
 
 use bytes::Bytes;
 use context::{GroupTime, HandshakeSeed, Schedule};
-use directory::{Directory, Layout, LogId, Member, Retention, ServerId, Site};
+use directory::{Directory, Layout, LogId, Member, Quota, Retention, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use server::{Refusal, Start};
 use wire::{RootPublic, SessionId};
@@ -92,6 +92,7 @@ pub struct PublicDirectory {
     /// Each fresh rekey and each write-off raises it.
     pub series: u8,
     pub retention: Option<Retention>,
+    pub quota: Quota,
 }
 
 impl From<&Directory> for PublicDirectory {
@@ -104,6 +105,7 @@ impl From<&Directory> for PublicDirectory {
             schedule: directory.schedule,
             series: directory.seeds.series(),
             retention: directory.retention,
+            quota: directory.quota,
         }
     }
 }

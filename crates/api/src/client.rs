@@ -178,6 +178,11 @@ impl Client {
         self.call(self.request(Method::PUT, "retention").json(&Retain { age_s }))
     }
 
+    /// Sets how much each vehicle may save.
+    pub fn set_quota(&self, quota: directory::Quota) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "quota").json(&quota))
+    }
+
     /// `site` describes the member's site, if it is a new one.
     pub fn add(&self, id: ServerId, member: Member, site: Option<Site>) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, &format!("servers/{id}")).json(&NewServer { member, site }))

@@ -269,6 +269,7 @@ fn first_directory(root: &Root, layout: Layout, rekey_period_s: f64) -> Director
         write_off_key: None,
         cut_bytes: Directory::USUAL_CUT_BYTES,
         retention: None,
+        quota: Default::default(),
     }
 }
 

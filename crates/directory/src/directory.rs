@@ -4,7 +4,7 @@ use context::{GroupTime, HandshakeSeed, Schedule, Seeds};
 use serde::{Deserialize, Serialize};
 use wire::RootPublic;
 
-use crate::{Layout, Retention};
+use crate::{Layout, Quota, Retention};
 
 /// Cuts are merged in aligned blocks of these sizes, largest first. With cuts of 32 MiB a report is
 /// written three times at most, and a segment is 4 GiB at most: half a minute's copying when a bit in
@@ -32,10 +32,11 @@ pub struct Directory {
     pub cut_bytes: usize,
     /// `None` keeps every report for ever.
     pub retention: Option<Retention>,
+    pub quota: Quota,
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 3;
+    pub const FORMAT: u32 = 4;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
 

@@ -232,6 +232,7 @@ impl Leader {
             Change::WriteOff(_) => {}
             Change::Retain { age_s } if retained_s(draft) == *age_s => {}
             Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
+            Change::Quota(quota) => draft.quota = *quota,
             Change::FreshRekey(handshake) if draft.seeds.handshake_key() == handshake.handshake_key() => {}
             Change::FreshRekey(handshake) => {
                 check_is_fresh(handshake, draft)?;
@@ -272,6 +273,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
             unrepaired.map(|(log, _)| log).collect()
         }
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
+        Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         // A fresh rekey is the shards' business once the asker's own directory has the new seeds.
         _ => vec![LogId::Control],
     }

@@ -132,6 +132,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::FreshRekey { handshake } => to_control(Change::FreshRekey(handshake)),
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
+        Request::SetQuota(quota) => to_control(Change::Quota(quota)),
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::Remove { id } => {
             change_by_gossip(local, |directory| Ok(directory.layout.remove(id)?))?;

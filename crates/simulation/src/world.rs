@@ -154,6 +154,7 @@ impl World {
                 write_off_key: None,
                 cut_bytes,
                 retention: None,
+                quota: Default::default(),
             },
             promises: Promises::default(),
             agenda: Agenda::default(),

@@ -359,3 +359,25 @@ fn a_deposed_leader_gets_no_quorum_from_a_replica_that_forgot_electing_its_succe
     world.run_until_whole(seconds(20));
     world.audit();
 }
+
+#[test]
+fn a_vehicle_over_its_quota_goes_at_that_rate_through_replays_and_a_rekey() {
+    let mut world = running(Shape::calm(3, 2, 2));
+    let quota =
+        directory::Quota { reports_per_s: 20.try_into().unwrap(), backlog: 100, ..Default::default() };
+    world.command(server::Request::SetQuota(quota));
+    world.run_for(seconds(3));
+
+    world.push_reports(0, 1300);
+    world.command(server::Request::Rekey { id: 1 });
+    for _ in 0..6 {
+        world.inflict(Fault::Spray(0));
+        world.push_reports(1, 1);
+        world.run_for(seconds(5));
+    }
+    // The backlog and 30 seconds' worth, give or take a packet or a wait.
+    assert!((600..800).contains(&world.acceptances(0)), "{} were saved", world.acceptances(0));
+    assert_eq!(world.acceptances(1), 7);
+    world.run_until_acked(seconds(35));
+    world.audit();
+}

@@ -93,6 +93,7 @@ fn explain(why: Dropped) -> &'static str {
             "a later handshake had replaced its key. Are two devices using its credentials?"
         }
         Dropped::Gap => "an earlier report had not arrived. Is its link losing packets?",
+        Dropped::OverQuota => "it was over its quota, and was told when to retry. See `wrenfield quota`",
         _ => "its shard was overloaded, and told it to try again",
     }
 }

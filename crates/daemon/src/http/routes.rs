@@ -57,6 +57,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
             "/v1/sessions/{session}",
             get(async |api, Session(session)| ask(api, Request::Summary { session }).await),
         ),
+        ("/v1/quota", put(async |api, Json(quota)| ask(api, Request::SetQuota(quota)).await)),
         ("/v1/vehicles/{name}", get(async |api, Path(name)| ask(api, Request::Find { name }).await)),
         ("/v1/status", get(async |api| ask(api, Request::Status).await)),
         ("/v1/directory", get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await)),

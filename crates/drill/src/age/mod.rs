@@ -109,6 +109,9 @@ impl Aged<'_> {
     /// The last hour is left uncut, for a restart to replay.
     fn fill(&self, fleet: &mut Fleet, hours: u64, reports_an_hour: u64) -> anyhow::Result<()> {
         let began = Instant::now();
+        // A month's reports come in minutes.
+        let lift_quota = || self.servers[0].api.set_quota(directory::Quota::UNLIMITED);
+        wait_until("the quota to be lifted", || lift_quota().is_ok_and(|progress| progress.is_done()))?;
         fleet.send_at_once(0..VEHICLES, reports_an_hour)?;
         for hour in 1..hours {
             wait_until("a cut", || self.servers[0].api.cut().is_ok_and(|progress| progress.is_done()))?;

@@ -43,6 +43,8 @@ pub enum Dropped {
     Gap,
     /// Refused with a time to retry.
     Busy,
+    /// Its vehicle has saved all that the quota allows for now. It was told when to retry.
+    OverQuota,
     /// Its shard gave no verdict in time.
     Unanswered,
     /// This server has no time or no nonces yet.

@@ -54,6 +54,8 @@ pub enum Request {
     Retain {
         age_s: Option<u64>,
     },
+    /// Sets how much each vehicle may save.
+    SetQuota(directory::Quota),
     /// `site` describes the member's site if it is a new one.
     Add {
         id: ServerId,

@@ -141,6 +141,7 @@ pub(crate) enum Change {
     WriteOff(BTreeSet<ServerId>),
     FreshRekey(HandshakeSeed),
     Retain { age_s: Option<u64> },
+    Quota(directory::Quota),
 }
 
 #[derive(Serialize, Deserialize)]

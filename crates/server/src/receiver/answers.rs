@@ -25,7 +25,7 @@ pub(super) fn to_packet(
             saved_now: Span { first: position.next.checked_sub(now.into())?, count: now },
         },
         Verdict::Gap { position } => Outcome::Gap { position },
-        Verdict::Busy { retry_ms } => Outcome::Busy { retry_ms },
+        Verdict::Busy { retry_ms } | Verdict::OverQuota { retry_ms } => Outcome::Busy { retry_ms },
         Verdict::Superseded => Outcome::Superseded,
         Verdict::Revoked => Outcome::Revoked,
         Verdict::Expired => return Some(Reply::expired(packet.tag)),

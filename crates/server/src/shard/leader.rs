@@ -10,6 +10,7 @@
 use std::{
     collections::{VecDeque, hash_map::Entry},
     mem,
+    time::Duration,
 };
 
 use context::GroupTime;
@@ -21,6 +22,7 @@ use super::{
     BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
     entry::{Draft, Record},
     epochs::{Epochs, Grace, MOST_FORCED_STEPS},
+    meter::Meter,
     refusals::Refusals,
     reorder::{Held, Reorder},
     room::Room,
@@ -47,6 +49,7 @@ pub(crate) struct Leader {
     grace: Grace,
     reorder: Reorder,
     pub refusals: Refusals,
+    pub meter: Meter,
     draft: Draft,
     /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
     is_pressed: bool,
@@ -67,13 +70,15 @@ struct Withheld {
 pub(crate) struct Grounds<'a> {
     pub state: &'a State,
     pub index: &'a Index,
+    /// Monotonic.
+    pub now: Duration,
     pub time: GroupTime,
     pub epochs: Epochs,
     pub room: Room,
 }
 
 impl Leader {
-    pub fn new(term: u64, state: &State) -> Self {
+    pub fn new(term: u64, state: &State, local: &Local) -> Self {
         Self {
             term,
             ledger: state.ledger.clone(),
@@ -81,6 +86,7 @@ impl Leader {
             grace: Grace::default(),
             reorder: Reorder::default(),
             refusals: Refusals::default(),
+            meter: Meter::new(local.directory().quota),
             draft: Draft::after(state.time),
             is_pressed: false,
             drafted: Withheld::default(),
@@ -228,6 +234,10 @@ impl Leader {
             return Verdict::Revoked;
         } else if !same_generation && !key.generation.succeeds(had_key.generation) {
             return Verdict::Superseded;
+        } else if let Some(wait) = self.meter.wait(id, grounds.now)
+            && first_seq.saturating_add(reports.count() as u64) > had_position.next
+        {
+            return Verdict::OverQuota { retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) };
         }
         if key != had_key {
             session.key = key;
@@ -244,6 +254,7 @@ impl Leader {
         let position = session.position;
         if position != had_position {
             self.is_pressed |= grounds.time <= session.heard_by();
+            self.meter.charge(id, reports, grounds.now);
             let via = asker.origin.server;
             self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports }, grounds.time);
         }

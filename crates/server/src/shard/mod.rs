@@ -7,6 +7,7 @@ mod feed;
 mod index;
 mod leader;
 mod ledger;
+mod meter;
 mod reads;
 mod recent;
 mod refusals;
@@ -153,7 +154,7 @@ impl Shard {
                 leader.resign(self.log(), local);
             }
             self.reads.abandon();
-            self.leader = term.map(|term| Leader::new(term, &self.state));
+            self.leader = term.map(|term| Leader::new(term, &self.state, local));
             if self.leader.is_some() {
                 self.index.get_or_insert_with(|| Index::of(&self.recent));
             }
@@ -168,7 +169,10 @@ impl Shard {
         leader.drop_unsound_keys(stamp, local);
 
         let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
-        Some((leader, Grounds { state: &self.state, index: self.index.as_ref()?, time, epochs, room }))
+        Some((
+            leader,
+            Grounds { state: &self.state, index: self.index.as_ref()?, now: local.now, time, epochs, room },
+        ))
     }
 
     /// Gives the question back if this replica cannot answer it.
@@ -230,6 +234,7 @@ impl Shard {
         }
         let Some((leader, grounds)) = self.preside(replica, local) else { return };
         leader.judge_overdue(&grounds, local);
+        leader.meter.tick(local.directory().quota, local.now);
         if replica.is_short() {
             leader.allow_for_loss(&grounds, local);
         }

@@ -75,6 +75,10 @@ pub(crate) enum Verdict {
     Busy {
         retry_ms: u16,
     },
+    /// To the vehicle this is the same as `Busy`.
+    OverQuota {
+        retry_ms: u16,
+    },
     Expired,
     Superseded,
     Revoked,
@@ -92,6 +96,7 @@ impl Verdict {
             Self::Saved { .. } | Self::Known { .. } => None,
             Self::Gap { .. } => Some(Dropped::Gap),
             Self::Busy { .. } => Some(Dropped::Busy),
+            Self::OverQuota { .. } => Some(Dropped::OverQuota),
             Self::Expired => Some(Dropped::Expired),
             Self::Superseded => Some(Dropped::Superseded),
             Self::Revoked => Some(Dropped::Revoked),

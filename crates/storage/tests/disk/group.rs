@@ -317,5 +317,6 @@ pub fn directory(version: u64) -> Directory {
         write_off_key: None,
         cut_bytes: Directory::USUAL_CUT_BYTES,
         retention: None,
+        quota: Default::default(),
     }
 }

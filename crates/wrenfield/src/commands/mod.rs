@@ -14,6 +14,7 @@ mod keys;
 mod membership;
 mod page;
 mod query;
+mod quota;
 mod retain;
 mod send;
 mod serve;
@@ -41,6 +42,7 @@ pub enum Command {
     Rekey(keys::Rekey),
     Revoke(keys::Revoke),
     Retain(retain::Retain),
+    Quota(quota::Quota),
     Init(init::Init),
     Server(serve::Server),
     Health(health::Health),
@@ -70,6 +72,7 @@ impl Command {
             Self::Feed(command) => command.run(paths),
             Self::Export(command) => command.run(paths),
             Self::Retain(command) => command.run(paths),
+            Self::Quota(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
             Self::Status(command) => command.run(paths),
             Self::Vehicle(command) => command.run(paths),

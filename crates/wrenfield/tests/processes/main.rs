@@ -16,6 +16,7 @@ mod membership;
 mod mistakes;
 mod operators;
 mod outages;
+mod quota;
 mod rig;
 mod separate_machines;
 mod write_off;

@@ -53,6 +53,13 @@ impl Van {
         self.flush(route);
     }
 
+    /// Loses all but its credentials and its outbox.
+    pub fn reboot(mut self) -> Self {
+        let (credentials, outbox) = self.vehicle.into_parts();
+        self.vehicle = Vehicle::new(credentials, outbox);
+        self
+    }
+
     pub fn queue(&mut self) {
         self.reports.push(format!("report {}", self.reports.len()));
         self.vehicle.push(self.reports.last().unwrap().as_bytes()).unwrap();
