@@ -235,6 +235,7 @@ impl Leader {
         } else if !same_generation && !key.generation.succeeds(had_key.generation) {
             return Verdict::Superseded;
         } else if let Some(wait) = self.meter.wait(id, grounds.now)
+            && !reports.0.is_empty()
             && first_seq.saturating_add(reports.count() as u64) > had_position.next
         {
             return Verdict::OverQuota { retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) };
