@@ -7,7 +7,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Log {{ $labels.log }} has no working leader. `wrenfield status` says whom it is waiting for."
+          summary: "Log {{ $labels.log }} is committing nothing. `wrenfield status` says whom it is waiting for."
 
       # Keys are kept a day ahead, unless the rekey period is minutes long: lower this for such a group.
       - alert: WrenfieldKeysRunningLow

@@ -12,4 +12,4 @@ Each describes the code as it was then. [`docs/architecture.md`](../docs/archite
 | Speed and scale | [the baseline](baseline.md), [turn length](turn-length.md), [the beat](the-beat.md), [the allocator](allocator.md), [peer connections](peer-connections.md), [reaching a far leader](reaching-a-far-leader.md), [a thousand servers](a-thousand-servers.md), [the full size](the-full-size.md) |
 | Vehicles | [retries](vehicle-retries.md), [the outbox](vehicle-outbox.md), [the quota](quota.md) |
 | Tools | [a group on one machine](one-machine-group.md), [the router](router.md), [the load driver](load-driver.md), [real faults](real-faults.md), [judging a run](judging-a-run.md), [operators' tools](operators-tools.md) |
-| Evidence | [bugs found](bugs-found.md), [the simulation](simulation.md), [fault runs](fault-runs.md), [planted bugs](planted-bugs.md), [fuzzing](fuzzing.md), [attacking the design](attacking-the-design.md), [the audit](audit.md) |
+| Evidence | [bugs found](bugs-found.md), [wrong answers in the tools](wrong-answers-in-the-tools.md), [the simulation](simulation.md), [fault runs](fault-runs.md), [planted bugs](planted-bugs.md), [fuzzing](fuzzing.md), [attacking the design](attacking-the-design.md), [the audit](audit.md) |

@@ -158,6 +158,7 @@ impl Authority {
     /// holds no private one; otherwise a new key is made for it.
     pub fn enroll(&self, name: &Name, home: SiteId, public: Option<PublicKey>) -> Result<SessionId, Error> {
         self.plan.numbered_sites().find(|(id, _)| *id == home).ok_or(LayoutError::UnknownSite(home))?;
+        crate::enroller::check_public_key(name, public)?;
         let enroller = self.enroller();
         let session = enroller.session(name.as_str(), home);
         let mut ledger = Ledger::lock(&self.paths.ledger())?;

@@ -5,7 +5,7 @@ use rayon::prelude::*;
 use wire::{PublicKey, Secret, SessionId};
 use zeroize::Zeroizing;
 
-use crate::{Enroller, Error, Name, ledger::Ledger};
+use crate::{Enroller, Error, Name, enroller::check_public_key, ledger::Ledger};
 
 /// A vehicle to be enrolled.
 pub struct Applicant {
@@ -28,6 +28,7 @@ impl Batch {
     /// # Panics
     /// If a home is not one of the group's sites.
     pub fn add(&mut self, applicants: &[Applicant]) -> Result<Vec<Zeroizing<String>>, Error> {
+        applicants.par_iter().try_for_each(|it| check_public_key(&it.name, it.public_key))?;
         let mut sessions = Vec::new();
         for Applicant { name, home, .. } in applicants {
             let session = self.enroller.session(name.as_str(), *home);

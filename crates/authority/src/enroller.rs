@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use directory::{Layout, SiteId};
 use serde::{Deserialize, Serialize};
 use wire::{
@@ -9,7 +10,7 @@ use wire::{
     SignedHandshakeKey, VehicleCertificate,
 };
 
-use crate::root::Root;
+use crate::{Error, Name, root::Root};
 
 pub struct Enroller {
     root: RootKey,
@@ -72,4 +73,12 @@ impl Enroller {
     pub(crate) fn credentials(&self, session: SessionId, private_key: Secret) -> Credentials {
         self.root.enroll(session, private_key, self.handshake_key)
     }
+}
+
+/// Every private key agrees on zero with a point of low order, and X25519 then fails (RFC 7748, section 6.1).
+/// So one trial finds all such points, however they are encoded.
+pub(crate) fn check_public_key(name: &Name, public: Option<PublicKey>) -> Result<(), Error> {
+    let Some(public) = public else { return Ok(()) };
+    let any = PrivateKey::from_private_key(&X25519, &[1; 32]).expect("any 32 bytes are a key");
+    agree(&any, UnparsedPublicKey::new(&X25519, public.0), Error::LowOrderKey(name.clone()), |_| Ok(()))
 }

@@ -27,6 +27,11 @@ pub enum Error {
     NameTaken(Name),
     #[error("{0} would share session {1} with another vehicle; choose another name")]
     SessionTaken(Name, SessionId),
+    #[error(
+        "the public key given for {0} is of low order, so it has no private key and protects nothing; \
+         have the vehicle make a new X25519 key, and check its source of randomness"
+    )]
+    LowOrderKey(Name),
     #[error("no vehicle named {0} is enrolled here; run `wrenfield enroll {0}` first")]
     NotEnrolled(Name),
     #[error("this group has had all of its 255 fresh rekeys; found a new one")]

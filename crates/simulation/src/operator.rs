@@ -84,6 +84,16 @@ impl World {
         self.ask(Request::Reports { session, start, limit: 500 }, purpose);
     }
 
+    /// What `status` says now.
+    pub fn status(&mut self) -> GroupStatus {
+        self.operator.status = None;
+        self.run_until(Duration::from_secs(10), |world| {
+            world.ask_status();
+            world.operator.status.is_none().then(|| "status has no answer".into())
+        });
+        *self.operator.status.take().expect("it has answered")
+    }
+
     pub(crate) fn ask_status(&mut self) {
         self.ask(Request::Status, Purpose::Status);
     }

@@ -347,6 +347,10 @@ impl World {
         self.promises.expired(self.fleet[vehicle].vehicle.session())
     }
 
+    pub fn session_of(&self, vehicle: usize) -> SessionId {
+        self.fleet[vehicle].vehicle.session()
+    }
+
     pub fn route_of(&self, vehicle: usize) -> Option<ServerId> {
         self.fleet[vehicle].route
     }

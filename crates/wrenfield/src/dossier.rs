@@ -6,7 +6,7 @@ use directory::{LogId, ServerId};
 use serde::Serialize;
 use wire::{Epoch, SessionId};
 
-use crate::{group::Group, text};
+use crate::{escape, group::Group, text};
 
 /// Enough of a report to recognise it by.
 const PAYLOAD_BYTES_SHOWN: usize = 64;
@@ -79,10 +79,9 @@ impl Dossier {
     }
 }
 
-/// Escaped, since a vehicle chooses these bytes and a terminal would obey some of them.
 pub fn excerpt(Report { payload, .. }: &Report) -> String {
-    let shown = payload[..payload.len().min(PAYLOAD_BYTES_SHOWN)].escape_ascii().to_string();
-    shown.replace("\\\"", "\"") + if payload.len() > PAYLOAD_BYTES_SHOWN { "..." } else { "" }
+    let shown = escape::text(&payload[..payload.len().min(PAYLOAD_BYTES_SHOWN)]);
+    shown + if payload.len() > PAYLOAD_BYTES_SHOWN { "..." } else { "" }
 }
 
 fn explain(why: Dropped) -> &'static str {

@@ -3,6 +3,7 @@
 mod commands;
 mod dossier;
 mod draft;
+mod escape;
 mod group;
 mod local;
 mod logging;

@@ -86,7 +86,7 @@ impl Page {
             let samples = logs.iter().filter_map(|(log, status)| Some((label(*log), value(status)? as f64)));
             self.gauges(name, help, "log", samples);
         };
-        of_each("log_leading", "1 if this replica leads, and hears from a quorum.", |it| {
+        of_each("log_leading", "1 if this replica leads, and what it proposes is being committed.", |it| {
             Some(it.is_leading().into())
         });
         of_each(

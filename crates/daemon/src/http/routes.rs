@@ -2,7 +2,7 @@
 
 use api::{Identity, NewServer, Problem, Progress, PublicDirectory, Rekey, Retain, Vehicle, WriteOff};
 use axum::{
-    Extension, Json, Router,
+    Extension, Json, Router, body,
     extract::{self, DefaultBodyLimit, FromRequestParts, Path, State},
     http::{Method, StatusCode, header::CONTENT_TYPE, request::Parts},
     middleware::{self, Next},
@@ -38,6 +38,25 @@ pub fn router(caller: Caller, me: Identity) -> Router {
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn_with_state(me, authorise))
         .with_state(caller)
+        .layer(middleware::map_response(as_problem))
+}
+
+/// `axum` refuses a bad parameter, body or method in plain text, and `openapi.yaml` promises a [`Problem`].
+/// Done here for every route, so that a new one cannot forget.
+async fn as_problem(response: Response) -> Response {
+    let is_json = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    if is_json || response.status().is_success() {
+        return response;
+    }
+    let (status, body) = (response.status(), response.into_body());
+    let text = body::to_bytes(body, MAX_BODY_BYTES).await.unwrap_or_default();
+    match String::from_utf8_lossy(&text) {
+        text if text.is_empty() => {
+            Failure::new(status, format!("{status}; /v1/openapi.yaml lists the calls"))
+        }
+        text => Failure::new(status, text),
+    }
+    .into_response()
 }
 
 /// A test holds this list to `openapi.yaml`.

@@ -256,3 +256,23 @@ fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
     assert_eq!(stream("last=7&limit=5"), lines(3..8));
     assert_eq!(stream("from=5&until=5"), "");
 }
+
+#[test]
+fn every_mistake_in_a_call_is_answered_in_json() {
+    let group = TestGroup::found();
+    let served = Served::by(&group.server(1));
+
+    for (line, status) in [
+        (&*format!("GET /v1/sessions/{SESSION}/reports?from=soon"), "400"),
+        ("GET /v1/feed?since_ms=-1", "400"),
+        ("GET /v1/vehicles/%ff", "400"),
+        ("DELETE /v1/servers/first", "400"),
+        ("POST /v1/rekey", "415"),
+        ("PUT /v1/status", "405"),
+        ("GET /v2", "404"),
+    ] {
+        let (head, body) = served.raw(&group.admin(), line, |_| panic!("it reached the loop"));
+        assert!(head.contains(status) && head.contains("content-type: application/json"), "{line}: {head}");
+        assert!(!serde_json::from_str::<api::Problem>(&body).unwrap().error.is_empty(), "{line}");
+    }
+}

@@ -10,6 +10,7 @@ use raft::{Progress, ProgressState, Raft};
 
 use super::Replica;
 use super::rounds::Rounds;
+use super::stall::CommitProgress;
 use super::steering::HandOver;
 use crate::Index;
 use crate::command::Command;
@@ -38,6 +39,7 @@ pub(super) struct Leadership {
     pub followers: BTreeMap<ServerId, Follower>,
     /// The commit index at each recent tick, newest first.
     pub past_commits: [Index; CAUGHT_UP_TICKS],
+    pub commit_progress: Option<CommitProgress>,
     pub rounds: Rounds,
     pub hand_over: HandOver,
     has_unsent: bool,
@@ -60,6 +62,7 @@ impl Leadership {
         Self {
             followers: BTreeMap::new(),
             past_commits: [first_index; CAUGHT_UP_TICKS],
+            commit_progress: None,
             rounds: Rounds::default(),
             hand_over: HandOver::default(),
             has_unsent: false,
@@ -135,6 +138,7 @@ impl Replica {
             follower.stalled_ticks =
                 if follower.acked < last { follower.stalled_ticks.saturating_add(1) } else { 0 };
         }
+        self.note_commit_progress(now);
         self.tick_hand_over();
         self.vouch_for_the_doubtful();
         self.tick_rounds(now);

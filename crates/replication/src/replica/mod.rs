@@ -10,6 +10,7 @@ mod election;
 mod leadership;
 mod peers;
 mod rounds;
+mod stall;
 mod status;
 mod steering;
 mod write_off;

@@ -30,7 +30,8 @@ pub struct Status {
     pub learners: Vec<ServerId>,
     /// Every other member. Only a leader knows this, so elsewhere it is empty.
     pub followers: Vec<FollowerStatus>,
-    /// The voters that have gone silent, if the group is stuck. They must come back or be removed.
+    /// If the group is stuck, the voters that have gone silent, or that answer but lack what must be
+    /// committed next. They must come back, catch up or be removed.
     /// With fewer than three voters left, it is every holder that has not voted for this replica.
     pub waiting_for: Vec<ServerId>,
 }
@@ -58,6 +59,11 @@ impl Replica {
             let objects = self.is_short() && self.is_campaigning() && !self.election.has_grant_from(server);
             is_stuck && (is_absent && membership.has_voter(server) || objects)
         };
+        let mut waiting_for: Vec<_> = self.electors().into_iter().filter(is_awaited).collect();
+        if waiting_for.is_empty() && !self.is_short() {
+            let voters = self.electors().into_iter().chain([self.setup.me]);
+            waiting_for.extend(voters.filter(|&server| self.is_stalled_on(server, now)));
+        }
         Status {
             trusted: self.is_trusted(),
             short: self.is_short(),
@@ -70,7 +76,7 @@ impl Replica {
             outgoing: membership.outgoing.iter().copied().collect(),
             learners: membership.learners.iter().copied().collect(),
             followers: others.filter_map(|server| self.follower_status(server)).collect(),
-            waiting_for: self.electors().into_iter().filter(is_awaited).collect(),
+            waiting_for,
         }
     }
 

@@ -61,11 +61,17 @@ pub struct LogStatus {
 }
 
 impl LogStatus {
-    /// Whether it can take reports. Only the leader itself can vouch that it still leads.
+    /// Whether it leads and is committing what it is given. Only the leader itself can vouch for that.
     pub fn is_leading(&self) -> bool {
         self.replica.leader == Some(self.seen_by)
             && self.replica.waiting_for.is_empty()
             && !self.replica.short
+    }
+
+    /// Those of the awaited voters that answer their leader, and have only to catch up.
+    pub fn awaited_but_live(&self) -> impl Iterator<Item = ServerId> {
+        let live = self.replica.followers.iter().filter(|it| it.live).map(|it| it.server);
+        live.chain([self.seen_by]).filter(|server| self.replica.waiting_for.contains(server))
     }
 
     /// The voters that are down, behind, or not yet trusted since a restart. Only a leader knows of any.

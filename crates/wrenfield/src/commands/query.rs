@@ -1,12 +1,12 @@
 //! `query`: reads a vehicle's reports back.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 
 use api::{Report, Start};
 use authority::{Name, Paths};
 use serde::Serialize;
 
-use crate::group::Target;
+use crate::{escape, group::Target};
 
 /// Print a vehicle's reports in order: all that were acknowledged before the query began
 #[derive(clap::Args)]
@@ -27,7 +27,7 @@ pub struct Query {
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Format {
-    /// One payload a line, byte for byte
+    /// One payload a line: byte for byte to a file or a pipe, and with control characters escaped to a terminal
     Text,
     /// An array of {seq, received_ms, payload (base64), text (if the payload is UTF-8)}
     Json,
@@ -45,8 +45,12 @@ impl Query {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let session = group.find_session(paths, &self.name)?;
-        let mut printer =
-            Printer { out: BufWriter::new(io::stdout().lock()), format: self.format, printed: false };
+        let mut printer = Printer {
+            out: BufWriter::new(io::stdout().lock()),
+            format: self.format,
+            is_terminal: io::stdout().is_terminal(),
+            printed: false,
+        };
 
         // If a server fails half way, the next one carries on from the last report printed.
         let mut start = self.last.map_or(Start::From(self.from), Start::Last);
@@ -76,6 +80,7 @@ impl Query {
 struct Printer<W> {
     out: W,
     format: Format,
+    is_terminal: bool,
     printed: bool,
 }
 
@@ -83,11 +88,12 @@ impl<W: Write> Printer<W> {
     fn print(&mut self, report: &Report) -> io::Result<()> {
         let is_first = !std::mem::replace(&mut self.printed, true);
         match self.format {
+            Format::Text if self.is_terminal => writeln!(self.out, "{}", escape::text(&report.payload)),
             Format::Text => self.out.write_all(&report.payload).and_then(|()| writeln!(self.out)),
             Format::Json => {
                 write!(self.out, "{}\n  ", if is_first { '[' } else { ',' })?;
                 let text = str::from_utf8(&report.payload).ok();
-                Ok(serde_json::to_writer(&mut self.out, &JsonReport { report, text })?)
+                write!(self.out, "{}", escape::json(&serde_json::to_string(&JsonReport { report, text })?))
             }
         }
     }

@@ -16,6 +16,7 @@ impl Overview {
     pub(super) fn advise(&self) -> Vec<String> {
         let mut advice = self.about_losses();
         advice.extend(self.about_stalled_logs());
+        advice.extend(self.servers.iter().filter_map(|server| self.about_catching_up(server)));
         let keys_last = self.keys_last_s.map(Duration::from_secs).filter(|left| *left < KEYS_RUNNING_LOW);
         advice.extend(keys_last.map(|left| {
             format!(
@@ -55,7 +56,11 @@ impl Overview {
     fn about_stalled_logs(&self) -> Vec<String> {
         let mut by_cause = BTreeMap::<Vec<ServerId>, Vec<LogId>>::new();
         for log in self.logs().filter(|log| log.condition == Condition::Stalled) {
-            let awaited = self.holding_up(log);
+            let mut awaited = self.holding_up(log);
+            awaited.retain(|server| !log.catching_up.contains(server));
+            if awaited.is_empty() && !log.catching_up.is_empty() {
+                continue;
+            }
             // Otherwise its loss is the cause, and has been given.
             if log.loss.is_none() || log.loss == Some(Loss::WrittenOff) && !awaited.is_empty() {
                 by_cause.entry(awaited).or_default().push(log.id);
@@ -74,6 +79,18 @@ impl Overview {
             )
         };
         by_cause.into_iter().rev().map(advise).collect()
+    }
+
+    /// A server that is up needs no starting, so this says what else would end the wait for it.
+    fn about_catching_up(&self, server: &Server) -> Option<String> {
+        let (id, logs) = (server.id, self.logs_where(|log| log.catching_up.contains(&server.id)));
+        let remedy = if logs.iter().any(|log| server.fetching.contains(log)) {
+            "Acks resume when it has copied them, at the pace that `tuning.repair_mib_per_s` allows."
+        } else {
+            "It answers, but has not saved the next entries. Look at its disk, and the network to it."
+        };
+        (!logs.is_empty())
+            .then(|| format!("Waiting for server {id} to catch up: {}. {remedy}", text::logs(&logs)))
     }
 
     /// A log none of whose replicas answered cannot say itself, but its silent voters tell.

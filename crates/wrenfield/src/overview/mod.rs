@@ -77,6 +77,8 @@ struct Log {
     learners: Vec<ServerId>,
     /// The servers without which it cannot go on.
     waiting_for: Vec<ServerId>,
+    /// Those of them that are up, but lack entries.
+    catching_up: Vec<ServerId>,
     /// Set while more of its replicas have been removed than it can spare.
     loss: Option<Loss>,
     epoch: Option<Epoch>,
@@ -199,6 +201,7 @@ impl Log {
             lagging: Vec::new(),
             learners: Vec::new(),
             waiting_for: Vec::new(),
+            catching_up: Vec::new(),
             epoch: None,
             sessions: 0,
             reports: 0,
@@ -207,6 +210,7 @@ impl Log {
         let LogStatus { replica, epoch, sessions, reports, .. } = seen.clone();
         let leader = replica.leader;
         log.lagging = seen.lagging().collect();
+        log.catching_up = seen.awaited_but_live().collect();
         if seen.is_leading() {
             let whole = log.lagging.is_empty() && replica.voters.len() == REPLICAS;
             log.condition = if whole { Condition::Healthy } else { Condition::Degraded };

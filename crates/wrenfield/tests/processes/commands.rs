@@ -25,6 +25,27 @@ fn what_send_was_given_over_several_runs_is_what_query_prints() {
 }
 
 #[test]
+fn a_terminal_is_never_sent_a_vehicles_control_characters_but_a_pipe_gets_every_byte() {
+    let group = Group::new();
+    // It sets the window's title, clears the screen by the one-character form of CSI, and reverses text.
+    let report = "\u{1b}]0;owned\u{7} \u{9b}2J \u{202e}\u{7f} \"½\"";
+    group.run("enroll van");
+    group.start("send van", report).succeeds();
+
+    for line in ["query van", "query van --format json", "vehicle van", "vehicle van --json", "feed"] {
+        let shown = String::from_utf8(group.run_on_terminal(line)).unwrap().replace("\r\n", " ");
+        assert!(
+            !shown.is_empty() && !shown.contains(|it: char| it.is_control() || it == '\u{202e}'),
+            "{line}"
+        );
+    }
+    assert_mentions(&String::from_utf8_lossy(&group.run_on_terminal("query van")), &["\\u{1b}]0;", "\"½\""]);
+    assert_eq!(group.query("van"), [report]);
+    let reports: Value = serde_json::from_str(&group.run("query van --format json")).unwrap();
+    assert_eq!(reports[0]["text"], report);
+}
+
+#[test]
 fn send_stops_at_a_line_that_cannot_be_a_report() {
     let group = Group::new();
     let longest = "x".repeat(1024);

@@ -62,6 +62,27 @@ fn a_name_is_enrolled_once_and_before_it_is_used() {
 }
 
 #[test]
+fn a_public_key_that_anyone_could_use_is_not_enrolled_and_takes_no_name() {
+    let shell = Shell::new();
+    fs::write(shell.path("plan.toml"), shell.run("init --example")).unwrap();
+    shell.run("init plan.toml");
+    // Points of order 2, 4 and 8, and the first again as 2^255 - 19 and with the ignored top bit set.
+    for key in [
+        "00".repeat(32),
+        format!("01{}", "00".repeat(31)),
+        "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".into(),
+        format!("ed{}7f", "ff".repeat(30)),
+        format!("{}80", "00".repeat(31)),
+    ] {
+        assert_mentions(&shell.refuse(&format!("enroll van --public-key {key}")), &["van", "low order"]);
+        fs::write(shell.path("fleet.csv"), format!("name,public_key\nbus,\nvan,{key}\n")).unwrap();
+        assert_mentions(&shell.refuse("enroll --csv fleet.csv --out fleet.json"), &["van", "low order"]);
+    }
+    shell.run(&format!("enroll van --public-key 09{}", "00".repeat(31)));
+    shell.run("enroll bus");
+}
+
+#[test]
 fn a_directory_in_use_is_left_to_its_user() {
     let group = Group::new();
     assert_mentions(&group.refuse("up"), &["in use", &group.up.pid().to_string(), "--dir"]);

@@ -2,13 +2,16 @@
 
 use std::{
     fs::{self, File},
-    io::{Seek, Write},
+    io::{Read, Seek, Write},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus},
     thread,
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    process::{Pid, Signal, kill_process},
+    pty,
+};
 use tempfile::{NamedTempFile, TempDir};
 
 use super::{DEADLINE, wait_for};
@@ -61,6 +64,24 @@ impl Shell {
     #[track_caller]
     pub fn run(&self, line: &str) -> String {
         self.start(line, "").succeeds()
+    }
+
+    /// Runs a command that must succeed, and returns the little that it writes to a terminal.
+    pub fn run_on_terminal(&self, line: &str) -> Vec<u8> {
+        let terminal = pty::openpt(pty::OpenptFlags::RDWR | pty::OpenptFlags::CLOEXEC).unwrap();
+        pty::unlockpt(&terminal).unwrap();
+        let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
+        let status = Command::new(BINARY)
+            .args(line.split_whitespace())
+            .current_dir(self.0.path())
+            .env_clear()
+            .stdout(pty::ioctl_tiocgptpeer(&terminal, flags).unwrap())
+            .status();
+        assert!(status.unwrap().success(), "`{line}` failed");
+        let mut shown = Vec::new();
+        // A terminal that nobody has open ends with an error.
+        File::from(terminal).read_to_end(&mut shown).ok();
+        shown
     }
 
     /// Runs a command that must fail, and returns its message.
