@@ -13,6 +13,27 @@ info:
 security: [{ certificate: [] }]
 
 paths:
+  /v1/vehicles:
+    post:
+      operationId: registerVehicles
+      summary: Tell the group of enrolled vehicles. From then on no other key opens their sessions
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              minItems: 1
+              maxItems: 4096
+              items:
+                type: object
+                required: [name, session, public_key]
+                properties:
+                  name: { type: string }
+                  session: { $ref: "#/components/schemas/Session" }
+                  public_key: { type: string, pattern: "^[0-9a-f]{64}$" }
+      responses: { "200": { $ref: "#/components/responses/Progress" }, default: { $ref: "#/components/responses/Problem" } }
+
   /v1/vehicles/{name}:
     get:
       operationId: findVehicle
@@ -20,7 +41,7 @@ paths:
       parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
       responses:
         "200":
-          description: "`null` if it has never connected, nor been revoked."
+          description: "`null` if it has never connected, nor been registered."
           content:
             application/json:
               schema:
@@ -36,12 +57,12 @@ paths:
       parameters: [{ $ref: "#/components/parameters/session" }]
       responses:
         "200":
-          description: "`null` if it has never connected, nor been revoked."
+          description: "`null` if it has never connected, nor been registered or revoked."
           content:
             application/json:
               schema:
                 type: [object, "null"]
-                required: [reports, last_heard, epoch, revoked, last_refusal]
+                required: [reports, last_heard, epoch, connected, revoked, last_refusal]
                 properties:
                   reports: { type: integer, description: "How many it has saved, expired ones included." }
                   last_heard:
@@ -52,6 +73,7 @@ paths:
                     description: Of the newest key that it has used.
                     type: object
                     properties: { series: { type: integer }, period: { type: integer }, step: { type: integer } }
+                  connected: { type: boolean, description: Whether any packet of it has been accepted. }
                   revoked: { type: boolean }
                   last_refusal:
                     description: As far as its shard's present leader remembers.
@@ -260,7 +282,10 @@ paths:
     post:
       operationId: revoke
       summary: Save no more of a vehicle's reports, ever
-      parameters: [{ $ref: "#/components/parameters/session" }]
+      description: A session that the group does not know is answered with 404.
+      parameters:
+        - $ref: "#/components/parameters/session"
+        - { name: unregistered, in: query, description: Revoke it even so., schema: { type: boolean } }
       responses: *command
 
   /v1/cut:

@@ -107,6 +107,7 @@ impl Group {
             },
             Request::Status,
             Request::Rekey { id: 1 },
+            Request::Register { vehicles: vec![(session, wire::Fingerprint(std::num::NonZeroU64::MAX))] },
             Request::Revoke { session },
             Request::Cut,
         ];

@@ -7,7 +7,7 @@ use context::{GroupTime, HandshakeSeed, Schedule};
 use directory::{Directory, Layout, LogId, Member, Quota, Retention, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use server::{Refusal, Start};
-use wire::{RootPublic, SessionId};
+use wire::{PublicKey, RootPublic, SessionId};
 
 /// The query string of a call for reports. With neither `from` nor `last`, it starts at the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +79,28 @@ impl From<server::Page> for Page {
 pub struct Vehicle {
     #[serde(with = "as_text")]
     pub session: SessionId,
+}
+
+/// What the group is told of an enrolment. None of it is secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Registration {
+    pub name: String,
+    #[serde(with = "as_text")]
+    pub session: SessionId,
+    pub public_key: PublicKey,
+}
+
+impl Registration {
+    /// With the longest names, this many make a body of under 1 MiB.
+    pub const MAX_IN_A_CALL: usize = 4096;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RevokeQuery {
+    /// Revoke the session even if the group knows of no vehicle that has it.
+    pub unregistered: bool,
 }
 
 /// A [`Directory`] without its key seeds.

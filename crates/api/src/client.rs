@@ -11,8 +11,8 @@ use wire::{SessionId, ShardId};
 
 use crate::{
     Counters, Credentials, Cursor, FeedPage, GroupStatus, Health, NewServer, Page, Problem, Progress,
-    PublicDirectory, Refusal, Rekey, Report, ReportsQuery, Retain, Start, Summary, Vehicle, WriteOff,
-    any_server::AnyServer, feed,
+    PublicDirectory, Refusal, Registration, Rekey, Report, ReportsQuery, Retain, RevokeQuery, Start, Summary,
+    Vehicle, WriteOff, any_server::AnyServer, feed,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -113,15 +113,27 @@ impl Client {
         self.call(self.request(Method::GET, &format!("sessions/{session}/reports")).query(&query))
     }
 
-    /// `None` if the session has never connected, nor been revoked.
+    /// `None` if the session has never connected, nor been registered or revoked.
     pub fn summary(&self, session: SessionId) -> Result<Option<Summary>, Error> {
         self.call(self.request(Method::GET, &format!("sessions/{session}")))
     }
 
-    /// The session of the vehicle enrolled as `name`. `None` if it has never connected, nor been revoked.
+    /// The session of the vehicle enrolled as `name`. `None` if it has never connected, nor been registered.
     pub fn find(&self, name: &str) -> Result<Option<SessionId>, Error> {
         let found: Option<Vehicle> = self.call(self.request(Method::GET, &format!("vehicles/{name}")))?;
         Ok(found.map(|vehicle| vehicle.session))
+    }
+
+    /// The session of the vehicle that has `word` as its session id or its name. A name may be 16 hex digits
+    /// too, so the form of `word` settles nothing.
+    pub fn look_up(&self, word: &str) -> Result<Option<SessionId>, Error> {
+        let Ok(session) = word.parse() else { return self.find(word) };
+        match self.summary(session) {
+            Ok(Some(_)) => Ok(Some(session)),
+            Ok(None) | Err(Error::Refused(Refusal::NoSuchShard(_))) => self.find(word),
+            // The shard that it would name as an id may be down while the vehicle's own is not.
+            Err(error) => self.find(word)?.map(Some).ok_or(error),
+        }
     }
 
     /// The page of a shard's feed that follows `cursor`.
@@ -164,8 +176,20 @@ impl Client {
         self.call(self.request(Method::POST, "rekey/fresh").json(handshake))
     }
 
+    /// Tells the group of up to [`Registration::MAX_IN_A_CALL`] enrolments.
+    pub fn register(&self, vehicles: &[Registration]) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "vehicles").json(vehicles))
+    }
+
+    /// A session that the group does not know is refused.
     pub fn revoke(&self, session: SessionId) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, &format!("sessions/{session}/revoke")))
+    }
+
+    /// Revokes a session whether the group knows it or not.
+    pub fn revoke_unregistered(&self, session: SessionId) -> Result<Progress, Error> {
+        let request = self.request(Method::POST, &format!("sessions/{session}/revoke"));
+        self.call(request.query(&RevokeQuery { unregistered: true }))
     }
 
     /// Moves all reports saved so far from the log into segments.

@@ -9,17 +9,17 @@ use std::{
 };
 
 use api::{
-    Identity, Revoked,
+    Identity, Registration, Revoked,
     credentials::{GROUP_SECRET_FILE, REVOKED_FILE},
 };
 use context::{GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{Directory, Layout, LayoutError, Member, ServerId, Site, SiteId};
 use rand::Rng;
-use wire::{Credentials, PublicKey, Secret, SessionId, SignedHandshakeKey};
+use wire::{Credentials, PublicKey, SignedHandshakeKey};
 use zeroize::Zeroizing;
 
 use crate::{
-    Batch, Enroller, Error, Name, Paths, Plan, ServerPlan, files,
+    Applicant, Batch, Enroller, Error, Name, Paths, Plan, ServerPlan, files,
     ledger::Ledger,
     paths::{DATA_DIR, FOUNDING_FILE},
     root::Root,
@@ -156,24 +156,21 @@ impl Authority {
 
     /// Enrols a vehicle, and writes [`Paths::vehicle_credentials`]. Given its public key, that file
     /// holds no private one; otherwise a new key is made for it.
-    pub fn enroll(&self, name: &Name, home: SiteId, public: Option<PublicKey>) -> Result<SessionId, Error> {
+    pub fn enroll(
+        &self,
+        name: &Name,
+        home: SiteId,
+        public: Option<PublicKey>,
+    ) -> Result<Registration, Error> {
         self.plan.numbered_sites().find(|(id, _)| *id == home).ok_or(LayoutError::UnknownSite(home))?;
-        crate::enroller::check_public_key(name, public)?;
-        let enroller = self.enroller();
-        let session = enroller.session(name.as_str(), home);
-        let mut ledger = Ledger::lock(&self.paths.ledger())?;
-        ledger.record(name, session)?;
-        ledger.commit()?;
-
-        let file = self.paths.vehicle_credentials(name);
-        match public {
-            Some(public) => files::write_secret_json(&file, &enroller.certify(session, public)),
-            None => files::write_secret_json(
-                &file,
-                &enroller.credentials(session, Secret::random(&mut rand::rng())),
-            ),
-        }?;
-        Ok(session)
+        let mut batch = self.begin_batch()?;
+        let enrolled = batch.add(&[Applicant { name: name.clone(), home, public_key: public }])?.remove(0);
+        batch.commit()?;
+        files::write_secret(
+            &self.paths.vehicle_credentials(name),
+            &Zeroizing::new(format!("{}\n", *enrolled.credentials)),
+        )?;
+        Ok(enrolled.registration)
     }
 
     /// For a fleet, whose credentials would be too many files. Other enrolments wait until it is over.
@@ -190,7 +187,9 @@ impl Authority {
             Some(session) if !self.paths.vehicle_folder(name).exists() => Ok(enroller.derive_for(session)),
             _ => {
                 let credentials = enroller.derive(name.as_str(), *home);
-                ledger.record(name, credentials.session()).map(|()| credentials)
+                ledger
+                    .record(name, credentials.session(), credentials.certificate.public)
+                    .map(|()| credentials)
             }
         };
         let enrolled = vehicles.iter().map(enroll).collect::<Result<_, _>>()?;

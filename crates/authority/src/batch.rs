@@ -1,8 +1,9 @@
 //! Enrolling a whole fleet at once: every vehicle of it, or none.
 
+use api::Registration;
 use directory::SiteId;
 use rayon::prelude::*;
-use wire::{PublicKey, Secret, SessionId};
+use wire::{PublicKey, Secret};
 use zeroize::Zeroizing;
 
 use crate::{Enroller, Error, Name, enroller::check_public_key, ledger::Ledger};
@@ -21,26 +22,24 @@ pub struct Batch {
     pub(crate) ledger: Ledger,
 }
 
+/// It must not be handed out until its batch is committed.
+pub struct Enrolled {
+    pub registration: Registration,
+    /// As JSON.
+    pub(crate) credentials: Zeroizing<String>,
+}
+
 impl Batch {
-    /// Returns, for each applicant, a line of JSON with its name, session and credentials. They must not
-    /// be handed out until the batch is committed.
-    ///
     /// # Panics
     /// If a home is not one of the group's sites.
-    pub fn add(&mut self, applicants: &[Applicant]) -> Result<Vec<Zeroizing<String>>, Error> {
+    pub fn add(&mut self, applicants: &[Applicant]) -> Result<Vec<Enrolled>, Error> {
         applicants.par_iter().try_for_each(|it| check_public_key(&it.name, it.public_key))?;
-        let mut sessions = Vec::new();
-        for Applicant { name, home, .. } in applicants {
-            let session = self.enroller.session(name.as_str(), *home);
-            self.ledger.record(name, session)?;
-            sessions.push(session);
-        }
         let enroller = &self.enroller;
-        Ok(applicants
-            .par_iter()
-            .zip(sessions)
-            .map(|(applicant, session)| line(enroller, applicant, session))
-            .collect())
+        let enrolled: Vec<_> = applicants.par_iter().map(|applicant| enroll(enroller, applicant)).collect();
+        for (Applicant { name, .. }, Enrolled { registration, .. }) in applicants.iter().zip(&enrolled) {
+            self.ledger.record(name, registration.session, registration.public_key)?;
+        }
+        Ok(enrolled)
     }
 
     pub fn commit(self) -> Result<(), Error> {
@@ -48,16 +47,26 @@ impl Batch {
     }
 }
 
-fn line(
-    enroller: &Enroller,
-    Applicant { name, public_key, .. }: &Applicant,
-    session: SessionId,
-) -> Zeroizing<String> {
-    let credentials = match public_key {
-        Some(public) => serde_json::to_string(&enroller.certify(session, *public)),
-        None => serde_json::to_string(&enroller.credentials(session, Secret::random(&mut rand::rng()))),
+impl Enrolled {
+    /// A line of JSON with its name, session and credentials.
+    pub fn line(&self) -> Zeroizing<String> {
+        let (Registration { name, session, .. }, credentials) = (&self.registration, &*self.credentials);
+        // A name needs no escaping.
+        format!("{{\"name\":\"{name}\",\"session\":\"{session}\",\"credentials\":{credentials}}}\n").into()
+    }
+}
+
+fn enroll(enroller: &Enroller, Applicant { name, home, public_key }: &Applicant) -> Enrolled {
+    let session = enroller.session(name.as_str(), *home);
+    let (public_key, credentials) = match *public_key {
+        Some(public) => (public, serde_json::to_string(&enroller.certify(session, public))),
+        None => {
+            let credentials = enroller.credentials(session, Secret::random(&mut rand::rng()));
+            (credentials.certificate.public, serde_json::to_string(&credentials))
+        }
     };
-    let credentials = Zeroizing::new(credentials.expect("every field has a JSON form"));
-    // A name needs no escaping.
-    format!("{{\"name\":\"{name}\",\"session\":\"{session}\",\"credentials\":{}}}\n", *credentials).into()
+    Enrolled {
+        registration: Registration { name: name.to_string(), session, public_key },
+        credentials: Zeroizing::new(credentials.expect("every field has a JSON form")),
+    }
 }

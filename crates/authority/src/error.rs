@@ -25,7 +25,13 @@ pub enum Error {
     Offline(PathBuf),
     #[error("{0} is already enrolled, and a name has one session for life; choose another name")]
     NameTaken(Name),
-    #[error("{0} would share session {1} with another vehicle; choose another name")]
+    #[error(
+        "{0} is another vehicle's session id, so commands could not tell them apart; choose another name"
+    )]
+    NameIsSession(Name),
+    #[error(
+        "{0} would have session {1}, which another vehicle has as its session or its name; choose another name"
+    )]
     SessionTaken(Name, SessionId),
     #[error(
         "the public key given for {0} is of low order, so it has no private key and protects nothing; \

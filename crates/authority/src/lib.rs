@@ -15,9 +15,10 @@ mod plan;
 mod root;
 
 pub use authority::Authority;
-pub use batch::{Applicant, Batch};
+pub use batch::{Applicant, Batch, Enrolled};
 pub use enroller::Enroller;
 pub use error::Error;
+pub use ledger::read_ledger;
 pub use name::{BadName, Name};
 pub use paths::Paths;
 pub use plan::{Plan, PlanError, RouterPlan, ServerPlan, routed};

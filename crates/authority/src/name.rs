@@ -2,6 +2,8 @@
 
 use std::{fmt, str::FromStr};
 
+use wire::SessionId;
+
 /// Safe as a file name, a CSV field and a part of a URL, with no escaping.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name(String);
@@ -15,6 +17,11 @@ pub struct BadName;
 impl Name {
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// The session id that it spells, if it is 16 hex digits. So is an EUI-64, so this may well be nobody's.
+    pub fn as_session(&self) -> Option<SessionId> {
+        self.0.parse().ok()
     }
 }
 

@@ -91,15 +91,13 @@ impl Paths {
             .ok_or(Error::NotEnrolled(name.clone()))
     }
 
-    /// The session that `name` was enrolled with.
-    pub fn look_up(&self, name: &Name) -> Result<SessionId, Error> {
-        match self.find_vehicle_credentials(name) {
-            Ok(file) => Ok(files::read_json::<PublicCredentials>(&file)?.certificate.session),
-            Err(unknown) if self.ledger().exists() => {
-                Ledger::lock(&self.ledger())?.session(name).ok_or(unknown)
-            }
-            Err(unknown) => Err(unknown),
+    /// The session of the vehicle that has `word` as its name or its session id, if the files here list it.
+    pub fn look_up(&self, word: &Name) -> Result<Option<SessionId>, Error> {
+        if let Ok(file) = self.find_vehicle_credentials(word) {
+            return Ok(Some(files::read_json::<PublicCredentials>(&file)?.certificate.session));
         }
+        let ledger = self.ledger().exists().then(|| Ledger::lock(&self.ledger())).transpose()?;
+        Ok(ledger.and_then(|ledger| ledger.session(word).or_else(|| ledger.session_by_id(word))))
     }
 
     pub(crate) fn handshake_key(&self) -> PathBuf {
@@ -118,7 +116,7 @@ impl Paths {
         self.authority().join("plan.toml")
     }
 
-    pub(crate) fn ledger(&self) -> PathBuf {
+    pub fn ledger(&self) -> PathBuf {
         self.authority().join("vehicles.csv")
     }
 }

@@ -165,7 +165,7 @@ fn no_series_is_signed_twice_even_if_the_group_has_not_heard_of_it() {
 fn a_vehicle_can_be_enrolled_without_its_private_key_leaving_it() {
     let (_dir, authority) = found();
     let (name, private_key) = ("van".parse().unwrap(), Secret::random(&mut rand::rng()));
-    let session = authority.enroll(&name, SiteId(1), Some(PublicKey::of(&private_key))).unwrap();
+    let session = authority.enroll(&name, SiteId(1), Some(PublicKey::of(&private_key))).unwrap().session;
 
     let issued = fs::read(authority.paths().vehicle_credentials(&name)).unwrap();
     let mut completed: serde_json::Value = serde_json::from_slice(&issued).unwrap();
@@ -174,5 +174,5 @@ fn a_vehicle_can_be_enrolled_without_its_private_key_leaving_it() {
     let credentials: Credentials = serde_json::from_str(&completed.to_string()).unwrap();
     credentials.certificate.verify(&credentials.root).unwrap();
     assert_eq!(credentials.certificate.public, PublicKey::of(&private_key));
-    assert_eq!(authority.paths().look_up(&name).unwrap(), session);
+    assert_eq!(authority.paths().look_up(&name).unwrap(), Some(session));
 }

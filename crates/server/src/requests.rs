@@ -101,10 +101,11 @@ impl Requests {
 /// The call that carries out a request, and the logs to make it to.
 fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), Refusal> {
     let layout = local.layout();
-    let to_shard = |session: SessionId, call| match LogId::Shard(session.shard()) {
-        log if layout.placement(log).is_some() => Ok((call, [log].into())),
+    let log_of = |session: SessionId| match LogId::Shard(session.shard()) {
+        log if layout.placement(log).is_some() => Ok(log),
         _ => Err(Refusal::NoSuchShard(session)),
     };
+    let to_shard = |session, call| log_of(session).map(|log| (call, [log].into()));
     let to_all_shards = |call| Ok((call, layout.shard_ids().map(LogId::Shard).collect()));
     let to_control = |change| Ok((Call::Change(Box::new(change)), [LogId::Control].into()));
     match request {
@@ -119,6 +120,10 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Feed { cursor, most_bytes } => {
             let call = Call::Feed { cursor, most_bytes };
             to_shard(SessionId::new(cursor.shard, 0), call).map_err(|_| Refusal::ForeignCursor)
+        }
+        Request::Register { vehicles } => {
+            let logs = vehicles.iter().map(|&(session, _)| log_of(session)).collect::<Result<_, _>>()?;
+            Ok((Call::Register(vehicles), logs))
         }
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
         Request::Status => Ok((Call::Status, layout.placements().map(|(log, _)| log).collect())),

@@ -81,7 +81,7 @@ impl Hello {
         let mut message = [0; MESSAGE_2_BYTES];
         noise.write_message(&[], &mut message).map_err(|_| Unwelcome::Forged)?;
         let transport = noise.into_stateless_transport_mode().expect("IK has two messages");
-        Ok(Greeted { session: certificate.session, message, transport: Box::new(transport) })
+        Ok(Greeted { certificate, message, transport: Box::new(transport) })
     }
 
     /// The certificate's key is not sent twice: it is the one that Noise has just authenticated.
@@ -106,14 +106,18 @@ pub enum Unwelcome {
 
 /// A hello from an enrolled vehicle, perhaps replayed, that awaits its shard's answer.
 pub struct Greeted {
-    session: SessionId,
+    certificate: VehicleCertificate,
     message: [u8; MESSAGE_2_BYTES],
     transport: Box<StatelessTransportState>,
 }
 
 impl Greeted {
     pub fn session(&self) -> SessionId {
-        self.session
+        self.certificate.session
+    }
+
+    pub fn certificate(&self) -> &VehicleCertificate {
+        &self.certificate
     }
 
     /// Consumes the handshake, so its key seals only this one message.
@@ -134,7 +138,7 @@ impl Greeted {
 
 impl fmt::Debug for Greeted {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Greeted").field("session", &self.session).finish_non_exhaustive()
+        f.debug_struct("Greeted").field("session", &self.session()).finish_non_exhaustive()
     }
 }
 

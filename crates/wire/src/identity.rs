@@ -1,6 +1,11 @@
 //! Who is who: the offline root key, and the two things that it signs for the handshake.
 
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use std::num::NonZeroU64;
+
+use aws_lc_rs::{
+    digest::{SHA256, digest},
+    signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Malformed, Secret, SessionId, VERSION, hex_bytes, noise::KeyExchange, reader::Reader};
@@ -80,6 +85,19 @@ pub struct PublicKey(#[serde(with = "hex_bytes")] pub [u8; 32]);
 impl PublicKey {
     pub fn of(private_key: &Secret) -> Self {
         KeyExchange::new(private_key.clone()).public
+    }
+}
+
+/// Stands for one session's public key in its shard's state. The session is hashed too, so a search for a
+/// second key costs 2^64 tries however large the fleet is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(pub NonZeroU64);
+
+impl Fingerprint {
+    pub fn of(session: SessionId, public: PublicKey) -> Self {
+        let hash = digest(&SHA256, &vehicle_claim(session, public));
+        let first = u64::from_be_bytes(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"));
+        Self(NonZeroU64::new(first).unwrap_or(NonZeroU64::MAX))
     }
 }
 

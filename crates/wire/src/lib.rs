@@ -22,12 +22,12 @@ pub use epoch::Epoch;
 pub use grant::{Grant, Ticket};
 pub use handshake::{Answer, Greeted, HELLO_BYTES, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
 pub use identity::{
-    Credentials, CredentialsVersion, PublicKey, RootKey, RootPublic, SignedHandshakeKey, Untrusted,
-    VehicleCertificate,
+    Credentials, CredentialsVersion, Fingerprint, PublicKey, RootKey, RootPublic, SignedHandshakeKey,
+    Untrusted, VehicleCertificate,
 };
 pub use packet::{Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket};
 pub use secret::{Secret, Unreadable};
-pub use session::{Generation, Position, SessionId, ShardId};
+pub use session::{BadSessionId, Generation, Position, SessionId, ShardId};
 
 /// The longest report. The shortest is one byte.
 pub const MAX_REPORT_BYTES: usize = 1024;

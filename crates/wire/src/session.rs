@@ -1,6 +1,6 @@
 //! A session's name, which handshake it is on, and how far it has got.
 
-use std::{fmt, num::ParseIntError, str::FromStr};
+use std::{fmt, str::FromStr};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,10 @@ impl SessionId {
         Self::new(shard, u64::from_be_bytes(*first) >> 16)
     }
 
+    pub fn is_named(self, name: &str) -> bool {
+        self == Self::of_name(self.shard(), name)
+    }
+
     pub fn shard(self) -> ShardId {
         ShardId((self.0 >> 48) as u16)
     }
@@ -43,11 +47,17 @@ impl fmt::Display for SessionId {
     }
 }
 
-impl FromStr for SessionId {
-    type Err = ParseIntError;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a session id is 16 hex digits")]
+pub struct BadSessionId;
 
-    fn from_str(hex: &str) -> Result<Self, Self::Err> {
-        u64::from_str_radix(hex, 16).map(Self)
+/// With a digit dropped it would be some other session's id, so it takes all 16.
+impl FromStr for SessionId {
+    type Err = BadSessionId;
+
+    fn from_str(hex: &str) -> Result<Self, BadSessionId> {
+        let is_whole = hex.len() == 16 && hex.bytes().all(|digit| digit.is_ascii_hexdigit());
+        u64::from_str_radix(hex, 16).ok().filter(|_| is_whole).map(Self).ok_or(BadSessionId)
     }
 }
 

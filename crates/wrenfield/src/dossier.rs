@@ -16,7 +16,7 @@ pub struct Dossier {
     name: String,
     #[serde(serialize_with = "in_hex")]
     session: SessionId,
-    /// `None` if it has never connected.
+    /// `None` if only the files here know of it.
     summary: Option<Summary>,
     /// The newest that are kept, oldest first.
     pub reports: Vec<Report>,
@@ -40,7 +40,7 @@ impl Dossier {
     pub fn lines(&self) -> Vec<(&'static str, String)> {
         let Self { name, session, .. } = self;
         let mut lines = vec![("vehicle", format!("{name}: session {session}, in shard {}", session.shard()))];
-        let Some(summary) = &self.summary else {
+        let Some(summary) = self.summary.as_ref().filter(|it| it.connected || it.revoked) else {
             lines.push(("state", "has never connected; check its credentials, and where it sends to".into()));
             return lines;
         };

@@ -120,15 +120,18 @@ impl Group {
         }
     }
 
-    /// `wanted` is a session id, or the name of a vehicle. Only the files here can know of a vehicle
-    /// that has never connected; of any other, so does the group.
-    pub fn find_session(&mut self, paths: &Paths, wanted: &Name) -> anyhow::Result<SessionId> {
-        let as_id = wanted.as_str().parse().ok().filter(|id: &SessionId| id.to_string() == wanted.as_str());
-        match paths.look_up(wanted).or_else(|unknown| as_id.ok_or(unknown)) {
-            Ok(session) => Ok(session),
-            Err(unknown) => (self.ask(|server| server.find(wanted.as_str()))?)
-                .with_context(|| format!("no vehicle called {wanted} has connected, and {unknown}")),
+    /// The session of the vehicle that has `word` as its name or its session id, if the files here or the
+    /// group know of one. Enrolment sees to it that no two vehicles answer to one word.
+    pub fn look_up_vehicle(&mut self, paths: &Paths, word: &Name) -> anyhow::Result<Option<SessionId>> {
+        match paths.look_up(word)? {
+            Some(session) => Ok(Some(session)),
+            None => self.ask(|server| server.look_up(word.as_str())),
         }
+    }
+
+    /// Likewise, but an unknown vehicle is an error.
+    pub fn find_session(&mut self, paths: &Paths, word: &Name) -> anyhow::Result<SessionId> {
+        self.look_up_vehicle(paths, word)?.with_context(|| unknown_vehicle(word))
     }
 
     /// Repeats a command until every log has carried it out, and meanwhile says which have not.
@@ -198,6 +201,13 @@ impl Group {
             Setback::NobodyAnswers(error) | Setback::NotNow(error) => error.into(),
         }
     }
+}
+
+pub fn unknown_vehicle(word: &Name) -> String {
+    format!(
+        "no vehicle with the name or session id {word} has connected or been registered; check the spelling, \
+         run `wrenfield enroll {word}`, or if it was enrolled away from the group run `wrenfield register`"
+    )
 }
 
 /// The servers in service, as far as the files here tell: the authority's plan follows every change,

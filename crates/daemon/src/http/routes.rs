@@ -1,9 +1,12 @@
 //! The calls that the `api` crate's `openapi.yaml` describes, and who may make them.
 
-use api::{Identity, NewServer, Problem, Progress, PublicDirectory, Rekey, Retain, Vehicle, WriteOff};
+use api::{
+    Identity, NewServer, Problem, Progress, PublicDirectory, Registration, Rekey, Retain, RevokeQuery,
+    Vehicle, WriteOff,
+};
 use axum::{
     Extension, Json, Router, body,
-    extract::{self, DefaultBodyLimit, FromRequestParts, Path, State},
+    extract::{self, DefaultBodyLimit, FromRequestParts, Path, Query, State},
     http::{Method, StatusCode, header::CONTENT_TYPE, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
@@ -12,15 +15,16 @@ use axum::{
 use directory::ServerId;
 use server::{Answer, Refusal, Request};
 use tracing::info;
-use wire::SessionId;
+use wire::{Fingerprint, SessionId};
 
 use super::{
     call::{Call, Caller, Snapshot, Unavailable},
     metrics, reports,
 };
 
-/// The longest real body describes one server.
+/// The longest usual body describes one server.
 const MAX_BODY_BYTES: usize = 16 << 10;
+const MAX_BATCH_BYTES: usize = 1 << 20;
 /// A server may ask this of itself, so that its machine's health checker needs no other credentials.
 const HEALTH: &str = "/v1/health";
 
@@ -94,10 +98,8 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
             "/v1/rekey/fresh",
             post(async |api, Json(handshake)| ask(api, Request::FreshRekey { handshake }).await),
         ),
-        (
-            "/v1/sessions/{session}/revoke",
-            post(async |api, Session(session)| ask(api, Request::Revoke { session }).await),
-        ),
+        ("/v1/vehicles", post(register).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
+        ("/v1/sessions/{session}/revoke", post(revoke)),
         ("/v1/cut", post(async |api| ask(api, Request::Cut).await)),
         ("/v1/servers/{id}", put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await)),
         ("/v1/servers/{id}/drain", post(async |api, Path(id)| ask(api, Request::Drain { id }).await)),
@@ -138,6 +140,29 @@ async fn authorise(
 
 async fn add(api: Api, Path(id): Path<ServerId>, Json(NewServer { member, site }): Json<NewServer>) -> Reply {
     ask(api, Request::Add { id, member, site }).await
+}
+
+async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
+    let invalid = |why| Err(Failure::new(StatusCode::BAD_REQUEST, why));
+    if !(1..=Registration::MAX_IN_A_CALL).contains(&vehicles.len()) {
+        return invalid(format!("give 1 to {} vehicles in a call", Registration::MAX_IN_A_CALL));
+    }
+    if let Some(Registration { name, session, .. }) =
+        vehicles.iter().find(|it| !it.session.is_named(&it.name))
+    {
+        return invalid(format!("{session} is not the session of a vehicle named {name}"));
+    }
+    let vehicles = vehicles.iter().map(|it| (it.session, Fingerprint::of(it.session, it.public_key)));
+    ask(api, Request::Register { vehicles: vehicles.collect() }).await
+}
+
+async fn revoke(api: Api, Session(session): Session, Query(query): Query<RevokeQuery>) -> Reply {
+    // A shard never forgets a session, so nothing can come between this check and the revocation.
+    let look_up = |responder| Call::Ask(Request::Summary { session }, responder);
+    if !query.unregistered && matches!(api.call(look_up).await??, Answer::Summary(None)) {
+        return Err(Refusal::UnknownSession(session).into());
+    }
+    ask(api, Request::Revoke { session }).await
 }
 
 async fn ask(State(caller): Api, request: Request) -> Reply {
@@ -191,7 +216,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let status = match refusal {
             Refusal::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
-            Refusal::NoSuchShard(_) => StatusCode::NOT_FOUND,
+            Refusal::NoSuchShard(_) | Refusal::UnknownSession(_) => StatusCode::NOT_FOUND,
             Refusal::Expired { .. } => StatusCode::GONE,
             Refusal::ForeignCursor => StatusCode::BAD_REQUEST,
             _ => StatusCode::CONFLICT,

@@ -34,7 +34,7 @@ pub struct Checkpoint {
     pub cuts: u64,
     /// The state machine, encoded, but for a shard's sessions.
     pub state: Bytes,
-    /// A shard's sessions, at 44 bytes each.
+    /// A shard's sessions, at 52 bytes each.
     pub roll: Bytes,
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use context::GroupTime;
 use directory::{LayoutError, LogId, Member, ServerId, Site};
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, SessionId, ShardId};
+use wire::{Epoch, Fingerprint, SessionId, ShardId};
 
 use crate::{Cursor, Dropped, FeedPage, GroupStatus};
 
@@ -45,6 +45,11 @@ pub enum Request {
     FreshRekey {
         handshake: context::HandshakeSeed,
     },
+    /// Tells the group of vehicles that have been enrolled. From then on no other key opens their sessions.
+    Register {
+        vehicles: Vec<(SessionId, Fingerprint)>,
+    },
+    /// It need not be a session that the group knows.
     Revoke {
         session: SessionId,
     },
@@ -90,9 +95,9 @@ pub enum Start {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     Reports(Page),
-    /// `None` if the session has never connected, nor been revoked.
+    /// `None` if the session has never connected, nor been registered or revoked.
     Summary(Option<Summary>),
-    /// Likewise. Enrolment is offline, so the group knows a vehicle only from then on.
+    /// `None` if no such vehicle has connected or been registered.
     Found(Option<SessionId>),
     Feed(FeedPage),
     Status(Box<GroupStatus>),
@@ -124,6 +129,8 @@ pub struct Summary {
     pub last_heard: Option<(GroupTime, ServerId)>,
     /// Of the newest key that it has used.
     pub epoch: Epoch,
+    /// Whether any packet of it has been accepted.
+    pub connected: bool,
     pub revoked: bool,
     /// As far as its shard's present leader remembers.
     pub last_refusal: Option<Refused>,
@@ -144,6 +151,12 @@ pub enum Refusal {
     Unavailable(LogId),
     #[error("session {0} names a shard that this group does not have; was it enrolled in another group?")]
     NoSuchShard(SessionId),
+    #[error("no vehicle with session {0} has connected or been registered; check the id")]
+    UnknownSession(SessionId),
+    #[error(
+        "session {0} is registered with another key, so its name was enrolled twice; choose another name"
+    )]
+    SessionTaken(SessionId),
     #[error(
         "reports after this cursor have expired unread: the history of shard {shard} now starts at {} ms since 1970; \
          start again from then, or with no cursor",

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use context::HandshakeSeed;
 use directory::{Directory, LogId, Member, Milestone, ServerId, Site};
 use serde::{Deserialize, Serialize};
-use wire::{SessionId, ShardId};
+use wire::{Fingerprint, SessionId, ShardId};
 
 use crate::{
     Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
@@ -117,6 +117,8 @@ pub(crate) enum Call {
     },
     /// Answered once the shard has left all earlier series behind.
     ReachSeries(u8),
+    /// Each shard takes the vehicles that are its own.
+    Register(Vec<(SessionId, Fingerprint)>),
     Revoke {
         session: SessionId,
     },

@@ -19,7 +19,7 @@ use greeter::Greeter;
 pub use greeter::{Handshake, WorkedHandshake};
 use nonces::Nonces;
 use pending::{About, Pending, SHARE_FOR, Slot, ToAnswer};
-use wire::{Buffer, Datagram, Malformed, Reply, SealedPacket};
+use wire::{Buffer, Datagram, Fingerprint, Malformed, Reply, SealedPacket};
 
 use crate::{
     Dropped, Outbox, ReturnPath,
@@ -148,7 +148,8 @@ impl Receiver {
     pub fn on_handshake(&mut self, worked: WorkedHandshake, local: &Local) -> Result<(), Dropped> {
         let (greeted, path) = self.greeter.on_worked(worked)?;
         let (id, session) = (self.pending.next_id(), greeted.session());
-        self.forwards.push(&Forwarded::Hello { id, session }, local);
+        let public_key = Fingerprint::of(session, greeted.certificate().public);
+        self.forwards.push(&Forwarded::Hello { id, session, public_key }, local);
         self.pending.push(Slot { arrived: local.now, path, about: About::Hello(Some(greeted)) });
         Ok(())
     }

@@ -14,12 +14,12 @@ use bytes::{Buf, BufMut, Bytes};
 use context::GroupTime;
 use directory::ServerId;
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, Generation, SessionId};
+use wire::{Epoch, Fingerprint, Generation, SessionId};
 
 use super::{Command, KeyName};
 use crate::{ReportKey, encoding};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const TIME_ENDS_AT: usize = 1 + 8;
 const HEADER_BYTES: usize = TIME_ENDS_AT + 4;
 
@@ -27,6 +27,7 @@ const REPORTS: u8 = 0;
 const KEY: u8 = 1;
 const REVOKE: u8 = 2;
 const COMMAND: u8 = 3;
+const REGISTER: u8 = 4;
 
 pub(crate) enum Record<'a> {
     /// A session's next reports, and the server that received them.
@@ -43,6 +44,11 @@ pub(crate) enum Record<'a> {
     },
     Revoke {
         session: SessionId,
+    },
+    /// A vehicle has been enrolled with this public key.
+    Register {
+        session: SessionId,
+        public_key: Fingerprint,
     },
     Command(Command),
 }
@@ -85,6 +91,10 @@ impl<'a> Record<'a> {
                 Record::Key { session, key: KeyName { generation, epoch } }
             }
             REVOKE => Record::Revoke { session: session(&mut rest)? },
+            REGISTER => Record::Register {
+                session: session(&mut rest)?,
+                public_key: Fingerprint(rest.try_get_u64_le().ok()?.try_into().ok()?),
+            },
             COMMAND => {
                 let command;
                 (command, rest) = postcard::take_from_bytes(rest).ok()?;
@@ -107,9 +117,10 @@ impl<'a> Record<'a> {
 
     pub fn session(&self) -> Option<SessionId> {
         match self {
-            Self::Reports { session, .. } | Self::Key { session, .. } | Self::Revoke { session } => {
-                Some(*session)
-            }
+            Self::Reports { session, .. }
+            | Self::Key { session, .. }
+            | Self::Revoke { session }
+            | Self::Register { session, .. } => Some(*session),
             Self::Command(_) => None,
         }
     }
@@ -200,6 +211,11 @@ impl Draft {
             Record::Revoke { session } => {
                 out.put_u8(REVOKE);
                 out.put_u64_le(session.0);
+            }
+            Record::Register { session, public_key } => {
+                out.put_u8(REGISTER);
+                out.put_u64_le(session.0);
+                out.put_u64_le(public_key.0.get());
             }
             Record::Command(command) => {
                 out.put_u8(COMMAND);

@@ -16,7 +16,7 @@ use std::{
 use context::GroupTime;
 use directory::LogId;
 use replication::Replica;
-use wire::SessionId;
+use wire::{Fingerprint, SessionId};
 
 use super::{
     BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
@@ -159,6 +159,23 @@ impl Leader {
         self.draft.push(&Record::Command(command), time);
     }
 
+    /// Notes all of `vehicles` or, if one is registered with another key, none. A session that connected
+    /// before it was registered is left as it is, since nothing shows that this is the key that it used.
+    pub fn register(&mut self, vehicles: &[(SessionId, Fingerprint)], grounds: &Grounds<'_>) -> Reply {
+        let is_taken = |&&(id, key): &&_| self.session(id, grounds).public_key.is_some_and(|it| it != key);
+        if let Some(&(id, _)) = vehicles.iter().find(is_taken) {
+            return Reply::Answer(Err(Refusal::SessionTaken(id)));
+        }
+        for &(id, public_key) in vehicles {
+            let session = self.session(id, grounds);
+            if !session.is_a_vehicles() {
+                self.draft.push(&Record::Register { session: id, public_key }, grounds.time);
+                self.change(id, Session { public_key: Some(public_key), ..session });
+            }
+        }
+        Reply::Done
+    }
+
     fn revoke(&mut self, id: SessionId, grounds: &Grounds<'_>) {
         let mut session = self.session(id, grounds);
         if !mem::replace(&mut session.revoked, true) {
@@ -182,7 +199,9 @@ impl Leader {
         for forwarded in batch {
             let (list, verdict) = match forwarded {
                 _ if !self.has_room(&forwarded, grounds) => (&mut refusals, Verdict::OVERLOADED),
-                Forwarded::Hello { session, .. } => (&mut verdicts, self.greet(session, grounds)),
+                Forwarded::Hello { session, public_key, .. } => {
+                    (&mut verdicts, self.greet(session, public_key, grounds))
+                }
                 Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, grounds) {
                     Verdict::Gap { .. } if self.reorder.hold(asker, id, packet, local.now) => continue,
                     verdict => (&mut verdicts, verdict),
@@ -215,9 +234,10 @@ impl Leader {
     }
 
     /// A hello only reads, so a replayed one changes nothing.
-    fn greet(&self, id: SessionId, grounds: &Grounds<'_>) -> Verdict {
+    fn greet(&self, id: SessionId, public_key: Fingerprint, grounds: &Grounds<'_>) -> Verdict {
         match self.session(id, grounds) {
             Session { revoked: true, .. } => Verdict::Revoked,
+            Session { public_key: Some(registered), .. } if registered != public_key => Verdict::Revoked,
             Session { key, .. } => Verdict::Known { generation: key.generation },
         }
     }

@@ -205,6 +205,12 @@ impl Shard {
             Call::Summary { session } => Wanted::Summary(session, leader.refusals.last(session)),
             Call::Find { within_shard } => Wanted::Presence(SessionId::new(shard, within_shard)),
             Call::Feed { cursor, most_bytes } => Wanted::Feed { cursor, most_bytes },
+            Call::Register(mut vehicles) => {
+                vehicles.retain(|(session, _)| session.shard() == shard);
+                let reply = leader.register(&vehicles, &grounds);
+                leader.withhold(asker, Told::Reply { id, reply });
+                return Ok(());
+            }
             Call::Ping => {
                 local.reply(log, asker, id, Reply::Done);
                 return Ok(());

@@ -161,7 +161,7 @@ impl Reads {
                 let summary = index.session(id).map(|session| session.summary(last_refusal));
                 self.answer(read, Ok(Answer::Summary(summary)), local);
             }
-            Wanted::Presence(id) if index.session(id).is_some() => {
+            Wanted::Presence(id) if index.session(id).is_some_and(|session| session.is_a_vehicles()) => {
                 self.answer(read, Ok(Answer::Found(Some(id))), local)
             }
             Wanted::Presence(_) => local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done),

@@ -1,12 +1,12 @@
 //! The *roll*: a shard's sessions as of a cut, in rows of one width, in order of id.
 
 use bytes::{Buf, BufMut};
-use wire::{Epoch, Generation, Position, SessionId};
+use wire::{Epoch, Fingerprint, Generation, Position, SessionId};
 
 use super::{KeyName, session::Session};
 use crate::Checkpoint;
 
-pub(super) type Row = [u8; 44];
+pub(super) type Row = [u8; 52];
 
 pub(super) fn rows(roll: &[u8]) -> &[Row] {
     roll.as_chunks().0
@@ -24,6 +24,7 @@ pub(super) fn encode(id: SessionId, session: &Session, row: &mut Row) {
     rest.put_u64_le(session.position.hash);
     rest.put_u64_le(session.key.generation.0);
     rest.put_slice(&session.key.epoch.to_bytes());
+    rest.put_u64_le(session.public_key.map_or(0, |key| key.0.get()));
     rest.put_u8(session.revoked.into());
     rest.put_u16_le(session.via);
     rest.put_u32_le(session.heard_s);
@@ -35,7 +36,15 @@ pub(super) fn decode(row: &Row) -> Session {
     let position = Position { next: rest.get_u64_le(), hash: rest.get_u64_le() };
     let generation = Generation(rest.get_u64_le());
     let key = KeyName { generation, epoch: Epoch::from_bytes(std::array::from_fn(|_| rest.get_u8())) };
-    Session { position, key, revoked: rest.get_u8() != 0, via: rest.get_u16_le(), heard_s: rest.get_u32_le() }
+    let public_key = rest.get_u64_le().try_into().ok().map(Fingerprint);
+    Session {
+        position,
+        key,
+        public_key,
+        revoked: rest.get_u8() != 0,
+        via: rest.get_u16_le(),
+        heard_s: rest.get_u32_le(),
+    }
 }
 
 /// How far each session had got at a shard's checkpoint.

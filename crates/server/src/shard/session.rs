@@ -2,7 +2,7 @@
 
 use context::GroupTime;
 use directory::ServerId;
-use wire::Position;
+use wire::{Fingerprint, Position};
 
 use super::{KeyName, entry::Record};
 use crate::{Refused, Summary};
@@ -13,6 +13,8 @@ pub(crate) struct Session {
     pub position: Position,
     /// The newest key that it has used.
     pub key: KeyName,
+    /// The only key that may handshake, if its enrolment was registered with the group.
+    pub public_key: Option<Fingerprint>,
     pub revoked: bool,
     /// The server that received its last reports, or 0; and when, in seconds of group time.
     pub via: u16,
@@ -33,8 +35,18 @@ impl Session {
             }
             Record::Key { key, .. } => self.key = key,
             Record::Revoke { .. } => self.revoked = true,
+            Record::Register { public_key, .. } => self.public_key = Some(public_key),
             Record::Command(_) => unreachable!("a command is about no session"),
         }
+    }
+
+    pub fn has_connected(&self) -> bool {
+        self.key != KeyName::default()
+    }
+
+    /// A revocation alone does not show that a vehicle exists: one made by name goes to every shard.
+    pub fn is_a_vehicles(&self) -> bool {
+        self.public_key.is_some() || self.has_connected()
     }
 
     /// None of its reports was received after this.
@@ -48,6 +60,7 @@ impl Session {
             reports: self.position.next,
             last_heard: (self.via != 0).then_some(heard),
             epoch: self.key.epoch,
+            connected: self.has_connected(),
             revoked: self.revoked,
             last_refusal,
         }

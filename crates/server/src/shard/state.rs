@@ -12,7 +12,7 @@ use super::{
 use crate::encoding;
 
 /// It covers the roll too.
-const CHECKPOINT_VERSION: u8 = 2;
+const CHECKPOINT_VERSION: u8 = 3;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {

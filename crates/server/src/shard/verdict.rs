@@ -1,7 +1,7 @@
 //! What a receiver asks a shard about each datagram, and what the shard decides.
 
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, Generation, Position, SessionId};
+use wire::{Epoch, Fingerprint, Generation, Position, SessionId};
 
 use super::Run;
 use crate::Dropped;
@@ -17,6 +17,7 @@ pub(crate) enum Forwarded<'a> {
     Hello {
         id: u64,
         session: SessionId,
+        public_key: Fingerprint,
     },
 }
 

@@ -254,7 +254,7 @@ pub fn time_of(cut: u64) -> GroupTime {
 pub fn cut_job(cut: u64, expired_cuts: u64) -> Job {
     // The session's row, laid out as in `server`'s `shard/roll.rs`.
     let mut roll = [SESSION.0, cut * REPORTS_IN_A_CUT].map(u64::to_le_bytes).concat();
-    roll.resize(44, 0);
+    roll.resize(52, 0);
     let checkpoint = Checkpoint { expired_cuts, roll: roll.into(), ..checkpoint(cut + 1, cut + 1) };
     Job::Cut { log: SHARD, cut: server::Cut::new(vec![reports_of(cut)], checkpoint) }
 }

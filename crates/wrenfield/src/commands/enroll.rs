@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use api::Registration;
 use authority::{Applicant, Authority, Name, Paths};
 use directory::SiteId;
 use hex::FromHex;
@@ -14,12 +15,16 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Deserialize;
 use wire::PublicKey;
 
-use crate::{draft::Draft, text::count};
+use super::register::register_if_reachable;
+use crate::{draft::Draft, group::Target, text::count};
 
 /// Signed side by side, and then written.
 const VEHICLES_AT_A_TIME: usize = 8192;
 
 /// Enrol a vehicle, or a fleet from a CSV file. This needs the root key, but not a running group
+///
+/// If the group can be reached it is told, so that any admin can look the vehicle up and revoke it before it
+/// has ever connected. If not, tell it later with `wrenfield register`.
 #[derive(clap::Args)]
 pub struct Enroll {
     /// What to call the vehicle. A name has one session for life
@@ -37,6 +42,8 @@ pub struct Enroll {
     /// The new file for the fleet's credentials: a line of JSON for each, {name, session, credentials}
     #[arg(long, value_name = "FILE", requires = "csv")]
     out: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
 }
 
 #[derive(Deserialize)]
@@ -53,23 +60,30 @@ fn public_key(hex: &str) -> anyhow::Result<PublicKey> {
 
 impl Enroll {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let Self { name, home, public_key, csv, out } = self;
+        let Self { name, home, public_key, csv, out, target } = self;
         let authority = Authority::open(paths.dir())?;
         let home = home.map_or(Ok(SiteId(1)), |home| authority.plan().site_id(&home))?;
         if let (Some(csv), Some(out)) = (csv, out) {
-            return enroll_fleet(&authority, &csv, home, &out).context("nobody was enrolled");
+            let enrolled = enroll_fleet(&authority, &csv, home, &out).context("nobody was enrolled")?;
+            return register_if_reachable(&target, paths, enrolled);
         }
         let name = name.expect("it is required without --csv");
-        let session = authority.enroll(&name, home, public_key)?;
+        let enrolled = authority.enroll(&name, home, public_key)?;
+        let session = enrolled.session;
 
         println!("enrolled {name} as session {session}, in shard {}", session.shard());
         let lacking = if public_key.is_some() { ", to which the vehicle adds its `private_key`" } else { "" };
         println!("its credentials are {}{lacking}", paths.vehicle_credentials(&name).display());
-        Ok(())
+        register_if_reachable(&target, paths, vec![enrolled])
     }
 }
 
-fn enroll_fleet(authority: &Authority, csv: &Path, usual_home: SiteId, out: &Path) -> anyhow::Result<()> {
+fn enroll_fleet(
+    authority: &Authority,
+    csv: &Path,
+    usual_home: SiteId,
+    out: &Path,
+) -> anyhow::Result<Vec<Registration>> {
     ensure!(
         !out.exists(),
         "{} exists, and may be the only copy of some keys; choose another --out",
@@ -80,8 +94,12 @@ fn enroll_fleet(authority: &Authority, csv: &Path, usual_home: SiteId, out: &Pat
 
     let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} vehicles, {eta} left")?;
     let progress = ProgressBar::new(applicants.len() as u64).with_style(style);
+    let mut registrations = Vec::new();
     for some in applicants.chunks(VEHICLES_AT_A_TIME) {
-        batch.add(some)?.iter().try_for_each(|line| draft.write_all(line.as_bytes()))?;
+        for enrolled in batch.add(some)? {
+            draft.write_all(enrolled.line().as_bytes())?;
+            registrations.push(enrolled.registration);
+        }
         progress.inc(some.len() as u64);
     }
     // A full disk must not leave names taken with no credentials, nor a crash credentials with no names.
@@ -90,7 +108,7 @@ fn enroll_fleet(authority: &Authority, csv: &Path, usual_home: SiteId, out: &Pat
     draft.commit()?;
     progress.finish_and_clear();
     println!("enrolled {}; their credentials are in {}", count(applicants.len(), "vehicle"), out.display());
-    Ok(())
+    Ok(registrations)
 }
 
 fn read_csv(authority: &Authority, csv: &Path, usual_home: SiteId) -> anyhow::Result<Vec<Applicant>> {

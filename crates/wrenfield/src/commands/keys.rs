@@ -1,8 +1,10 @@
 //! `rekey` and `revoke`: putting an end to keys.
 
+use anyhow::ensure;
 use authority::{Authority, Name, Paths};
+use wire::SessionId;
 
-use crate::group::Target;
+use crate::group::{Target, unknown_vehicle};
 
 /// Move every session to a new key now, ahead of the schedule
 ///
@@ -43,16 +45,31 @@ impl Rekey {
 pub struct Revoke {
     /// The name that it was enrolled under, or its session id
     name: Name,
+    /// Block this name even if the group has never heard of it. Nothing can check the spelling
+    #[arg(long)]
+    unregistered: bool,
     #[command(flatten)]
     target: Target,
 }
 
 impl Revoke {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let mut group = self.target.connect(paths)?;
-        let session = group.find_session(paths, &self.name)?;
-        group.finish(|server| server.revoke(session))?;
-        println!("revoked {}: no more of its reports will be saved", self.name);
+        let (mut group, name) = (self.target.connect(paths)?, &self.name);
+        if let Some(session) = group.look_up_vehicle(paths, name)? {
+            group.finish(|server| server.revoke_unregistered(session))?;
+            println!("revoked {name} (session {session}): no more of its reports will be saved");
+            return Ok(());
+        }
+        ensure!(
+            self.unregistered,
+            "{}. To block the name even so, repeat this with --unregistered",
+            unknown_vehicle(name)
+        );
+        // A name gives all of a session's id but its shard.
+        for shard in group.ask(api::Client::directory)?.layout.shard_ids() {
+            group.finish(|server| server.revoke_unregistered(SessionId::of_name(shard, name.as_str())))?;
+        }
+        println!("blocked the name {name}: the group knows no such vehicle, and will save no report of one");
         Ok(())
     }
 }

@@ -15,6 +15,7 @@ mod membership;
 mod page;
 mod query;
 mod quota;
+mod register;
 mod retain;
 mod send;
 mod serve;
@@ -31,6 +32,7 @@ use authority::Paths;
 pub enum Command {
     Up(up::Up),
     Enroll(enroll::Enroll),
+    Register(register::Register),
     Send(send::Send),
     Query(query::Query),
     Feed(feed::Feed),
@@ -67,6 +69,7 @@ impl Command {
         match self {
             Self::Up(command) => command.run(paths),
             Self::Enroll(command) => command.run(paths),
+            Self::Register(command) => command.run(paths),
             Self::Send(command) => command.run(paths),
             Self::Query(command) => command.run(paths),
             Self::Feed(command) => command.run(paths),

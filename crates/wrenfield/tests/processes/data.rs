@@ -30,16 +30,19 @@ fn holders(group: &Group, van: &Van) -> [u16; 5] {
     group.api(1).directory().unwrap().layout.shards[shard].target.map(|server| server.0)
 }
 
-/// The flags of someone who has a reader's credentials and one server's address, and no other file.
 fn as_reader(group: &Group) -> String {
-    format!("--dir nowhere --credentials wrenfield-group/reader --api {}", group.api_address(1))
+    group.away("wrenfield-group/reader", 1)
 }
 
 #[test]
 fn a_reader_finds_a_vehicle_by_name_without_the_authoritys_files() {
     let group = Group::new();
     let (mut van, reader) = (group.enroll("van"), as_reader(&group));
-    assert_mentions(&group.refuse(&format!("query van {reader}")), &["no vehicle called van has connected"]);
+    assert_eq!(group.run(&format!("query van {reader}")), "");
+    assert_mentions(
+        &group.refuse(&format!("query vam {reader}")),
+        &["no vehicle with the name or session id vam"],
+    );
 
     van.report(group.router());
 

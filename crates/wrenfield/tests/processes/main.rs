@@ -14,6 +14,7 @@ mod keys;
 mod main_job;
 mod membership;
 mod mistakes;
+mod names;
 mod operators;
 mod outages;
 mod quota;

@@ -80,6 +80,16 @@ impl Group {
 
     pub fn enroll(&self, name: &str) -> Van {
         self.run(&format!("enroll {name}"));
+        self.van(name)
+    }
+
+    /// The flags of someone who has one credentials folder and one server's address, and no other file.
+    pub fn away(&self, credentials: &str, server: u16) -> String {
+        format!("--dir nowhere --credentials {credentials} --api {}", self.api_address(server))
+    }
+
+    /// A vehicle that has been enrolled.
+    pub fn van(&self, name: &str) -> Van {
         let json = fs::read(self.paths.vehicle_credentials(&name.parse().unwrap())).unwrap();
         Van::new(serde_json::from_slice(&json).unwrap())
     }
