@@ -19,7 +19,7 @@ use crate::{
     driver::{enroller, with_progress},
     events::{Clock, Crew, Stage, Work},
     group::{Founding, Group, Spent},
-    host::{PrivateMounts, Scratch},
+    host::{PrivateMounts, Scratch, disk_totals},
     logbook::Logbook,
     needs::Needs,
     survey::{Surveys, cut_history},
@@ -32,6 +32,7 @@ pub const CANNOT_RUN: u8 = 2;
 pub const LEAD_IN: Duration = Duration::from_millis(500);
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
+const SAMPLE_DISK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Drill {
     pub workload: Workload,
@@ -163,8 +164,13 @@ impl Drill {
     /// Returns when the load has drained, and every command has finished or run out of time.
     fn watch(&self, stage: &Stage, work: &Work, has_drained: impl Fn() -> bool) -> anyhow::Result<()> {
         let deadline = self.workload.duration + self.workload.drain;
+        let mut sample_at = Duration::ZERO;
         loop {
             stage.group.watch(stage.logbook)?;
+            if stage.clock.now() >= sample_at {
+                sample_at = stage.clock.now() + SAMPLE_DISK_EVERY;
+                disk_totals(&self.out).into_iter().for_each(|totals| stage.logbook.note(Note::Disk(totals)));
+            }
             let may_end = work.is_done()? || stage.clock.now() >= deadline;
             // A load that ends early has failed, and there is no point in the rest.
             if has_drained() && (may_end || stage.clock.now() < self.workload.duration) {

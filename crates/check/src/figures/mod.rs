@@ -1,6 +1,7 @@
 //! The figures of a run, as `workloads/README.md` defines them under "Results". A figure that the record
 //! has nothing to say about is `None`, never 0.
 
+mod disk;
 mod distribution;
 mod faults;
 mod traffic;
@@ -43,6 +44,7 @@ pub struct Figures {
     pub query_ms: Queries,
     pub driver_lag_ms: Summary,
     pub per_report: PerReport,
+    pub disk: disk::Disk,
     pub packet_overhead_bytes: Option<u64>,
     pub ack_bytes: Option<u64>,
     /// A vehicle has one session for life, so the nearest thing is a report read back under two sequence
@@ -152,6 +154,7 @@ impl Tally {
                 written_bytes: per_report(total_if_known(|usage| usage.written_bytes)),
                 stored_bytes: per_report(total_if_known(|usage| usage.stored_bytes)),
             },
+            disk: disk::Disk::from_notes(scene.notes),
             packet_overhead_bytes: traffic.overheads.median(),
             ack_bytes: traffic.ack_sizes.median(),
             stored_under_two_sessions: findings[Check::StoredOnce as usize].failed,

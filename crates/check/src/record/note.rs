@@ -42,6 +42,8 @@ pub enum Note {
         how: String,
     },
     Usage(Usage),
+    /// Every second, by a driver whose servers all share one disk.
+    Disk(DiskTotals),
     /// Written last by every writer, to show that its notes were not cut short.
     End,
     /// Disks were read while their servers were stopped; [`Writer::disk`](super::Writer::disk) has what
@@ -74,4 +76,15 @@ pub struct Usage {
     pub written_bytes: Option<u64>,
     #[serde(default)]
     pub stored_bytes: Option<u64>,
+}
+
+/// What has been written to a disk, by anyone, since its machine started.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskTotals {
+    pub at: Time,
+    pub writes: u64,
+    pub bytes: u64,
+    /// Summed over the writes, with their time in the queue.
+    pub write_ms: u64,
 }

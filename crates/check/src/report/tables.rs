@@ -86,6 +86,11 @@ impl Verdict {
             ("bytes in a report", number(per.payload_bytes)),
             ("bytes written a report", number(per.written_bytes)),
             ("bytes stored a report, all copies", number(per.stored_bytes)),
+            (
+                "disk MB/s, mean / when saturated",
+                pair(number(it.disk.mean_mb_per_s), number(it.disk.saturated_mb_per_s)),
+            ),
+            ("seconds with the disk saturated", it.disk.saturated_s.to_string()),
             ("packet overhead / ack, bytes", pair(bytes(it.packet_overhead_bytes), bytes(it.ack_bytes))),
             ("bytes from / to attackers", pair(whole(it.bytes_from_attackers), whole(it.bytes_to_attackers))),
             ("driver lag p99 / max, ms", pair(number(lag.p99), number(lag.max))),

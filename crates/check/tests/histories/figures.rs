@@ -130,3 +130,17 @@ fn the_page_marks_the_faults_and_fetches_nothing_whatever_a_server_said() {
     assert!(page.contains("partition 3.1 3.2 3.3: 20.0 s to 25.0 s") && page.contains("&lt;script"));
     assert!(["<script", "<link", "<img", "url(", "NaN"].iter().all(|text| !page.contains(text)));
 }
+
+#[test]
+fn the_disks_rate_is_given_apart_for_the_seconds_in_which_writes_queued() {
+    use wrenfield_check::record::{DiskTotals, Note, Time};
+
+    let mut history = History::good();
+    for (second, (megabytes, write_ms)) in (0..).zip([(0, 0), (100, 1_000), (500, 51_000), (600, 52_000)]) {
+        let (at, writes) = (Time(second * 1_000_000), second * 1000);
+        history.notes.push(Note::Disk(DiskTotals { at, writes, bytes: megabytes * 1_000_000, write_ms }));
+    }
+    let expected =
+        json!({ "disk": { "mean_mb_per_s": 200.0, "saturated_s": 1, "saturated_mb_per_s": 400.0 } });
+    assert_has(&serde_json::to_value(history.judge().figures).unwrap(), expected);
+}

@@ -1,11 +1,13 @@
 //! What the drill asks of the operating system. Nothing here knows about workloads or servers.
 
+mod device;
 mod preload;
 mod process;
 mod scratch;
 mod sys;
 mod volume;
 
+pub use device::disk_totals;
 pub use preload::Dials;
 pub use process::Process;
 pub use scratch::{Scratch, remove_if_present};
