@@ -44,3 +44,16 @@ tests:
       - { series: 'wrenfield_key_series{instance="a"}', values: 0x10 1x30 }
       - { series: 'wrenfield_shard_key_series{instance="a", log="1"}', values: 0x40 }
     promql_expr_test: [*quiet, *pending]
+
+  - name: clocks that all step 30 days ahead, but for one
+    interval: 1m
+    input_series:
+      - { series: 'wrenfield_date_seconds{instance="a"}', values: 0+60x10 2592660+60x30 }
+      - { series: 'wrenfield_clock_skew_seconds{instance="a"}', values: 0x10 -2592000x30 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldDatesWrong"}', value: 1 }
+          - { labels: '{alertname="WrenfieldClockSkew"}', value: 1 }

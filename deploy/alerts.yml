@@ -49,6 +49,21 @@ groups:
         annotations:
           summary: "More than 1% of packets are being told to try again, or get no verdict. Look for a slow disk, or add servers."
 
+      # Servers whose clocks are all wrong alike cannot tell, so this goes by Prometheus's own clock.
+      - alert: WrenfieldDatesWrong
+        expr: abs(quantile(0.5, wrenfield_date_seconds - timestamp(wrenfield_date_seconds))) > 15
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Reports are being dated {{ $value | humanizeDuration }} off, and will keep those dates. Put most servers' clocks right."
+
+      - alert: WrenfieldClockSkew
+        expr: abs(wrenfield_clock_skew_seconds) > 5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the group's date. Check its NTP."
+
       - alert: WrenfieldHistoryDamaged
         expr: wrenfield_cuts_missing > 0
         for: 1h

@@ -126,7 +126,7 @@ paths:
       parameters:
         - name: since_ms
           in: query
-          description: Start with the reports received at this time, rather than with the oldest that are kept.
+          description: Start with the first report dated then or later, rather than with the oldest that are kept.
           schema: { $ref: "#/components/schemas/Time" }
       responses:
         "200":
@@ -159,11 +159,11 @@ paths:
                 required: [next, read_until_ms, end_ms, history_starts_ms, reports]
                 properties:
                   next: { $ref: "#/components/schemas/Cursor" }
-                  read_until_ms: { type: integer, description: Every report received before this has now been given. }
+                  read_until_ms: { type: integer, description: "Every report before this position has now been given. A position never falls, and is not a date." }
                   end_ms:
                     type: [integer, "null"]
-                    description: Every report acknowledged before the call was received before this. Null if you are far behind.
-                  history_starts_ms: { type: integer, description: Reports received before this have expired. It is 0 if none has. }
+                    description: Every report acknowledged before the call lies before this position. Null if you are far behind.
+                  history_starts_ms: { type: integer, description: The date up to which reports have expired. It is 0 if none has. }
                   reports:
                     type: array
                     items:

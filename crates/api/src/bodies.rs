@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, num::NonZeroU64};
 
 use bytes::Bytes;
-use context::{GroupTime, HandshakeSeed, Schedule};
+use context::{HandshakeSeed, Schedule, WallTime};
 use directory::{Directory, Layout, LogId, Member, Quota, Retention, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use server::{Refusal, Start};
@@ -58,14 +58,14 @@ pub struct Page {
 pub struct Report {
     pub seq: u64,
     #[serde(rename = "received_ms")]
-    pub received: GroupTime,
+    pub received: WallTime,
     #[serde(with = "as_base64")]
     pub payload: Bytes,
 }
 
 impl From<server::Page> for Page {
     fn from(page: server::Page) -> Self {
-        let convert = |server::Report { seq, received, payload }| Report { seq, received, payload };
+        let convert = |server::Report { seq, received, payload, .. }| Report { seq, received, payload };
         Self {
             reports: page.reports.into_iter().map(convert).collect(),
             end: page.end,
@@ -221,7 +221,7 @@ mod tests {
     fn a_report_keeps_the_json_that_readers_rely_on() {
         let json = r#"{"seq":3,"received_ms":1800000000000,"payload":"/wBoaQ=="}"#;
         let report =
-            Report { seq: 3, received: GroupTime(1_800_000_000_000), payload: b"\xff\0hi"[..].into() };
+            Report { seq: 3, received: WallTime(1_800_000_000_000), payload: b"\xff\0hi"[..].into() };
         assert_eq!(serde_json::to_string(&report).unwrap(), json);
         assert_eq!(serde_json::from_str::<Report>(json).unwrap(), report);
     }

@@ -1,9 +1,9 @@
 //! The feed's bodies. A page comes as JSON or, for a reader that must keep up with a fleet, as binary.
 
 use bytes::Bytes;
-use context::GroupTime;
+use context::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
-use server::{Batch, Cursor, FeedPage, LoggedReport};
+use server::{Batch, BatchedReport, Cursor, FeedPage};
 use wire::SessionId;
 
 use crate::bodies::{as_base64, as_text};
@@ -14,8 +14,8 @@ pub const BINARY_PAGE: &str = "application/vnd.wrenfield.feed.v1";
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CursorsQuery {
-    /// Start with the reports received at this time, rather than with the oldest that are kept.
-    pub since_ms: Option<GroupTime>,
+    /// Start with the first report with this date or a later one, rather than with the oldest that are kept.
+    pub since_ms: Option<WallTime>,
 }
 
 /// One for each shard.
@@ -38,10 +38,10 @@ pub struct FeedQuery {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FeedPosition {
     next: CursorText,
-    /// For readers that do not look inside cursors.
+    /// Positions, for readers that do not look inside cursors.
     read_until_ms: GroupTime,
     end_ms: Option<GroupTime>,
-    history_starts_ms: GroupTime,
+    history_starts_ms: WallTime,
 }
 
 /// A report among those of other sessions.
@@ -50,7 +50,7 @@ pub struct FeedReport<'a> {
     #[serde(with = "as_text")]
     session: SessionId,
     seq: u64,
-    received_ms: GroupTime,
+    received_ms: WallTime,
     #[serde(with = "as_base64")]
     payload: &'a [u8],
 }
@@ -73,8 +73,8 @@ impl From<&FeedPage> for FeedPosition {
     }
 }
 
-impl<'a> From<LoggedReport<'a>> for FeedReport<'a> {
-    fn from(LoggedReport { session, seq, received, payload }: LoggedReport<'a>) -> Self {
+impl<'a> From<BatchedReport<'a>> for FeedReport<'a> {
+    fn from(BatchedReport { session, seq, received, payload }: BatchedReport<'a>) -> Self {
         Self { session, seq, received_ms: received, payload }
     }
 }

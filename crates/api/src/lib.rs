@@ -19,12 +19,12 @@ pub use bodies::{
     RevokeQuery, Vehicle, WriteOff,
 };
 pub use client::{Client, Error};
-pub use context::GroupTime;
+pub use context::{GroupTime, WallTime};
 pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError, Revoked};
 pub use identity::Identity;
 pub use server::{
-    Cursor, Dropped, FeedPage, GroupStatus, Health, LogStatus, LoggedReport, Refusal, ServerStatus, Start,
+    BatchedReport, Cursor, Dropped, FeedPage, GroupStatus, Health, LogStatus, Refusal, ServerStatus, Start,
     Summary,
 };
 

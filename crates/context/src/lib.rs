@@ -13,6 +13,7 @@ mod nonces;
 mod responder;
 mod schedule;
 mod seeds;
+mod wall_time;
 mod window;
 
 pub use keyring::{Keyring, Opened, Unopened};
@@ -20,5 +21,6 @@ pub use nonces::{AckSealer, NonceRange, NoncesSpent};
 pub use responder::{Refusal, Responder};
 pub use schedule::{GroupTime, Schedule};
 pub use seeds::{GroupSecret, HandshakeSeed, Seeds};
+pub use wall_time::{ClockOffset, WallTime};
 pub use window::{Sighting, Window};
 pub use wire::Greeted;

@@ -7,7 +7,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-/// The time that the group agrees on, in milliseconds since 1970.
+/// The time that the group agrees on, in milliseconds. It starts from the date but never goes back, so
+/// after wrong clocks it may stay far ahead of [`WallTime`](crate::WallTime).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupTime(pub u64);
 

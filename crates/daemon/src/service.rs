@@ -167,6 +167,7 @@ impl<'p> Service<'p> {
             Call::Look(responder) => responder.answer(Snapshot {
                 health: self.server.health(),
                 time: self.server.time(),
+                date: self.server.date(),
                 logs: self.server.logs(),
                 directory: self.server.directory().clone(),
                 counters: api::Counters {

@@ -36,7 +36,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 4;
+    pub const FORMAT: u32 = 5;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
 

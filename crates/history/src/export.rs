@@ -14,7 +14,7 @@ use parquet::{
     schema::parser::parse_message_type,
 };
 
-use crate::Report;
+use wire::SessionId;
 
 const SCHEMA: &str = "message report {
     required binary session (STRING);
@@ -49,11 +49,17 @@ impl<W: Write + Send> Export<W> {
         Ok(Self { parquet, sessions: vec![], seqs: vec![], received_ms: vec![], payloads: vec![] })
     }
 
-    pub fn push(&mut self, report: Report<bytes::Bytes>) -> Result<()> {
-        self.sessions.push(report.session.to_string().into_bytes().into());
-        self.seqs.push(report.seq.cast_signed());
-        self.received_ms.push(report.received_ms.cast_signed());
-        self.payloads.push(report.payload.into());
+    pub fn push(
+        &mut self,
+        session: SessionId,
+        seq: u64,
+        received_ms: u64,
+        payload: bytes::Bytes,
+    ) -> Result<()> {
+        self.sessions.push(session.to_string().into_bytes().into());
+        self.seqs.push(seq.cast_signed());
+        self.received_ms.push(received_ms.cast_signed());
+        self.payloads.push(payload.into());
         if self.seqs.len() == ROW_GROUP_ROWS { self.write_row_group() } else { Ok(()) }
     }
 

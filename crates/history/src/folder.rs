@@ -145,7 +145,7 @@ impl History {
         self.noting(visited).map(ControlFlow::break_value)
     }
 
-    /// The sequence number of the first report of `session` in `cuts` received at `since_ms` or later.
+    /// The sequence number of the first report of `session` in `cuts` at position `since_ms` or later.
     pub fn first_since(
         &self,
         session: SessionId,
@@ -157,7 +157,7 @@ impl History {
                 around(&self.segments(), CutRange::single(cuts.start)).ok_or(Error::Missing(cuts.start))?;
             let found =
                 self.visit(holder.cuts(), (session, 0), |report| match report.session == session {
-                    true if report.received_ms < since_ms => ControlFlow::Continue(()),
+                    true if report.position_ms < since_ms => ControlFlow::Continue(()),
                     is_ours => ControlFlow::Break(is_ours.then_some(report.seq)),
                 })?;
             if let Some(seq) = found.flatten() {

@@ -37,7 +37,9 @@ pub const FIRST_KEY: Key = (SessionId(0), 0);
 pub struct Report<P> {
     pub session: SessionId,
     pub seq: u64,
-    /// Milliseconds since 1970.
+    /// Its place in its shard's log: a time in milliseconds that never falls.
+    pub position_ms: u64,
+    /// Its date, in milliseconds since 1970. This steps back when wrong clocks are put right.
     pub received_ms: u64,
     pub payload: P,
 }

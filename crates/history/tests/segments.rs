@@ -53,14 +53,22 @@ impl Shard {
                 payload.iter_mut().for_each(|byte| *byte = b'0' + *byte % 10);
             }
             let sent = self.sent.get_mut(&session).unwrap();
-            let received_ms = 1_800_000_000_000 + self.cuts * 10_000 + at / 10;
-            sent.push(Report { session, seq: sent.len() as u64, received_ms, payload: payload.into() });
+            let position_ms = 1_800_000_000_000 + self.cuts * 10_000 + at / 10;
+            // Dates step back, as they do when wall clocks are put right.
+            let received_ms = position_ms + 60_000 - u64::from(self.cuts >= 12) * 120_000;
+            sent.push(Report {
+                session,
+                seq: sent.len() as u64,
+                position_ms,
+                received_ms,
+                payload: payload.into(),
+            });
             log.push(sent[sent.len() - 1].clone());
         }
         log.sort_by_key(|report| (report.session, report.seq));
         let mut segment = self.history.begin_cut(self.cuts).unwrap();
-        for Report { session, seq, received_ms, payload } in log {
-            segment.push(Report { session, seq, received_ms, payload: &payload }).unwrap();
+        for Report { session, seq, position_ms, received_ms, payload } in log {
+            segment.push(Report { session, seq, position_ms, received_ms, payload: &payload }).unwrap();
         }
         segment.commit().unwrap();
         self.cuts += 1;
@@ -91,8 +99,9 @@ impl Shard {
         let rows = reader.get_row_iter(None).unwrap().map(Result::unwrap).map(|row| Report {
             session: SessionId(row.get_ulong(0).unwrap()),
             seq: row.get_long(1).unwrap() as u64,
+            position_ms: (row.get_long(2).unwrap() - row.get_long(3).unwrap()) as u64,
             received_ms: row.get_long(2).unwrap() as u64,
-            payload: Bytes::copy_from_slice(row.get_bytes(3).unwrap().data()),
+            payload: Bytes::copy_from_slice(row.get_bytes(4).unwrap().data()),
         });
         assert!(rows.eq(self.sent.values().flatten().cloned()));
     }

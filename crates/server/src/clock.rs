@@ -7,12 +7,17 @@
 //! Wall clocks are read only when nobody has kept time: at the founding, and after a blackout. That
 //! starts a new *era*. Nobody can say for sure how long the gap was, so on seeing a new era each
 //! shard moves to a new key.
+//!
+//! The *date* is kept beside it, and decides nothing about keys. It too runs on the monotonic clock,
+//! but it is set again and again to what most wall clocks say, backwards if need be.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use context::GroupTime;
+use context::{GroupTime, WallTime};
 use directory::{Layout, ServerId};
 use serde::{Deserialize, Serialize};
+
+use crate::wall_clocks::Reading;
 
 /// An answer that took longer may have sat out a pause, and would set this clock behind.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
@@ -24,6 +29,12 @@ const MOST_TIMEKEEPERS: usize = 15;
 /// Named by the time at which it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Era(pub u64);
+
+impl Era {
+    pub fn began(self) -> GroupTime {
+        GroupTime(self.0 / 1_000_000)
+    }
+}
 
 /// A reading of the clock. It has nanoseconds so that rounding cannot ratchet the group forward.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -55,11 +66,26 @@ pub(crate) struct Clock {
     /// Wall clocks of peers that have no time either, and when each was read.
     walls: BTreeMap<ServerId, (Duration, Duration)>,
     majority_since: Option<Duration>,
+    /// The date as it was last set, and when that was. It is known whenever the era is.
+    date: Option<(WallTime, Duration)>,
 }
 
 impl Clock {
     pub fn read(&self, now: Duration) -> Option<Stamp> {
         self.era.map(|era| Stamp { era, since_1970_ns: self.nanos(now) })
+    }
+
+    pub fn date(&self, now: Duration) -> Option<WallTime> {
+        self.date.map(|(date, set_at)| {
+            WallTime(date.0.saturating_add(now.saturating_sub(set_at).as_millis() as u64))
+        })
+    }
+
+    /// Takes the date on which most wall clocks have agreed.
+    pub fn set_date(&mut self, agreed: Reading, now: Duration) {
+        if let Some(date) = self.read(now).and_then(|stamp| agreed.date_at(stamp.time())) {
+            self.date = Some((date, now));
+        }
     }
 
     fn nanos(&self, now: Duration) -> u64 {
@@ -77,7 +103,8 @@ impl Clock {
         self.heard_ns = self.heard_ns.max(time.0.saturating_mul(1_000_000));
     }
 
-    /// A peer's answer to a question that this process sent at `asked_at`.
+    /// A peer's answer to a question that this process sent at `asked_at`. `wall` is its date or, if it
+    /// has no time yet, its wall clock.
     pub fn answered(
         &mut self,
         by: ServerId,
@@ -92,6 +119,7 @@ impl Clock {
         match stamp {
             Some(stamp) => {
                 self.era = Some(stamp.era);
+                self.date = Some((WallTime::from_unix(wall), now));
                 self.hear(stamp);
                 self.end_turn(now);
             }
@@ -123,6 +151,8 @@ impl Clock {
             self.heard_ns = self.heard_ns.max(walls[walls.len() - majority].as_nanos() as u64);
             self.end_turn(now);
             self.era = Some(Era(self.reached_ns + 1));
+            // A wrong date can be taken back, so it gets the best guess rather than the cautious one.
+            self.date = Some((WallTime::from_unix(walls[walls.len() / 2]), now));
         }
     }
 }

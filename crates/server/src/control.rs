@@ -17,6 +17,7 @@ use crate::{
     Answer, Checkpoint, Health, Job, Outbox, Refusal, ServerStatus, encoding,
     local::Local,
     peers::{Asked, Asker, Call, Change, Message, Reply},
+    wall_clocks::{self, Reading},
 };
 
 pub(crate) const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
@@ -38,6 +39,8 @@ struct Leader {
     /// The next entry is proposed only once this one has been applied.
     proposed: Index,
     check_ins: BTreeMap<ServerId, (Duration, ServerStatus)>,
+    /// What most of their wall clocks said at the last plan.
+    date: Option<Reading>,
     next_plan: Duration,
     /// What the last plan was made from: the draft's version, and who was present and away.
     planned_for: Option<(u64, BTreeSet<ServerId>, BTreeSet<ServerId>)>,
@@ -82,6 +85,7 @@ impl Control {
                 draft: Directory::clone(local.directory()),
                 proposed: 0,
                 check_ins: BTreeMap::new(),
+                date: None,
                 // Time for everyone to check in, so that a replacement is chosen from all of them.
                 next_plan: local.now + 2 * CHECK_IN_EVERY,
                 planned_for: None,
@@ -105,7 +109,7 @@ impl Control {
         let reply = match call {
             Call::CheckIn(status) => {
                 leader.check_ins.insert(asker.origin.server, (local.now, status));
-                Reply::CheckedIn { directory_version: committed.version }
+                Reply::CheckedIn { directory_version: committed.version, date: leader.date }
             }
             Call::Settled { shard, revision, at } => {
                 if let Some(placement) = leader.draft.layout.placement_mut(LogId::Shard(shard)) {
@@ -143,7 +147,7 @@ impl Control {
             leader.next_plan = local.now + PLAN_EVERY;
             leader.plan(self.replace_after, local.now);
             leader.hail_the_absent(local);
-            local.stamp().into_iter().for_each(|stamp| leader.age_reports(stamp.time(), local.now));
+            local.stamp().into_iter().for_each(|stamp| leader.poll_wall_clocks(stamp.time(), local.now));
         }
         if replica.applied() >= leader.proposed && self.committed.as_ref() != Some(&leader.draft) {
             let next = Directory { version: leader.draft.version + 1, ..leader.draft.clone() };
@@ -207,18 +211,17 @@ impl Leader {
         }
     }
 
-    fn age_reports(&mut self, time: GroupTime, now: Duration) {
-        let Some(mut retention) = self.draft.retention else { return };
+    /// Finds the date, and with it which reports are old.
+    fn poll_wall_clocks(&mut self, time: GroupTime, now: Duration) {
         let layout = &self.draft.layout;
         let members = self
             .present(now)
             .filter(|(id, _)| layout.members.contains_key(id) && !layout.removed.contains(id));
-        retention.advance(
-            time,
-            members.map(|(_, status)| status.wall_clock).collect(),
-            layout.servers().count(),
-        );
-        self.draft.retention = Some(retention);
+        let readings = members.filter_map(|(_, it)| Some(Reading { time: it.time?, date: it.wall_clock }));
+        self.date = wall_clocks::agreed(readings, layout.servers().count(), time);
+        if let Some((retention, agreed)) = self.draft.retention.as_mut().zip(self.date) {
+            retention.advance(time, agreed.date);
+        }
     }
 
     /// Every change can be made twice.

@@ -24,6 +24,7 @@ mod requests;
 mod server;
 mod shard;
 mod vitals;
+mod wall_clocks;
 
 pub use interface::*;
 pub use receiver::{Handshake, WorkedHandshake};

@@ -188,6 +188,7 @@ impl Open {
         match (&self.call, self.unanswered.first()) {
             (Call::Status, _) => Ok(Answer::Status(Box::new(GroupStatus {
                 time: local.stamp().map(|stamp| stamp.time()),
+                date: local.clock.date(local.now),
                 keys_until: directory.seeds.last_period().map(|period| directory.schedule.end_of(period)),
                 layout: directory.layout.clone(),
                 servers: self.servers,

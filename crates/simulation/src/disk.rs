@@ -158,7 +158,7 @@ impl Platter {
             .segments(shard, kept.cuts)?
             .flat_map(|segment| segment.range((session, seqs.start)..(session, u64::MAX)));
         let mut reports =
-            held.map(|(_, report)| report).filter(|report| report.received >= kept.since).peekable();
+            held.map(|(_, report)| report).filter(|report| report.position >= kept.since).peekable();
         Some(match reports.peek().map(|first| first.seq) {
             first_kept if first_kept != Some(seqs.start) => Found::Expired { first_kept },
             _ => Found::Reports(reports.take(most.min((seqs.end - seqs.start) as usize)).cloned().collect()),
@@ -169,13 +169,14 @@ impl Platter {
         let held = self.segments(shard, scan.cuts)?.flat_map(|segment| segment.iter());
         let unread: BTreeMap<_, _> = held.filter(|(key, _)| Some(**key) > scan.after).collect();
         let mut reports = Vec::new();
-        let stopped_after =
-            (1..).zip(unread).find_map(|(scanned, (&(session, seq), Report { received, payload, .. }))| {
-                if scan.received.contains(received) {
-                    Batch::put(&LoggedReport { session, seq, received: *received, payload }, &mut reports);
+        let stopped_after = (1..).zip(unread).find_map(
+            |(scanned, (&(session, seq), &Report { position, received, ref payload, .. }))| {
+                if scan.positions.contains(&position) {
+                    Batch::put(&LoggedReport { session, seq, position, received, payload }, &mut reports);
                 }
                 (reports.len() >= scan.most_bytes || scanned == most).then_some((session, seq))
-            });
+            },
+        );
         Some(Found::Scanned { reports: Batch(reports.into()), stopped_after })
     }
 }
@@ -227,12 +228,15 @@ fn logged(log: LogId, entries: &[replication::Entry]) -> impl Iterator<Item = (S
 fn make(cut: &Cut) -> (Segment, Checkpoint) {
     let mut reports = BTreeMap::new();
     let Ok(checkpoint) = cut.make(|logged| {
-        let LoggedReport { seq, received, payload, .. } = logged;
+        let LoggedReport { seq, position, received, payload, .. } = logged;
         assert!(
             reports.last_key_value().is_none_or(|(last, _)| *last < logged.key()),
             "a cut is out of order"
         );
-        reports.insert(logged.key(), Report { seq, received, payload: Bytes::copy_from_slice(payload) });
+        reports.insert(
+            logged.key(),
+            Report { seq, position, received, payload: Bytes::copy_from_slice(payload) },
+        );
         Ok::<_, std::convert::Infallible>(())
     });
     (Arc::new(reports), checkpoint)

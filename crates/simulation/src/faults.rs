@@ -108,9 +108,10 @@ impl World {
             Fault::SlowDisk(id, delay) => self.machine(id).disk_delay = delay,
             Fault::WallClock(id, offset_s) => {
                 self.machine(id).wall_offset_s = offset_s;
-                self.promises.clock_stepped(id, offset_s);
+                self.promises.clock_stepped(id, offset_s, now);
             }
             Fault::ClockLeap(id, leap) => {
+                self.promises.clock_leapt(now);
                 self.machine(id).process.iter_mut().for_each(|process| process.uptime_offset += leap)
             }
             Fault::Partition { from, to, lasts, one_way, stalls } => {

@@ -4,17 +4,23 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    ops::Range,
     time::Duration,
 };
 
-use context::GroupTime;
+use context::WallTime;
 use directory::{ServerId, SiteId};
 use server::{Page, Start};
 use wire::{AckNonce, Datagram, Header, Outcome, Position, Secret, SessionId};
 
+use crate::world::FOUNDED;
+
 const OLD_KEY_LIMIT: Duration = Duration::from_secs(10);
 /// A server that has just learnt the time may be behind by the answer's delay.
 const GROUP_TIME_ERROR: Duration = Duration::from_millis(500);
+
+/// Such a server's error, and what a leader lets pass before it changes its offset.
+const DATE_ERROR: Duration = Duration::from_millis(750);
 
 pub(crate) fn report(session: SessionId, seq: u64) -> Vec<u8> {
     let length = if seq % 37 == 5 { 1024 } else { 1 + (seq * 29 % 120) as usize };
@@ -77,9 +83,12 @@ pub(crate) struct Promises {
     pub retention: Option<Duration>,
     /// Those whose wall clocks have ever been ahead.
     clocks_ahead: BTreeSet<ServerId>,
-    /// Group time may then lose the length of a blackout, and make it up after the next.
-    a_clock_was_behind: bool,
-    received: HashMap<(SessionId, u64), GroupTime>,
+    a_clock_has_leapt: bool,
+    /// The spans in which dates must be right.
+    pub clocks_right: Vec<Range<Duration>>,
+    /// When each report was first acknowledged.
+    acked_at: HashMap<(SessionId, u64), Duration>,
+    received: HashMap<(SessionId, u64), WallTime>,
     pub expiries_seen: u64,
 }
 
@@ -136,6 +145,7 @@ impl Promises {
                         "report {seq} of {id} was acknowledged while only on {copies:?}"
                     );
                 }
+                self.acked_at.extend((session.acked..position.next).map(|seq| ((*id, seq), now)));
                 session.acked = session.acked.max(position.next);
                 session.acked_under(
                     ack_key,
@@ -199,25 +209,55 @@ impl Promises {
         }
     }
 
-    pub fn was_read(&mut self, session: SessionId, seq: u64, received: GroupTime) {
+    pub fn was_read(&mut self, session: SessionId, seq: u64, received: WallTime) {
         let copies = self.synced.get(&(session, seq)).cloned().unwrap_or_default();
         assert!(is_saved(&copies), "report {seq} of {session} was read while only on {copies:?}");
         let first_said = *self.received.entry((session, seq)).or_insert(received);
         assert_eq!(received, first_said, "report {seq} of {session} has changed its time");
+
+        let (due, acked) = (self.sessions[&session].due[seq as usize], self.acked_at.get(&(session, seq)));
+        if let Some(&acked) = acked
+            && self.clocks_right.iter().any(|span| span.contains(&due) && span.contains(&acked))
+        {
+            let dated = received.since(WallTime::from_unix(FOUNDED));
+            assert!(
+                dated + DATE_ERROR >= due && dated <= acked + DATE_ERROR,
+                "report {seq} of {session} was saved from {due:?} to {acked:?}, but is dated {received:?}"
+            );
+        }
+    }
+
+    /// How far ahead of its ack the session's last acknowledged report is dated. It must have been read.
+    pub fn last_date_error_ms(&self, session: SessionId) -> i64 {
+        let report = (session, self.acked(session) - 1);
+        self.received[&report].ms_ahead_of(WallTime::from_unix(FOUNDED + self.acked_at[&report]))
     }
 
     pub fn fell_due(&mut self, session: SessionId, now: Duration) {
         self.sessions.entry(session).or_default().due.push(now);
     }
 
-    pub fn clock_stepped(&mut self, server: ServerId, offset_s: i64) {
+    pub fn clock_stepped(&mut self, server: ServerId, offset_s: i64, now: Duration) {
+        self.distrust_dates(now);
         self.clocks_ahead.extend((offset_s > 0).then_some(server));
-        self.a_clock_was_behind |= offset_s < 0;
     }
 
-    /// Two clocks that are ahead are a minority of the smallest group, and so excuse nothing.
+    pub fn clock_leapt(&mut self, now: Duration) {
+        self.distrust_dates(now);
+        self.a_clock_has_leapt = true;
+    }
+
+    pub fn clocks_were_always_right(&self) -> bool {
+        self.clocks_right[0].end == Duration::MAX
+    }
+
+    fn distrust_dates(&mut self, now: Duration) {
+        self.clocks_right.iter_mut().for_each(|span| span.end = span.end.min(now));
+    }
+
+    /// It takes both a leap of group time and most wall clocks ahead. Two are a minority of the smallest group.
     pub fn may_have_expired(&self, session: SessionId, seq: u64, now: Duration) -> bool {
-        let is_excused = self.clocks_ahead.len() > 2 || self.a_clock_was_behind;
+        let is_excused = self.clocks_ahead.len() > 2 && self.a_clock_has_leapt;
         let due = self.sessions[&session].due[seq as usize];
         self.retention.is_some_and(|age| is_excused || now + GROUP_TIME_ERROR >= due + age)
     }

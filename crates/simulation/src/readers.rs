@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use context::GroupTime;
+use context::{GroupTime, WallTime};
 use rand::{Rng, seq::IndexedRandom};
 use server::{Cursor, FeedPage, Refusal, Request};
 use wire::{SessionId, ShardId};
@@ -75,9 +75,9 @@ impl World {
             Err(Refusal::Expired { .. }) if self.shape.retention.is_some() => return reader.start_again(),
             Err(refusal) => panic!("the feed refused {}: {refusal}", reader.cursor),
         };
-        let began_late = *reader.began_late.get_or_insert(page.history_starts > GroupTime(0));
+        let began_late = *reader.began_late.get_or_insert(page.history_starts > WallTime(0));
         for found in page.reports.iter() {
-            let (session, seq) = found.key();
+            let (session, seq) = (found.session, found.seq);
             let next = reader.next.entry(session).or_insert_with(|| {
                 let first = if began_late { seq } else { 0 };
                 self.promises.has_expired(session, first, now);

@@ -98,6 +98,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         world.trace(format_args!("calm"));
         tally.slowest_recovery = tally.slowest_recovery.max(world.run_until_acked(ACKED_WITHIN));
         world.run_until_whole(WHOLE_WITHIN);
+        if !world.promises.clocks_were_always_right() {
+            world.mend_clocks();
+        }
         world.audit();
     }
     let reports = world.fleet.iter().map(|van| world.promises.acked(van.vehicle.session())).sum();
@@ -249,9 +252,11 @@ impl<'a> Spell<'a> {
         }
     }
 
-    /// Sometimes on most servers, and it is never undone.
+    /// Sometimes on most servers. Only most of them are put right after the spell.
     fn step_clocks(&mut self) {
-        let offset_s = *[-90_000, -3600, -20, -4, 0, 4, 20, 3600, 200_000].choose(self.rng).expect("some");
+        let offset_s = *[-2_592_000, -90_000, -3600, -20, -4, 0, 4, 20, 3600, 200_000, 2_592_000]
+            .choose(self.rng)
+            .expect("some");
         self.some_up(1..10).into_iter().for_each(|id| self.world.inflict(Fault::WallClock(id, offset_s)));
     }
 

@@ -27,6 +27,9 @@ use crate::{
 /// The true time at which every world begins.
 pub(crate) const FOUNDED: Duration = Duration::from_secs(1_800_000_000);
 
+/// It takes three messages that are sent each second, and any of them may be lost or late.
+const DATES_MENDED_WITHIN: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub servers_in_sites: Vec<u16>,
@@ -172,6 +175,7 @@ impl World {
             fleet,
             readers,
         };
+        world.promises.clocks_right.push(Duration::ZERO..Duration::MAX);
         world.promises.rekey_period = world.shape.rekey_period;
         world.promises.retention = world.shape.retention;
         if let Some(age) = world.shape.retention {
@@ -349,6 +353,22 @@ impl World {
 
     pub fn session_of(&self, vehicle: usize) -> SessionId {
         self.fleet[vehicle].vehicle.session()
+    }
+
+    /// How far ahead of its ack a vehicle's last report is dated, once an audit has read it.
+    pub fn last_date_error_ms(&self, vehicle: usize) -> i64 {
+        self.promises.last_date_error_ms(self.fleet[vehicle].vehicle.session())
+    }
+
+    /// Puts most wall clocks right in a whole group, and from soon after holds new reports to true dates.
+    pub(crate) fn mend_clocks(&mut self) {
+        let servers = self.servers();
+        let most = servers.iter().choose_multiple(&mut self.rng, servers.len() / 2 + 1);
+        most.into_iter().for_each(|&id| self.inflict(crate::Fault::WallClock(id, 0)));
+        self.run_for(DATES_MENDED_WITHIN);
+        let began = self.now();
+        self.run_for(Duration::from_secs(2));
+        self.promises.clocks_right.push(began..self.now());
     }
 
     pub fn route_of(&self, vehicle: usize) -> Option<ServerId> {

@@ -210,7 +210,7 @@ fn retention_frees_the_disks_but_one_wrong_clock_cannot_hurry_it() {
     world.audit();
     assert!(world.reports_on_disks() >= 5 * 8);
 
-    // The simulated disks let go of four cuts at a time, and reports are now dated 90 s ahead.
+    // The simulated disks let go of four cuts at a time.
     for _ in 0..4 {
         world.push_reports(0, 1);
         world.run_for(seconds(90 + 80));

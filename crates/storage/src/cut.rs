@@ -61,13 +61,13 @@ pub fn write(
 
 fn bytes_per_s(entries: &[Bytes]) -> u64 {
     let bytes: usize = entries.iter().map(Bytes::len).sum();
-    let mut times = entries.iter().filter_map(|entry| Some(reports_in(entry).next()?.received.0));
+    let mut times = entries.iter().filter_map(|entry| Some(reports_in(entry).next()?.position.0));
     let filled_in_ms =
         times.next().zip(times.next_back()).map_or(0, |(first, last)| last.saturating_sub(first));
     (TIMES_FASTER * bytes as u64 * 1000 / filled_in_ms.max(1)).max(LEAST_BYTES_PER_S)
 }
 
 pub fn for_history(report: LoggedReport<'_>) -> history::Report<&[u8]> {
-    let LoggedReport { session, seq, received, payload } = report;
-    history::Report { session, seq, received_ms: received.0, payload }
+    let LoggedReport { session, seq, position, received, payload } = report;
+    history::Report { session, seq, position_ms: position.0, received_ms: received.0, payload }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use context::GroupTime;
+use context::{GroupTime, WallTime};
 use history::{Error, FIRST_KEY, History};
 use server::{Batch, Found, Kept, LoggedReport, Report, Scan};
 use wire::SessionId;
@@ -21,7 +21,7 @@ pub fn read(
 ) -> Result<Found, Error> {
     match read_consecutive(history, session, seqs.clone(), kept.cuts.end, most_bytes) {
         // A segment is deleted only when all of it has expired, and until then must hide what has.
-        Ok(reports) if reports.first().is_none_or(|first| first.received >= kept.since) => {
+        Ok(reports) if reports.first().is_none_or(|first| first.position >= kept.since) => {
             Ok(Found::Reports(reports))
         }
         Ok(_) | Err(Error::Incomplete(_)) => match history.first_since(session, kept.cuts, kept.since.0)? {
@@ -45,9 +45,16 @@ fn read_consecutive(
     while !seqs.is_empty() {
         let batch = seqs.start..seqs.end.min(seqs.start.saturating_add(READ_BATCH_REPORTS));
         seqs.start = batch.end;
-        for history::Report { seq, received_ms, payload, .. } in history.read(session, batch, cuts)? {
+        for history::Report { seq, position_ms, received_ms, payload, .. } in
+            history.read(session, batch, cuts)?
+        {
             bytes += payload.len();
-            reports.push(Report { seq, received: GroupTime(received_ms), payload });
+            reports.push(Report {
+                seq,
+                position: GroupTime(position_ms),
+                received: WallTime(received_ms),
+                payload,
+            });
             if bytes >= most_bytes {
                 return Ok(reports);
             }
@@ -56,13 +63,21 @@ fn read_consecutive(
     Ok(reports)
 }
 
-pub fn scan(history: &History, Scan { cuts, received, after, most_bytes }: Scan) -> Result<Found, Error> {
+pub fn scan(history: &History, Scan { cuts, positions, after, most_bytes }: Scan) -> Result<Found, Error> {
     let from = after.map_or(FIRST_KEY, |(session, seq)| (session, seq.saturating_add(1)));
     let (mut reports, mut scanned) = (Vec::new(), 0);
-    let stopped_after =
-        history.visit(cuts, from, |history::Report { session, seq, received_ms, payload }| {
-            let report = LoggedReport { session, seq, received: GroupTime(received_ms), payload };
-            if received.contains(&report.received) {
+    let stopped_after = history.visit(
+        cuts,
+        from,
+        |history::Report { session, seq, position_ms, received_ms, payload }| {
+            let report = LoggedReport {
+                session,
+                seq,
+                position: GroupTime(position_ms),
+                received: WallTime(received_ms),
+                payload,
+            };
+            if positions.contains(&report.position) {
                 Batch::put(&report, &mut reports);
             }
             scanned += 1;
@@ -70,6 +85,7 @@ pub fn scan(history: &History, Scan { cuts, received, after, most_bytes }: Scan)
                 true => ControlFlow::Break(report.key()),
                 false => ControlFlow::Continue(()),
             }
-        })?;
+        },
+    )?;
     Ok(Found::Scanned { reports: Batch(reports.into()), stopped_after })
 }

@@ -1,6 +1,6 @@
 //! All that the group knows of one vehicle. It is also the form of `vehicle --json`.
 
-use api::{Client, Dropped, GroupStatus, GroupTime, Report, Start, Summary};
+use api::{Client, Dropped, GroupStatus, Report, Start, Summary, WallTime};
 use authority::{Name, Paths};
 use directory::{LogId, ServerId};
 use serde::Serialize;
@@ -60,9 +60,9 @@ impl Dossier {
         lines
     }
 
-    fn when_and_where(&self, at: GroupTime, via: ServerId) -> String {
+    fn when_and_where(&self, at: WallTime, via: ServerId) -> String {
         let layout = &self.status.layout;
-        let ago = self.status.time.map_or("some time".into(), |now| text::span(now.since(at)));
+        let ago = self.status.date.map_or("some time".into(), |now| text::span(now.since(at)));
         let site = layout.members.get(&via).and_then(|member| layout.sites.get(&member.site));
         let site = site.map(|site| format!(" in site {}", site.name)).unwrap_or_default();
         format!("{ago} ago, through server {via}{site}")

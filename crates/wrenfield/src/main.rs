@@ -1,6 +1,7 @@
 //! The command line: every part of Wrenfield Ingest in one binary.
 
 mod commands;
+mod delivery;
 mod dossier;
 mod draft;
 mod escape;

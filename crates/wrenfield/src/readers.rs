@@ -1,13 +1,14 @@
 //! Reading the feed in parallel: a thread for each shard, each asking a server that holds it.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     sync::mpsc::{self, Receiver, SyncSender},
     thread,
     time::{Duration, SystemTime},
 };
 
-use anyhow::Context;
-use api::{Cursor, FeedPage, GroupTime};
+use anyhow::{Context, bail};
+use api::{Cursor, FeedPage, GroupTime, WallTime};
 use wire::ShardId;
 
 use crate::group::Group;
@@ -22,21 +23,21 @@ const REST: Duration = Duration::from_millis(100);
 pub struct Selection {
     /// Start at this time, like 2027-01-04T16:00:00Z or a `received_ms`, or this long ago, like 15min [default: the oldest kept]
     #[arg(long, value_name = "WHEN", value_parser = moment)]
-    since: Option<GroupTime>,
+    pub since: Option<WallTime>,
     /// Read only these shards, to share the work between processes [default: all]
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     shards: Vec<u16>,
 }
 
-fn moment(text: &str) -> anyhow::Result<GroupTime> {
+fn moment(text: &str) -> anyhow::Result<WallTime> {
     // Milliseconds since 1970, as in `received_ms` and in a refusal.
     if let Ok(ms) = text.parse() {
-        return Ok(GroupTime(ms));
+        return Ok(WallTime(ms));
     }
     let ago = || SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?);
     let time = humantime::parse_rfc3339_weak(text).ok().or_else(ago);
     let time = time.context("give a time in UTC, like 2027-01-04T16:00:00Z, or a span, like 15min")?;
-    Ok(GroupTime(0) + time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+    Ok(WallTime::from_unix(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,39 +48,40 @@ pub enum Until {
 }
 
 impl Selection {
-    /// Each shard's pages come in order. A shard that has a cursor in `saved` starts from that. The
-    /// readers end when they are done, or when the receiver is dropped.
-    pub fn read(
+    /// Where to start in each shard that is to be read. One that has a cursor in `saved` starts from that.
+    pub fn cursors(
         &self,
         group: &mut Group,
-        saved: &[Cursor],
-        until: Until,
-    ) -> anyhow::Result<Receiver<anyhow::Result<FeedPage>>> {
-        let layout = group.ask(api::Client::directory)?.layout;
-        let mut shards: Vec<_> = self.shards.iter().copied().map(ShardId).collect();
-        if shards.is_empty() {
-            shards.extend(layout.shard_ids());
+        saved: &BTreeMap<ShardId, Cursor>,
+    ) -> anyhow::Result<Vec<Cursor>> {
+        let all: BTreeSet<_> = group.ask(api::Client::directory)?.layout.shard_ids().collect();
+        let chosen: BTreeSet<_> = self.shards.iter().copied().map(ShardId).collect();
+        if let Some(shard) = chosen.difference(&all).next() {
+            bail!("there is no shard {shard}; `wrenfield status` lists them");
         }
-        shards.sort_unstable();
-        shards.dedup();
-
-        let (sender, pages) = mpsc::sync_channel(MOST_PAGES_WAITING);
-        for shard in shards {
-            let placement = layout.shards.get(usize::from(shard.0));
-            let placement = placement
-                .with_context(|| format!("there is no shard {shard}; `wrenfield status` lists them"))?;
-            // Pages then need not cross the links between servers, which reports need.
-            let group = group.preferring(&layout.members[&placement.target[0]]);
-            let cursor = saved.iter().copied().find(|cursor| cursor.shard == shard);
-            let reader = Reader {
-                group,
-                cursor: cursor.unwrap_or(Cursor::new(shard, self.since.unwrap_or_default())),
-                pages: sender.clone(),
-            };
-            thread::spawn(move || reader.run(until));
-        }
-        Ok(pages)
+        let start = |shard| {
+            saved.get(&shard).copied().unwrap_or(Cursor::since(shard, self.since.unwrap_or_default()))
+        };
+        Ok(if chosen.is_empty() { all } else { chosen }.into_iter().map(start).collect())
     }
+}
+
+/// Each shard's pages come in order. The readers end when they are done, or when the receiver is dropped.
+pub fn read(
+    group: &mut Group,
+    cursors: &[Cursor],
+    until: Until,
+) -> anyhow::Result<Receiver<anyhow::Result<FeedPage>>> {
+    let layout = group.ask(api::Client::directory)?.layout;
+    let (sender, pages) = mpsc::sync_channel(MOST_PAGES_WAITING);
+    for &cursor in cursors {
+        let placement = layout.shards.get(usize::from(cursor.shard.0)).context("a shard has gone")?;
+        // Pages then need not cross the links between servers, which reports need.
+        let group = group.preferring(&layout.members[&placement.target[0]]);
+        let reader = Reader { group, cursor, pages: sender.clone() };
+        thread::spawn(move || reader.run(until));
+    }
+    Ok(pages)
 }
 
 struct Reader {

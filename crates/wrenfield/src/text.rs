@@ -24,7 +24,7 @@ pub fn count(count: impl TryInto<u64>, noun: &str) -> String {
 /// In the largest unit of which there are at least two.
 pub fn span(span: Duration) -> String {
     let ms = span.as_millis();
-    let units = [(3_600_000, "h"), (60_000, "min"), (1000, "s")];
+    let units = [(86_400_000, "days"), (3_600_000, "h"), (60_000, "min"), (1000, "s")];
     let (size, unit) = units.into_iter().find(|(size, _)| ms >= 2 * size).unwrap_or((1, "ms"));
     format!("{} {unit}", ms / size)
 }

@@ -23,7 +23,7 @@ pub static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
 });
 
 fn report(seq: u64) -> Report<&'static [u8]> {
-    Report { session: SESSION, seq, received_ms: seq, payload: b"north" }
+    Report { session: SESSION, seq, position_ms: seq, received_ms: seq, payload: b"north" }
 }
 
 pub const DAMAGED_SEGMENT: Target = Target {

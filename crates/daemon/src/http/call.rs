@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use context::GroupTime;
+use context::{GroupTime, WallTime};
 use directory::{Directory, LogId};
 use server::{Answer, Health, LogStatus, Refusal, Request};
 use tokio::{
@@ -26,6 +26,7 @@ pub enum Call {
 pub struct Snapshot {
     pub health: Health,
     pub time: Option<GroupTime>,
+    pub date: Option<WallTime>,
     pub logs: Vec<(LogId, LogStatus)>,
     pub directory: Arc<Directory>,
     pub counters: api::Counters,

@@ -1,12 +1,14 @@
 //! One server's metrics, for Prometheus. They are worked out from a [`Snapshot`] at each scrape, so they
 //! cost reports nothing and need no other server. `deploy/alerts.yml` puts the group's together.
 
+use context::WallTime;
 use directory::LogId;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
 use serde::Serialize;
 use server::{Dropped, Health, LogStatus};
 
 use super::Snapshot;
+use crate::clock;
 
 pub fn render(seen: &Snapshot) -> String {
     let page = Page(Registry::new_custom(Some("wrenfield".into()), None).expect("the prefix is not empty"));
@@ -20,7 +22,7 @@ pub fn render(seen: &Snapshot) -> String {
 struct Page(Registry);
 
 impl Page {
-    fn condition(&self, Snapshot { health, directory, counters, time, .. }: &Snapshot) {
+    fn condition(&self, Snapshot { health, directory, counters, time, date, .. }: &Snapshot) {
         self.gauges("build_info", "Always 1.", "version", [(env!("CARGO_PKG_VERSION").into(), 1.0)]);
         let healthy = [(word(health), f64::from(*health == Health::Healthy))];
         self.gauges(
@@ -34,6 +36,15 @@ impl Page {
         if let Some((period, now)) = directory.seeds.last_period().zip(*time) {
             let left = directory.schedule.end_of(period).since(now);
             self.gauge("keys_left_seconds", "Until the last key in hand runs out.", left.as_secs_f64());
+        }
+        if let Some(date) = date {
+            let skew_ms = WallTime::from_unix(clock::wall()).ms_ahead_of(*date);
+            self.gauge("date_seconds", "What a report would be dated now.", date.0 as f64 / 1e3);
+            self.gauge(
+                "clock_skew_seconds",
+                "How far this wall clock is ahead of that.",
+                skew_ms as f64 / 1e3,
+            );
         }
         let process = counters.process;
         self.gauge("start_time_seconds", "When the process started.", process.started_ms as f64 / 1e3);

@@ -96,7 +96,7 @@ pub async fn feed_cursors(
     Query(CursorsQuery { since_ms }): Query<CursorsQuery>,
 ) -> Reply {
     let directory = caller.call(Call::Look).await?.directory;
-    let cursor = |shard| CursorText(Cursor::new(shard, since_ms.unwrap_or_default()));
+    let cursor = |shard| CursorText(Cursor::since(shard, since_ms.unwrap_or_default()));
     Ok(Json(Cursors { cursors: directory.layout.shard_ids().map(cursor).collect() }).into_response())
 }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use api::{Client, Error, Start};
-use context::GroupTime;
+use context::{GroupTime, WallTime};
 use directory::{LogId, ServerId};
 use mio::{Poll, Token, Waker};
 use rustls::{
@@ -176,7 +176,12 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
             Start::From(first) => first,
             Start::Last(last) => end - last,
         };
-        let report = |seq| Report { seq, received: GroupTime(seq), payload: vec![seq as u8].into() };
+        let report = |seq| Report {
+            seq,
+            position: GroupTime(0),
+            received: WallTime(seq),
+            payload: vec![seq as u8].into(),
+        };
         responder.answer(Ok(Answer::Reports(Page {
             reports: (first..first + 2).map(report).collect(),
             end,
@@ -238,7 +243,7 @@ fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
             Start::Last(last) => 10 - last,
         };
         let (first, kept_from) = (asked.max(2), (asked < 2).then_some(2));
-        let report = |seq| Report { seq, received: GroupTime(0), payload: "x".into() };
+        let report = |seq| Report { seq, position: GroupTime(0), received: WallTime(0), payload: "x".into() };
         let reports = (first..10).take(limit.clamp(1, 3) as usize).map(report).collect();
         responder.answer(Ok(Answer::Reports(Page { reports, end: 10, kept_from })));
     };

@@ -78,7 +78,13 @@ impl Traffic {
             let vehicle = &mut self.vehicles[(self.reports % vehicles) as usize];
             let received_ms =
                 1_800_000_000_000 + self.reports * 5000 / vehicles + self.rng.random_range(0..50);
-            cut.push(Report { session: vehicle.session, seq: vehicle.next_seq, received_ms, payload });
+            cut.push(Report {
+                session: vehicle.session,
+                seq: vehicle.next_seq,
+                position_ms: received_ms,
+                received_ms,
+                payload,
+            });
             vehicle.next_seq += 1;
             self.reports += 1;
             self.payload_bytes += payload.len() as u64;

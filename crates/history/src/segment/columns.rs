@@ -31,8 +31,8 @@ use wire::SessionId;
 
 use crate::{Key, Report};
 
-pub const COLUMNS: usize = 4;
-pub const PAYLOAD_COLUMN: usize = 3;
+pub const COLUMNS: usize = 5;
+pub const PAYLOAD_COLUMN: usize = 4;
 
 /// The delta encoding puts one value in the page's header and pads the rest to whole blocks, so this
 /// wastes nothing. It is about 60 kB of typical reports, which is what one lookup reads.
@@ -42,12 +42,14 @@ const ZSTD_LEVEL: i32 = 1;
 /// Several of the longest reports, and a hundredth of a typical row group.
 const SAMPLE_BYTES: usize = 4 << 10;
 
+/// A position is `received_ms - clock_offset_ms`. The offset hardly ever changes, so it takes no room.
 pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
     schema(
         "message report {
             required int64 session (INTEGER(64, false));
             required int64 seq;
             required int64 received_ms;
+            required int64 clock_offset_ms;
             required binary payload;
         }",
     )
@@ -189,16 +191,18 @@ pub struct Page {
     sessions: Vec<i64>,
     seqs: Vec<i64>,
     received_ms: Vec<i64>,
+    clock_offsets_ms: Vec<i64>,
     payloads: Vec<ByteArray>,
 }
 
 impl Page {
     pub(super) fn decode(columns: [Bytes; COLUMNS], rows: usize, codec: Codec) -> Result<Self> {
-        let [sessions, seqs, received_ms, payloads] = columns;
+        let [sessions, seqs, received_ms, clock_offsets_ms, payloads] = columns;
         Ok(Self {
             sessions: decode::<Int64Type>(0, sessions, rows, codec)?,
             seqs: decode::<Int64Type>(1, seqs, rows, codec)?,
             received_ms: decode::<Int64Type>(2, received_ms, rows, codec)?,
+            clock_offsets_ms: decode::<Int64Type>(3, clock_offsets_ms, rows, codec)?,
             payloads: decode::<ByteArrayType>(PAYLOAD_COLUMN, payloads, rows, codec)?,
         })
     }
@@ -210,7 +214,8 @@ impl Page {
     pub fn report(&self, row: usize) -> Option<Report<&[u8]>> {
         let (session, seq) = self.key(row)?;
         let received_ms = self.received_ms[row].cast_unsigned();
-        Some(Report { session, seq, received_ms, payload: self.payloads[row].data() })
+        let position_ms = received_ms.wrapping_sub_signed(self.clock_offsets_ms[row]);
+        Some(Report { session, seq, position_ms, received_ms, payload: self.payloads[row].data() })
     }
 
     pub fn reports(&self) -> impl Iterator<Item = Report<&[u8]>> {

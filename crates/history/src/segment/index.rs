@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::columns::{COLUMNS, Codec};
 use crate::{CutRange, Key};
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 pub const MAGIC: &[u8; 4] = b"PAR1";
 
 /// The magic, then the version, the fields padded with zeros, and a checksum of all those. Every

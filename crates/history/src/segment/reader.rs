@@ -77,11 +77,14 @@ impl Segment {
                 let page = self.read_page(page)?;
                 let wanted = page.reports().filter(|report| keys.contains(&(report.session, report.seq)));
                 // Copied, or each report would keep its whole page in memory.
-                found.extend(wanted.map(|Report { session, seq, received_ms, payload }| Report {
-                    session,
-                    seq,
-                    received_ms,
-                    payload: Bytes::copy_from_slice(payload),
+                found.extend(wanted.map(|Report { session, seq, position_ms, received_ms, payload }| {
+                    Report {
+                        session,
+                        seq,
+                        position_ms,
+                        received_ms,
+                        payload: Bytes::copy_from_slice(payload),
+                    }
                 }));
             }
         }

@@ -29,7 +29,7 @@ pub struct Writer<'a> {
     parquet: SerializedFileWriter<BufWriter<NewFile>>,
     root: Vec<RowGroupEntry>,
     last: Option<Key>,
-    /// The open row group's sessions, sequence numbers and times.
+    /// The open row group's sessions, sequence numbers, dates and clock offsets.
     numbers: [Vec<i64>; PAYLOAD_COLUMN],
     payloads: Vec<u8>,
     lengths: Vec<i32>,
@@ -65,8 +65,9 @@ impl<'a> Writer<'a> {
         let key = Some((report.session, report.seq));
         assert!(self.last < key, "{report:?} is repeated or out of order, so lookups would miss it");
         self.last = key;
+        let clock_offset_ms = report.received_ms.wrapping_sub(report.position_ms);
         for (column, number) in
-            self.numbers.iter_mut().zip([report.session.0, report.seq, report.received_ms])
+            self.numbers.iter_mut().zip([report.session.0, report.seq, report.received_ms, clock_offset_ms])
         {
             column.push(number.cast_signed());
         }
@@ -109,7 +110,7 @@ impl<'a> Writer<'a> {
         }
         chunks.push(columns::encode_payloads(&self.lengths, &self.payloads, codec)?);
 
-        let [sessions, seqs, _] = &self.numbers;
+        let [sessions, seqs, ..] = &self.numbers;
         let mut pages: Vec<PageEntry> = (sessions.chunks(PAGE_ROWS).zip(seqs.chunks(PAGE_ROWS)))
             .map(|(sessions, seqs)| PageEntry {
                 first: (SessionId(sessions[0].cast_unsigned()), seqs[0].cast_unsigned()),

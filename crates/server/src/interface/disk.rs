@@ -75,17 +75,17 @@ pub enum Job {
     SaveDirectory(Arc<Directory>),
 }
 
-/// The cuts that may hold a session's unexpired reports, and the time at which those start within a
+/// The cuts that may hold a session's unexpired reports, and the position at which those start within a
 /// merged segment.
 pub struct Kept {
     pub cuts: Range<u64>,
     pub since: GroupTime,
 }
 
-/// The reports `received` in a span of time, which all lie in `cuts`, in order of key from `after` on.
+/// The reports within `positions`, which all lie in `cuts`, in order of key from `after` on.
 pub struct Scan {
     pub cuts: Range<u64>,
-    pub received: Range<GroupTime>,
+    pub positions: Range<GroupTime>,
     pub after: Option<ReportKey>,
     /// Having found this much, or having looked at very many reports, it stops.
     pub most_bytes: usize,

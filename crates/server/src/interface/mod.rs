@@ -10,7 +10,7 @@ mod status;
 pub use counters::{Counters, Dropped};
 pub use disk::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Saved, SavedReplica, Scan};
 pub(crate) use feed::PartlyRead;
-pub use feed::{BadCursor, Batch, Cursor, FeedPage, ReportKey};
+pub use feed::{BadCursor, Batch, BatchedReport, Cursor, FeedPage, ReportKey};
 pub use outbox::{Outbox, Replies, ReturnPath};
 pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Start, Summary};
 pub use status::{GroupStatus, Health, LogStatus, ServerStatus};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use context::GroupTime;
+use context::{GroupTime, WallTime};
 use directory::{LayoutError, LogId, Member, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Fingerprint, SessionId, ShardId};
@@ -118,7 +118,9 @@ pub struct Page {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub seq: u64,
-    pub received: GroupTime,
+    /// See [`LoggedReport`](crate::LoggedReport).
+    pub position: GroupTime,
+    pub received: WallTime,
     pub payload: Bytes,
 }
 
@@ -126,7 +128,7 @@ pub struct Report {
 pub struct Summary {
     pub reports: u64,
     /// When its last saved packet came, and to which server.
-    pub last_heard: Option<(GroupTime, ServerId)>,
+    pub last_heard: Option<(WallTime, ServerId)>,
     /// Of the newest key that it has used.
     pub epoch: Epoch,
     /// Whether any packet of it has been accepted.
@@ -140,7 +142,7 @@ pub struct Summary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refused {
     pub why: Dropped,
-    pub at: GroupTime,
+    pub at: WallTime,
     pub via: ServerId,
 }
 
@@ -162,7 +164,7 @@ pub enum Refusal {
          start again from then, or with no cursor",
         history_starts.0
     )]
-    Expired { shard: ShardId, history_starts: GroupTime },
+    Expired { shard: ShardId, history_starts: WallTime },
     #[error("this group never gave out that cursor; use one from its own feed, exactly as it was given")]
     ForeignCursor,
     #[error("this period has had too many forced rekeys; wait for the next scheduled one")]

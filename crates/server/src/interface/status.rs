@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use context::GroupTime;
+use context::{ClockOffset, GroupTime, WallTime};
 use directory::{Layout, LogId, ServerId};
 use serde::{Deserialize, Serialize};
 use wire::Epoch;
@@ -29,6 +29,8 @@ pub enum Health {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupStatus {
     pub time: Option<GroupTime>,
+    /// What a report would be dated at that time.
+    pub date: Option<WallTime>,
     /// When the last key that this server holds runs out.
     pub keys_until: Option<GroupTime>,
     pub layout: Layout,
@@ -43,8 +45,10 @@ pub struct ServerStatus {
     pub health: Health,
     /// The logs that it is copying from peers.
     pub fetching: Vec<LogId>,
-    /// Retention waits until most of these agree that a report is old.
-    pub wall_clock: GroupTime,
+    /// Reports are dated by what most of these agree on.
+    pub wall_clock: WallTime,
+    /// The group time at which it was read.
+    pub time: Option<GroupTime>,
 }
 
 /// A log as its leader sees it or, while it has none, as one of its replicas does.
@@ -58,6 +62,15 @@ pub struct LogStatus {
     pub reports: u64,
     /// The id of the last forced rekey that it has applied.
     pub last_rekey: Option<u64>,
+}
+
+impl GroupStatus {
+    /// How far a server's wall clock is ahead of the dates that reports are given.
+    pub fn clock_skew_ms(&self, id: ServerId) -> Option<i64> {
+        let server = self.servers.as_ref()?.get(&id)?;
+        let date = ClockOffset::between(self.time?, self.date?).date_at(server.time?);
+        Some(server.wall_clock.ms_ahead_of(date))
+    }
 }
 
 impl LogStatus {

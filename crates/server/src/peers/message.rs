@@ -16,6 +16,7 @@ use crate::{
     Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
     clock::Stamp,
     shard::{Offer, Verdict},
+    wall_clocks::Reading,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -161,6 +162,8 @@ pub(crate) enum Reply {
     },
     CheckedIn {
         directory_version: u64,
+        /// `None` unless most wall clocks agree.
+        date: Option<Reading>,
     },
 }
 

@@ -1,6 +1,6 @@
 //! Takes each message from a peer, or from this server itself, to the part that it is for.
 
-use context::NonceRange;
+use context::{NonceRange, WallTime};
 use directory::{LogId, ServerId};
 
 use super::Server;
@@ -27,16 +27,9 @@ impl Server {
                 local.post.send(tell.origin.server, Message::Tell(tell))
             }
             Message::WhatTime { run, asked_at } => {
-                if let Some((wall, read_at)) = self.wall {
-                    local.post.send(
-                        from,
-                        Message::Time {
-                            run,
-                            asked_at,
-                            stamp: local.stamp(),
-                            wall: wall + (local.now - read_at),
-                        },
-                    );
+                let date = local.clock.date(local.now).map(|date| date.since(WallTime(0)));
+                if let Some(wall) = date.or(self.wall.map(|(wall, read_at)| wall + (local.now - read_at))) {
+                    local.post.send(from, Message::Time { run, asked_at, stamp: local.stamp(), wall });
                 }
             }
             Message::Time { run, asked_at, stamp, wall } if run == local.run => {
@@ -91,7 +84,8 @@ impl Server {
             (Told::Reply { id, reply: Reply::Nonces { grant } }, LogId::Shard(shard)) => {
                 self.receiver.nonces.granted(id, NonceRange { shard, grant });
             }
-            (Told::Reply { reply: Reply::CheckedIn { directory_version }, .. }, _) => {
+            (Told::Reply { reply: Reply::CheckedIn { directory_version, date }, .. }, _) => {
+                date.into_iter().for_each(|agreed| local.clock.set_date(agreed, local.now));
                 self.vitals.current_version = Some(directory_version);
             }
             (Told::Reply { id, reply }, _) => self.requests.on_reply(log, id, reply, local, out),

@@ -9,7 +9,7 @@ mod messages;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use context::{GroupSecret, GroupTime};
+use context::{GroupSecret, GroupTime, WallTime};
 use directory::{Directory, LogId, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -166,7 +166,7 @@ impl Server {
     }
 
     /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
-    /// time since 1970, which matters only if the whole group has lost the time.
+    /// time since 1970, by a clock that may be wrong.
     pub fn end_turn(&mut self, now: Duration, wall: Duration, out: &mut Outbox) -> Duration {
         self.local.now = now;
         self.wall = Some((wall, now));
@@ -225,6 +225,11 @@ impl Server {
         self.local.stamp().map(|stamp| stamp.time())
     }
 
+    /// What a report would be dated now. `None` until it has been learnt.
+    pub fn date(&self) -> Option<WallTime> {
+        self.local.clock.date(self.local.now)
+    }
+
     /// The logs that are held here, as this server's replicas see them.
     pub fn logs(&self) -> Vec<(LogId, LogStatus)> {
         self.hosted.iter().map(|(&log, hosted)| (log, hosted.status(&self.local))).collect()
@@ -251,8 +256,9 @@ impl Server {
             None => self.vitals.health(self.receiver.nonces.sealer.is_some(), &self.local),
         };
         let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.fetching).map(|(&log, _)| log);
-        let wall_clock = GroupTime(0) + self.wall.map_or(Duration::ZERO, |(wall, _)| wall);
-        ServerStatus { health, fetching: fetching.collect(), wall_clock }
+        let wall = self.wall.map(|(wall, read_at)| wall + self.local.now.saturating_sub(read_at));
+        let wall_clock = WallTime::from_unix(wall.unwrap_or_default());
+        ServerStatus { health, fetching: fetching.collect(), wall_clock, time: self.time() }
     }
 
     fn has_proposal(&self) -> bool {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use context::GroupTime;
+use context::{ClockOffset, GroupTime};
 use wire::SessionId;
 
 use super::{
@@ -61,9 +61,9 @@ impl Cut {
             {
                 (session, old) = (roll::decode(row), rest);
             }
-            while let Some((record, time)) = records.take_if_of(id) {
+            while let Some((record, time, offset)) = records.take_if_of(id) {
                 session.apply(&record, time);
-                record.reports(time).try_for_each(&mut save)?;
+                record.reports(time, offset).try_for_each(&mut save)?;
             }
             roll::encode(id, &session, new.push_mut([0; _]));
         }
@@ -100,7 +100,7 @@ impl<'a> Merge<'a> {
     }
 
     #[inline]
-    fn take_if_of(&mut self, session: SessionId) -> Option<(Record<'a>, GroupTime)> {
+    fn take_if_of(&mut self, session: SessionId) -> Option<(Record<'a>, GroupTime, ClockOffset)> {
         self.next_session().filter(|next| *next == session)?;
         let mut first = self.heads.peek_mut()?;
         let place = first.0 as u64 as usize;
@@ -111,7 +111,7 @@ impl<'a> Merge<'a> {
             Some(next) => *first = next,
             None => drop(PeekMut::pop(first)),
         }
-        Some((record, entry.time))
+        Some((record, entry.time, entry.offset))
     }
 }
 
@@ -135,7 +135,7 @@ mod tests {
         let (mut next, mut run) = ([0; SESSIONS as usize], Vec::new());
         let mut waiting = Vec::new();
         for second in 1..=200 {
-            let (mut draft, time) = (Draft::after(GroupTime(0)), GroupTime(second * 1000));
+            let (mut draft, time) = (Draft::after(GroupTime(0), ClockOffset(0)), GroupTime(second * 1000));
             for _ in 0..rng.random_range(1..20) {
                 let session = SessionId(rng.random_range(0..SESSIONS));
                 let record = match rng.random_range(0..20) {

@@ -3,15 +3,15 @@
 //! Every report passes through five of these, so the layout is fixed-width and written by hand:
 //!
 //! ```text
-//! version 1 | group time 8 | how many reports 4 | commands | other records, sorted by session
+//! version 1 | position 8 | clock offset 8 | how many reports 4 | commands | other records, sorted by session
 //! ```
 //!
 //! So a follower reads only the front of an entry until it is cut, and a cut is a merge of sorted runs.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
-use context::GroupTime;
+use context::{ClockOffset, GroupTime, WallTime};
 use directory::ServerId;
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Fingerprint, Generation, SessionId};
@@ -21,7 +21,10 @@ use crate::{ReportKey, encoding};
 
 const VERSION: u8 = 4;
 const TIME_ENDS_AT: usize = 1 + 8;
-const HEADER_BYTES: usize = TIME_ENDS_AT + 4;
+const HEADER_BYTES: usize = TIME_ENDS_AT + 8 + 4;
+
+/// More than group time differs by between continents, so that a change of leader changes no offset.
+const MAX_DATE_ERROR: Duration = Duration::from_millis(250);
 
 const REPORTS: u8 = 0;
 const KEY: u8 = 1;
@@ -106,13 +109,24 @@ impl<'a> Record<'a> {
         Some(record)
     }
 
-    /// Any reports that it holds.
-    pub fn reports(&self, received: GroupTime) -> impl Iterator<Item = LoggedReport<'a>> + use<'a> {
+    /// Any reports that it holds, given its entry's time and offset.
+    pub fn reports(
+        &self,
+        position: GroupTime,
+        offset: ClockOffset,
+    ) -> impl Iterator<Item = LoggedReport<'a>> + use<'a> {
         let (session, first_seq, reports) = match *self {
             Self::Reports { session, first_seq, reports, .. } => (session, first_seq, reports),
             _ => (SessionId(0), 0, Run(&[])),
         };
-        (first_seq..).zip(reports).map(move |(seq, payload)| LoggedReport { session, seq, received, payload })
+        let received = offset.date_at(position);
+        (first_seq..).zip(reports).map(move |(seq, payload)| LoggedReport {
+            session,
+            seq,
+            position,
+            received,
+            payload,
+        })
     }
 
     pub fn session(&self) -> Option<SessionId> {
@@ -169,14 +183,23 @@ pub(crate) struct Draft {
     reports: u32,
     time: GroupTime,
     not_before: GroupTime,
+    offset: ClockOffset,
 }
 
 impl Draft {
     /// An earlier leader may have told the feed that the log's `last` millisecond is complete, and our
     /// clock may be a little behind that leader's.
-    pub fn after(last: GroupTime) -> Self {
+    pub fn after(last: GroupTime, offset: ClockOffset) -> Self {
         let not_before = GroupTime(last.0 + 1);
-        Self { bytes: Vec::new(), records: Vec::new(), reports: 0, time: not_before, not_before }
+        Self { bytes: Vec::new(), records: Vec::new(), reports: 0, time: not_before, not_before, offset }
+    }
+
+    /// Dates the next entry by `offset`, unless the last one's is near enough. It seldom changes, so it
+    /// takes no room in segments or in the calendar.
+    pub fn follow_offset(&mut self, offset: ClockOffset) {
+        if self.is_empty() && offset.distance(self.offset) > MAX_DATE_ERROR {
+            self.offset = offset;
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -233,6 +256,7 @@ impl Draft {
         let mut entry = Vec::with_capacity(HEADER_BYTES + self.bytes.len());
         entry.put_u8(VERSION);
         entry.put_u64_le(self.time.0);
+        entry.put_i64_le(self.offset.0);
         entry.put_u32_le(self.reports);
         for (_, place) in &self.records {
             entry.extend_from_slice(&self.bytes[place.start as usize..place.end as usize]);
@@ -258,7 +282,9 @@ pub(crate) fn dated_from(earliest: GroupTime, entry: &Bytes) -> Bytes {
 /// Reads an entry's records in order. It stops early at anything that it cannot read.
 #[derive(Clone)]
 pub(crate) struct Records<'a> {
+    /// The position of all its reports.
     pub time: GroupTime,
+    pub offset: ClockOffset,
     pub reports: u32,
     pub rest: &'a [u8],
 }
@@ -266,8 +292,9 @@ pub(crate) struct Records<'a> {
 impl<'a> Records<'a> {
     pub fn of(entry: &'a [u8]) -> Option<Self> {
         let mut rest = entry.strip_prefix(&[VERSION])?;
-        let (time, reports) = (GroupTime(rest.try_get_u64_le().ok()?), rest.try_get_u32_le().ok()?);
-        Some(Self { time, reports, rest })
+        let (time, offset) =
+            (GroupTime(rest.try_get_u64_le().ok()?), ClockOffset(rest.try_get_i64_le().ok()?));
+        Some(Self { time, offset, reports: rest.try_get_u32_le().ok()?, rest })
     }
 
     /// Moves past the commands at the front.
@@ -300,7 +327,10 @@ impl<'a> Iterator for Records<'a> {
 pub struct LoggedReport<'a> {
     pub session: SessionId,
     pub seq: u64,
-    pub received: GroupTime,
+    /// When its shard accepted it, by group time. It never falls, so cursors and expiry go by it.
+    pub position: GroupTime,
+    /// The same moment as a date.
+    pub received: WallTime,
     pub payload: &'a [u8],
 }
 
@@ -313,7 +343,7 @@ impl LoggedReport<'_> {
 /// The reports in one of a shard's log entries, in order of key.
 pub fn reports_in(entry: &[u8]) -> impl Iterator<Item = LoggedReport<'_>> {
     Records::of(entry).into_iter().flat_map(|records| {
-        let received = records.time;
-        records.flat_map(move |record| record.reports(received))
+        let Records { time, offset, .. } = records;
+        records.flat_map(move |record| record.reports(time, offset))
     })
 }

@@ -4,17 +4,18 @@
 //! is given a *window*, as wide as a segment, in the segment's own order. Either way a session's reports
 //! come in order, since their times never fall and each window is finished before the next is begun.
 
-use context::GroupTime;
+use context::{GroupTime, WallTime};
 use directory::CUTS_IN_A_SEGMENT;
 
-use super::{recent::Recent, reports_in, timeline::Timeline};
+use super::{calendar::Calendar, recent::Recent, reports_in, timeline::Timeline};
 use crate::{Batch, Cursor, FeedPage, Refusal, ReportKey, Scan, interface::PartlyRead};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Feed<'a> {
     pub timeline: &'a Timeline,
+    pub calendar: &'a Calendar,
     pub recent: &'a Recent,
-    /// No more reports can be dated before this, by this leader or by any other.
+    /// No more reports can have a position before this, by this leader or by any other.
     pub closed_before: GroupTime,
     /// See [`FeedPage::end`].
     pub end: Option<GroupTime>,
@@ -33,7 +34,7 @@ pub(crate) struct Window {
     start: Cursor,
     until: GroupTime,
     end: Option<GroupTime>,
-    history_starts: GroupTime,
+    history_starts: WallTime,
 }
 
 impl Window {
@@ -51,15 +52,31 @@ impl Feed<'_> {
     /// A page ends with the first report, or millisecond of reports, that takes it to `most_bytes`.
     pub fn after(&self, mut cursor: Cursor, most_bytes: usize) -> Result<Next, Refusal> {
         let Self { timeline, recent, .. } = *self;
-        if cursor == Cursor::new(cursor.shard, GroupTime(0)) {
+        let history_starts = self.history_starts();
+        let is_new = cursor.from == GroupTime(0) && cursor.partly_read.is_none();
+        if is_new && cursor.since.is_none_or(|date| date >= history_starts) {
             cursor.from = timeline.starts;
         } else if cursor.from < timeline.starts {
-            return Err(Refusal::Expired { shard: cursor.shard, history_starts: timeline.starts });
+            return Err(Refusal::Expired { shard: cursor.shard, history_starts });
+        }
+        if let Some(date) = cursor.since {
+            let first = self.calendar.first_dated(date, cursor.from);
+            // Until the log gets there, a step of the clocks could bring that date sooner.
+            if first >= self.closed_before {
+                let next = Cursor { from: cursor.from.max(self.closed_before).max(GroupTime(1)), ..cursor };
+                return Ok(Next::Page(FeedPage {
+                    reports: Batch::default(),
+                    next,
+                    end: self.end,
+                    history_starts,
+                }));
+            }
+            cursor = Cursor::new(cursor.shard, first);
         }
         let (first_cut, written) = (timeline.cut_at(cursor.from), recent.cuts_written());
         let on_disk = |until, end_cut| {
             let after = cursor.partly_read.map(|partly| partly.last);
-            let scan = Scan { cuts: first_cut..end_cut, received: cursor.from..until, after, most_bytes };
+            let scan = Scan { cuts: first_cut..end_cut, positions: cursor.from..until, after, most_bytes };
             Next::OnDisk(self.window(cursor, until), scan)
         };
 
@@ -88,7 +105,14 @@ impl Feed<'_> {
     }
 
     fn window(&self, start: Cursor, until: GroupTime) -> Window {
-        Window { start, until, end: self.end, history_starts: self.timeline.starts }
+        Window { start, until, end: self.end, history_starts: self.history_starts() }
+    }
+
+    fn history_starts(&self) -> WallTime {
+        match self.timeline.starts {
+            GroupTime(0) => WallTime(0),
+            position => self.calendar.date_of(position),
+        }
     }
 
     fn whole_milliseconds(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
@@ -150,8 +174,9 @@ mod tests {
     #[test]
     fn a_reader_that_began_on_an_empty_log_is_still_told_of_an_expiry() {
         let (mut timeline, recent) = (Timeline::default(), &Recent::new(ShardId(0), 1 << 20, None));
+        let calendar = &Calendar::default();
         let after = |timeline: &_, cursor| {
-            Feed { timeline, recent, closed_before: GroupTime(0), end: None }.after(cursor, 1)
+            Feed { timeline, calendar, recent, closed_before: GroupTime(0), end: None }.after(cursor, 1)
         };
         let Ok(Next::Page(page)) = after(&timeline, Cursor::new(ShardId(0), GroupTime(0))) else { panic!() };
 
@@ -163,7 +188,7 @@ mod tests {
 
     #[test]
     fn a_new_leader_with_a_slow_clock_adds_nothing_to_a_millisecond_that_readers_have_left() {
-        let mut draft = Draft::after(GroupTime(100));
+        let mut draft = Draft::after(GroupTime(100), Default::default());
         draft.push(&Record::Command(Command::Cut), GroupTime(98));
         assert_eq!(Records::of(&draft.finish()).unwrap().time, GroupTime(101));
     }
@@ -173,7 +198,9 @@ mod tests {
         let cursor: Cursor = "v1-0-50-90-0000000000000abc-7".parse().unwrap();
         let (mut timeline, recent) = (Timeline::default(), Recent::new(cursor.shard, 1 << 20, None));
         timeline.add_reports(GroupTime(60));
-        let feed = |end| Feed { timeline: &timeline, recent: &recent, closed_before: timeline.end, end };
+        let calendar = &Calendar::default();
+        let feed =
+            |end| Feed { timeline: &timeline, calendar, recent: &recent, closed_before: timeline.end, end };
 
         assert!(matches!(feed(None).after(cursor, 1), Ok(Next::Later)));
         assert!(matches!(feed(Some(timeline.end)).after(cursor, 1), Err(Refusal::ForeignCursor)));

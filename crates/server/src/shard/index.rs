@@ -90,7 +90,7 @@ impl Index {
         while link.0 > self.released {
             let place = &self.places[(link.0 - self.released - 1) as usize];
             let entry = recent.entry(place.entry).expect("its place would have been released with it");
-            let received = Records::of(entry).expect("it was applied").time;
+            let Records { time: position, offset, .. } = Records::of(entry).expect("it was applied");
             let Record::Reports { first_seq, reports, .. } = Record::at(entry, place.offset as usize) else {
                 unreachable!("only reports are linked")
             };
@@ -98,7 +98,8 @@ impl Index {
             let wanted = (first_seq..).zip(reports).filter(|(seq, _)| seqs.contains(seq));
             found.extend(wanted.map(|(seq, report)| Report {
                 seq,
-                received,
+                position,
+                received: offset.date_at(position),
                 payload: entry.slice_ref(report),
             }));
             found[newer..].reverse();

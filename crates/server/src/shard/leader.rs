@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use context::GroupTime;
+use context::{ClockOffset, GroupTime, WallTime};
 use directory::LogId;
 use replication::Replica;
 use wire::{Fingerprint, SessionId};
@@ -73,6 +73,7 @@ pub(crate) struct Grounds<'a> {
     /// Monotonic.
     pub now: Duration,
     pub time: GroupTime,
+    pub date: WallTime,
     pub epochs: Epochs,
     pub room: Room,
 }
@@ -87,7 +88,7 @@ impl Leader {
             reorder: Reorder::default(),
             refusals: Refusals::default(),
             meter: Meter::new(local.directory().quota),
-            draft: Draft::after(state.time),
+            draft: Draft::after(state.time, state.calendar.offset()),
             is_pressed: false,
             drafted: Withheld::default(),
             proposed: VecDeque::new(),
@@ -98,6 +99,10 @@ impl Leader {
     pub fn epochs(&self, time: GroupTime, local: &Local) -> Epochs {
         let lowest = self.grace.lowest(self.ledger.floor, local.now);
         Epochs::new(&self.ledger, lowest, &local.directory().schedule, time)
+    }
+
+    pub fn follow_date(&mut self, time: GroupTime, date: WallTime) {
+        self.draft.follow_offset(ClockOffset::between(time, date));
     }
 
     /// Gives up every key in use, at once, if their age is unknown or their secrets were replaced.
@@ -208,7 +213,7 @@ impl Leader {
                 },
             };
             list.push((forwarded.id(), verdict));
-            self.refusals.note(forwarded.session(), verdict, asker.origin.server, grounds.time);
+            self.refusals.note(forwarded.session(), verdict, asker.origin.server, grounds.date);
             self.judge_followers(forwarded.session(), verdict, grounds);
         }
         if mem::take(&mut self.is_pressed) {
@@ -309,7 +314,7 @@ impl Leader {
 
     fn judge_held(&mut self, held: &Held, grounds: &Grounds<'_>) -> Verdict {
         let verdict = self.judge_packet(held.asker, held.packet(), grounds);
-        self.refusals.note(held.packet().session, verdict, held.asker.origin.server, grounds.time);
+        self.refusals.note(held.packet().session, verdict, held.asker.origin.server, grounds.date);
         self.withhold(
             held.asker,
             Told::Verdicts { offer: grounds.epochs.offer, verdicts: vec![(held.id, verdict)] },

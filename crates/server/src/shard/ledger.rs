@@ -34,7 +34,7 @@ pub(crate) struct Ledger {
     /// The placement that the shard is moving to. Because it is in the log, a new leader with an
     /// older directory cannot move it back onto a server that has since deleted its replica.
     pub aim: Option<Aim>,
-    /// Each cut lets go of the cuts whose reports were all received before this.
+    /// Each cut lets go of the cuts whose reports all lie before this.
     pub expire_before: GroupTime,
 }
 

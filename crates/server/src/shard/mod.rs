@@ -1,5 +1,6 @@
 //! One replica of a shard: its sessions, its recent reports and, while it leads, its judgements.
 
+mod calendar;
 mod cut;
 mod entry;
 mod epochs;
@@ -165,13 +166,22 @@ impl Shard {
     fn preside(&mut self, replica: &Replica, local: &Local) -> Option<(&mut Leader, Grounds<'_>)> {
         let room = Room::with(replica.uncommitted_bytes(), self.unwritten(local));
         let leader = self.leader.as_mut().filter(|_| local.holds_lease(replica) && replica.can_propose())?;
-        let stamp = local.stamp()?;
+        let (stamp, date) = (local.stamp()?, local.clock.date(local.now)?);
+        leader.follow_date(stamp.time(), date);
         leader.drop_unsound_keys(stamp, local);
 
         let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
         Some((
             leader,
-            Grounds { state: &self.state, index: self.index.as_ref()?, now: local.now, time, epochs, room },
+            Grounds {
+                state: &self.state,
+                index: self.index.as_ref()?,
+                now: local.now,
+                time,
+                date,
+                epochs,
+                room,
+            },
         ))
     }
 
@@ -244,7 +254,10 @@ impl Shard {
         if replica.is_short() {
             leader.allow_for_loss(&grounds, local);
         }
-        if let Some(before) = local.directory().retention.map(|retention| retention.expire_before)
+        // The calendar knows of a blackout only once the new era has committed.
+        if let Some(retention) = &local.directory().retention
+            && grounds.state.ledger.era == leader.ledger.era
+            && let before = grounds.state.calendar.expire_before(retention)
             && before > leader.ledger.expire_before
             && grounds.state.timeline.holds_reports()
         {
@@ -314,12 +327,13 @@ impl Shard {
             && let Some(index) = &self.index
         {
             leader.release(replica.applied(), log, local);
-            let State { time, timeline, .. } = &self.state;
+            let State { time, timeline, calendar, .. } = &self.state;
             // More may yet be dated in the last entry's millisecond, unless our clock has left it
             // with nothing on its way. A later leader starts after it.
             let is_over = leader.is_at_rest() && local.stamp().is_some_and(|stamp| stamp.time() > *time);
             let feed = Feed {
                 timeline,
+                calendar,
                 recent: &self.recent,
                 closed_before: GroupTime(time.0 + u64::from(is_over)),
                 end: None,

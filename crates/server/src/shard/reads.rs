@@ -158,7 +158,7 @@ impl Reads {
         match read.wanted {
             Wanted::Reports(query) => self.serve_reports(read, query, index, feed, local, out),
             Wanted::Summary(id, last_refusal) => {
-                let summary = index.session(id).map(|session| session.summary(last_refusal));
+                let summary = index.session(id).map(|session| session.summary(last_refusal, feed.calendar));
                 self.answer(read, Ok(Answer::Summary(summary)), local);
             }
             Wanted::Presence(id) if index.session(id).is_some_and(|session| session.is_a_vehicles()) => {

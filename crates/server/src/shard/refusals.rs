@@ -3,7 +3,7 @@
 //! It is a diagnosis and not a promise: it is in one leader's memory, so a failover forgets it, and a
 //! session's entry gives way to that of any other that shares its slot.
 
-use context::GroupTime;
+use context::WallTime;
 use directory::ServerId;
 use wire::SessionId;
 
@@ -19,7 +19,7 @@ pub(crate) struct Refusals(Vec<Option<(SessionId, Refused)>>);
 impl Refusals {
     /// Does nothing unless `verdict` is a refusal.
     #[inline]
-    pub fn note(&mut self, session: SessionId, verdict: Verdict, via: ServerId, at: GroupTime) {
+    pub fn note(&mut self, session: SessionId, verdict: Verdict, via: ServerId, at: WallTime) {
         let Some(why) = verdict.refusal() else { return };
         self.0.resize(SLOTS, None);
         self.0[slot(session)] = Some((session, Refused { why, at, via }));
@@ -45,8 +45,8 @@ mod tests {
     fn a_session_is_never_given_the_refusal_of_another_that_shares_its_slot() {
         let (first, second) = (SessionId(7), SessionId(7 + SLOTS as u64));
         let mut refusals = Refusals::default();
-        refusals.note(first, Verdict::Expired, ServerId(1), GroupTime(1));
-        refusals.note(second, Verdict::Revoked, ServerId(2), GroupTime(2));
+        refusals.note(first, Verdict::Expired, ServerId(1), WallTime(1));
+        refusals.note(second, Verdict::Revoked, ServerId(2), WallTime(2));
 
         assert_eq!(refusals.last(first), None);
         assert_eq!(refusals.last(second).map(|refused| refused.why), Some(Dropped::Revoked));

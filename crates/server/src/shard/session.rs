@@ -4,7 +4,7 @@ use context::GroupTime;
 use directory::ServerId;
 use wire::{Fingerprint, Position};
 
-use super::{KeyName, entry::Record};
+use super::{KeyName, calendar::Calendar, entry::Record};
 use crate::{Refused, Summary};
 
 /// This is the replay state: only the report at `position.next` can be saved.
@@ -54,8 +54,9 @@ impl Session {
         GroupTime(u64::from(self.heard_s) * 1000 + 999)
     }
 
-    pub fn summary(&self, last_refusal: Option<Refused>) -> Summary {
-        let heard = (GroupTime(u64::from(self.heard_s) * 1000), ServerId(self.via));
+    pub fn summary(&self, last_refusal: Option<Refused>, calendar: &Calendar) -> Summary {
+        let second = GroupTime(u64::from(self.heard_s) * 1000);
+        let heard = (calendar.offset_at(self.heard_by()).date_at(second), ServerId(self.via));
         Summary {
             reports: self.position.next,
             last_heard: (self.via != 0).then_some(heard),

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Command, Ledger,
+    calendar::Calendar,
     entry::{Records, dated_from},
     timeline::Timeline,
 };
@@ -21,6 +22,7 @@ pub(crate) struct State {
     pub time: GroupTime,
     pub reports: u64,
     pub timeline: Timeline,
+    pub calendar: Calendar,
 }
 
 impl State {
@@ -29,7 +31,9 @@ impl State {
         let entry = dated_from(self.time.max(self.timeline.last_cut_end()), entry);
         let mut header =
             Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");
+        let (previous_time, previous_era) = (self.time, self.ledger.era);
         self.time = header.time;
+        self.calendar.add_entry(self.time, header.offset);
         if header.reports > 0 {
             self.reports += u64::from(header.reports);
             self.timeline.add_reports(self.time);
@@ -38,6 +42,9 @@ impl State {
         for command in header.commands() {
             cut |= matches!(command, Command::Cut | Command::Expire { .. });
             self.ledger.apply(command);
+        }
+        if self.ledger.era != previous_era {
+            self.calendar.add_blackout(previous_time..self.ledger.era.began());
         }
         (entry, cut)
     }

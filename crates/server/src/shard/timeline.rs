@@ -21,11 +21,11 @@ pub(crate) struct Timeline {
 }
 
 impl Timeline {
-    pub fn add_reports(&mut self, received: GroupTime) {
-        self.end = GroupTime(received.0 + 1);
+    pub fn add_reports(&mut self, position: GroupTime) {
+        self.end = GroupTime(position.0 + 1);
     }
 
-    /// Ends a cut, and lets go of the cuts whose reports were all received before `expire_before`.
+    /// Ends a cut, and lets go of the cuts whose reports all lie before `expire_before`.
     pub fn cut(&mut self, expire_before: GroupTime) {
         self.cut_ends.push_back(self.end);
         while let Some(end) = self.cut_ends.pop_front_if(|end| *end <= expire_before) {

@@ -230,8 +230,9 @@ pub fn payload(seq: u64) -> Vec<u8> {
 
 /// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of cut `cut`.
 pub fn reports_of(cut: u64) -> Bytes {
-    let mut entry = vec![3];
+    let mut entry = vec![4];
     entry.put_u64_le(time_of(cut).0);
+    entry.put_i64_le(0);
     entry.put_u32_le(REPORTS_IN_A_CUT as u32);
     for seq in cut * REPORTS_IN_A_CUT..(cut + 1) * REPORTS_IN_A_CUT {
         let payload = payload(seq);

@@ -8,7 +8,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::{
     draft::Draft,
     group::Target,
-    readers::{Selection, Until},
+    readers::{self, Selection, Until},
     text::count,
 };
 
@@ -29,13 +29,16 @@ impl Export {
         let mut export = history::Export::new(Draft::of(&self.file)?)?;
         let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style);
-        for page in self.selection.read(&mut self.target.connect(paths)?, &[], Until::Now)? {
+        let mut group = self.target.connect(paths)?;
+        let cursors = self.selection.cursors(&mut group, &Default::default())?;
+        for page in readers::read(&mut group, &cursors, Until::Now)? {
             let reports = page?.reports;
-            for api::LoggedReport { session, seq, received, payload } in reports.iter() {
-                let payload = reports.0.slice_ref(payload);
-                export.push(history::Report { session, seq, received_ms: received.0, payload })?;
+            // Where dates have stepped back, older ones can follow the first that was asked for.
+            let wanted = || reports.iter().filter(|report| Some(report.received) >= self.selection.since);
+            for api::BatchedReport { session, seq, received, payload } in wanted() {
+                export.push(session, seq, received.0, reports.0.slice_ref(payload))?;
             }
-            progress.inc(reports.iter().count() as u64);
+            progress.inc(wanted().count() as u64);
         }
         export.finish()?.commit()?;
         progress.finish_and_clear();

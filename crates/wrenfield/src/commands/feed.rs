@@ -1,9 +1,9 @@
-//! `feed`: prints the whole fleet's reports, and remembers how far it got.
+//! `feed`: gives out the whole fleet's reports, and remembers how far they have been delivered.
 
 use std::{
     collections::BTreeMap,
-    fs,
-    io::{self, BufWriter, Write},
+    fs::{self, File},
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -13,30 +13,35 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Context;
-use api::{Cursor, feed::FeedReport};
+use anyhow::{Context, anyhow, bail};
+use api::{Cursor, FeedPage, GroupTime, WallTime, feed::FeedReport};
 use authority::Paths;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use wire::ShardId;
 
 use crate::{
+    delivery::Delivery,
+    draft::Draft,
     group::Target,
-    readers::{Selection, Until},
+    readers::{self, Selection, Until},
 };
 
-/// What is printed again after a crash. A signal or an error saves the cursors as they are.
-const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// How long a batch lasts, and so how much is given again after a crash.
+const BATCH_INTERVAL: Duration = Duration::from_secs(1);
 const LOOK_FOR_SIGNALS_EVERY: Duration = Duration::from_millis(100);
-const BUFFER_BYTES: usize = 256 << 10;
 
-/// Print every saved report once, each vehicle's in order, as lines of JSON
+/// Give every saved report, each vehicle's in order, as lines of JSON
 ///
-/// Each line is {session, seq, received_ms, payload (base64)}.
+/// Each line is {session, seq, received_ms, payload (base64)}. To carry on after a stop or a crash, use
+/// --cursors with `>> FILE` or with --exec. No report is then skipped, though a crash repeats the last batch.
 #[derive(clap::Args)]
 pub struct Feed {
-    /// Carry on from the cursors in this file, if it exists, and keep them up to date
+    /// Carry on from the cursors in this file, if it exists, and move them past each batch that is confirmed
     #[arg(long, value_name = "FILE")]
     cursors: Option<PathBuf>,
+    /// Run this shell command for each second's reports, with them as its input. Exit status 0 confirms them
+    #[arg(long, value_name = "COMMAND")]
+    exec: Option<String>,
     /// Wait for new reports until interrupted, through any outage that begins after it has connected
     #[arg(long, short)]
     follow: bool,
@@ -48,56 +53,121 @@ pub struct Feed {
 
 impl Feed {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let saved = self.cursors.as_deref().map_or(Ok(Vec::new()), load)?;
-        let until = if self.follow { Until::Stopped } else { Until::Now };
-        let pages = self.selection.read(&mut self.target.connect(paths)?, &saved, until)?;
-        let stop = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
-            // A second signal ends the process even if nobody is reading its output.
-            signal_hook::flag::register_conditional_default(signal, stop.clone())?;
-            signal_hook::flag::register(signal, stop.clone())?;
+        let mut delivery =
+            self.exec.clone().map_or_else(Delivery::to_stdout, |line| Ok(Delivery::to_command(line)))?;
+        if self.cursors.is_some() && !delivery.can_confirm() {
+            eprintln!(
+                "warning: a pipe or a terminal cannot confirm that reports have arrived, so the cursors will not \
+                 move, and the next run gives all of these again. Use --exec COMMAND, or `>> FILE`"
+            );
         }
+        // Whoever keeps cursors or follows wanted more, unlike `wrenfield feed | head`.
+        self.deliver(&mut delivery, paths).map_err(|error| match error.downcast_ref().map(io::Error::kind) {
+            Some(io::ErrorKind::BrokenPipe) if self.follow || self.cursors.is_some() => {
+                anyhow!("the reader of the feed has gone, perhaps with reports that it had not handled")
+            }
+            _ => error,
+        })
+    }
 
-        let mut cursors: BTreeMap<_, _> = saved.into_iter().map(|cursor| (cursor.shard, cursor)).collect();
-        let save = |cursors: &_| self.cursors.as_deref().map_or(Ok(()), |file| save(file, cursors));
-        let (mut out, mut saved_at) =
-            (BufWriter::with_capacity(BUFFER_BYTES, io::stdout().lock()), Instant::now());
-        while !stop.load(Ordering::Relaxed) {
-            let page = match pages.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
-                Ok(Ok(page)) => page,
-                Ok(Err(error)) => return save(&cursors).and(Err(error)),
-                Err(RecvTimeoutError::Timeout) => continue,
-                Err(RecvTimeoutError::Disconnected) => break,
-            };
-            for report in page.reports.iter() {
-                serde_json::to_writer(&mut out, &FeedReport::from(report)).map_err(io::Error::from)?;
-                writeln!(out)?;
+    fn deliver(&self, delivery: &mut Delivery, paths: &Paths) -> anyhow::Result<()> {
+        let mut progress = Progress::load(self.cursors.as_deref())?;
+        let mut group = self.target.connect(paths)?;
+        let starts = self.selection.cursors(&mut group, &progress.confirmed)?;
+        // Or a rerun would take `--since 15min` for a later time.
+        progress.save(starts.iter().copied())?;
+        let pages =
+            readers::read(&mut group, &starts, if self.follow { Until::Stopped } else { Until::Now })?;
+        let stop = stop_on_signals()?;
+
+        let (mut lines, mut batch_began) = (Vec::new(), Instant::now());
+        let outcome = loop {
+            match pages.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
+                _ if stop.load(Ordering::Relaxed) && self.follow => break Ok(()),
+                _ if stop.load(Ordering::Relaxed) => {
+                    break Err(anyhow!("interrupted before the end of the feed"));
+                }
+                Ok(Ok(page)) => {
+                    progress.add(&page)?;
+                    lines.clear();
+                    for report in page.reports.iter() {
+                        serde_json::to_writer(&mut lines, &FeedReport::from(report))?;
+                        lines.push(b'\n');
+                    }
+                    delivery.write(&lines)?;
+                }
+                Ok(Err(error)) => break Err(error),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break Ok(()),
             }
-            // A cursor must never be ahead of the output.
-            out.flush()?;
-            cursors.insert(page.next.shard, page.next);
-            if saved_at.elapsed() >= SAVE_EVERY {
-                save(&cursors)?;
-                saved_at = Instant::now();
+            if batch_began.elapsed() >= BATCH_INTERVAL {
+                progress.end_batch(delivery)?;
+                batch_began = Instant::now();
             }
-        }
-        save(&cursors)
+        };
+        progress.end_batch(delivery).and(outcome)
     }
 }
 
-/// One cursor a line.
-fn load(file: &Path) -> anyhow::Result<Vec<Cursor>> {
-    let cursors = match fs::read_to_string(file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        text => text
-            .map_err(anyhow::Error::from)
-            .and_then(|text| text.lines().map(|line| Ok(line.parse()?)).collect()),
-    };
-    cursors.with_context(|| format!("cannot read {}", file.display()))
+fn stop_on_signals() -> io::Result<Arc<AtomicBool>> {
+    let stop = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        // A second signal ends the process even if nobody is reading its output.
+        signal_hook::flag::register_conditional_default(signal, stop.clone())?;
+        signal_hook::flag::register(signal, stop.clone())?;
+    }
+    Ok(stop)
 }
 
-fn save(file: &Path, cursors: &BTreeMap<ShardId, Cursor>) -> anyhow::Result<()> {
-    let mut draft = crate::draft::Draft::of(file)?;
-    cursors.values().try_for_each(|cursor| writeln!(draft, "{cursor}"))?;
-    draft.commit()
+/// How far each shard's reports have got.
+#[derive(Default)]
+struct Progress {
+    /// Holds `confirmed`, one cursor a line. With it is the lock that keeps a second process from it.
+    file: Option<(PathBuf, File)>,
+    confirmed: BTreeMap<ShardId, Cursor>,
+    unconfirmed: BTreeMap<ShardId, Cursor>,
+}
+
+impl Progress {
+    fn load(file: Option<&Path>) -> anyhow::Result<Self> {
+        let Some(file) = file else { return Ok(Self::default()) };
+        // The file itself is replaced at each save, so it cannot carry the lock.
+        let lock = File::create(file.with_added_extension("lock"));
+        let lock = lock.with_context(|| format!("cannot create a lock beside {}", file.display()))?;
+        if lock.try_lock().is_err() {
+            bail!("another `feed` is using {}; give each process a file of its own", file.display());
+        }
+        let parse = |line: &str| Ok(line.parse().map(|cursor: Cursor| (cursor.shard, cursor))?);
+        let confirmed: anyhow::Result<_> = match fs::read_to_string(file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
+            Err(error) => Err(error.into()),
+            Ok(text) => text.lines().map(parse).collect(),
+        };
+        let confirmed = confirmed.with_context(|| format!("cannot read {}", file.display()))?;
+        Ok(Self { file: Some((file.to_owned(), lock)), confirmed, unconfirmed: BTreeMap::new() })
+    }
+
+    /// For a page that is about to be written.
+    fn add(&mut self, page: &FeedPage) -> anyhow::Result<()> {
+        let shard = page.next.shard;
+        self.unconfirmed.insert(shard, page.next);
+        // "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired.
+        if self.confirmed[&shard] == Cursor::new(shard, GroupTime(0)) {
+            self.save([Cursor::since(shard, page.history_starts.max(WallTime(1)))])?;
+        }
+        Ok(())
+    }
+
+    fn end_batch(&mut self, delivery: &mut Delivery) -> anyhow::Result<()> {
+        let batch = std::mem::take(&mut self.unconfirmed);
+        if !batch.is_empty() && delivery.confirm()? { self.save(batch.into_values()) } else { Ok(()) }
+    }
+
+    fn save(&mut self, cursors: impl IntoIterator<Item = Cursor>) -> anyhow::Result<()> {
+        self.confirmed.extend(cursors.into_iter().map(|cursor| (cursor.shard, cursor)));
+        let Some((file, _)) = &self.file else { return Ok(()) };
+        let mut draft = Draft::of(file)?;
+        self.confirmed.values().try_for_each(|cursor| writeln!(draft, "{cursor}"))?;
+        draft.commit()
+    }
 }

@@ -25,6 +25,7 @@ impl Overview {
             )
         }));
         advice.extend(self.about_the_router());
+        advice.extend(self.about_clocks());
         advice.extend(self.servers.iter().filter_map(Server::advice));
 
         let thin = self.logs_where(|log| log.condition == Condition::Degraded);

@@ -2,6 +2,7 @@
 //! each server for itself, the router, and `up`. It is also the form of `status --json`.
 
 mod advice;
+mod clocks;
 mod render;
 
 use std::{collections::BTreeSet, thread};
@@ -28,6 +29,8 @@ pub struct Overview {
     pub advice: Vec<String>,
     /// How long reports could go on being acknowledged with the control group down.
     keys_last_s: Option<u64>,
+    /// How far the dates that reports are given are ahead of this machine's clock.
+    date_skew_ms: Option<i64>,
     servers: Vec<Server>,
     control: Log,
     shards: Vec<Log>,
@@ -55,6 +58,8 @@ struct Server {
     /// What it answered instead of its health, as it does while its disk is failing.
     complaint: Option<String>,
     draining: bool,
+    /// How far its wall clock is ahead of the dates that reports are given.
+    clock_skew_ms: Option<i64>,
     /// Known only for a server that the `up` in this directory started.
     pid: Option<u32>,
     leads: usize,
@@ -105,6 +110,7 @@ struct Router {
 impl Overview {
     pub fn gather(group: &mut Group, paths: &Paths) -> anyhow::Result<Self> {
         let status = group.ask(api::Client::status)?;
+        let date_skew_ms = status.date.map(clocks::ms_ahead_of_ours);
         let pids = Pids::read(paths).unwrap_or_default();
 
         let logs = status.logs.iter().map(|(id, seen)| Log::new(*id, seen.as_ref(), &status));
@@ -128,6 +134,7 @@ impl Overview {
             condition: Condition::Healthy,
             advice: Vec::new(),
             keys_last_s: status.keys_until.zip(status.time).map(|(until, now)| until.since(now).as_secs()),
+            date_skew_ms,
             servers,
             control,
             shards,
@@ -175,6 +182,7 @@ impl Server {
             health,
             complaint,
             draining: member.draining,
+            clock_skew_ms: status.clock_skew_ms(id),
             pid: pids.servers.get(&id).copied(),
             leads: leaders.filter(|leader| *leader == id).count(),
             holds: status.layout.logs_held_by(id).count(),

@@ -5,10 +5,12 @@
 mod anycast;
 mod attacks;
 mod bad_input;
+mod clocks;
 mod commands;
 mod data;
 mod disks;
 mod drill;
+mod feed;
 mod floods;
 mod keys;
 mod main_job;

@@ -1,6 +1,6 @@
 //! A group under `up`, seen through the commands that its operator has.
 
-use std::{fs, net::SocketAddr, ops::Deref, path::PathBuf, sync::mpsc, thread};
+use std::{fs, net::SocketAddr, ops::Deref, path::PathBuf, process::Command, sync::mpsc, thread};
 
 use authority::Paths;
 use directory::ServerId;
@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use wire::ShardId;
 
-use super::{Process, Route, Shell, Van, is_running, signal, wait_for, wait_until};
+use super::{BINARY, Process, Route, Shell, Van, is_running, signal, wait_for, wait_until};
 
 pub struct Group {
     pub up: Process,
@@ -32,8 +32,12 @@ impl Group {
 
     /// Runs `up` again, once the last one has ended.
     pub fn resume(&mut self, flags: &str) {
+        self.resume_with(Command::new(BINARY), flags);
+    }
+
+    pub fn resume_with(&mut self, command: Command, flags: &str) {
         self.up.wait();
-        self.up = self.shell.start(&format!("up {flags}"), "");
+        self.up = self.shell.start_with(command, &format!("up {flags}"), "");
         self.wait_until_ready();
     }
 

@@ -48,10 +48,13 @@ impl Shell {
         let mut stdin = tempfile::tempfile().unwrap();
         stdin.write_all(input.as_bytes()).and_then(|()| stdin.rewind()).unwrap();
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
+        let own_env: Vec<_> =
+            command.get_envs().filter_map(|(key, value)| Some((key.to_owned(), value?.to_owned()))).collect();
         let child = command
             .args(line.split_whitespace())
             .current_dir(self.0.path())
             .env_clear()
+            .envs(own_env)
             .stdin(stdin)
             .stdout(File::create(&stdout).unwrap())
             .stderr(File::create(&stderr).unwrap())

@@ -1,0 +1,77 @@
+//! Wrong wall clocks. The world checks keys, cursors and early expiry throughout; these stories add dates.
+
+use std::time::Duration;
+
+use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+
+const DAY_S: i64 = 86_400;
+const AGE: Duration = Duration::from_secs(120);
+/// A check-in, a poll of the wall clocks and a check-in, with a second to spare.
+const CORRECTED_WITHIN: Duration = Duration::from_secs(4);
+
+fn running() -> World {
+    let shape = Shape { retention: Some(AGE), rekey_period: Duration::from_secs(30), ..Shape::calm(3, 2, 4) };
+    let mut world = World::new(1, shape);
+    world.run_until_whole(Duration::from_secs(10));
+    world
+}
+
+fn set_clocks(world: &mut World, count: usize, offset_s: i64) {
+    world.servers().into_iter().take(count).for_each(|id| world.inflict(Fault::WallClock(id, offset_s)));
+}
+
+fn cold_start(world: &mut World) {
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_until_whole(Duration::from_secs(15));
+}
+
+/// Saves a report, reads everything, and returns how far ahead of true time the report is dated.
+fn error_of_a_new_date_s(world: &mut World) -> i64 {
+    world.push_reports(0, 1);
+    world.run_until_acked(Duration::from_secs(10));
+    world.audit();
+    world.last_date_error_ms(0) / 1000
+}
+
+fn dates_follow_most_clocks_after_a_cold_start_with(offset_s: i64) {
+    let mut world = running();
+    assert_eq!(error_of_a_new_date_s(&mut world), 0);
+    set_clocks(&mut world, 6, offset_s);
+    cold_start(&mut world);
+    world.run_for(CORRECTED_WITHIN);
+    assert!(error_of_a_new_date_s(&mut world).abs_diff(offset_s) <= 2);
+
+    set_clocks(&mut world, 3, 0);
+    world.run_for(CORRECTED_WITHIN);
+    assert!(error_of_a_new_date_s(&mut world).abs_diff(offset_s) <= 2, "half the clocks are not most");
+    set_clocks(&mut world, 4, 0);
+    world.run_for(CORRECTED_WITHIN);
+    assert_eq!(error_of_a_new_date_s(&mut world), 0);
+    cold_start(&mut world);
+    assert!(error_of_a_new_date_s(&mut world).abs() <= 2);
+    assert_eq!(world.expired(0), 0);
+
+    world.run_for(AGE + Duration::from_secs(30));
+    error_of_a_new_date_s(&mut world);
+    assert_eq!(world.expired(0), 5, "every report is now old, whatever its date");
+}
+
+#[test]
+fn dates_come_right_and_reports_last_their_age_after_a_cold_start_with_fast_clocks() {
+    dates_follow_most_clocks_after_a_cold_start_with(30 * DAY_S);
+}
+
+#[test]
+fn dates_come_right_and_reports_last_their_age_after_a_cold_start_with_slow_clocks() {
+    dates_follow_most_clocks_after_a_cold_start_with(-30 * DAY_S);
+}
+
+#[test]
+fn a_leap_of_one_monotonic_clock_leaves_dates_right() {
+    let mut world = running();
+
+    world.inflict(Fault::ClockLeap(world.founders_of(0)[0], Duration::from_secs(3600)));
+    world.run_for(3 * CORRECTED_WITHIN);
+
+    assert!(error_of_a_new_date_s(&mut world).abs() <= 2);
+}

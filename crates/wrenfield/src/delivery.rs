@@ -1,0 +1,88 @@
+//! Where `feed` sends reports, and when it may believe that they have arrived.
+//!
+//! A cursor may pass only reports that would outlive the death of whoever takes them. A write into a
+//! pipe proves nothing: the reports may be in the pipe, or in the reader's memory, when it dies.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::{fd::AsFd, unix::fs::FileExt},
+    process::{Child, Command, Stdio},
+};
+
+use anyhow::{Context, ensure};
+
+pub enum Delivery {
+    /// Standard output is a pipe, a terminal or the like, which can confirm nothing.
+    Stream(File),
+    /// Standard output is a file, and syncing it confirms what has been written.
+    File(File),
+    /// A shell command is run for each batch, and confirms it by exiting with status 0.
+    Command { line: String, running: Option<Child> },
+}
+
+impl Delivery {
+    pub fn to_command(line: String) -> Self {
+        Self::Command { line, running: None }
+    }
+
+    pub fn to_stdout() -> io::Result<Self> {
+        let mut out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let metadata = out.metadata()?;
+        if !metadata.is_file() {
+            return Ok(Self::Stream(out));
+        }
+        // A crash can leave half a line, which would swallow the first report that is appended to it.
+        if metadata.len().checked_sub(1).is_some_and(|last| byte_of_stdout(last).ok() != Some(b'\n')) {
+            out.write_all(b"\n")?;
+        }
+        Ok(Self::File(out))
+    }
+
+    pub fn can_confirm(&self) -> bool {
+        !matches!(self, Self::Stream(_))
+    }
+
+    pub fn write(&mut self, lines: &[u8]) -> anyhow::Result<()> {
+        match self {
+            _ if lines.is_empty() => Ok(()),
+            Self::Stream(out) | Self::File(out) => Ok(out.write_all(lines)?),
+            Self::Command { line, running } => {
+                let child = match running {
+                    Some(child) => child,
+                    None => running.insert(start(line)?),
+                };
+                let written = child.stdin.as_mut().expect("it is piped").write_all(lines);
+                written.ok().with_context(|| format!("`{line}` did not read all its reports; {RERUN}"))
+            }
+        }
+    }
+
+    /// Ends a batch, and returns whether all that has been written is now known to have arrived.
+    pub fn confirm(&mut self) -> anyhow::Result<bool> {
+        match self {
+            Self::Stream(_) => return Ok(false),
+            Self::File(out) => out.sync_data().context("cannot sync the output")?,
+            Self::Command { line, running } => {
+                // Waiting closes its input first.
+                if let Some(status) = running.take().map(|mut child| child.wait()).transpose()? {
+                    ensure!(status.success(), "`{line}` failed ({status}); {RERUN}");
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+const RERUN: &str = "no cursor has passed that batch, so the next run gives it again";
+
+fn start(line: &str) -> anyhow::Result<Child> {
+    let started = Command::new("/bin/sh").args(["-c", line]).stdin(Stdio::piped()).spawn();
+    started.with_context(|| format!("cannot run `{line}`"))
+}
+
+/// The shell opened it only for writing, so it is opened again.
+fn byte_of_stdout(offset: u64) -> io::Result<u8> {
+    let mut byte = [0];
+    File::open("/dev/stdout")?.read_exact_at(&mut byte, offset).map(|()| byte[0])
+}
