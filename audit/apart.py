@@ -71,6 +71,7 @@ def watch(options):
     began, record, errors = time.monotonic(), Record(), collect_errors_of_threads()
     group = Group(options.binary, options.group, options.out)
     try:
+        group.command("bootstrap")
         machines = group.servers = [
             Machine(server["id"], server["site"], server["addresses"]["vehicles"].rpartition(":")[0])
             for server in wait_until("a status", group.status)["servers"]

@@ -29,6 +29,7 @@ class LocalGroup(Group):
         set_cut_bytes(self.dir, CUT_BYTES)
         for server in self.servers:
             server.start()
+        self.command("bootstrap")
         if routed:
             self.spawn("router", "router")
 

@@ -254,6 +254,24 @@ paths:
                 backlog: { type: integer, minimum: 0, description: Reports that a vehicle which has been quiet may save at once. }
       responses: *command
 
+  /v1/bootstrap:
+    get:
+      operationId: founders
+      summary: This server's own replicas, unless it has any sign that the group has run
+      responses:
+        "200": { description: What to post back., content: { application/json: { schema: { $ref: "#/components/schemas/Founders" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: bootstrap
+      summary: Let those replicas begin their logs
+      description: >-
+        Done twice in a group's life, this would found a second group.
+        `wrenfield bootstrap` asks every server first and keeps a record, and this call does not.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Founders" } } }
+      responses: *command
+
   /v1/rekey:
     post:
       operationId: rekey
@@ -364,6 +382,7 @@ components:
     server: { name: id, in: path, required: true, schema: { type: integer, minimum: 1, maximum: 65535 } }
   schemas:
     Session: { type: string, pattern: "^[0-9a-f]{16}$" }
+    Founders: { type: object, required: [incarnations], properties: { incarnations: { type: array, items: { type: integer, minimum: 0 } } } }
     Time: { type: integer, minimum: 0 }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }
     KeptFrom: { type: integer, description: "Where the session's history now starts. Given only if the reports first asked for have expired." }

@@ -128,6 +128,13 @@ impl Group {
             (me, (Server::start(setup, Saved::default(), Duration::ZERO), Outbox::default()))
         };
         let mut group = Self { servers: (1..=5).map(start).collect(), now: Duration::ZERO, transcript };
+        for (server, out) in group.servers.values_mut() {
+            server.on_request(group.now, RequestId(0), Request::Founders, out);
+            let Some((_, Ok(server::Answer::Founders(founders)))) = out.answers.pop() else {
+                panic!("a new server offered no founders");
+            };
+            server.on_request(group.now, RequestId(0), Request::Bootstrap { founders }, out);
+        }
         for _ in 0..100 {
             group.run_for(replication::TICK);
         }

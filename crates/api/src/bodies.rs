@@ -6,8 +6,15 @@ use bytes::Bytes;
 use context::{HandshakeSeed, Schedule, WallTime};
 use directory::{Directory, Layout, LogId, Member, Quota, Retention, ServerId, Site};
 use serde::{Deserialize, Serialize};
-use server::{Refusal, Start};
+use server::{Incarnation, Refusal, Start};
 use wire::{PublicKey, RootPublic, SessionId};
+
+/// The replicas of one server that are to begin their logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founders {
+    pub incarnations: Vec<Incarnation>,
+}
 
 /// The query string of a call for reports. With neither `from` nor `last`, it starts at the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,9 +10,9 @@ use serde::de::{DeserializeOwned, Error as _};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Counters, Credentials, Cursor, FeedPage, GroupStatus, Health, NewServer, Page, Problem, Progress,
-    PublicDirectory, Refusal, Registration, Rekey, Report, ReportsQuery, Retain, RevokeQuery, Start, Summary,
-    Vehicle, WriteOff, any_server::AnyServer, feed,
+    Counters, Credentials, Cursor, FeedPage, Founders, GroupStatus, Health, NewServer, Page, Problem,
+    Progress, PublicDirectory, Refusal, Registration, Rekey, Report, ReportsQuery, Retain, RevokeQuery,
+    Start, Summary, Vehicle, WriteOff, any_server::AnyServer, feed,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -164,6 +164,16 @@ impl Client {
     /// A server that is still reading its disk, or whose disk has failed, gives an error that says so.
     pub fn health(&self) -> Result<Health, Error> {
         self.call(self.request(Method::GET, "health"))
+    }
+
+    /// This server's own replicas. It refuses if it has any sign that the group has run.
+    pub fn founders(&self) -> Result<Founders, Error> {
+        self.call(self.request(Method::GET, "bootstrap"))
+    }
+
+    /// Lets them begin their logs. Only `wrenfield bootstrap` keeps the record that makes this safe.
+    pub fn bootstrap(&self, founders: &Founders) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "bootstrap").json(founders))
     }
 
     /// Moves every shard to a new key. Choose `id` at random, and repeat with the same until done.

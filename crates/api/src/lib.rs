@@ -15,8 +15,8 @@ pub mod feed;
 mod identity;
 
 pub use bodies::{
-    NewServer, Page, Problem, Progress, PublicDirectory, Registration, Rekey, Report, ReportsQuery, Retain,
-    RevokeQuery, Vehicle, WriteOff,
+    Founders, NewServer, Page, Problem, Progress, PublicDirectory, Registration, Rekey, Report, ReportsQuery,
+    Retain, RevokeQuery, Vehicle, WriteOff,
 };
 pub use client::{Client, Error};
 pub use context::{GroupTime, WallTime};

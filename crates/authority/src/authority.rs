@@ -19,7 +19,7 @@ use wire::{Credentials, PublicKey, SignedHandshakeKey};
 use zeroize::Zeroizing;
 
 use crate::{
-    Applicant, Batch, Enroller, Error, Name, Paths, Plan, ServerPlan, files,
+    Applicant, Batch, Bootstrap, Enroller, Error, Name, Paths, Plan, ServerPlan, files,
     ledger::Ledger,
     paths::{DATA_DIR, FOUNDING_FILE},
     root::Root,
@@ -61,6 +61,7 @@ impl Authority {
         authority.root.issue(&Identity::Reader("analyst".into()), &authority.paths.reader())?;
         authority.save_plan(plan.clone())?;
         authority.adopt_handshake_key(handshake_key)?;
+        authority.record_bootstrap(&Bootstrap::NotBegun)?;
         files::write_secret_json(&authority.paths.last_series(), &handshake_key.series)?;
         files::write_secret_json(&authority.paths.founding_file(), &authority.founding)?;
         Ok(authority)
@@ -202,7 +203,7 @@ impl Authority {
         Ok((self.lock()?, self.paths.read_plan()?))
     }
 
-    fn lock(&self) -> Result<File, Error> {
+    pub(crate) fn lock(&self) -> Result<File, Error> {
         let folder = self.paths.authority();
         File::open(&folder).and_then(|lock| lock.lock().map(|()| lock)).map_err(Error::io("lock", &folder))
     }

@@ -5,6 +5,7 @@
 
 mod authority;
 mod batch;
+mod bootstrap;
 mod enroller;
 mod error;
 mod files;
@@ -16,6 +17,7 @@ mod root;
 
 pub use authority::Authority;
 pub use batch::{Applicant, Batch, Enrolled};
+pub use bootstrap::Bootstrap;
 pub use enroller::Enroller;
 pub use error::Error;
 pub use ledger::read_ledger;

@@ -8,7 +8,7 @@ use wire::ShardId;
 use crate::{LogId, MOST_IN_A_SITE, Member, Placement, REPLICAS, ServerId, Site, SiteId};
 
 /// What has committed is on three of a log's five replicas, so any three that are left have it.
-const SPARE_REPLICAS: usize = 2;
+pub const SPARE_REPLICAS: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {

@@ -12,7 +12,7 @@ mod quota;
 mod retention;
 
 pub use directory::{CUTS_IN_A_SEGMENT, Directory};
-pub use layout::{Layout, LayoutError, WriteOffs};
+pub use layout::{Layout, LayoutError, SPARE_REPLICAS, WriteOffs};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, MOST_IN_A_SITE, Milestone, Placement, REPLICAS};
 pub use quota::Quota;

@@ -16,6 +16,8 @@ pub use raft::eraftpb::Entry;
 pub struct HardState {
     pub term: u64,
     pub commit: Index,
+    /// Whether this copy of the log has ever been vouched for. Whoever finds it damaged must clear this.
+    pub joined: bool,
 }
 
 /// Entries that the disk no longer needs, because a durable checkpoint stands in for them.
@@ -36,13 +38,14 @@ pub struct LogWrite {
     /// Consecutive. They replace every saved entry from the first one's index on.
     pub entries: Vec<Entry>,
     pub hard_state: Option<HardState>,
-    pub(crate) new_term: bool,
+    /// Whether it changes the hard state in more than its commit index.
+    pub(crate) new_promise: bool,
 }
 
 impl LogWrite {
     /// Whether the replica is waiting for this write to be durable.
     pub fn must_sync(&self) -> bool {
-        self.new_term || !self.entries.is_empty()
+        self.new_promise || !self.entries.is_empty()
     }
 }
 

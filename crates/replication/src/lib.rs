@@ -3,7 +3,8 @@
 //! Consensus itself is the `raft` crate's, unmodified. Raft assumes that a disk remembers, but a
 //! server cannot tell whether its own has been rolled back or replaced. So every [`Replica`] starts
 //! *doubtful*, and becomes *trusted* once it has applied and saved an entry that names its
-//! [`Incarnation`]. **A quorum is three trusted replicas, or all five.** That takes five things:
+//! [`Incarnation`]. One that has never been trusted on its present disk is *blank*. **A quorum is three
+//! trusted replicas, or all five if three of them are not blank.** That takes six things:
 //!
 //! 1. A message meant for another incarnation is dropped, and a leader forgets what a follower held
 //!    when that follower's incarnation changes (`replica/peers.rs`).
@@ -12,10 +13,10 @@
 //! 4. Only such a quorum confirms a read or a lease (`replica/rounds.rs`).
 //! 5. A server that an operator has removed is not waited for, and no timeout does the same
 //!    (`quorum.rs`).
+//! 6. Blank replicas make no quorum, so a log begins only by [`Replica::found`] (`replica/trust.rs`).
 //!
-//! Nothing is lost while at most two of any five that have been voters together are removed, or have
-//! lost what they synced and are not yet trusted again. With three removed the group stops, until an
-//! operator accepts the loss (`replica/write_off.rs`).
+//! `docs/architecture.md` states how many disks may be lost. With three of five lost the group stops,
+//! until an operator accepts the loss (`replica/write_off.rs`).
 //!
 //! Time, randomness and the disk are inputs, so a seed replays a run.
 
@@ -25,7 +26,7 @@ mod disk;
 mod membership;
 mod memory_log;
 mod message;
-mod quorum;
+pub mod quorum;
 mod replica;
 
 use std::time::Duration;
@@ -36,6 +37,7 @@ pub use checkpoint::Checkpointed;
 pub use command::proposal_in;
 pub use disk::{Discard, Entry, HardState, LogWrite, SavedLog};
 pub use message::{Malformed, Message};
+pub use quorum::Roster;
 pub use replica::{Event, FollowerStatus, Output, Replica, Setup, Status};
 
 /// How often [`Replica::tick`] must be called. A leader sends a heartbeat on each.

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use directory::{Layout, LogId, Milestone, Placement, ServerId};
+use directory::{Layout, LogId, Placement, ServerId};
 use rand::Rng;
-use replication::{Checkpointed, Event, Incarnation, Output, Replica, Setup};
+use replication::{Checkpointed, Event, Incarnation, Output, Replica, Roster, Setup};
 
 use crate::{
     Checkpoint, Found, Job, LogChange, LogStatus, Outbox, SavedReplica,
@@ -63,8 +63,6 @@ impl Hosted {
             // One for each replica, not each process: a replica that moves away and back has forgotten all.
             incarnation: Incarnation(local.rng.random()),
             founders: placement.founders,
-            may_found: placement.settled_at == Milestone::default(),
-            settled_at: placement.settled_at,
             seed: local.rng.random(),
         };
         let checkpoint = saved.checkpoint.as_ref();
@@ -84,9 +82,13 @@ impl Hosted {
     }
 
     pub fn follow_layout(&mut self, layout: &Layout) {
-        self.replica.set_removed(&layout.removed);
         if let Some(placement) = layout.placement(self.log) {
-            self.replica.set_written_off(&layout.write_offs.servers, &placement.holders);
+            self.replica.set_roster(Roster {
+                removed: layout.removed.clone(),
+                written_off: layout.write_offs.servers.clone(),
+                holders: placement.holders.clone(),
+                settled_at: placement.settled_at,
+            });
         }
     }
 

@@ -126,6 +126,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             Ok((Call::Register(vehicles), logs))
         }
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
+        Request::Founders | Request::Bootstrap { .. } => unreachable!("a server answers these by itself"),
         Request::Status => Ok((Call::Status, layout.placements().map(|(log, _)| log).collect())),
         Request::Rekey { id } => to_all_shards(Call::Rekey { id }),
         Request::Cut => to_all_shards(Call::Cut),

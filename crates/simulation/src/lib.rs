@@ -10,6 +10,7 @@
 //! ```
 
 mod agenda;
+mod bootstrap;
 mod disk;
 mod faults;
 mod fleet;

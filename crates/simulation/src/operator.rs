@@ -11,6 +11,7 @@ use wire::SessionId;
 use crate::{
     Fault, World,
     agenda::{Event, ms},
+    bootstrap::Bootstrap,
     machine::Input,
     readers,
 };
@@ -25,6 +26,7 @@ pub(crate) struct Operator {
     last_id: u64,
     asked: BTreeMap<RequestId, (ServerId, Purpose)>,
     rekeys_issued: u64,
+    pub bootstrap: Bootstrap,
     pub commands: BTreeMap<u64, Command>,
     pub status: Option<Box<GroupStatus>>,
     /// How far each session has been read from its start, while an audit is on.
@@ -44,6 +46,7 @@ pub(crate) enum Purpose {
     Feed(readers::Asked),
     Query { session: SessionId, start: Start, acked: u64 },
     Command(u64),
+    Bootstrap,
     Status,
 }
 
@@ -58,6 +61,7 @@ impl World {
     }
 
     pub(crate) fn operate(&mut self) {
+        self.bootstrap();
         let now = self.agenda.now;
         let due = self.operator.commands.iter_mut().filter(|(_, command)| now >= command.repeat_at);
         let due: Vec<_> = due
@@ -102,7 +106,12 @@ impl World {
     pub(crate) fn ask(&mut self, request: Request, purpose: Purpose) {
         let up =
             self.machines.iter().filter(|(id, machine)| machine.process.is_some() && !self.gone.contains(id));
-        let Some((&server, _)) = up.choose(&mut self.rng) else { return };
+        if let Some((&server, _)) = up.choose(&mut self.rng) {
+            self.ask_at(server, request, purpose);
+        }
+    }
+
+    pub(crate) fn ask_at(&mut self, server: ServerId, request: Request, purpose: Purpose) {
         self.operator.last_id += 1;
         let id = RequestId(self.operator.last_id);
         self.operator.asked.insert(id, (server, purpose));
@@ -139,6 +148,7 @@ impl World {
             {
                 self.operator.commands.remove(&number);
             }
+            (Purpose::Bootstrap, answer) => self.on_bootstrap_answer(server, answer),
             (Purpose::Status, Ok(Answer::Status(status))) => self.operator.status = Some(status),
             // A server with an old directory may refuse what the next one will do.
             _ => {}

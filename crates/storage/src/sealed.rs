@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::Failure;
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -136,10 +136,10 @@ mod tests {
     #[test]
     fn a_file_of_a_later_format_is_refused_and_not_set_aside_as_damaged() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let checked = [&3u32.to_le_bytes()[..], b"anything"].concat();
+        let checked = [&99u32.to_le_bytes()[..], b"anything"].concat();
         fs::write(&file, [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()).unwrap();
 
-        assert!(matches!(load::<u8>(file.path()), Err(Failure::UnknownFormat { version: 3, .. })));
+        assert!(matches!(load::<u8>(file.path()), Err(Failure::UnknownFormat { version: 99, .. })));
         assert!(file.path().exists());
     }
 }

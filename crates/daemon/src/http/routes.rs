@@ -1,8 +1,8 @@
 //! The calls that the `api` crate's `openapi.yaml` describes, and who may make them.
 
 use api::{
-    Identity, NewServer, Problem, Progress, PublicDirectory, Registration, Rekey, Retain, RevokeQuery,
-    Vehicle, WriteOff,
+    Founders, Identity, NewServer, Problem, Progress, PublicDirectory, Registration, Rekey, Retain,
+    RevokeQuery, Vehicle, WriteOff,
 };
 use axum::{
     Extension, Json, Router, body,
@@ -93,6 +93,14 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
                 Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], page).into_response())
             }),
         ),
+        (
+            "/v1/bootstrap",
+            get(async |api| ask(api, Request::Founders).await).post(
+                async |api, Json(Founders { incarnations })| {
+                    ask(api, Request::Bootstrap { founders: incarnations }).await
+                },
+            ),
+        ),
         ("/v1/rekey", post(async |api, Json(Rekey { id })| ask(api, Request::Rekey { id }).await)),
         (
             "/v1/rekey/fresh",
@@ -173,6 +181,7 @@ async fn ask(State(caller): Api, request: Request) -> Reply {
         Answer::Summary(summary) => Json(summary).into_response(),
         Answer::Found(session) => Json(session.map(|session| Vehicle { session })).into_response(),
         Answer::Status(status) => Json(status).into_response(),
+        Answer::Founders(incarnations) => Json(Founders { incarnations }).into_response(),
         Answer::WaitingFor(waiting_for) => Json(Progress { waiting_for }).into_response(),
     })
 }

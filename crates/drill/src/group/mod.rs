@@ -74,6 +74,7 @@ impl<'a> Group<'a> {
 
         let founders = Vec::from_iter(workload.cluster.servers().map(|name| &group.servers[&name]));
         founders.iter().try_for_each(|server| server.machine.locked().start(scratch))?;
+        group.bootstrap(founding)?;
         group.wait_until_ready(&founders, START_PATIENCE + workload.cluster.converge)?;
         for server in founders {
             ensure!(
@@ -135,12 +136,33 @@ impl<'a> Group<'a> {
         Ok(exits)
     }
 
+    fn bootstrap(&self, founding: &Founding) -> anyhow::Result<()> {
+        let (mut command, paths) = (Command::new(founding.program), self.authority.paths());
+        command.arg("--dir").arg(paths.dir()).arg("bootstrap").arg("--credentials").arg(paths.admin());
+        let log = founding.logs.join("bootstrap.log");
+        File::create(&log)?;
+        let mut process = Process::start(self.scratch, &mut command, &log)?;
+        loop {
+            self.ensure_started()?;
+            match process.ended()? {
+                None => thread::sleep(START_POLL),
+                Some(status) if status.success() => return Ok(()),
+                Some(status) => bail!("`wrenfield bootstrap` failed ({status}); see logs/bootstrap.log"),
+            }
+        }
+    }
+
+    fn ensure_started(&self) -> anyhow::Result<()> {
+        match self.unasked_exits()?.first() {
+            Some((server, how)) => bail!("server {server} did not start: {how}"),
+            None => Ok(()),
+        }
+    }
+
     fn wait_until_ready(&self, founders: &[&Server], patience: Duration) -> anyhow::Result<()> {
         let deadline = Instant::now() + patience;
         loop {
-            if let Some((server, how)) = self.unasked_exits()?.first() {
-                bail!("server {server} did not start: {how}");
-            }
+            self.ensure_started()?;
             match self.ensure_ready(founders) {
                 Err(_) if Instant::now() < deadline => thread::sleep(START_POLL),
                 Err(why) => bail!("the group was not ready after {patience:?}: {why}; see logs/"),

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::command::{Command, Kind};
 use crate::disk::Span;
 use crate::memory_log::EntryId;
+use crate::quorum::Trust;
 use crate::{Entry, Incarnation, Index};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// A message between two replicas of one group. It may be lost, delayed, reordered or repeated.
 #[derive(Clone, PartialEq)]
@@ -30,15 +31,15 @@ pub(crate) struct Header {
     pub from: Incarnation,
     /// `None` until the sender has heard from that server.
     pub to: Option<Incarnation>,
-    /// Whether the sender was trusted when it made this message.
-    pub trusted: bool,
+    /// The sender's, when it made this message.
+    pub trust: Trust,
     pub term: u64,
     pub body: Body,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// The answer to a message that was meant for another incarnation.
+    /// Says only who the sender is. It answers a message that was meant for another incarnation.
     Hello,
     VoteRequest {
         ballot: Ballot,
@@ -164,12 +165,13 @@ mod tests {
 
     use super::*;
 
-    const APPEND: &[u8] = b"\x02\x07\x01\x08\x01\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
+    const APPEND: &[u8] = b"\x03\x07\x01\x08\x02\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
 
     #[test]
     fn an_append_has_fixed_bytes_and_is_read_without_copying_its_data() {
         let body = Body::Append { after: EntryId { index: 10, term: 2 }, commit: 9 };
-        let header = Header { from: Incarnation(7), to: Some(Incarnation(8)), trusted: true, term: 3, body };
+        let header =
+            Header { from: Incarnation(7), to: Some(Incarnation(8)), trust: Trust::Trusted, term: 3, body };
         let commands = [Command::Application("hi".into()), Command::Vouch(ServerId(4), Incarnation(5))];
         let entries = (11..).zip(commands).map(|(index, it)| Entry { index, term: 3, ..it.into_entry() });
         let message = Message { header, entries: entries.collect() };

@@ -43,18 +43,6 @@ impl Replica {
         Checkpointed { replica_term: self.raft.term, ..self.applied.clone() }
     }
 
-    /// Trust waits for the disk too. Until then one more crash would undo the repair, and an
-    /// operator who saw us trusted might already have replaced the next disk.
-    pub(super) fn is_trusted(&self) -> bool {
-        self.vouched_at.is_some_and(|index| index <= self.persisted())
-    }
-
-    pub(super) fn notice_vouch(&mut self) {
-        if self.applied.vouched.get(&self.setup.me) == Some(&self.setup.incarnation) {
-            self.vouched_at.get_or_insert(self.applied.index);
-        }
-    }
-
     fn reconfigure(&mut self, next: Membership) {
         for change in self.applied.membership.changes_to(&next) {
             self.raft.apply_conf_change(&change).expect("a leader proposes only the next step");

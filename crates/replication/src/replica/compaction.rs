@@ -2,7 +2,7 @@
 
 use super::{Replica, start_raft};
 use crate::memory_log::MemoryLog;
-use crate::{Checkpointed, Discard, HardState, Index};
+use crate::{Checkpointed, Discard, Index};
 
 /// How much of the log under its checkpoint a leader keeps for followers that are behind.
 const MAX_RETAINED_BYTES: usize = 96 << 20;
@@ -33,8 +33,7 @@ impl Replica {
             self.durability.written = fetched.index;
             self.durability.discard = Some(Discard::All);
         }
-        let hard_state = HardState { term: self.raft.term, commit: self.commit() };
-        self.raft = start_raft(self.setup.me, log, fetched, hard_state);
+        self.raft = start_raft(self.setup.me, log, fetched, self.hard_state());
         self.raft.raft_log.persisted = persisted;
         self.applied = fetched.clone();
         self.notice_vouch();

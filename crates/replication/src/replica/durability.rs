@@ -21,6 +21,7 @@ pub(super) struct Durability {
     /// As last handed to the disk by this process.
     hard_state: HardState,
     synced_term: u64,
+    pub synced_joined: bool,
     /// One for each write that we wait for, so bounded by the limits on unsynced bytes.
     unsynced: VecDeque<Unsynced>,
     /// Waiting for our term to be synced. Only the newest of each kind to each peer.
@@ -30,7 +31,7 @@ pub(super) struct Durability {
 
 struct Unsynced {
     batch: u64,
-    term: u64,
+    hard_state: HardState,
     last: Index,
 }
 
@@ -50,6 +51,7 @@ impl Durability {
             discard: Some(if log.last() > log.base() { Discard::Through(log.base()) } else { Discard::All }),
             hard_state: HardState::default(),
             synced_term: 0,
+            synced_joined: false,
             unsynced: VecDeque::new(),
             held: Vec::new(),
             owed: None,
@@ -79,7 +81,9 @@ impl Replica {
         }
         let Some(write) = newest else { return };
         self.raft.raft_log.persisted = self.persisted().max(write.last);
-        if mem::replace(&mut self.durability.synced_term, write.term) < write.term {
+        let HardState { term, joined, .. } = write.hard_state;
+        self.durability.synced_joined = joined;
+        if mem::replace(&mut self.durability.synced_term, term) < term {
             self.on_term_synced();
         }
         self.count_grants();
@@ -110,11 +114,16 @@ impl Replica {
         log.unstable.offset = log.store.last() + 1;
     }
 
+    pub(super) fn hard_state(&self) -> HardState {
+        HardState { term: self.raft.term, commit: self.commit(), joined: self.has_joined() }
+    }
+
     pub(super) fn take_write(&mut self, batch: u64) -> Option<LogWrite> {
-        let hard_state = HardState { term: self.raft.term, commit: self.commit() };
+        let hard_state = self.hard_state();
         let (log, disk) = (self.raft.store(), &mut self.durability);
-        let new_term = hard_state.term != disk.hard_state.term;
-        if !new_term && disk.written == log.last() && disk.discard.is_none() {
+        let new_promise =
+            hard_state.term != disk.hard_state.term || hard_state.joined != disk.hard_state.joined;
+        if !new_promise && disk.written == log.last() && disk.discard.is_none() {
             return None;
         }
         let write = LogWrite {
@@ -124,11 +133,11 @@ impl Replica {
             // The commit index is worth no write of its own, but must go with entries: a log that
             // holds a membership change must also show that the change before it was committed.
             hard_state: Some(hard_state),
-            new_term,
+            new_promise,
         };
         (disk.written, disk.hard_state) = (log.last(), hard_state);
         if write.must_sync() {
-            disk.unsynced.push_back(Unsynced { batch, term: hard_state.term, last: disk.written });
+            disk.unsynced.push_back(Unsynced { batch, hard_state, last: disk.written });
         }
         Some(write)
     }

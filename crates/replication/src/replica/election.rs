@@ -14,7 +14,7 @@ use super::Replica;
 use crate::membership::{raft_id, server_id};
 use crate::memory_log::EntryId;
 use crate::message::{Ballot, Body, Header};
-use crate::quorum::{self, Claim, MAJORITY};
+use crate::quorum::{self, Claim, MAJORITY, Trust};
 
 /// A voter ignores candidates for this long after it has heard from its leader.
 pub(super) const LOYAL_TICKS: usize = 5;
@@ -22,7 +22,7 @@ pub(super) const LOYAL_TICKS: usize = 5;
 const TIMEOUT_TICKS: RangeInclusive<usize> = 7..=10;
 /// A doubtful replica waits longer, because its own vote is worth less.
 const DOUBTFUL_EXTRA_TICKS: usize = 4;
-/// The first founder keeps asking, so that the group starts as soon as its last server is up.
+/// The first founder asks sooner and more often than the others, so that it leads a new log.
 const FOUNDING_TICKS: usize = BACKING_TICKS + 1;
 /// Terms that elect nobody stretch the timeout up to this factor, which outlasts a 2 s sync.
 const MAX_PATIENCE: usize = 4;
@@ -33,6 +33,8 @@ const BACKING_TICKS: usize = 3;
 
 /// Longer than a round trip and a sync.
 const ASK_AGAIN_TICKS: usize = 2;
+/// How often a blank replica that has no leader shows itself to the other voters.
+const HELLO_TICKS: usize = 9;
 
 /// A candidate's last entry's term and index, with its id to break ties. Greater is stronger.
 type Standing = (u64, u64, Reverse<ServerId>);
@@ -49,8 +51,8 @@ pub(super) struct Election {
     term: u64,
     terms_without_leader: usize,
     pub campaigns: u64,
-    /// Who has granted our current request, and whether they were trusted.
-    grants: BTreeMap<ServerId, bool>,
+    /// Who has granted our current request, and how far they were trusted.
+    grants: BTreeMap<ServerId, Trust>,
     /// The strongest claim that we have lately made or heard, and the ticks that it has left.
     backing: Option<(Standing, usize)>,
     /// Whom we have heard from since we last asked for pre-votes, if no leader has come of that.
@@ -149,6 +151,9 @@ impl Replica {
             self.collect();
             // The last voter left has nobody to wait for.
             self.count_grants();
+        } else if self.trust() == Trust::Blank && self.raft.election_elapsed.is_multiple_of(HELLO_TICKS) {
+            // It may never campaign, and status must tell a voter that is blank from one that is down.
+            self.electors().into_iter().for_each(|elector| self.send(elector, 0, Body::Hello, Vec::new()));
         } else if self.raft.election_elapsed.is_multiple_of(ASK_AGAIN_TICKS) {
             self.ask_again();
         }
@@ -169,7 +174,7 @@ impl Replica {
     pub(super) fn electors(&self) -> Vec<ServerId> {
         let membership = &self.applied.membership;
         let can_vote =
-            |server: &ServerId| membership.has_voter(*server) && !self.excused.removed.contains(server);
+            |server: &ServerId| membership.has_voter(*server) && !self.roster.removed.contains(server);
         let voters = membership.members().filter(|server| *server != self.setup.me && can_vote(server));
         voters.chain(self.witnesses()).collect()
     }
@@ -179,7 +184,8 @@ impl Replica {
     }
 
     fn timeout_ticks(&self) -> usize {
-        if self.log().last() == 0 && self.raft.state != StateRole::Candidate {
+        let is_first_founder = self.log().last() == 0 && self.setup.founders[0] == self.setup.me;
+        if is_first_founder && self.raft.state != StateRole::Candidate {
             return FOUNDING_TICKS;
         }
         let ticks = self.election.timeout_ticks + if self.is_trusted() { 0 } else { DOUBTFUL_EXTRA_TICKS };
@@ -191,18 +197,16 @@ impl Replica {
     }
 
     fn may_campaign(&self) -> bool {
-        let me = self.setup.me;
-        let first_founder =
-            self.setup.founders.into_iter().find(|founder| !self.excused.removed.contains(founder));
-        let last = EntryId { index: self.log().last(), term: self.raft.raft_log.last_term() };
-        let has_standing = self.could_lead(last) && (last.index > 0 || first_founder == Some(me));
-        has_standing && self.term_is_synced() && self.raft.promotable() && !self.excused.removed.contains(&me)
+        let last = self.last_entry();
+        // Even where a write-off has left it the only voter, an empty disk must not begin a log.
+        let has_standing = self.could_lead(last) && (last.index > 0 || self.trust() != Trust::Blank);
+        let is_removed = self.roster.removed.contains(&self.setup.me);
+        has_standing && self.term_is_synced() && self.raft.promotable() && !is_removed
     }
 
     /// Whether a log that ends at `last` has all that we were told the group has committed.
-    fn could_lead(&self, last: EntryId) -> bool {
-        let end = Milestone { term: last.term, index: last.index };
-        end >= self.setup.settled_at && (last.index > 0 || self.setup.may_found)
+    pub(super) fn could_lead(&self, last: EntryId) -> bool {
+        Milestone { term: last.term, index: last.index } >= self.roster.settled_at
     }
 
     /// An election's time starts when our own part in it is on disk.
@@ -236,7 +240,7 @@ impl Replica {
         if self.asking_for() == Some((pre_vote, header.term))
             && !(self.is_short() && self.would_overrule(committed))
         {
-            self.election.grants.insert(from, header.trusted);
+            self.election.grants.insert(from, header.trust);
             self.count_grants();
         }
     }
@@ -245,12 +249,12 @@ impl Replica {
     pub(super) fn count_grants(&mut self) {
         let Some((pre_vote, term)) = self.asking_for() else { return };
         let claim_of = |voter| match self.election.grants.get(&voter) {
-            Some(&trusted) => Claim { reached: 1, trusted },
-            None if voter == self.setup.me => Claim { reached: 1, trusted: self.is_trusted() },
+            Some(&trust) => Claim { reached: 1, trust },
+            None if voter == self.setup.me => Claim { reached: 1, trust: self.trust() },
             None => Claim::default(),
         };
         let is_on_disk = self.term_is_synced() && self.persisted() == self.log().last();
-        let has_won = quorum::reached(&self.applied.membership, &self.excused, claim_of) > 0
+        let has_won = quorum::reached(self.applied.membership.halves(), &self.roster, claim_of) > 0
             && self.witnesses().into_iter().all(|witness| self.election.has_grant_from(witness));
         if has_won && (pre_vote || is_on_disk) {
             let grant = Body::VoteReply { pre_vote, granted: true, commit: EntryId::default() };

@@ -17,7 +17,7 @@ use crate::command::Command;
 use crate::membership::{raft_id, server_id};
 use crate::memory_log::MemoryLog;
 use crate::message::{Body, Header};
-use crate::quorum::{self, Claim};
+use crate::quorum::{self, Claim, Trust};
 
 /// An append holds this much, or one entry if that is larger.
 pub(super) const MAX_APPEND_BYTES: usize = 1 << 20;
@@ -48,7 +48,7 @@ pub(super) struct Leadership {
 
 #[derive(Default)]
 pub(super) struct Follower {
-    pub trusted: bool,
+    pub trust: Trust,
     /// What it has really acked. `raft` may have been told less.
     pub acked: Index,
     pub answered_round: u64,
@@ -153,7 +153,7 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         let mut doubtful = Vec::new();
         for (&server, follower) in &mut leadership.followers {
-            if !follower.trusted && !mem::replace(&mut follower.is_vouched_for, true) {
+            if follower.trust != Trust::Trusted && !mem::replace(&mut follower.is_vouched_for, true) {
                 doubtful.push(Command::Vouch(server, self.peers[&server].incarnation));
             }
         }
@@ -174,7 +174,8 @@ impl Replica {
         follower.silent_ticks = 0;
         // Trust is believed only from a reply in our own term. A replica that a later leader has
         // vouched for would lend its weight to what it told us while it was doubtful.
-        let gained_trust = header.trusted && !mem::replace(&mut follower.trusted, true);
+        let gained_trust = header.trust > follower.trust;
+        follower.trust = follower.trust.max(header.trust);
         match header.body {
             Body::Appended { through } if through > follower.acked => {
                 (follower.acked, follower.stalled_ticks) = (through, 0);
@@ -197,19 +198,20 @@ impl Replica {
     /// safe, but `raft` sends a follower more only as it acks.
     pub(super) fn count_acks(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        let own = Claim { reached: self.persisted(), trusted: self.is_trusted() };
+        let own = Claim { reached: self.persisted(), trust: self.trust() };
         let claim_of = |server| match leadership.followers.get(&server) {
-            Some(follower) => Claim { reached: follower.acked, trusted: follower.trusted },
+            Some(follower) => Claim { reached: follower.acked, trust: follower.trust },
             None if server == self.setup.me => own,
             None => Claim::default(),
         };
-        let safe = quorum::reached(&self.applied.membership, &self.excused, claim_of).max(self.commit());
+        let safe =
+            quorum::reached(self.applied.membership.halves(), &self.roster, claim_of).max(self.commit());
         let written_off = self.written_off_voters();
         let news = self.raft.prs().iter().filter_map(|(&id, progress)| {
             let credit = match claim_of(server_id(id)) {
                 _ if written_off.contains(&server_id(id)) => safe,
-                Claim { reached, trusted: true } => reached,
-                Claim { reached, trusted: false } => reached.min(safe),
+                Claim { reached, trust: Trust::Trusted } => reached,
+                Claim { reached, .. } => reached.min(safe),
             };
             (credit > progress.matched).then_some((server_id(id), credit))
         });

@@ -13,13 +13,14 @@ mod rounds;
 mod stall;
 mod status;
 mod steering;
+mod trust;
 mod write_off;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use directory::{Milestone, ServerId};
+use directory::ServerId;
 use raft::{Raft, StateRole};
 
 use self::durability::Durability;
@@ -31,8 +32,7 @@ use crate::command::Command;
 use crate::membership::{Membership, raft_id, server_id};
 use crate::memory_log::{EntryId, MemoryLog};
 use crate::message::Body;
-use crate::quorum::Excused;
-use crate::{Checkpointed, Entry, HardState, Incarnation, Index, LogWrite, Message, SavedLog};
+use crate::{Checkpointed, Entry, HardState, Incarnation, Index, LogWrite, Message, Roster, SavedLog};
 
 /// A follower whose disk is this far behind drops appends. The leader sends them again.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
@@ -43,11 +43,6 @@ pub struct Setup {
     pub incarnation: Incarnation,
     /// The group's membership before its first entry: the same on every replica, for ever.
     pub founders: [ServerId; 5],
-    /// Whether the group may never have run. If not, an empty log is a lost one, and cannot lead.
-    pub may_found: bool,
-    /// Where the group last finished a move. A replica that was deleted then and is now made again
-    /// must not help the voters that it left to elect a leader of their own.
-    pub settled_at: Milestone,
     pub seed: u64,
 }
 
@@ -73,8 +68,10 @@ pub struct Replica {
     raft: Raft<MemoryLog>,
     /// Our share of the state machine, as of the last applied entry.
     applied: Checkpointed,
-    /// Where we applied an entry that vouches for this incarnation.
+    /// Where we applied an entry that vouches for this incarnation, or 0 if it founded the log.
     vouched_at: Option<Index>,
+    /// Whether the log that we started from had been vouched for, and is whole as far as we can tell.
+    had_joined: bool,
     /// The newest checkpoint on our disk.
     checkpointed: Index,
     durability: Durability,
@@ -82,9 +79,7 @@ pub struct Replica {
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     peers: BTreeMap<ServerId, Peer>,
-    excused: Excused,
-    /// Every server that may have a replica, member or not.
-    holders: BTreeSet<ServerId>,
+    roster: Roster,
     /// The heartbeat round that we are sending or answering.
     round: u64,
     messages: Vec<(ServerId, Message)>,
@@ -93,13 +88,14 @@ pub struct Replica {
 
 impl Replica {
     /// Starts from whatever the disk holds. A log that does not fit the checkpoint is discarded,
-    /// which is safe for the same reason that an old disk is.
+    /// which is safe for the same reason that an empty disk is.
     pub fn new(setup: Setup, checkpoint: Option<&Checkpointed>, log: SavedLog) -> Self {
         let blank = || Checkpointed { membership: Membership::of(setup.founders), ..Checkpointed::default() };
         let applied = checkpoint.cloned().unwrap_or_else(blank);
         let readable = log.entries.into_iter().take_while(|entry| Command::parse(entry).is_some());
         let mut memory_log = MemoryLog::after(&applied, readable);
-        if log.hard_state.commit > memory_log.last() {
+        let is_whole = log.hard_state.commit <= memory_log.last();
+        if !is_whole {
             // Writes are missing, so what is left may be entries that they replaced.
             memory_log = MemoryLog::after(&applied, []);
         }
@@ -110,11 +106,11 @@ impl Replica {
             checkpointed: applied.index,
             applied,
             vouched_at: None,
+            had_joined: is_whole && log.hard_state.joined,
             election: Election::new(setup.seed),
             leadership: None,
             peers: BTreeMap::new(),
-            excused: Excused::default(),
-            holders: BTreeSet::new(),
+            roster: Roster::default(),
             round: 0,
             messages: Vec::new(),
             events: Vec::new(),
@@ -136,6 +132,8 @@ impl Replica {
             Body::Appended { .. } | Body::HeartbeatReply { .. } if header.term <= self.raft.term => {
                 self.on_follower_reply(from, &header)
             }
+            // From a leader that was deposed before the last move, even if our own term is too old to show it.
+            Body::Append { .. } | Body::Heartbeat { .. } if header.term < self.roster.settled_at.term => {}
             Body::Append { .. } if self.unsynced_bytes() > MAX_UNSYNCED_BYTES => {}
             Body::Offer { base } => {
                 self.step_raft(from, header.term, header.body, entries);
@@ -223,6 +221,10 @@ impl Replica {
 
     fn commit(&self) -> Index {
         self.raft.raft_log.committed
+    }
+
+    fn last_entry(&self) -> EntryId {
+        EntryId { index: self.log().last(), term: self.raft.raft_log.last_term() }
     }
 
     fn last_committed(&self) -> EntryId {

@@ -1,32 +1,38 @@
 //! Which process each peer is. Whatever we knew of a server is void once it restarts, since it may
 //! have come back on any disk.
 
-use std::collections::BTreeSet;
+use std::mem;
 use std::time::Duration;
 
 use directory::ServerId;
+use raft::StateRole;
 
 use super::Replica;
 use crate::message::{Body, Header};
-use crate::{Entry, Incarnation, Message};
+use crate::quorum::Trust;
+use crate::{Entry, Incarnation, Message, Roster};
 
 pub(super) struct Peer {
     pub incarnation: Incarnation,
+    pub trust: Trust,
     pub heard_at: Duration,
 }
 
 impl Replica {
-    /// Names the servers that an operator has removed. They are no longer heard or waited for, but
-    /// a quorum still takes three others. Cheap when nothing has changed.
-    pub fn set_removed(&mut self, removed: &BTreeSet<ServerId>) {
-        if self.excused.removed == *removed {
+    /// Removed servers are no longer heard or waited for, but a quorum still takes three others. Cheap
+    /// when nothing has changed.
+    pub fn set_roster(&mut self, roster: Roster) {
+        if self.roster == roster {
             return;
         }
-        self.excused.removed.clone_from(removed);
-        if removed.contains(&self.setup.me) {
+        let before = mem::replace(&mut self.roster, roster);
+        // After a write-off, any lead that we have was won without the witnesses.
+        let is_newly_short = before.written_off != self.roster.written_off && self.is_short();
+        let is_superseded = self.raft.state != StateRole::Follower && !self.could_lead(self.last_entry());
+        if is_newly_short || is_superseded || self.roster.removed.contains(&self.setup.me) {
             self.stand_down();
         }
-        for &server in removed {
+        for server in &self.roster.removed - &before.removed {
             self.forget_follower(server);
         }
         self.count_grants();
@@ -35,12 +41,13 @@ impl Replica {
 
     /// Notes who sent a message, and says whether to act on it.
     pub(super) fn admit(&mut self, from: ServerId, header: &Header, now: Duration) -> bool {
-        if from == self.setup.me || self.excused.removed.contains(&from) {
+        if from == self.setup.me || self.roster.removed.contains(&from) {
             return false;
         }
         // Incarnations have no order, so a late message can switch us back to a dead one. That
         // costs a round trip: the live one answers our next message with a hello.
-        let known = self.peers.insert(from, Peer { incarnation: header.from, heard_at: now });
+        let known =
+            self.peers.insert(from, Peer { incarnation: header.from, trust: header.trust, heard_at: now });
         if known.is_none_or(|known| known.incarnation != header.from) {
             self.forget_voter(from);
             self.forget_follower(from);
@@ -62,13 +69,13 @@ impl Replica {
     }
 
     pub(super) fn send(&mut self, to: ServerId, term: u64, body: Body, entries: Vec<Entry>) {
-        if self.excused.removed.contains(&to) {
+        if self.roster.removed.contains(&to) {
             return;
         }
         let header = Header {
             from: self.setup.incarnation,
             to: self.peers.get(&to).map(|peer| peer.incarnation),
-            trusted: self.is_trusted(),
+            trust: self.trust(),
             term,
             body,
         };

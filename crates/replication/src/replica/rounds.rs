@@ -84,13 +84,13 @@ impl Replica {
 
     /// A doubtful replica may have forgotten electing our successor, so its answer is not enough.
     pub(super) fn count_rounds(&mut self) {
-        let trusted = self.is_trusted();
+        let trust = self.trust();
         let Some(leadership) = &mut self.leadership else { return };
         let rounds = &mut leadership.rounds;
-        let answered = quorum::reached(&self.applied.membership, &self.excused, |server| {
+        let answered = quorum::reached(self.applied.membership.halves(), &self.roster, |server| {
             match leadership.followers.get(&server) {
-                Some(follower) => Claim { reached: follower.answered_round, trusted: follower.trusted },
-                None if server == self.setup.me => Claim { reached: rounds.sent, trusted },
+                Some(follower) => Claim { reached: follower.answered_round, trust: follower.trust },
+                None if server == self.setup.me => Claim { reached: rounds.sent, trust },
                 None => Claim::default(),
             }
         });

@@ -25,8 +25,9 @@ impl Replica {
     /// An idle log commits nothing, so it is judged by whether its live voters could take the next entry.
     pub(super) fn note_commit_progress(&mut self, now: Duration) {
         let Some(leadership) = &self.leadership else { return };
-        let held =
-            quorum::reached(&self.applied.membership, &self.excused, |it| self.live_claim(leadership, it));
+        let held = quorum::reached(self.applied.membership.halves(), &self.roster, |it| {
+            self.live_claim(leadership, it)
+        });
         let (commit, is_all_held) = (self.commit(), held >= self.log().last());
         let progress = &mut self.leadership.as_mut().expect("it was there just now").commit_progress;
         if is_all_held || progress.is_none_or(|before| commit > before.commit) {
@@ -44,12 +45,8 @@ impl Replica {
 
     fn live_claim(&self, leadership: &Leadership, server: ServerId) -> Claim {
         match leadership.followers.get(&server) {
-            Some(follower) if follower.is_live() => {
-                Claim { reached: follower.acked, trusted: follower.trusted }
-            }
-            None if server == self.setup.me => {
-                Claim { reached: self.persisted(), trusted: self.is_trusted() }
-            }
+            Some(follower) if follower.is_live() => Claim { reached: follower.acked, trust: follower.trust },
+            None if server == self.setup.me => Claim { reached: self.persisted(), trust: self.trust() },
             _ => Claim::default(),
         }
     }

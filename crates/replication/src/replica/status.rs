@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::Index;
+use crate::quorum::Trust;
 
 /// Without a leader every voter campaigns, and so is heard, well within this long.
 const ABSENT_AFTER: Duration = Duration::from_secs(3);
@@ -34,6 +35,8 @@ pub struct Status {
     /// committed next. They must come back, catch up or be removed.
     /// With fewer than three voters left, it is every holder that has not voted for this replica.
     pub waiting_for: Vec<ServerId>,
+    /// The voters that have lately said that they are blank. With the removed ones, three stop the log.
+    pub blank: Vec<ServerId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +67,12 @@ impl Replica {
             let voters = self.electors().into_iter().chain([self.setup.me]);
             waiting_for.extend(voters.filter(|&server| self.is_stalled_on(server, now)));
         }
+        let is_blank = |server: &ServerId| match self.peers.get(server) {
+            Some(peer) => peer.trust == Trust::Blank && now.saturating_sub(peer.heard_at) <= ABSENT_AFTER,
+            None => *server == self.setup.me && self.trust() == Trust::Blank,
+        };
         Status {
+            blank: membership.members().filter(|&it| membership.has_voter(it)).filter(is_blank).collect(),
             trusted: self.is_trusted(),
             short: self.is_short(),
             term: self.raft.term,
@@ -86,7 +94,7 @@ impl Replica {
         Some(FollowerStatus {
             server,
             live: follower.is_some_and(|it| it.is_live()),
-            trusted: follower.is_some_and(|it| it.trusted),
+            trusted: follower.is_some_and(|it| it.trust == Trust::Trusted),
             caught_up: follower.is_some_and(|it| leadership.is_caught_up(it)),
             acked: follower.map_or(0, |it| it.acked),
         })

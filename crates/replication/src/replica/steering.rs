@@ -7,6 +7,7 @@ use super::Replica;
 use super::leadership::Leadership;
 use crate::command::Command;
 use crate::membership::{Membership, raft_id, server_id};
+use crate::quorum::Trust;
 
 /// Proposals stop during a hand-over. It takes two round trips and a sync, or is called off.
 const HAND_OVER_TICKS: u32 = 5;
@@ -40,7 +41,8 @@ impl Replica {
         };
         let is_ready = |server| {
             let follower = leadership.followers.get(&server);
-            follower.is_some_and(|it| it.trusted && it.is_live() && leadership.is_caught_up(it))
+            follower
+                .is_some_and(|it| it.trust == Trust::Trusted && it.is_live() && leadership.is_caught_up(it))
         };
         if let Some(next) = self.applied.membership.towards(target, is_ready) {
             self.raft.pending_conf_index = self.append(Command::Reconfigure(next));
@@ -52,7 +54,7 @@ impl Replica {
         self.applied.membership == Membership::of(target)
     }
 
-    /// The last applied entry. Taken once [`Self::settled_on`], it is later replicas' `settled_at`.
+    /// The last applied entry. Taken once [`Self::settled_on`], it is the roster's `settled_at`.
     pub fn milestone(&self) -> Milestone {
         Milestone { term: self.applied.entry_term, index: self.applied.index }
     }
@@ -71,7 +73,10 @@ impl Replica {
         let recent_commit = leadership.past_commits[SUCCESSOR_LAG_TICKS as usize];
         let fit = leadership.followers.iter().filter(|&(&server, it)| {
             let is_close = it.silent_ticks <= SUCCESSOR_LAG_TICKS && it.acked >= recent_commit;
-            is_close && it.trusted && is_wanted(server) && self.applied.membership.voters.contains(&server)
+            is_close
+                && it.trust == Trust::Trusted
+                && is_wanted(server)
+                && self.applied.membership.voters.contains(&server)
         });
         let Some((&successor, _)) = fit.max_by_key(|(_, it)| (it.acked, it.answered_round)) else {
             return false;

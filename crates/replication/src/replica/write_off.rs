@@ -7,29 +7,15 @@
 //! anything that the next leader lacks, or the two would differ for ever. Majorities no longer see to
 //! that, so such a leader needs the vote of every holder, and must have what each has committed.
 
-use std::collections::BTreeSet;
-
 use directory::ServerId;
 
 use super::Replica;
 use crate::memory_log::EntryId;
 
 impl Replica {
-    /// Names the removed servers that have been written off, and every server that may have a replica.
-    pub fn set_written_off(&mut self, written_off: &BTreeSet<ServerId>, holders: &BTreeSet<ServerId>) {
-        self.holders.clone_from(holders);
-        if self.excused.written_off != *written_off {
-            self.excused.written_off.clone_from(written_off);
-            if self.is_short() {
-                // Any lead that we have was won without the witnesses.
-                self.stand_down();
-            }
-        }
-    }
-
     /// Whether fewer than three voters are left, so that a commit no longer means three copies.
     pub fn is_short(&self) -> bool {
-        self.applied.membership.halves().any(|half| self.excused.leaves_short(half))
+        self.applied.membership.halves().any(|half| self.roster.leaves_short(half))
     }
 
     /// The holders that are not voters, but must agree to the leader of a group that is short. One may
@@ -38,7 +24,7 @@ impl Replica {
         if !self.is_short() {
             return Vec::new();
         }
-        let left = self.holders.difference(&self.excused.removed).copied();
+        let left = self.roster.holders.difference(&self.roster.removed).copied();
         left.filter(|&holder| holder != self.setup.me && !self.applied.membership.has_voter(holder)).collect()
     }
 
@@ -47,7 +33,7 @@ impl Replica {
         if !self.is_short() {
             return Vec::new();
         }
-        self.excused.written_off.iter().copied().filter(|&id| self.applied.membership.has_voter(id)).collect()
+        self.roster.written_off.iter().copied().filter(|&id| self.applied.membership.has_voter(id)).collect()
     }
 
     /// Whether to lead would be to replace an entry that another replica has `committed`.

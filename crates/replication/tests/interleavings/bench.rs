@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use directory::{Milestone, ServerId};
-use wrenfield_replication::{Event, Incarnation, Message, Output, Replica, SavedLog, Setup, Status};
+use directory::ServerId;
+use wrenfield_replication::{Event, Incarnation, Message, Output, Replica, Roster, SavedLog, Setup, Status};
 
 pub const ALL: [u16; 5] = [1, 2, 3, 4, 5];
 /// Only leases and `Status::waiting_for` read the clock.
@@ -13,8 +13,6 @@ const NOW: Duration = Duration::ZERO;
 
 #[derive(Default)]
 pub struct Bench {
-    /// What replicas are told when they start.
-    pub settled_at: Milestone,
     servers: BTreeMap<u16, Server>,
     mail: BTreeMap<(u16, u16), Vec<Message>>,
     starts: u64,
@@ -33,7 +31,12 @@ impl Bench {
     /// Everyone is trusted, and server 1 leads in term 1.
     pub fn founded() -> Self {
         let mut bench = Self::default();
-        ALL.into_iter().for_each(|id| bench.start(id, SavedLog::default()));
+        for id in ALL {
+            bench.start(id, SavedLog::default());
+            let replica = &mut bench.server(id).replica;
+            replica.found(replica.as_founder().as_slice());
+            bench.end_turn(id);
+        }
         bench.campaign(1);
         bench.work(1, &ALL);
         assert!(ALL.into_iter().all(|id| bench.status(id).trusted));
@@ -65,14 +68,7 @@ impl Bench {
     pub fn start(&mut self, id: u16, log: SavedLog) {
         self.starts += 1;
         let (incarnation, founders) = (Incarnation(self.starts), ALL.map(ServerId));
-        let setup = Setup {
-            me: ServerId(id),
-            incarnation,
-            founders,
-            may_found: true,
-            settled_at: self.settled_at,
-            seed: self.starts,
-        };
+        let setup = Setup { me: ServerId(id), incarnation, founders, seed: self.starts };
         let replica = Replica::new(setup, None, log.clone());
         let server = Server { replica, log, applied: vec![], events: vec![], batch: 0, disk_is_stuck: false };
         self.servers.insert(id, server);
@@ -81,6 +77,12 @@ impl Bench {
 
     pub fn server(&mut self, id: u16) -> &mut Server {
         self.servers.get_mut(&id).unwrap()
+    }
+
+    /// Tells `id` alone that these servers have been removed.
+    pub fn remove(&mut self, id: u16, removed: &[u16]) {
+        let removed = removed.iter().copied().map(ServerId).collect();
+        self.server(id).replica.set_roster(Roster { removed, ..Roster::default() });
     }
 
     pub fn status(&self, id: u16) -> Status {

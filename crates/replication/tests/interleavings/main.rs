@@ -1,12 +1,13 @@
 //! Orders of events too exact for the random simulation to find, played one message at a time.
 
 mod bench;
+mod former_voters;
 mod write_off;
 
 use bench::{ALL, Bench};
 use bytes::Bytes;
 use directory::ServerId;
-use wrenfield_replication::{Event, SavedLog};
+use wrenfield_replication::Event;
 
 const MIB: usize = 1 << 20;
 
@@ -42,7 +43,7 @@ fn a_voter_that_restarts_does_not_vote_again_in_the_same_term() {
         bench.start(id, disk);
     }
     // With server 3 gone and server 5 doubtful, this election turns on server 4's vote.
-    bench.server(2).replica.set_removed(&[ServerId(3)].into());
+    bench.remove(2, &[3]);
     bench.deliver(2, 4, second_request);
     bench.round_trip(2, &[1, 4, 5]);
     assert!(!bench.leads(2));
@@ -96,7 +97,7 @@ fn being_elected_does_not_make_a_replica_trusted() {
 
     // Server 2 forgets that vote, hears that server 3 is removed, and wins term 2 unanimously.
     bench.start(2, old_disk);
-    bench.server(2).replica.set_removed(&[ServerId(3)].into());
+    bench.remove(2, &[3]);
     bench.elect(2, &[1, 4, 5]);
     bench.deliver(3, 4, late_request);
     bench.round_trip(3, &[4]);
@@ -112,23 +113,6 @@ fn being_elected_does_not_make_a_replica_trusted() {
     bench.propose(3, "kept");
     bench.work(3, &[4, 5]);
     assert_eq!(bench.server(5).applied, ["kept"]);
-}
-
-#[test]
-fn a_replica_made_after_a_move_does_not_elect_a_log_from_before_it() {
-    let mut bench = Bench::founded();
-    let old_disk = bench.server(3).log.clone();
-    bench.propose(1, "the end of a move");
-    bench.work(1, &[2, 3]);
-
-    // All three copies go: one is rolled back, one is removed, and one is deleted and made again.
-    bench.start(3, old_disk);
-    bench.server(4).replica.set_removed(&[ServerId(1)].into());
-    bench.settled_at = bench.server(1).replica.milestone();
-    bench.start(2, SavedLog::default());
-    bench.forget_leader(&[5]);
-    bench.elect(4, &ALL);
-    assert!(!bench.leads(4));
 }
 
 #[test]

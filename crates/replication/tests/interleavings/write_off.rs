@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use directory::ServerId;
-use wrenfield_replication::SavedLog;
+use wrenfield_replication::{Roster, SavedLog};
 
 use crate::MIB;
 use crate::bench::{ALL, Bench};
@@ -16,9 +16,9 @@ fn servers(ids: &[u16]) -> BTreeSet<ServerId> {
 
 fn write_off(bench: &mut Bench, lost: &[u16], left: &[u16]) {
     for &id in left {
-        let replica = &mut bench.server(id).replica;
-        replica.set_removed(&servers(lost));
-        replica.set_written_off(&servers(lost), &servers(&[lost, left].concat()));
+        let (removed, holders) = (servers(lost), servers(&[lost, left].concat()));
+        let roster = Roster { written_off: removed.clone(), removed, holders, ..Roster::default() };
+        bench.server(id).replica.set_roster(roster);
     }
     bench.lose_mail();
 }
@@ -30,7 +30,7 @@ fn two_voters_elect_nobody_until_the_loss_is_accepted_and_then_keep_all_that_eit
     bench.work(1, &[2, 4]);
     bench.propose(1, "lost");
     bench.work(1, &[2, 3]);
-    [4, 5].into_iter().for_each(|id| bench.server(id).replica.set_removed(&servers(&LOST)));
+    [4, 5].into_iter().for_each(|id| bench.remove(id, &LOST));
     bench.forget_leader(&[4, 5]);
     bench.elect(4, &ALL);
     assert!(!bench.leads(4));

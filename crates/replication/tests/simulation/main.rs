@@ -27,6 +27,7 @@ fn random_overlapping_faults_never_break_a_promise() {
             "no run saw any {what}, so they prove nothing about it"
         );
     }
+    assert!(seen.get("lost bootstrap").is_none_or(|lost| lost * 100 < seen["election"]), "{seen:?}");
 }
 
 #[test]
@@ -72,7 +73,11 @@ fn run(seed: u64, trace: bool) -> checker::Seen {
     world.trace = trace;
     world.run_with_faults(secs(40));
     world.end_faults();
-    world.expect_recovery(secs(20));
+    if world.has_lost_its_bootstrap() {
+        world.checker.saw("lost bootstrap");
+    } else {
+        world.expect_recovery(secs(20));
+    }
     world.checker.seen
 }
 

@@ -45,17 +45,12 @@ fn the_first_founder_leads_a_new_group_within_a_second() {
 
 #[test]
 fn a_group_that_has_run_is_not_founded_again_on_empty_disks() {
-    // Any one founder that knows is enough.
-    for knowing in FOUNDERS.chunks(1).chain([&FOUNDERS[..]]) {
-        let mut world = founded(0);
-        FOUNDERS.into_iter().for_each(|id| world.replace_disk(id, Contents::default()));
-        for id in FOUNDERS {
-            world.refounding_chance = if knowing.contains(&id) { 0.0 } else { 1.0 };
-            world.start(id);
-        }
-        world.run_for(secs(20));
-        assert_eq!(world.leader(), None, "{knowing:?} knew");
-    }
+    let mut world = founded(0);
+    FOUNDERS.into_iter().for_each(|id| world.replace_disk(id, Contents::default()));
+    FOUNDERS.into_iter().for_each(|id| world.start(id));
+    world.run_for(secs(20));
+    assert_eq!(world.leader(), None);
+    assert_eq!(world.status(LEADER).unwrap().blank.len(), 5);
 }
 
 #[test]

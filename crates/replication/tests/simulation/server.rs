@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use directory::ServerId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use wrenfield_replication::{Event, Incarnation, Index, Message, Output, Replica, Setup, TICK};
+use wrenfield_replication::{Event, Incarnation, Index, Message, Output, Replica, Roster, Setup, TICK};
 
 use crate::disk::{Checkpoint, Contents, Disk};
 use crate::world::{FOUNDERS, Happening, SERVERS, World};
@@ -80,21 +80,14 @@ impl World {
         if server.process.is_some() || server.is_dead || !server.has_replica {
             return;
         }
-        let may_found = FOUNDERS.contains(&me)
-            && (self.checker.applied == 0 || self.rng.random_bool(self.refounding_chance));
         let incarnation = Incarnation(self.rng.random());
-        let setup = Setup {
-            me,
-            incarnation,
-            founders: FOUNDERS,
-            may_found,
-            settled_at: server.disk.durable.settled_at,
-            seed: self.rng.random(),
-        };
+        let setup = Setup { me, incarnation, founders: FOUNDERS, seed: self.rng.random() };
         let (checkpoint, log) = (server.disk.durable.checkpoint.as_ref(), server.disk.read_log());
         self.log(format_args!("{me:?} starts as {incarnation:?} on {log:?}"));
+        let mut replica = Replica::new(setup, checkpoint.map(|it| &it.replication), log);
+        replica.set_roster(Roster { settled_at: server.disk.durable.settled_at, ..Roster::default() });
         let process = Process {
-            replica: Replica::new(setup, checkpoint.map(|it| &it.replication), log),
+            replica,
             incarnation,
             last_proposal: checkpoint.map_or(0, |it| it.last_proposal),
             reads: VecDeque::new(),
@@ -157,13 +150,21 @@ impl World {
     }
 
     fn tick(&mut self, me: ServerId) {
+        if self.bootstrapped.is_empty() {
+            let founders = FOUNDERS.into_iter().filter(|id| !self.removed.contains(id));
+            let founders: Option<_> = founders.map(|id| self.replica(id)?.as_founder()).collect();
+            self.bootstrapped = founders.unwrap_or_default();
+        }
         let (now, target, applied) = (self.now, self.target(), self.checker.applied);
         let process = self.servers.get_mut(&me).unwrap().process.as_mut().unwrap();
         // Word of a removal takes about a second to reach each server.
         if self.rng.random_bool(0.1) {
-            process.replica.set_removed(&self.removed);
-            process.replica.set_written_off(&self.written_off, &SERVERS.into());
+            let (removed, written_off) = (self.removed.clone(), self.written_off.clone());
+            let settled_at = self.settled_at;
+            process.replica.set_roster(Roster { removed, written_off, holders: SERVERS.into(), settled_at });
         }
+        // The operator's command is repeated for ever.
+        process.replica.found(&self.bootstrapped);
         process.replica.tick(now);
         process.replica.steer(target);
         if process.replica.leading().is_some() && self.rng.random_bool(self.workload.chance) {

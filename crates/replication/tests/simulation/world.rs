@@ -33,8 +33,8 @@ pub struct World {
     pub settled_at: Milestone,
     pub removed: BTreeSet<ServerId>,
     pub written_off: BTreeSet<ServerId>,
-    /// That a founder starts in the belief that the group has never run, as on an old disk it may.
-    pub refounding_chance: f64,
+    /// The incarnations that the operator has named as founders, once all of them were running.
+    pub bootstrapped: Vec<Incarnation>,
     pub workload: Workload,
     pub proposals_made: u64,
     queue: BTreeMap<(Duration, u64), Happening>,
@@ -86,7 +86,7 @@ impl World {
             removed: BTreeSet::new(),
             written_off: BTreeSet::new(),
             workload: Workload { chance: 0.8, proposal_bytes: 8, proposals_per_checkpoint: 40 },
-            refounding_chance: 0.5,
+            bootstrapped: Vec::new(),
             proposals_made: 0,
             queue: BTreeMap::new(),
             scheduled: 0,
@@ -132,6 +132,17 @@ impl World {
     pub fn expect_recovery(&mut self, limit: Duration) -> Duration {
         let proposals_made = self.proposals_made;
         self.run_until("a whole and working group", limit, |world| world.has_recovered_since(proposals_made))
+    }
+
+    /// Whether three founders were lost or restarted in the midst of the bootstrap, before any had led.
+    /// The operator is then told to create another group.
+    pub fn has_lost_its_bootstrap(&self) -> bool {
+        let can_found = |id: &ServerId| {
+            let is_named = self.life_of(*id).is_some_and(|life| self.bootstrapped.contains(&life));
+            !self.removed.contains(id) && (is_named || self.servers[id].disk.read_log().hard_state.joined)
+        };
+        let has_led = self.checker.seen.contains_key("election");
+        !has_led && !self.bootstrapped.is_empty() && FOUNDERS.into_iter().filter(can_found).count() < 3
     }
 
     pub fn has_recovered_since(&self, proposals_made: u64) -> bool {

@@ -12,5 +12,6 @@ pub use disk::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Saved, S
 pub(crate) use feed::PartlyRead;
 pub use feed::{BadCursor, Batch, BatchedReport, Cursor, FeedPage, ReportKey};
 pub use outbox::{Outbox, Replies, ReturnPath};
+pub use replication::Incarnation;
 pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Start, Summary};
 pub use status::{GroupStatus, Health, LogStatus, ServerStatus};

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use context::{GroupTime, WallTime};
 use directory::{LayoutError, LogId, Member, ServerId, Site};
+use replication::Incarnation;
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Fingerprint, SessionId, ShardId};
 
@@ -37,6 +38,8 @@ pub enum Request {
         most_bytes: u32,
     },
     Status,
+    /// This server's own replicas, unless it has any sign that the group has run.
+    Founders,
     /// Moves every shard to a new key, once for each `id`.
     Rekey {
         id: u64,
@@ -44,6 +47,11 @@ pub enum Request {
     /// Replaces every seed, and the handshake key with this one, whose series must be a later one.
     FreshRekey {
         handshake: context::HandshakeSeed,
+    },
+    /// Lets these replicas of this server begin their logs. Every server must first have given its
+    /// `Founders`, and no group may ever be given two lists.
+    Bootstrap {
+        founders: Vec<Incarnation>,
     },
     /// Tells the group of vehicles that have been enrolled. From then on no other key opens their sessions.
     Register {
@@ -101,6 +109,7 @@ pub enum Answer {
     Found(Option<SessionId>),
     Feed(FeedPage),
     Status(Box<GroupStatus>),
+    Founders(Vec<Incarnation>),
     /// The logs that have yet to carry out a command. Empty means done.
     WaitingFor(Vec<LogId>),
 }
@@ -173,6 +182,10 @@ pub enum Refusal {
         "the handshake key is not signed by this group's root for a series after {after}; make a new one"
     )]
     WrongHandshakeKey { after: u8 },
+    #[error("this group has run before, and a group is bootstrapped only once")]
+    HasRun,
+    #[error("this server has restarted since the bootstrap began, so it can join logs but not found them")]
+    NotAFounder,
     #[error(transparent)]
     Layout(#[from] LayoutError),
 }

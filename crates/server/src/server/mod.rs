@@ -4,6 +4,7 @@
 //! which makes at most one write to the log and one frame for each peer. Which turns forward and
 //! propose is decided by the [`Beat`].
 
+mod bootstrap;
 mod messages;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -121,7 +122,11 @@ impl Server {
 
     pub fn on_request(&mut self, now: Duration, id: RequestId, request: Request, out: &mut Outbox) {
         self.local.now = now;
-        self.requests.begin(id, request, &mut self.local, out);
+        match request {
+            Request::Founders => out.answers.push((id, self.offer_founders())),
+            Request::Bootstrap { founders } => out.answers.push((id, self.found(&founders))),
+            request => self.requests.begin(id, request, &mut self.local, out),
+        }
     }
 
     /// `from` has been authenticated.

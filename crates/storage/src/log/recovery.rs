@@ -1,7 +1,7 @@
 //! Reads the log back, keeping for each replica the longest beginning of it that is intact.
 //!
-//! That is what an older disk would have held, which replication is built to survive. Entries beyond
-//! a hole are of no use to Raft, however sound they are.
+//! That is what an older disk would have held, which replication is built to survive. A replica that
+//! is known to have lost entries starts blank. Entries beyond a hole are of no use to Raft.
 
 use std::{
     collections::BTreeMap,
@@ -38,6 +38,7 @@ impl Log {
             }
             if let Some(why) = damage {
                 let last = saved.entries.last().map_or(0, |entry| entry.index).max(checkpointed);
+                saved.hard_state.joined = false;
                 // Only here do we know what is left to be a true beginning. Otherwise a commit index beyond it
                 // tells replication that writes are missing, and that it may hold entries which they replaced.
                 saved.hard_state.commit = saved.hard_state.commit.min(last);

@@ -279,7 +279,7 @@ pub fn checkpoint(index: u64, cuts: u64) -> Checkpoint {
 /// Appends and commits an application's entries.
 pub fn append(term: u64, indexes: Range<u64>, data: impl Fn(u64) -> Bytes) -> LogWrite {
     let mut write = LogWrite::default();
-    write.hard_state = Some(HardState { term, commit: indexes.end - 1 });
+    write.hard_state = Some(HardState { term, commit: indexes.end - 1, joined: true });
     let entry = |index| Entry { term, index, data: data(index), context: "a".into(), ..Entry::default() };
     write.entries = indexes.map(entry).collect();
     write

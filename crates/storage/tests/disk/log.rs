@@ -208,6 +208,7 @@ fn a_replica_whose_checkpoint_is_damaged_starts_empty_but_keeps_its_term_and_seg
     let saved = disk.restart().replicas.remove(&SHARD).unwrap();
     assert!(saved.checkpoint.is_none() && saved.log.entries.is_empty());
     assert_eq!((saved.log.hard_state.term, saved.log.hard_state.commit), (9, 0));
+    assert!(!saved.log.hard_state.joined);
     assert!(disk.path("shards/0/checkpoint.damaged").exists() && disk.can_read(2));
 }
 

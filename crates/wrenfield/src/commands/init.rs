@@ -1,4 +1,4 @@
-//! `init`: founds a group that will run on separate machines.
+//! `init`: writes the files of a group that will run on separate machines.
 
 use std::path::PathBuf;
 
@@ -6,7 +6,7 @@ use authority::{Authority, Paths, Plan};
 
 const EXAMPLE: &str = include_str!("init.example.toml");
 
-/// Found a group from a plan: a root key, and one folder to copy to each server's machine
+/// Create a group from a plan: a root key, and one folder to copy to each server's machine
 #[derive(clap::Args)]
 pub struct Init {
     /// The sites, the servers and their addresses, as TOML
@@ -28,7 +28,7 @@ impl Init {
 
         let dir = paths.dir().display();
         println!(
-            "founded a group of {} servers in {} sites in {dir}\n",
+            "created a group of {} servers in {} sites in {dir}\n",
             plan.servers.len(),
             plan.sites.len()
         );
@@ -38,6 +38,8 @@ impl Init {
             println!("On the router's, given a copy of {}:", paths.router_config().display());
             println!("  wrenfield router --config router.toml");
         }
+        println!("Here, once every server is running:");
+        println!("  wrenfield --dir {dir} bootstrap");
         println!("Keep {dir}/authority offline: it can certify anyone.");
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! One file for each command, or small family of them. `--help` lists them in this order.
 
 mod age;
+mod bootstrap;
 mod completions;
 mod drill;
 mod enroll;
@@ -47,6 +48,7 @@ pub enum Command {
     Quota(quota::Quota),
     Init(init::Init),
     Server(serve::Server),
+    Bootstrap(bootstrap::Bootstrap),
     Health(health::Health),
     Router(serve::Router),
     Add(membership::Add),
@@ -86,6 +88,7 @@ impl Command {
             Self::Revoke(command) => command.run(paths),
             Self::Init(command) => command.run(paths),
             Self::Server(command) => command.run(),
+            Self::Bootstrap(command) => command.run(paths),
             Self::Router(command) => command.run(paths),
             Self::Add(command) => command.run(paths),
             Self::Drain(command) => command.run(paths),

@@ -15,12 +15,13 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use authority::{Authority, Paths};
+use authority::{Authority, Bootstrap, Paths};
 use directory::ServerId;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use vehicle::Credentials;
 
+use super::bootstrap;
 use crate::{
     group::Target,
     local::{
@@ -88,7 +89,7 @@ impl Up {
 
         running.processes.start(Role::Router)?;
         running.follow_plan()?;
-        if running.wait_until_ready()? {
+        if running.wait_until_ready(&authority)? {
             say(&format!(
                 "ready: {} in {}, behind {}, with {}",
                 count(running.started.len(), "server"),
@@ -165,7 +166,7 @@ impl Running<'_> {
     }
 
     /// False if the user would wait no longer.
-    fn wait_until_ready(&mut self) -> anyhow::Result<bool> {
+    fn wait_until_ready(&mut self, authority: &Authority) -> anyhow::Result<bool> {
         let mut group = Target::default().connect(self.paths)?;
         let (began, mut said_at) = (Instant::now(), Instant::now());
         while self.rest() {
@@ -174,13 +175,20 @@ impl Running<'_> {
                 let why = last_error(&log).unwrap_or_else(|| format!("{status}; see {}", log.display()));
                 bail!("{role} could not start: {why}");
             }
-            let advice = match Overview::gather(&mut group, self.paths) {
-                Ok(Overview { condition: Condition::Healthy, .. }) => return Ok(true),
-                Ok(Overview { condition: Condition::Degraded, .. }) if began.elapsed() > SETTLE => {
-                    return Ok(true);
-                }
-                Ok(overview) => overview.advice.into_iter().next().unwrap_or_default(),
-                Err(error) => error.to_string(),
+            let awaited = match authority.bootstrap()? {
+                Bootstrap::Finished => None,
+                _ => bootstrap::advance(authority, &group)?,
+            };
+            let advice = match awaited {
+                Some(awaited) => awaited,
+                None => match Overview::gather(&mut group, self.paths) {
+                    Ok(Overview { condition: Condition::Healthy, .. }) => return Ok(true),
+                    Ok(Overview { condition: Condition::Degraded, .. }) if began.elapsed() > SETTLE => {
+                        return Ok(true);
+                    }
+                    Ok(overview) => overview.advice.into_iter().next().unwrap_or_default(),
+                    Err(error) => error.to_string(),
+                },
             };
             if said_at.elapsed() > SETTLE {
                 say(&format!("still starting: {advice}"));

@@ -1,6 +1,9 @@
 //! What is wrong with the group, and what an operator can do about it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use api::Health;
 use directory::{LogId, REPLICAS, ServerId};
@@ -39,18 +42,30 @@ impl Overview {
     }
 
     fn about_losses(&self) -> Vec<String> {
-        let about = |loss, remedy: &str| {
+        const REMOVED: &str = "Three or more replicas have been removed";
+        const WRITE_OFF: &str = "To go on could lose acknowledged reports, so that waits for you: \
+             see `wrenfield write-off --help`.";
+        let about = |(loss, what, remedy): (Loss, &str, &str)| {
             let logs = self.logs_where(|log| log.condition == Condition::Stalled && log.loss == Some(loss));
-            (!logs.is_empty())
-                .then(|| format!("Three or more replicas have been removed: {}. {remedy}", text::logs(&logs)))
+            (!logs.is_empty()).then(|| format!("{what}: {}. {remedy}", text::logs(&logs)))
         };
-        let unaccepted = about(
-            Loss::Unaccepted,
-            "To go on could lose acknowledged reports, so that waits for you: see `wrenfield write-off --help`.",
-        );
-        let written_off =
-            about(Loss::WrittenOff, "They are written off, and acks resume once others replace them.");
-        unaccepted.into_iter().chain(written_off).collect()
+        let emptied = self.logs().filter(|log| log.loss == Some(Loss::Emptied)).flat_map(|log| &log.blank);
+        let emptied = text::list(BTreeSet::from_iter(emptied));
+        let losses = [
+            (
+                Loss::NotBegun,
+                "Only empty disks answer for",
+                "If the group is new, run `wrenfield bootstrap`.",
+            ),
+            (
+                Loss::Emptied,
+                &format!("Three or more replicas are lost, counting the empty disks of {emptied}"),
+                WRITE_OFF,
+            ),
+            (Loss::Unaccepted, REMOVED, WRITE_OFF),
+            (Loss::WrittenOff, REMOVED, "They are written off, and acks resume once others replace them."),
+        ];
+        losses.into_iter().filter_map(about).collect()
     }
 
     /// One line for each set of servers that is holding logs up.

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, thread};
 
 use api::{GroupStatus, Health, LogStatus};
 use authority::Paths;
-use directory::{Addresses, LogId, Member, REPLICAS, ServerId};
+use directory::{Addresses, LogId, Member, REPLICAS, SPARE_REPLICAS, ServerId};
 use serde::Serialize;
 use wire::Epoch;
 
@@ -84,7 +84,9 @@ struct Log {
     waiting_for: Vec<ServerId>,
     /// Those of them that are up, but lack entries.
     catching_up: Vec<ServerId>,
-    /// Set while more of its replicas have been removed than it can spare.
+    /// The voters that started on an empty disk, and have yet to be repaired.
+    blank: Vec<ServerId>,
+    /// Set while more of its replicas have been removed or emptied than it can spare.
     loss: Option<Loss>,
     epoch: Option<Epoch>,
     sessions: u64,
@@ -94,6 +96,10 @@ struct Log {
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Loss {
+    /// No replica has any of it. It waits for `bootstrap`, unless every disk has been wiped.
+    NotBegun,
+    /// Blank and removed voters together are three or more. It waits for `write-off`.
+    Emptied,
     /// It waits for `write-off`.
     Unaccepted,
     /// It is being rebuilt, and acknowledges nothing until three servers have it.
@@ -210,6 +216,7 @@ impl Log {
             learners: Vec::new(),
             waiting_for: Vec::new(),
             catching_up: Vec::new(),
+            blank: Vec::new(),
             epoch: None,
             sessions: 0,
             reports: 0,
@@ -219,12 +226,27 @@ impl Log {
         let leader = replica.leader;
         log.lagging = seen.lagging().collect();
         log.catching_up = seen.awaited_but_live().collect();
+        log.blank = replica.blank.clone();
+        log.loss = log.loss.or_else(|| Loss::by_empty_disks(seen, status));
         if seen.is_leading() {
             let whole = log.lagging.is_empty() && replica.voters.len() == REPLICAS;
             log.condition = if whole { Condition::Healthy } else { Condition::Degraded };
         }
         let (voters, learners, waiting_for) = (replica.voters, replica.learners, replica.waiting_for);
         Self { leader, voters, learners, waiting_for, epoch, sessions, reports, ..log }
+    }
+}
+
+impl Loss {
+    fn by_empty_disks(LogStatus { replica, .. }: &LogStatus, status: &GroupStatus) -> Option<Self> {
+        let is_lost = |id: &&ServerId| replica.blank.contains(id) || status.layout.removed.contains(id);
+        let lost = |voters: &[ServerId]| voters.iter().filter(is_lost).count();
+        if replica.term == 0 && lost(&replica.voters) + replica.waiting_for.len() >= REPLICAS {
+            return Some(Self::NotBegun);
+        }
+        let is_just_founded = replica.trusted && replica.term == 0;
+        let most_lost = lost(&replica.voters).max(lost(&replica.outgoing));
+        (most_lost > SPARE_REPLICAS && !is_just_founded).then_some(Self::Emptied)
     }
 }
 

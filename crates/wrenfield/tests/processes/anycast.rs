@@ -31,6 +31,7 @@ fn acks_keep_coming_from_the_anycast_address_as_a_kernel_route_moves_from_server
     let _servers = Vec::from_iter(
         (1..=5).map(|id| network.within(id, || shell.start(&format!("server {}", config(id)), ""))),
     );
+    network.within(1, || shell.run("bootstrap"));
     for id in 1..=5 {
         let health = || shell.start(&format!("health {}", config(id)), "").wait().success();
         network.within(id, || wait_until("a healthy server", health));

@@ -5,6 +5,7 @@
 mod anycast;
 mod attacks;
 mod bad_input;
+mod bootstrap;
 mod clocks;
 mod commands;
 mod data;

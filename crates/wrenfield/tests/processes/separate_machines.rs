@@ -51,11 +51,11 @@ impl Deployment {
     }
 
     fn start_servers(&self) -> Vec<(Process, Shell)> {
-        (1..=5)
-            .map(|id| {
-                self.start(&format!("servers/{id}"), "server --config given/server.toml --data-dir disk")
-            })
-            .collect()
+        let start =
+            |id| self.start(&format!("servers/{id}"), "server --config given/server.toml --data-dir disk");
+        let servers = (1..=5).map(start).collect();
+        self.operator.run("bootstrap");
+        servers
     }
 
     /// Sends from a vehicle's own machine to each of `hosts`, and reads back from an analyst's.

@@ -1,0 +1,56 @@
+//! How a replica comes to be trusted: by an entry that vouches for it, or by founding the log.
+
+use super::Replica;
+use crate::Incarnation;
+use crate::quorum::Trust;
+
+impl Replica {
+    /// Our incarnation, if nothing that we hold or have heard shows that the log has begun.
+    pub fn as_founder(&self) -> Option<Incarnation> {
+        let is_untouched = !self.has_joined() && self.raft.term == 0 && self.log().last() == 0;
+        is_untouched.then_some(self.setup.incarnation)
+    }
+
+    /// Vouches for this replica from outside the log, which is the only way for a log to begin. It does
+    /// nothing unless our incarnation is one of `founders`.
+    ///
+    /// The caller must know that the log had not begun when [`Self::as_founder`] gave them. Such a
+    /// replica has forgotten nothing, however late this call comes and however often it is repeated.
+    pub fn found(&mut self, founders: &[Incarnation]) -> bool {
+        let is_named = founders.contains(&self.setup.incarnation);
+        if is_named && self.vouched_at.is_none() {
+            self.vouched_at = Some(0);
+            if self.log().last() == 0 {
+                self.raft.election_elapsed = 0;
+            }
+        }
+        is_named
+    }
+
+    /// Trust waits for the disk too. Until then one more crash would undo the repair, and an
+    /// operator who saw us trusted might already have replaced the next disk.
+    pub fn trust(&self) -> Trust {
+        if !self.had_joined && !self.durability.synced_joined {
+            Trust::Blank
+        } else if self.vouched_at.is_some_and(|index| index <= self.persisted()) {
+            Trust::Trusted
+        } else {
+            Trust::Doubtful
+        }
+    }
+
+    pub(super) fn is_trusted(&self) -> bool {
+        self.trust() == Trust::Trusted
+    }
+
+    /// What the hard state should say. It is written with or after the entries that make it true.
+    pub(super) fn has_joined(&self) -> bool {
+        self.had_joined || self.vouched_at.is_some()
+    }
+
+    pub(super) fn notice_vouch(&mut self) {
+        if self.applied.vouched.get(&self.setup.me) == Some(&self.setup.incarnation) {
+            self.vouched_at.get_or_insert(self.applied.index);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! The operator's `wrenfield bootstrap`, with its record of the replicas that it named.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use directory::ServerId;
+use server::{Answer, Incarnation, Refusal, Request};
+
+use crate::{World, operator::Purpose};
+
+#[derive(Default)]
+pub(crate) struct Bootstrap {
+    founders: BTreeMap<ServerId, Vec<Incarnation>>,
+    /// Those that have answered the second call. Emptying this repeats an interrupted command.
+    pub told: BTreeSet<ServerId>,
+}
+
+impl World {
+    pub(crate) fn bootstrap(&mut self) {
+        let servers = self.founding.layout.members.keys().copied();
+        let unknown =
+            Vec::from_iter(servers.clone().filter(|id| !self.operator.bootstrap.founders.contains_key(id)));
+        let calls: Vec<_> = if unknown.is_empty() {
+            let Bootstrap { founders, told } = &self.operator.bootstrap;
+            let untold = servers.filter(|id| !told.contains(id));
+            untold.map(|id| (id, Request::Bootstrap { founders: founders[&id].clone() })).collect()
+        } else {
+            unknown.into_iter().map(|id| (id, Request::Founders)).collect()
+        };
+        for (id, request) in calls {
+            if self.machines[&id].running().is_some() {
+                self.ask_at(id, request, Purpose::Bootstrap);
+            }
+        }
+    }
+
+    pub(crate) fn on_bootstrap_answer(&mut self, server: ServerId, answer: Result<Answer, Refusal>) {
+        let bootstrap = &mut self.operator.bootstrap;
+        match answer {
+            Ok(Answer::Founders(founders)) => drop(bootstrap.founders.entry(server).or_insert(founders)),
+            _ => drop(bootstrap.told.insert(server)),
+        }
+    }
+}
