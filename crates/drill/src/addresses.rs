@@ -56,7 +56,12 @@ impl Addresses {
 
     pub fn node(&self, server: ServerName) -> Node {
         let (front, behind) = (self.of(server, RELAY_PORT), self.of(server, PEERS_PORT));
-        Node { site: usize::from(server.site) - 1, front, behind }
+        Node { site: usize::from(server.site) - 1, front, behind, uplink: None }
+    }
+
+    /// Where datagrams for a server go if a relay is to slow its replies.
+    pub fn datagram_relay(&self, server: ServerName) -> SocketAddr {
+        self.of(server, RELAY_PORT)
     }
 
     fn of(&self, server: ServerName, port: u16) -> SocketAddr {

@@ -16,6 +16,8 @@ pub struct Needs {
     pub network: bool,
     /// Those whose syncs are slowed or whose clocks are stepped.
     pub dials: BTreeSet<ServerName>,
+    /// Those whose network is slowed.
+    pub uplinks: BTreeSet<ServerName>,
     /// Those that must find their unsynced writes gone.
     pub volumes: BTreeSet<ServerName>,
 }
@@ -37,7 +39,11 @@ impl Needs {
             servers,
             founders,
             network: workload.cluster.site_rtt.iter().any(|rtt| !rtt.is_zero())
-                || workload.events.iter().any(|event| matches!(event.action, Action::Partition { .. })),
+                || workload
+                    .events
+                    .iter()
+                    .any(|event| matches!(event.action, Action::Partition { .. } | Action::SlowNet(_))),
+            uplinks: hit_by(|event| matches!(event.action, Action::SlowNet(_))).collect(),
             dials: hit_by(|event| matches!(event.action, Action::SlowDisk { .. } | Action::Clock { .. }))
                 .collect(),
             volumes: hit_by(undoes_unsynced_writes).collect(),

@@ -48,10 +48,18 @@ pub enum Action {
     Stop { how: StopHow, disk: Disk },
     Pause,
     SlowDisk { sync: Duration },
+    SlowNet(SlowNet),
     Clock { of: ClockOf, offset_s: f64 },
     Partition { one_way: bool },
     Add { site: Site },
     Remove,
+}
+
+/// What becomes of all that a server sends. The default changes nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct SlowNet {
+    pub delay: Duration,
+    pub mbit_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -180,6 +188,12 @@ impl Action {
             "stop" => Self::Stop { how: keys.required("how")?, disk: Disk::parse(keys)? },
             "pause" => Self::Pause,
             "slow_disk" => Self::SlowDisk { sync: keys.required::<Millis>("sync_ms")?.0 },
+            "slow_net" => {
+                let delay = keys.optional("delay_ms")?.map_or(Duration::ZERO, |Millis(delay)| delay);
+                let mbit_s = keys.optional("mbit_s")?.map(|Amount(mbit_s)| mbit_s);
+                keys.ensure(mbit_s != Some(0.0), "`mbit_s` must be more than 0")?;
+                Self::SlowNet(SlowNet { delay, mbit_s })
+            }
             "clock" => {
                 let of = match (keys.has("servers"), keys.has("vehicles")) {
                     (true, false) => ClockOf::Servers,
@@ -200,7 +214,7 @@ impl Action {
             _ => {
                 return Err(keys.invalid(
                     "`do` must be flap, link, rebind, offline, reboot, pace, replay, junk, rekey, stop, pause, \
-                     slow_disk, clock, partition, add or remove",
+                     slow_disk, slow_net, clock, partition, add or remove",
                 ));
             }
         })
@@ -217,7 +231,9 @@ impl Action {
             Self::Replay { .. } => [May, May, Must, No],
             Self::Junk { .. } => [No, May, Must, No],
             Self::Rekey | Self::Remove => [No, Must, No, No],
-            Self::Stop { .. } | Self::SlowDisk { .. } | Self::Clock { .. } => [No, Must, May, May],
+            Self::Stop { .. } | Self::SlowDisk { .. } | Self::SlowNet(_) | Self::Clock { .. } => {
+                [No, Must, May, May]
+            }
             Self::Pause => [No, Must, Must, May],
             Self::Partition { .. } => [No, Must, Must, No],
             Self::Add { .. } => [No, No, No, No],

@@ -23,7 +23,7 @@ use std::{
 };
 
 pub use cluster::{Cluster, Site};
-pub use event::{Action, ClockOf, Disk, Event, JunkKind, StopHow};
+pub use event::{Action, ClockOf, Disk, Event, JunkKind, SlowNet, StopHow};
 pub use fleet::{Arrivals, Group, QueryStream, Vehicle, VehicleFilter};
 pub use link::{Link, LinkOverride};
 pub use payload::{Bucket, Content, PayloadBuffer, payload_owner};

@@ -79,7 +79,7 @@ impl Roster<'_> {
                 return Err("`servers` must name exactly one server".to_owned());
             }
             Action::Stop { .. } | Action::Pause => self.take_down(event, run)?,
-            Action::SlowDisk { .. } => {
+            Action::SlowDisk { .. } | Action::SlowNet(_) => {
                 self.hold_up_repair(event.lasts.map_or(Duration::MAX, |lasts| run.at + lasts))
             }
             Action::Partition { .. } => {

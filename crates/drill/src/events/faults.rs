@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use workload::{Action, Disk, Newest, Phase, Step, StopHow};
+use workload::{Action, Disk, Newest, Phase, SlowNet, Step, StopHow};
 
 use super::{Crew, Stage};
 use crate::{Locked, group::Server, needs::undoes_unsynced_writes};
@@ -16,6 +16,7 @@ const LAST_CALLS: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis
 #[derive(Default)]
 struct Settings {
     sync_delay: Newest<Duration>,
+    slow_net: Newest<SlowNet>,
     clock_offset_s: Newest<f64>,
 }
 
@@ -104,6 +105,12 @@ impl<'env> Stage<'env> {
                 let delay = settle(&mut settings.sync_delay, run, phase, sync);
                 dials().delay_syncs(delay);
                 format!("takes {delay:?} longer to sync")
+            }
+            (&Action::SlowNet(slow), _) => {
+                let slow = settle(&mut settings.slow_net, run, phase, slow);
+                server.slowed.as_ref().expect("`Needs` saw this event").uplink.set(slow);
+                let rate = slow.mbit_s.map_or("full speed".into(), |mbit_s| format!("{mbit_s} Mbit/s"));
+                format!("sends {:?} late, at {rate}", slow.delay)
             }
             (&Action::Clock { offset_s, .. }, _) => {
                 let offset_s = settle(&mut settings.clock_offset_s, run, phase, offset_s);

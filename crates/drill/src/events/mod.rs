@@ -92,6 +92,7 @@ pub fn befalls_servers(event: &Event) -> bool {
     match event.action {
         Action::Rekey | Action::Add { .. } | Action::Remove => true,
         Action::Stop { .. } | Action::Pause | Action::SlowDisk { .. } | Action::Partition { .. } => true,
+        Action::SlowNet(_) => true,
         Action::Clock { of, .. } => of == ClockOf::Servers,
         Action::Flap { .. } | Action::Link(_) | Action::Rebind | Action::Offline { .. } => false,
         Action::Reboot | Action::Pace { .. } | Action::Replay { .. } | Action::Junk { .. } => false,

@@ -12,7 +12,7 @@ use authority::{Authority, Plan, ServerPlan};
 use directory::Site;
 use workload::{ServerName, Workload};
 
-use super::{Server, disk::Disk, machine::Machine};
+use super::{Server, disk::Disk, machine::Machine, slowed::Slowed};
 use crate::{
     addresses::Addresses,
     host::{Dials, PrivateMounts, Scratch},
@@ -70,14 +70,14 @@ impl Founding<'_> {
             let folder = authority.paths().server_folder(id);
             let dials = self.needs.dials.contains(&name).then(|| Dials::create(&folder)).transpose()?;
             dials.iter().for_each(|dials| dials.attach(&mut command));
+            let listen = addresses.listen(name);
+            let slow = || Slowed::start(&folder, addresses.datagram_relay(name), listen.vehicles);
+            let slowed = self.needs.uplinks.contains(&name).then(slow).transpose()?;
             let log = self.logs.join(format!("server-{name}.log"));
             File::create(&log)?;
             let (api, machine) =
                 (admin.at(&member.addresses.api), Mutex::new(Machine::new(disk, command, log)));
-            servers.insert(
-                name,
-                Server { name, id, member, listen: addresses.listen(name), api, dials, machine },
-            );
+            servers.insert(name, Server { name, id, member, listen, api, dials, slowed, machine });
         }
         Ok((authority, servers))
     }

@@ -3,6 +3,7 @@
 mod disk;
 mod founding;
 mod machine;
+mod slowed;
 
 use std::{
     collections::BTreeMap,
@@ -27,10 +28,11 @@ use crate::{
     driver::fit_router,
     host::{self, Dials, Process, Scratch},
     logbook::Logbook,
-    network::{Map, Network},
+    network::{Map, Network, Node},
 };
 pub use founding::Founding;
 pub use machine::{Machine, Sent, Spent};
+use slowed::Slowed;
 
 /// Twice what 480 servers are allowed to take.
 const START_PATIENCE: Duration = Duration::from_secs(120);
@@ -54,6 +56,7 @@ pub struct Server {
     /// With an administrator's credentials.
     pub api: api::Client,
     pub dials: Option<Dials>,
+    pub slowed: Option<Slowed>,
     pub machine: Mutex<Machine>,
 }
 
@@ -65,11 +68,11 @@ impl<'a> Group<'a> {
         let addresses = Addresses::claim()?;
         let (authority, servers) = founding.found(&addresses)?;
         let network = needs.network.then(|| {
-            let map = map(workload, servers.keys().copied(), &addresses);
+            let map = map(workload, servers.values(), &addresses);
             Network::start(scratch, program, &map, file_limit).map(Mutex::new)
         });
         let network = network.transpose()?;
-        let router = Mutex::new(start_router(founding, &authority)?);
+        let router = Mutex::new(start_router(founding, &authority, &servers)?);
         let group = Self { authority, servers, network, scratch, router, addresses };
 
         let founders = Vec::from_iter(workload.cluster.servers().map(|name| &group.servers[&name]));
@@ -128,6 +131,8 @@ impl<'a> Group<'a> {
         self.network.iter().try_for_each(|network| network.locked().ensure_running())?;
         let mut exits = Vec::new();
         for server in self.servers.values() {
+            let has_relay = server.slowed.as_ref().is_none_or(|slowed| !slowed.relay.is_finished());
+            ensure!(has_relay, "the relay of server {}'s datagrams ended", server.name);
             if let Ok(mut machine) = server.machine.try_lock() {
                 machine.watch()?;
                 exits.extend(machine.take_unasked_exit().map(|how| (server.name, how)));
@@ -189,7 +194,12 @@ impl<'a> Group<'a> {
 
 impl Server {
     pub fn for_load(&self) -> load::Server {
-        load::Server { name: self.name, vehicles: self.listen.vehicles, api: self.api.clone() }
+        load::Server { name: self.name, vehicles: self.reached_at(), api: self.api.clone() }
+    }
+
+    /// By vehicles' datagrams.
+    fn reached_at(&self) -> SocketAddr {
+        self.slowed.as_ref().map_or(self.listen.vehicles, |slowed| slowed.front)
     }
 
     /// Counters die with the process, so this is also done just before a stop. No answer leaves the last.
@@ -200,19 +210,30 @@ impl Server {
     }
 }
 
-fn map(workload: &Workload, servers: impl Iterator<Item = ServerName>, addresses: &Addresses) -> Map {
+fn map<'a>(workload: &Workload, servers: impl Iterator<Item = &'a Server>, addresses: &Addresses) -> Map {
+    let node = |server: &Server| Node {
+        uplink: server.slowed.as_ref().map(|slowed| slowed.file.clone()),
+        ..addresses.node(server.name)
+    };
     let sites = || 1..=workload.cluster.sites;
     Map {
-        nodes: servers.map(|server| addresses.node(server)).collect(),
+        nodes: servers.map(node).collect(),
         one_way: sites().map(|from| sites().map(|to| workload.cluster.rtt(from, to) / 2).collect()).collect(),
     }
 }
 
-fn start_router(founding: &Founding, authority: &Authority) -> anyhow::Result<Process> {
+fn start_router(
+    founding: &Founding,
+    authority: &Authority,
+    servers: &BTreeMap<ServerName, Server>,
+) -> anyhow::Result<Process> {
     let &Founding { workload, needs, scratch, program, logs, .. } = founding;
     let file = authority.paths().router_config();
     let mut config = router::Config::load(&file)?;
     config.servers.truncate(needs.founders);
+    for (route, name) in config.servers.iter_mut().zip(&needs.servers) {
+        route.address = servers[name].reached_at();
+    }
     fit_router(&mut config, workload)?;
     fs::write(&file, config.to_toml())?;
 

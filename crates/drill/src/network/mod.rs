@@ -3,15 +3,17 @@
 //! Each server advertises an address at which a relay listens. Relays are processes, because 480
 //! servers' connections need more open files than one process is commonly allowed.
 
+mod datagrams;
 mod pipe;
 mod relay;
 #[cfg(test)]
 mod tests;
+mod uplink;
 
 use std::{
     io::{BufRead, BufReader, Write},
     net::SocketAddr,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
     time::Duration,
@@ -21,7 +23,9 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::host::Scratch;
+pub use datagrams::DatagramRelay;
 pub use relay::serve_standard_input;
+pub use uplink::Uplink;
 
 /// Every server that the run will ever have, and how far apart they are.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,6 +43,8 @@ pub struct Node {
     pub front: SocketAddr,
     /// Where it really listens. It makes its own calls from this IP address.
     pub behind: SocketAddr,
+    /// The file of its [`Uplink`], if that will ever be slowed.
+    pub uplink: Option<PathBuf>,
 }
 
 /// Whatever one of these nodes sends to one of those is lost. Both are indexes into `Map::nodes`.

@@ -9,9 +9,16 @@ use std::{
 
 use mio::net::TcpStream;
 
+use super::Uplink;
+
 /// Stands for TCP's window. When it is full we stop reading, and the sender's own socket fills.
 /// At 35 ms one way it lets 120 MB/s through.
 const WINDOW_BYTES: usize = 4 << 20;
+/// A narrow uplink takes this much at a time, so that a long write arrives bit by bit.
+const NARROW_CHUNK_BYTES: usize = 4 * SEGMENT_BYTES;
+/// TCP's payload in a packet of 1,500 bytes, and the headers before it.
+const SEGMENT_BYTES: usize = 1448;
+const HEADER_BYTES: usize = 52;
 
 #[derive(Default)]
 pub struct Pipe {
@@ -21,6 +28,8 @@ pub struct Pipe {
     /// Readiness comes as edges, so it is remembered while the window is full.
     readable: bool,
     hung_up: bool,
+    /// When the sender's full uplink will have room.
+    blocked_until: Option<Instant>,
     source_ended: bool,
     finished: bool,
 }
@@ -31,13 +40,21 @@ impl Pipe {
         self.hung_up |= hung_up;
     }
 
-    /// Takes what `source` has sent, to be delivered at `due`.
-    pub fn fill(&mut self, mut source: &TcpStream, due: Instant, buffer: &mut [u8]) {
+    /// Takes what `source` has sent, to be delivered at `due`, or later if its `uplink` is slow.
+    pub fn fill(&mut self, mut source: &TcpStream, uplink: Option<&Uplink>, due: Instant, buffer: &mut [u8]) {
+        let buffer =
+            if uplink.is_some_and(Uplink::is_narrow) { &mut buffer[..NARROW_CHUNK_BYTES] } else { buffer };
         while self.has_room_and_input() {
+            self.blocked_until = uplink.and_then(Uplink::full_for).map(|wait| Instant::now() + wait);
+            if self.blocked_until.is_some() {
+                return;
+            }
             let read = match source.read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return self.readable = false,
                 outcome => outcome.unwrap_or(0),
             };
+            let on_the_wire = read + HEADER_BYTES * read.div_ceil(SEGMENT_BYTES);
+            let due = uplink.map_or(due, |uplink| due + uplink.send(on_the_wire));
             self.in_flight.push_back((due, buffer[..read].to_vec()));
             self.bytes_in_flight += read;
             self.source_ended = read == 0;
@@ -52,10 +69,9 @@ impl Pipe {
             // The far end is gone. The other pipe carries that news back, after the same delay.
             *self = Self { source_ended: true, finished: true, ..Self::default() };
         }
-        if self.has_room_and_input() {
-            return Some(now);
-        }
-        self.in_flight.front().map(|&(due, _)| due).filter(|&due| due > now)
+        let next_read = self.has_room_and_input().then(|| self.blocked_until.unwrap_or(now));
+        let next_write = self.in_flight.front().map(|&(due, _)| due).filter(|&due| due > now);
+        next_read.into_iter().chain(next_write).min()
     }
 
     fn deliver(&mut self, mut sink: &TcpStream, now: Instant) -> io::Result<()> {

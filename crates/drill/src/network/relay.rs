@@ -20,7 +20,7 @@ use mio::{
 };
 use slab::Slab;
 
-use super::{Cut, Map, pipe::Pipe};
+use super::{Cut, Map, Uplink, pipe::Pipe};
 
 const ORDERS: Token = Token(usize::MAX);
 /// Tokens from here up are listeners, by node. Those below are twice a connection's key, plus its end.
@@ -43,6 +43,8 @@ pub struct Relay {
     node_at: HashMap<IpAddr, usize>,
     /// Whether what one node sends to another is lost, at `from * nodes + to`.
     is_cut: Vec<bool>,
+    /// By node.
+    uplinks: Vec<Option<Uplink>>,
     poll: Poll,
     listeners: HashMap<usize, TcpListener>,
     /// Bounded by the limit on open files.
@@ -82,7 +84,9 @@ impl Relay {
             poll.registry().register(&mut listener, Token(FIRST_LISTENER + node), Interest::READABLE)?;
             listeners.insert(node, listener);
         }
+        let uplinks = map.nodes.iter().map(|node| node.uplink.as_deref().map(Uplink::open).transpose());
         Ok(Self {
+            uplinks: uplinks.collect::<anyhow::Result<_>>()?,
             node_at: map.nodes.iter().enumerate().map(|(index, node)| (node.behind.ip(), index)).collect(),
             is_cut: vec![false; map.nodes.len().pow(2)],
             map,
@@ -151,10 +155,15 @@ impl Relay {
             let key = self.connections.vacant_key();
             watch(&self.poll, &mut stream, key, CALLER)?;
             let delay = self.map.delay(caller, callee);
+            // Two of the trips are the caller's, and one the callee's.
+            let slowed =
+                [caller, callee, caller].map(|node| self.uplinks[node].as_ref().map(|it| it.send(0)));
             self.connections.insert(Connection {
                 nodes: [caller, callee],
                 caller: stream,
-                callee: Callee::DialAt(Instant::now() + delay * HANDSHAKE_TRIPS),
+                callee: Callee::DialAt(
+                    Instant::now() + delay * HANDSHAKE_TRIPS + slowed.into_iter().flatten().sum::<Duration>(),
+                ),
                 pipes: Default::default(),
                 delay,
                 alarm: None,
@@ -216,10 +225,16 @@ impl Relay {
         let [caller, callee] = connection.nodes;
         let nodes = self.map.nodes.len();
         let is_cut = [self.is_cut[caller * nodes + callee], self.is_cut[callee * nodes + caller]];
+        let uplinks = connection.nodes.map(|node| self.uplinks[node].as_ref());
 
         let mut next = None;
         if let Callee::DialAt(at) = connection.callee {
-            connection.pipes[CALLER].fill(&connection.caller, now + connection.delay, &mut self.buffer);
+            connection.pipes[CALLER].fill(
+                &connection.caller,
+                uplinks[CALLER],
+                now + connection.delay,
+                &mut self.buffer,
+            );
             if is_cut.contains(&true) {
                 // A caller that gives up on a handshake leaves nothing for the callee to find later.
                 if connection.pipes[CALLER].source_ended() {
@@ -235,7 +250,7 @@ impl Relay {
                 connection.callee = Callee::Dialled(stream);
             }
         }
-        next = next.or_else(|| connection.pump(is_cut, now, &mut self.buffer));
+        next = next.or_else(|| connection.pump(is_cut, uplinks, now, &mut self.buffer));
 
         if connection.pipes.iter().all(Pipe::finished) {
             self.connections.remove(key);
@@ -249,12 +264,18 @@ impl Relay {
 
 impl Connection {
     /// Moves bytes both ways, and returns when more will be due.
-    fn pump(&mut self, is_cut: [bool; 2], now: Instant, buffer: &mut [u8]) -> Option<Instant> {
+    fn pump(
+        &mut self,
+        is_cut: [bool; 2],
+        uplinks: [Option<&Uplink>; 2],
+        now: Instant,
+        buffer: &mut [u8],
+    ) -> Option<Instant> {
         let Callee::Dialled(callee) = &self.callee else { return None };
         let ends = [&self.caller, callee];
         let pump_from = |end: usize| {
             let pipe = &mut self.pipes[end];
-            pipe.fill(ends[end], now + self.delay, buffer);
+            pipe.fill(ends[end], uplinks[end], now + self.delay, buffer);
             if is_cut[end] { None } else { pipe.drain(ends[1 - end], now) }
         };
         [CALLER, CALLEE].into_iter().filter_map(pump_from).min()

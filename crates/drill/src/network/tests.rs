@@ -6,7 +6,7 @@ use std::{
 };
 
 use socket2::{Domain, Socket, Type};
-use workload::ServerName;
+use workload::{ServerName, SlowNet};
 
 use super::{relay::Relay, *};
 use crate::addresses::Addresses;
@@ -24,11 +24,16 @@ struct Pair {
 
 impl Pair {
     fn new(one_way: Duration) -> Self {
+        Self::with_uplink(one_way, None)
+    }
+
+    fn with_uplink(one_way: Duration, callers: Option<PathBuf>) -> Self {
         let addresses = Addresses::claim().unwrap();
-        let map = Map {
+        let mut map = Map {
             nodes: [1, 2].map(|site| addresses.node(ServerName { site, number: 1 })).into(),
             one_way: vec![vec![Duration::ZERO, one_way], vec![one_way, Duration::ZERO]],
         };
+        map.nodes[0].uplink = callers;
         let relay = Relay::listen(map.clone(), &[1]).unwrap();
         let (cuts, orders) = mpsc::sync_channel(0);
         thread::spawn(move || relay.run(move || orders.recv().ok()).unwrap());
@@ -141,4 +146,22 @@ fn a_call_to_a_stopped_server_ends() {
     let mut caller = pair.call();
     caller.write_all(&[1]).unwrap();
     assert_eq!(caller.read(&mut [0]).unwrap_or(0), 0);
+}
+
+#[test]
+fn a_servers_connections_share_its_narrow_uplink_and_lose_nothing_to_it() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let uplink = Uplink::create(file.path()).unwrap();
+    let pair = Pair::with_uplink(Duration::ZERO, Some(file.path().into()));
+    let connections = [pair.connect(), pair.connect()];
+    uplink.set(SlowNet { delay: Duration::from_millis(100), mbit_s: Some(8.0) });
+
+    let began = Instant::now();
+    thread::scope(|scope| {
+        for (mut caller, mut callee) in connections {
+            scope.spawn(move || caller.write_all(&[7; 600_000]).unwrap());
+            scope.spawn(move || assert_eq!(callee.read_to_end(&mut Vec::new()).unwrap(), 600_000));
+        }
+    });
+    assert!(began.elapsed() >= Duration::from_millis(1300));
 }

@@ -109,6 +109,14 @@ fn no_ack_is_quicker_than_a_round_trip_between_sites() {
 }
 
 #[test]
+fn no_ack_is_quicker_than_the_late_frames_and_datagram_that_it_takes() {
+    let result =
+        Running::start(3, &event("at_s = 0, do = 'slow_net', servers = 'all', delay_ms = 100")).passes();
+    // An append, its reply, and the ack itself.
+    assert!(result["wait_ms"]["disturbed"]["p50"].as_f64().unwrap() >= 300.0, "{}", result["wait_ms"]);
+}
+
+#[test]
 fn a_stepped_clock_stays_stepped_across_a_restart() {
     const YEAR_S: i64 = 31_556_952;
     let events =
