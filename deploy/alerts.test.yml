@@ -57,3 +57,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="WrenfieldDatesWrong"}', value: 1 }
           - { labels: '{alertname="WrenfieldClockSkew"}', value: 1 }
+
+  - name: a disk that will soon be full, one that something else has filled, and a shard with no room
+    interval: 1m
+    input_series:
+      - { series: 'wrenfield_disk_left_seconds{instance="a"}', values: 9000000x10 900000x30 }
+      - { series: 'wrenfield_disk_free_bytes{instance="b"}', values: 500x10 90x30 }
+      - { series: 'wrenfield_disk_size_bytes{instance="b"}', values: 1000x40 }
+      - { series: 'wrenfield_shard_out_of_space{instance="a", log="1"}', values: 0x10 1x30 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldDiskFillingUp"}', value: 2 }
+          - { labels: '{alertname="WrenfieldShardOutOfSpace", log="1"}', value: 1 }

@@ -64,6 +64,21 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the group's date. Check its NTP."
 
+      # The first is by the server's own data. The second catches anything else that fills its disk.
+      - alert: WrenfieldDiskFillingUp
+        expr: wrenfield_disk_left_seconds < 14 * 86400 or wrenfield_disk_free_bytes < 0.1 * wrenfield_disk_size_bytes
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has under two weeks or 10% of its disk left. See `wrenfield status`, and then `add` or `retain`."
+
+      - alert: WrenfieldShardOutOfSpace
+        expr: max by (log) (wrenfield_shard_out_of_space) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Shard {{ $labels.log }} refuses reports for want of disk space. Free some, or run `wrenfield retain` or `wrenfield add`."
+
       - alert: WrenfieldHistoryDamaged
         expr: wrenfield_cuts_missing > 0
         for: 1h

@@ -79,7 +79,7 @@ paths:
                     description: As far as its shard's present leader remembers.
                     type: [object, "null"]
                     properties:
-                      why: { enum: [expired, superseded, revoked, gap, busy, over_quota] }
+                      why: { enum: [expired, superseded, revoked, gap, busy, over_quota, disk_full] }
                       at: { $ref: "#/components/schemas/Time" }
                       via: { type: integer, description: The server that received it. }
         default: { $ref: "#/components/responses/Problem" }

@@ -61,11 +61,20 @@ pub struct Tuning {
     pub repair_mib_per_s: u64,
     /// How long a server may stay away before its replicas are rebuilt elsewhere.
     pub replace_after_s: u64,
+    /// The most that the data directory may hold, for a disk that is shared. Left out, it is the whole disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub capacity_mib: Option<u64>,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { turn_ms: 2, handshake_threads: 2, repair_mib_per_s: 64, replace_after_s: 300 }
+        Self {
+            turn_ms: 2,
+            handshake_threads: 2,
+            repair_mib_per_s: 64,
+            replace_after_s: 300,
+            capacity_mib: None,
+        }
     }
 }
 
@@ -100,11 +109,13 @@ impl Config {
     }
 
     fn check(&self) -> Result<(), &'static str> {
-        let Tuning { turn_ms, handshake_threads, repair_mib_per_s, replace_after_s } = self.tuning;
+        let Tuning { turn_ms, handshake_threads, repair_mib_per_s, replace_after_s, capacity_mib } =
+            self.tuning;
         let rules = [
             (turn_ms <= 50, "set tuning.turn_ms to 50 or less; longer turns would delay heartbeats"),
             ((1..=64).contains(&handshake_threads), "set tuning.handshake_threads between 1 and 64"),
             (repair_mib_per_s > 0, "set tuning.repair_mib_per_s to 1 or more, or no replica is ever rebuilt"),
+            (capacity_mib.is_none_or(|mib| mib >= 64), "set tuning.capacity_mib to 64 or more"),
             (replace_after_s > 0, "set tuning.replace_after_s to 1 or more"),
             (
                 self.behind_router.as_ref().is_none_or(|routers| !routers.addresses.is_empty()),

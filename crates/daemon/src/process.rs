@@ -54,7 +54,8 @@ impl Process {
         let Config { id, listen, .. } = config;
         let Papers { credentials, secret, founding } = Papers::read(&config)?;
         // Before the ports, since it says more about a server that was started twice.
-        let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?;
+        let capacity_bytes = config.tuning.capacity_mib.map(|mib| mib.saturating_mul(1 << 20));
+        let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
 
         allow_many_files();
         let failed = |key, address| move |cause| Error::Listen { key, address, cause };

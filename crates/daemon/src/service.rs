@@ -154,6 +154,9 @@ impl<'p> Service<'p> {
             }
         }
         self.inputs = inputs;
+        if let Some(usage) = self.storage.take_disk_usage() {
+            self.server.on_disk_usage(usage);
+        }
     }
 
     fn on_call(&mut self, call: Call, now: Duration) {

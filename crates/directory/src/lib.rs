@@ -10,6 +10,7 @@ mod placement;
 mod planner;
 mod quota;
 mod retention;
+mod space;
 
 pub use directory::{CUTS_IN_A_SEGMENT, Directory};
 pub use layout::{Layout, LayoutError, SPARE_REPLICAS, WriteOffs};
@@ -17,3 +18,4 @@ pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, MOST_IN_A_SITE, Milestone, Placement, REPLICAS};
 pub use quota::Quota;
 pub use retention::Retention;
+pub use space::{DiskLevel, DiskSpace, DiskUsage};

@@ -1,22 +1,37 @@
-//! Decides which replicas move: off servers that are gone or leaving, then towards an even spread.
+//! Decides which replicas move: off servers that are gone, leaving or full, then off crowded disks, then
+//! towards an even spread. A replica moves only to a disk that can spare the room for it.
 //!
 //! The planner only names targets. A log reaches its target in one joint change, so each membership
 //! that it ever has is some target, and no target has more than two servers in a site.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use crate::{Layout, LogId, MOST_IN_A_SITE, Placement, REPLICAS, ServerId, SiteId};
+use crate::{
+    DiskLevel, DiskSpace, DiskUsage, Layout, LogId, MOST_IN_A_SITE, Placement, REPLICAS, ServerId, SiteId,
+};
 
 type Target = [ServerId; REPLICAS];
 
 impl Layout {
     /// Aims logs at better targets. `present` servers can take replicas now. `away` ones have been
     /// silent for long enough to be replaced. Those in neither set are left as they are.
-    pub fn plan(&mut self, present: &BTreeSet<ServerId>, away: &BTreeSet<ServerId>) {
-        let mut planner = Planner::new(self, present, away);
+    /// A server that is not in `disks` is taken to have room.
+    pub fn plan(
+        &mut self,
+        present: &BTreeSet<ServerId>,
+        away: &BTreeSet<ServerId>,
+        disks: &BTreeMap<ServerId, DiskUsage>,
+    ) {
+        let mut planner = Planner::new(self, present, away, disks);
         let mut moves = Vec::new();
-        for (log, placement) in self.placements() {
-            if let Some(target) = planner.repair(placement).or_else(|| planner.improve(log, placement)) {
+        // The largest go first, while there is most room for them, and relieve a crowded disk soonest.
+        let mut placements = Vec::from_iter(self.placements());
+        placements.sort_by_key(|(log, _)| Reverse(planner.bytes_of(*log)));
+        for (log, placement) in placements {
+            if let Some(target) = planner.repair(log, placement).or_else(|| planner.improve(log, placement)) {
                 planner.note_move(log, placement, target);
                 moves.push((log, target));
             }
@@ -38,10 +53,20 @@ struct Planner<'a> {
     load: BTreeMap<ServerId, usize>,
     /// Servers involved in a move. Repair is urgent, but a mere improvement waits for them.
     busy: BTreeSet<ServerId>,
+    disks: &'a BTreeMap<ServerId, DiskUsage>,
+    /// What a replica of each log takes: the most that any server holds of it.
+    log_bytes: BTreeMap<LogId, u64>,
+    /// What each server has yet to copy, for the moves that are under way.
+    incoming_bytes: BTreeMap<ServerId, u64>,
 }
 
 impl<'a> Planner<'a> {
-    fn new(layout: &'a Layout, present: &BTreeSet<ServerId>, away: &'a BTreeSet<ServerId>) -> Self {
+    fn new(
+        layout: &'a Layout,
+        present: &BTreeSet<ServerId>,
+        away: &'a BTreeSet<ServerId>,
+        disks: &'a BTreeMap<ServerId, DiskUsage>,
+    ) -> Self {
         let mut takers = BTreeMap::<_, Vec<_>>::new();
         for (id, member) in layout.servers().filter(|(id, member)| present.contains(id) && !member.draining) {
             takers.entry(member.site).or_default().push(id);
@@ -58,25 +83,46 @@ impl<'a> Planner<'a> {
         }
         let moving = layout.placements().filter(|(_, placement)| placement.is_moving());
         let busy = moving.flat_map(|(_, placement)| placement.holders.iter().copied()).collect();
-        Self { layout, away, takers, nearest, load, busy }
+        let mut log_bytes = BTreeMap::<_, u64>::new();
+        for (&log, &bytes) in disks.values().flat_map(|disk| &disk.replica_bytes) {
+            log_bytes.entry(log).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
+        }
+        let mut planner = Self {
+            layout,
+            away,
+            takers,
+            nearest,
+            load,
+            busy,
+            disks,
+            log_bytes,
+            incoming_bytes: BTreeMap::new(),
+        };
+        for (log, placement) in layout.placements().filter(|(_, placement)| placement.is_moving()) {
+            placement.target.into_iter().for_each(|id| planner.expect_copy(log, id));
+        }
+        planner
     }
 
     /// Replaces every unfit server for which there is a replacement.
-    fn repair(&self, placement: &Placement) -> Option<Target> {
+    fn repair(&self, log: LogId, placement: &Placement) -> Option<Target> {
         let mut target = placement.target;
         for slot in 0..REPLICAS {
             let id = target[slot];
             if self.layout.removed.contains(&id)
                 || self.layout.members[&id].draining
                 || self.away.contains(&id)
+                || self.disks.get(&id).is_some_and(|disk| disk.space.level() == DiskLevel::Full)
             {
-                target[slot] = self.best_for(placement.home, &target, slot).unwrap_or(id);
+                let fits = |to| self.space_with(log, to).is_none_or(|space| space.can_spare(0));
+                target[slot] = self.best_for(placement.home, &target, slot, fits).unwrap_or(id);
             }
         }
         (target != placement.target).then(|| self.nearest_first(placement.home, target))
     }
 
-    /// Moves one replica to a site that has none or is nearer, or to an emptier server in its own site.
+    /// Moves one replica off a crowded disk, to a site that has none or is nearer, or to an emptier
+    /// server in its own site.
     fn improve(&self, log: LogId, placement: &Placement) -> Option<Target> {
         let (home, target) = (placement.home, placement.target);
         let is_present =
@@ -85,10 +131,21 @@ impl<'a> Planner<'a> {
             return None;
         }
         (0..REPLICAS).rev().find_map(|slot| {
-            let (from, to) = (target[slot], self.best_for(home, &target, slot)?);
+            let from = target[slot];
+            let is_crowded = self.disks.get(&from).is_some_and(|disk| disk.space.is_crowded());
+            let stays_roomy = |to| self.space_with(log, to).is_none_or(DiskSpace::is_roomy);
+            let relief = self
+                .best_for(home, &target, slot, stays_roomy)
+                .filter(|_| is_crowded && self.bytes_of(log) > 0);
+            // Nothing may move to a disk from which it would only be moved off again.
+            let fits = |to| {
+                self.space_with(log, to)
+                    .is_none_or(|space| !space.is_crowded() || is_crowded && space.can_spare(0))
+            };
+            let to = relief.or_else(|| self.best_for(home, &target, slot, fits))?;
             let [was, would_be] = [from, to].map(|id| self.site_cost(home, &target, slot, self.site(id)));
             let evens_out = self.site(from) == self.site(to) && self.load[&from] >= self.load[&to] + 2;
-            let better = would_be < was || evens_out && log != LogId::Control;
+            let better = relief.is_some() || would_be < was || evens_out && log != LogId::Control;
             (better && !self.busy.contains(&to)).then(|| {
                 let mut moved = target;
                 moved[slot] = to;
@@ -97,14 +154,40 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// The best server for `slot` that is not in `target` yet.
-    fn best_for(&self, home: SiteId, target: &Target, slot: usize) -> Option<ServerId> {
+    /// The best server for `slot` that is not in `target` yet, among those that the replica `fits` on.
+    fn best_for(
+        &self,
+        home: SiteId,
+        target: &Target,
+        slot: usize,
+        fits: impl Fn(ServerId) -> bool,
+    ) -> Option<ServerId> {
         (0..MOST_IN_A_SITE).find_map(|sharing| {
             let sites =
                 self.nearest[&home].iter().filter(|&&site| self.sharing(target, slot, site) == sharing);
-            let free = |site| self.takers[site].iter().copied().filter(|id| !target.contains(id));
+            let free =
+                |site| self.takers[site].iter().copied().filter(|id| !target.contains(id) && fits(*id));
             sites.map(free).find_map(|free| free.min_by_key(|id| self.load[id]))
         })
+    }
+
+    fn bytes_of(&self, log: LogId) -> u64 {
+        self.log_bytes.get(&log).copied().unwrap_or(0)
+    }
+
+    fn bytes_to_copy(&self, log: LogId, to: ServerId) -> u64 {
+        let held = self.disks.get(&to).and_then(|disk| disk.replica_bytes.get(&log));
+        self.bytes_of(log) - held.copied().unwrap_or(0)
+    }
+
+    fn expect_copy(&mut self, log: LogId, to: ServerId) {
+        *self.incoming_bytes.entry(to).or_default() += self.bytes_to_copy(log, to);
+    }
+
+    /// The space that server `to` would have with a replica of `log`, and all that it is copying already.
+    fn space_with(&self, log: LogId, to: ServerId) -> Option<DiskSpace> {
+        let incoming = self.incoming_bytes.get(&to).copied().unwrap_or(0);
+        Some(self.disks.get(&to)?.space.after(incoming + self.bytes_to_copy(log, to)))
     }
 
     /// A site of its own matters more to a replica than a near one.
@@ -125,6 +208,7 @@ impl<'a> Planner<'a> {
 
     fn note_move(&mut self, log: LogId, from: &Placement, to: Target) {
         self.busy.extend(from.target.into_iter().chain(to));
+        to.into_iter().filter(|id| !from.target.contains(id)).for_each(|id| self.expect_copy(log, id));
         if log != LogId::Control {
             from.target.iter().for_each(|id| *self.load.entry(*id).or_default() -= 1);
             to.iter().for_each(|id| *self.load.entry(*id).or_default() += 1);

@@ -1,9 +1,10 @@
 //! Founding, planning and operators' changes, on groups of many shapes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wrenfield_directory::{
-    Addresses, Layout, LayoutError, LogId, Member, Milestone, Placement, ServerId, Site, SiteId,
+    Addresses, DiskSpace, DiskUsage, Layout, LayoutError, LogId, Member, Milestone, Placement, ServerId,
+    Site, SiteId,
 };
 
 /// Sites stand on a line, in order.
@@ -60,7 +61,7 @@ fn assert_any_majority_is_three_servers_in_two_sites(layout: &Layout) {
 fn settle(layout: &mut Layout, away: &BTreeSet<ServerId>) -> usize {
     let (present, mut moves) = (&everyone(layout) - away, 0);
     loop {
-        layout.plan(&present, away);
+        layout.plan(&present, away, &Default::default());
         assert_any_majority_is_three_servers_in_two_sites(layout);
         let logs = layout.shards.iter_mut().chain([&mut layout.control]);
         let moving = Vec::from_iter(logs.filter(|placement| placement.is_moving()));
@@ -121,7 +122,7 @@ fn nothing_moves_onto_or_off_a_server_that_has_only_just_gone_quiet() {
     let before = layout.clone();
 
     for quiet in [ServerId(1), newcomer] {
-        layout.plan(&(&everyone(&layout) - &[quiet].into()), &BTreeSet::new());
+        layout.plan(&(&everyone(&layout) - &[quiet].into()), &BTreeSet::new(), &Default::default());
         assert_eq!(layout, before);
     }
 }
@@ -170,7 +171,7 @@ fn holders_are_let_go_only_when_the_latest_target_has_been_reached() {
     let mut layout = found(&[1; 7]).unwrap();
     for gone in [1, 2] {
         layout.remove(ServerId(gone)).unwrap();
-        layout.plan(&everyone(&layout), &BTreeSet::new());
+        layout.plan(&everyone(&layout), &BTreeSet::new(), &Default::default());
     }
     let (placement, at) = (&mut layout.shards[0], Milestone { term: 1, index: 9 });
 
@@ -188,7 +189,7 @@ fn a_logs_third_holder_is_not_removed_until_it_has_been_repaired() {
     let refusal = Err(LayoutError::WouldLoseData { server: third, log: LogId::Control });
 
     assert_eq!(layout.remove(third), refusal);
-    layout.plan(&everyone(&layout), &BTreeSet::new());
+    layout.plan(&everyone(&layout), &BTreeSet::new(), &Default::default());
     assert_eq!(layout.remove(third), refusal, "a target is not yet a copy");
     settle(&mut layout, &BTreeSet::new());
     assert_eq!(layout.remove(third), Ok(()));
@@ -230,4 +231,50 @@ fn a_change_that_is_refused_or_repeated_changes_nothing() {
     assert_eq!(layout.add(ServerId(2), member(5), Some(site(5))), Err(LayoutError::IdTaken(ServerId(2))));
     assert_eq!(layout.add(ServerId(7), member(4), None), Err(LayoutError::IdTaken(ServerId(7))));
     assert_eq!(layout, before);
+}
+
+const GIB: u64 = 1 << 30;
+
+/// Every shard takes 100 GiB of each of its holders' disks, whose sizes `total_gib` gives.
+fn disks(layout: &Layout, total_gib: impl Fn(ServerId) -> u64) -> BTreeMap<ServerId, DiskUsage> {
+    let usage = |id| {
+        let shards = layout.logs_held_by(id).filter(|log| *log != LogId::Control);
+        let replica_bytes = BTreeMap::from_iter(shards.map(|log| (log, 100 * GIB)));
+        let empty = DiskSpace { total_bytes: total_gib(id) * GIB, free_bytes: total_gib(id) * GIB };
+        (id, DiskUsage { space: empty.after(replica_bytes.values().sum()), replica_bytes })
+    };
+    everyone(layout).into_iter().map(usage).collect()
+}
+
+fn shards_aimed_at(layout: &Layout, id: ServerId) -> usize {
+    layout.shards.iter().filter(|placement| placement.target.contains(&id)).count()
+}
+
+#[test]
+fn a_repair_gives_a_server_only_as_many_replicas_as_fit_counting_those_on_their_way() {
+    let mut layout = found(&[1; 5]).unwrap();
+    let small = add(&mut layout, 1);
+    layout.remove(ServerId(1)).unwrap();
+    let disks = disks(&layout, |id| if id == small { 250 } else { 1000 });
+
+    for _ in 0..3 {
+        layout.plan(&everyone(&layout), &BTreeSet::new(), &disks);
+        assert_eq!(shards_aimed_at(&layout, small), 2);
+    }
+}
+
+#[test]
+fn replicas_leave_a_crowded_disk_one_at_a_time_and_do_not_come_back() {
+    let mut layout = found(&[2; 5]).unwrap();
+    let crowded = ServerId(3);
+    for _ in 0..10 {
+        let disks = disks(&layout, |id| if id == crowded { 530 } else { 1000 });
+        layout.plan(&everyone(&layout), &BTreeSet::new(), &disks);
+        assert_any_majority_is_three_servers_in_two_sites(&layout);
+        assert_eq!(shards_aimed_at(&layout, crowded), 4);
+        layout
+            .shards
+            .iter_mut()
+            .for_each(|placement| placement.settle(placement.revision, Milestone::default()));
+    }
 }

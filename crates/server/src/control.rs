@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use context::{GroupTime, HandshakeSeed, Seeds};
-use directory::{Directory, LogId, Retention, ServerId};
+use directory::{Directory, DiskSpace, LogId, Retention, ServerId};
 use replication::{Index, Replica};
 
 use crate::{
@@ -42,9 +42,12 @@ struct Leader {
     /// What most of their wall clocks said at the last plan.
     date: Option<Reading>,
     next_plan: Duration,
-    /// What the last plan was made from: the draft's version, and who was present and away.
-    planned_for: Option<(u64, BTreeSet<ServerId>, BTreeSet<ServerId>)>,
+    /// What the last plan was made from: the draft's version, and who was present and away, and roughly
+    /// how much space each had.
+    planned_for: Option<PlanInputs>,
 }
+
+type PlanInputs = (u64, BTreeSet<ServerId>, BTreeSet<ServerId>, Vec<(u64, Option<u32>)>);
 
 impl Control {
     pub fn new(checkpoint: Option<&Checkpoint>, replace_after: Duration, local: &mut Local) -> Self {
@@ -195,9 +198,12 @@ impl Leader {
             away.clear();
         }
         // Planning holds up this server's reports, for 10 ms in a group of 1,000.
-        let inputs = (self.draft.version, present, away);
+        let disks = || self.present(now).filter_map(|(id, status)| Some((id, status.disk.as_ref()?)));
+        let inputs =
+            (self.draft.version, present, away, disks().map(|(_, disk)| roughly(disk.space)).collect());
         if self.planned_for.as_ref() != Some(&inputs) {
-            self.draft.layout.plan(&inputs.1, &inputs.2);
+            let disks = disks().map(|(id, disk)| (id, disk.clone())).collect();
+            self.draft.layout.plan(&inputs.1, &inputs.2, &disks);
             self.planned_for = Some(inputs);
         }
     }
@@ -252,6 +258,11 @@ pub(crate) fn check_is_fresh(handshake: &HandshakeSeed, directory: &Directory) -
     let after = directory.latest_series();
     let is_fresh = handshake.series() > after && handshake.handshake_key().verify(&directory.root).is_ok();
     is_fresh.then_some(()).ok_or(Refusal::WrongHandshakeKey { after })
+}
+
+/// Changes whenever free space crosses one of the planner's thresholds, and seldom otherwise.
+fn roughly(space: DiskSpace) -> (u64, Option<u32>) {
+    (space.free_bytes / (space.total_bytes / 40).max(1), space.free_bytes.checked_ilog2())
 }
 
 fn retained_s(directory: &Directory) -> Option<u64> {

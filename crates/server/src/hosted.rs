@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use directory::{Layout, LogId, Placement, ServerId};
+use directory::{DiskLevel, Layout, LogId, Placement, ServerId};
 use rand::Rng;
 use replication::{Checkpointed, Event, Incarnation, Output, Replica, Roster, Setup};
 
@@ -21,6 +21,8 @@ use crate::{
 const HAND_BACK_AFTER: Duration = Duration::from_secs(4);
 /// The wait doubles each time, up to this, in case the preferred server cannot hold on to the lead.
 const LONGEST_HAND_BACK: Duration = Duration::from_secs(256);
+/// How often a replica that has been left behind for want of space asks what has expired.
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Hosted {
     log: LogId,
@@ -34,6 +36,7 @@ pub(crate) struct Hosted {
     hand_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
     steady_since: Duration,
+    next_expiry_poll: Duration,
 }
 
 enum Machine {
@@ -76,6 +79,7 @@ impl Hosted {
             known_leader: None,
             hand_back_after: HAND_BACK_AFTER,
             steady_since: local.now,
+            next_expiry_poll: local.now,
         };
         hosted.follow_layout(local.layout());
         hosted
@@ -145,7 +149,15 @@ impl Hosted {
 
     pub fn status(&self, local: &Local) -> LogStatus {
         let (seen_by, replica) = (local.me, self.replica.status(local.now));
-        let mut log = LogStatus { seen_by, replica, epoch: None, sessions: 0, reports: 0, last_rekey: None };
+        let mut log = LogStatus {
+            seen_by,
+            replica,
+            epoch: None,
+            sessions: 0,
+            reports: 0,
+            last_rekey: None,
+            out_of_space: false,
+        };
         if let Machine::Shard(shard) = &self.machine {
             shard.describe(&mut log, local);
         }
@@ -180,10 +192,35 @@ impl Hosted {
         if self.replica.leading().is_some() {
             if stopping {
                 self.replica.hand_over(None);
+            } else if self.is_left_behind(local.me) {
+                let mut voters = self.replica.status(local.now).voters.into_iter();
+                voters.any(|to| !self.is_left_behind(to) && self.replica.hand_over(Some(to)));
             } else {
                 self.hand_back(local);
             }
         }
+        self.poll_for_expiry(local, out);
+    }
+
+    fn is_left_behind(&self, server: ServerId) -> bool {
+        matches!(&self.machine, Machine::Shard(shard) if shard.shortage.left_behind.contains(&server))
+    }
+
+    /// A full replica is sent no entries, so only a checkpoint can tell it what it may delete.
+    fn poll_for_expiry(&mut self, local: &Local, out: &mut Outbox) {
+        if local.disk_levels.of(local.me) == DiskLevel::Full
+            && local.directory().retention.is_some()
+            && matches!(self.machine, Machine::Shard(_))
+            && local.now >= self.next_expiry_poll
+            && let Some(from) = self.other_leader(local).filter(|_| !self.fetching)
+        {
+            (self.fetching, self.next_expiry_poll) = (true, local.now + EXPIRY_POLL_INTERVAL);
+            out.jobs.push(Job::Fetch { log: self.log, from });
+        }
+    }
+
+    pub fn unflushed_bytes(&self) -> u64 {
+        if let Machine::Shard(shard) = &self.machine { shard.unflushed_bytes() } else { 0 }
     }
 
     /// Returns the lead to the server nearest the vehicles, which also spreads leaders evenly.
@@ -194,6 +231,7 @@ impl Hosted {
             self.hand_back_after = HAND_BACK_AFTER;
         }
         if preferred != local.me
+            && !self.is_left_behind(preferred)
             && steady_for >= self.hand_back_after
             && self.replica.hand_over(Some(preferred))
         {
@@ -223,7 +261,9 @@ impl Hosted {
     ) -> Option<LogChange> {
         self.replica.drain(local.now, batch, output);
         for (to, message) in output.messages.drain(..) {
-            local.post.send_raft(to, self.log, &message);
+            if !(message.has_entries() && self.is_left_behind(to)) {
+                local.post.send_raft(to, self.log, &message);
+            }
         }
         for event in output.events.drain(..) {
             match (event, &mut self.machine) {

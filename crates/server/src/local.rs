@@ -10,7 +10,7 @@ use replication::Replica;
 use crate::{
     Counters,
     clock::{Clock, Stamp},
-    peers::{Ask, Asked, Asker, Call, Gossip, Leaders, Message, Origin, Post, Reply, Tell, Told},
+    peers::{Ask, Asked, Asker, Call, DiskLevels, Gossip, Leaders, Message, Origin, Post, Reply, Tell, Told},
 };
 
 /// A leader decides from its own memory only if a quorum has answered heartbeats sent this recently.
@@ -27,6 +27,7 @@ pub(crate) struct Local {
     pub clock: Clock,
     pub gossip: Gossip,
     pub leaders: Leaders,
+    pub disk_levels: DiskLevels,
     pub post: Post,
     pub counters: Counters,
     /// By all of this process's replicas: the measure of its load.
@@ -105,6 +106,7 @@ impl Local {
     /// Brings the header of the frames yet to be begun up to date.
     pub fn refresh_header(&mut self) {
         self.post.header.stamp = self.stamp();
+        self.post.header.disk_level = self.disk_levels.of(self.me);
         self.gossip.describe(&mut self.post.header);
     }
 }

@@ -69,7 +69,7 @@ fn weigh_directory(sites: usize) {
     let (mut layout, present) = (world.directory().layout.clone(), BTreeSet::from_iter(world.servers()));
     let time = |_| {
         let began = Instant::now();
-        layout.plan(&present, &BTreeSet::new());
+        layout.plan(&present, &BTreeSet::new(), &Default::default());
         began.elapsed()
     };
     let planning = (0..9).map(time).min().unwrap_or_default();

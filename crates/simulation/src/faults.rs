@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use context::HandshakeSeed;
-use directory::{ServerId, SiteId};
+use directory::{DiskSpace, ServerId, SiteId};
 use rand::Rng;
 use server::Request;
 use vehicle::Vehicle;
@@ -32,6 +32,8 @@ pub enum Fault {
     Pause(ServerId),
     Resume(ServerId),
     SlowDisk(ServerId, Duration),
+    /// Gives the space that the disk would have without the server's data. `None` is unlimited.
+    ResizeDisk(ServerId, Option<DiskSpace>),
     WallClock(ServerId, i64),
     /// Moves the monotonic clock forward, and group time with it, as a broken timer or hypervisor might.
     ClockLeap(ServerId, Duration),
@@ -106,6 +108,7 @@ impl World {
             }
             Fault::Resume(id) => self.resume(id),
             Fault::SlowDisk(id, delay) => self.machine(id).disk_delay = delay,
+            Fault::ResizeDisk(id, space) => self.resize_disk(id, space),
             Fault::WallClock(id, offset_s) => {
                 self.machine(id).wall_offset_s = offset_s;
                 self.promises.clock_stepped(id, offset_s, now);

@@ -19,6 +19,7 @@ mod network;
 mod operator;
 mod promises;
 mod readers;
+mod space;
 mod storm;
 mod world;
 

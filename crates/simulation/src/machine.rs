@@ -13,6 +13,7 @@ use crate::{
     World,
     agenda::{Event, ms},
     disk::{Disk, DiskWork, Platter, Queue},
+    space::SmallDisk,
     world::FOUNDED,
 };
 
@@ -33,6 +34,7 @@ pub(crate) struct Machine {
     pub backup: Platter,
     /// Added to every sync.
     pub disk_delay: Duration,
+    pub small_disk: Option<SmallDisk>,
     pub wall_offset_s: i64,
     pub healthy_at: Option<Duration>,
 }
@@ -61,6 +63,7 @@ impl Machine {
             disk,
             backup,
             disk_delay: Duration::ZERO,
+            small_disk: None,
             wall_offset_s: 0,
             healthy_at: None,
         }
@@ -138,6 +141,7 @@ impl World {
     }
 
     pub(crate) fn turn(&mut self, id: ServerId) {
+        self.measure_disk_if_due(id);
         let now = self.agenda.now;
         let machine = self.machines.get_mut(&id).expect("it is a machine");
         let Some(process) = machine.process.as_mut().filter(|it| it.paused.is_none() && it.turn_at == now)

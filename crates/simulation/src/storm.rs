@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{ServerId, SiteId};
+use directory::{DiskSpace, ServerId, SiteId};
 use rand::{
     Rng, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
@@ -161,6 +161,7 @@ const KINDS: &[Kind] = &[
     |spell| spell.partition(),
     |spell| spell.partition(),
     |spell| spell.slow_disks(),
+    |spell| spell.fill_disks(),
     |spell| spell.step_clocks(),
     |spell| spell.add(),
     |spell| spell.lose_server(),
@@ -249,6 +250,16 @@ impl<'a> Spell<'a> {
         for id in self.some_up(1..5) {
             self.world.inflict(Fault::SlowDisk(id, delay));
             self.later(lasts, Fault::SlowDisk(id, Duration::ZERO));
+        }
+    }
+
+    /// Something else on the machine takes the room, and later gives it back.
+    fn fill_disks(&mut self) {
+        let lasts = self.up_to(20_000);
+        for id in self.some_up(1..8) {
+            let space = DiskSpace { total_bytes: 1 << 30, free_bytes: self.rng.random_range(60..400) << 20 };
+            self.world.inflict(Fault::ResizeDisk(id, Some(space)));
+            self.later(lasts, Fault::ResizeDisk(id, None));
         }
     }
 

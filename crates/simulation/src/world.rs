@@ -177,9 +177,8 @@ impl World {
         };
         world.promises.clocks_right.push(Duration::ZERO..Duration::MAX);
         world.promises.rekey_period = world.shape.rekey_period;
-        world.promises.retention = world.shape.retention;
         if let Some(age) = world.shape.retention {
-            world.command(Request::Retain { age_s: Some(age.as_secs()) });
+            world.retain(age);
         }
         for id in world.servers() {
             let late = ms(world.rng.random_range(0..500));
@@ -188,6 +187,12 @@ impl World {
         (0..world.fleet.len()).for_each(|index| world.report_due(index));
         world.operate();
         world
+    }
+
+    /// Turns retention on, which may be done once.
+    pub fn retain(&mut self, age: Duration) {
+        self.promises.retention = Some(age);
+        self.command(Request::Retain { age_s: Some(age.as_secs()) });
     }
 
     pub fn now(&self) -> Duration {

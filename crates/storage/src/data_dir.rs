@@ -3,11 +3,15 @@
 use std::{
     fs::{self, File, TryLockError},
     io::Write,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
-use directory::{LogId, ServerId};
+use directory::{DiskSpace, LogId, ServerId};
 use history::{NewFile, create_folder};
 use wire::ShardId;
 
@@ -16,15 +20,15 @@ use crate::{Failure, OpenError, list};
 const FORMAT: u32 = 1;
 const MARK_PREFIX: &str = "wrenfield-v";
 
-/// A server leaves while this much is still free, which is several cuts, so that it seldom learns of
-/// a full disk from a failed write. On a tiny disk it is a twentieth instead.
-const RESERVE_BYTES: u64 = 256 << 20;
-
 /// A data directory that this process has locked. The lock ends with the last clone.
 #[derive(Clone)]
 pub struct DataDir {
     path: PathBuf,
     server: ServerId,
+    /// The most that it may hold, if that is less than its filesystem.
+    capacity_bytes: Option<u64>,
+    /// As last counted.
+    used_bytes: Arc<AtomicU64>,
     _lock: Arc<File>,
 }
 
@@ -41,7 +45,19 @@ impl DataDir {
             None if log_folder(path).exists() => return Err(OpenError::NotADataDir(path.to_owned())),
             None => NewFile::create(path)?.commit(&path.join(format!("{MARK_PREFIX}{FORMAT}.{expected}")))?,
         }
-        Ok(Self { path: path.to_owned(), server, _lock: Arc::new(lock) })
+        Ok(Self {
+            path: path.to_owned(),
+            server,
+            capacity_bytes: None,
+            used_bytes: Arc::default(),
+            _lock: Arc::new(lock),
+        })
+    }
+
+    /// Treats the disk as if it held at most `capacity_bytes`, and nothing but this directory.
+    #[must_use]
+    pub fn with_capacity(self, capacity_bytes: Option<u64>) -> Self {
+        Self { capacity_bytes, ..self }
     }
 
     /// Whether a server that left on a [`Failure`] may come back: the disk takes a synced write, and
@@ -54,27 +70,40 @@ impl DataDir {
             file.commit(&probe)?;
             fs::remove_file(&probe).map_err(Failure::writing(&probe))
         };
-        self.has_room_for(0) && write().is_ok()
+        self.count_used_bytes();
+        self.space().is_ok_and(DiskSpace::allows_restart) && write().is_ok()
     }
 
-    /// Whether work that can wait, such as a merge, may write `bytes` without endangering the log.
+    /// Whether work that can wait, such as a compaction or a copy, may write `bytes`.
     pub(crate) fn has_room_for(&self, bytes: u64) -> bool {
-        self.space().is_ok_and(|space| space.free_bytes.saturating_sub(bytes) >= 2 * space.reserve_bytes)
+        self.space().is_ok_and(|space| space.can_spare(bytes))
     }
 
-    pub(crate) fn check_room(&self) -> Result<(), Failure> {
+    pub(crate) fn check_room(&self) -> Result<DiskSpace, Failure> {
         let space = self.space()?;
-        if space.free_bytes < space.reserve_bytes {
-            return Err(Failure::Full { path: self.path.clone() });
-        }
-        Ok(())
+        if space.is_exhausted() { Err(Failure::Full { path: self.path.clone() }) } else { Ok(space) }
     }
 
-    fn space(&self) -> Result<Space, Failure> {
+    fn space(&self) -> Result<DiskSpace, Failure> {
         let disk =
             rustix::fs::statvfs(&self.path).map_err(|errno| Failure::reading(&self.path)(errno.into()))?;
-        let reserve_bytes = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20);
-        Ok(Space { free_bytes: disk.f_bavail * disk.f_frsize, reserve_bytes })
+        let capacity_bytes = self.capacity_bytes.unwrap_or(u64::MAX);
+        Ok(DiskSpace {
+            total_bytes: capacity_bytes.min(disk.f_blocks * disk.f_frsize),
+            free_bytes: capacity_bytes.saturating_sub(self.used_bytes()).min(disk.f_bavail * disk.f_frsize),
+        })
+    }
+
+    pub(crate) fn has_capacity(&self) -> bool {
+        self.capacity_bytes.is_some()
+    }
+
+    pub(crate) fn used_bytes(&self) -> u64 {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn count_used_bytes(&self) {
+        self.used_bytes.store(bytes_under(&self.path), Ordering::Relaxed);
     }
 
     pub fn path(&self) -> &Path {
@@ -90,9 +119,13 @@ impl DataDir {
     }
 }
 
-struct Space {
-    free_bytes: u64,
-    reserve_bytes: u64,
+/// Files come and go meanwhile, and one that cannot be read counts for nothing.
+fn bytes_under(folder: &Path) -> u64 {
+    let bytes = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => bytes_under(&entry.path()),
+        metadata => metadata.map_or(0, |metadata| metadata.blocks() * 512),
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(bytes).sum()
 }
 
 /// Keeps servers out of any server's data directory for as long as the result lives.

@@ -24,6 +24,7 @@ mod reads;
 mod replica;
 mod sealed;
 mod shared;
+mod space;
 mod status;
 mod strain;
 mod throttle;
@@ -38,11 +39,12 @@ use std::{
 
 pub use copy::{CopySource, Dial, Stream};
 pub use data_dir::DataDir;
-use directory::Directory;
+use directory::{Directory, DiskUsage};
 pub use error::{Failure, OpenError};
 use history::NewFile;
 pub use inspect::{Inspection, inspect};
 use server::{Done, Job, LogBatch, Saved, SavedReplica};
+pub use space::DiskStatus;
 pub use status::{CopyProgress, ReplicaStatus, Status};
 
 use crate::{
@@ -77,7 +79,8 @@ impl Storage {
         notify: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Self, Saved), OpenError> {
         NewFile::sweep(data_dir.path())?;
-        data_dir.check_room()?;
+        data_dir.count_used_bytes();
+        let space = data_dir.check_room()?;
         let shared = Arc::new(Shared::new(
             data_dir.clone(),
             copy::Limits::new(copy_bytes_per_s),
@@ -92,7 +95,8 @@ impl Storage {
                 .insert(id, SavedReplica { checkpoint: replica.checkpoint(), ..Default::default() });
             shared.add_replica(replica);
         }
-        let log = Log::recover(&data_dir::log_folder(data_dir.path()), &mut saved.replicas)?;
+        let log =
+            Log::recover(&data_dir::log_folder(data_dir.path()), space.total_bytes, &mut saved.replicas)?;
         let storage = Self {
             log: LogWriter::start(log, &shared),
             jobs: Jobs::start(&shared),
@@ -117,6 +121,11 @@ impl Storage {
 
     pub fn copy_source(&self) -> CopySource {
         CopySource::new(&self.shared)
+    }
+
+    /// The latest measurement of the disk, unless it has been taken already.
+    pub fn take_disk_usage(&self) -> Option<DiskUsage> {
+        lock(&self.shared.measured).usage.take()
     }
 
     pub fn status(&self) -> Status {

@@ -13,7 +13,8 @@ use directory::{Directory, LogId, ServerId};
 use server::Done;
 
 use crate::{
-    DataDir, Dial, Event, Failure, copy::Limits, lock, replica::Replica, strain::Strain, throttle::Throttle,
+    DataDir, Dial, Event, Failure, copy::Limits, lock, replica::Replica, space::Measured, strain::Strain,
+    throttle::Throttle,
 };
 
 pub struct Shared {
@@ -21,6 +22,7 @@ pub struct Shared {
     pub strain: Strain,
     pub dial: Dial,
     pub copy_limits: Limits,
+    pub measured: Mutex<Measured>,
     /// Taken away by the first failure, so that nothing is reported as done after it.
     notify: Mutex<Option<Notify>>,
     replicas: Mutex<BTreeMap<LogId, Arc<Replica>>>,
@@ -40,6 +42,7 @@ impl Shared {
             strain: Strain::default(),
             dial,
             copy_limits,
+            measured: Mutex::default(),
             notify: Mutex::new(Some(notify)),
             replicas: Mutex::default(),
             directory: Mutex::default(),

@@ -5,10 +5,11 @@ use std::{ops::Range, sync::atomic::Ordering};
 use directory::{LogId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::{lock, shared::Shared};
+use crate::{DiskStatus, lock, shared::Shared};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
+    pub disk: DiskStatus,
     /// The replicas that have begun a cut or a copy.
     pub replicas: Vec<ReplicaStatus>,
 }
@@ -55,7 +56,8 @@ impl Status {
                 copy: *lock(&replica.progress),
             }
         });
-        Self { replicas: replicas.collect() }
+        let disk = lock(&shared.measured).status;
+        Self { disk, replicas: replicas.collect() }
     }
 }
 

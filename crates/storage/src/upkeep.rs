@@ -4,7 +4,7 @@ use std::{sync::Arc, thread, time::Duration};
 
 use history::{CutRange, History};
 
-use crate::{Threads, copy, replica::Replica, shared::Shared, throttle::Throttle};
+use crate::{Threads, copy, replica::Replica, shared::Shared, space, throttle::Throttle};
 
 /// The pace when one merge is due. It rises with the backlog, so that merging keeps up with any load
 /// while taking no more of the disk than that load needs.
@@ -28,9 +28,12 @@ const LAST_REPAIR_RETRY: Duration = Duration::from_secs(10);
 
 pub fn start(shared: &Arc<Shared>) -> Threads {
     let mut threads = Threads::default();
-    for (name, keep_up) in
-        [("merge", keep_merging as fn(&Shared)), ("scrub", keep_scrubbing), ("repair", keep_repairing)]
-    {
+    for (name, keep_up) in [
+        ("merge", keep_merging as fn(&Shared)),
+        ("scrub", keep_scrubbing),
+        ("repair", keep_repairing),
+        ("space", space::keep_measuring),
+    ] {
         let shared = shared.clone();
         threads.spawn(name, move || keep_up(&shared));
     }

@@ -91,6 +91,7 @@ fn explain(why: Dropped) -> &'static str {
         Dropped::Superseded => {
             "a later handshake had replaced its key. Are two devices using its credentials?"
         }
+        Dropped::DiskFull => "its shard's disks are nearly full. See `wrenfield status`",
         Dropped::Gap => "an earlier report had not arrived. Is its link losing packets?",
         Dropped::OverQuota => "it was over its quota, and was told when to retry. See `wrenfield quota`",
         _ => "its shard was overloaded, and told it to try again",

@@ -78,8 +78,8 @@ impl Page {
 
         // A series that first appears above zero hides its first rise from `rate`, so the reasons that
         // alerts watch are there from the start.
-        let watched =
-            [Dropped::Busy, Dropped::Unanswered, Dropped::BadFrame].map(|reason| (word(&reason), 0));
+        let watched = [Dropped::Busy, Dropped::DiskFull, Dropped::Unanswered, Dropped::BadFrame]
+            .map(|reason| (word(&reason), 0));
         let by_server = server.dropped.iter().map(|(reason, &count)| (word(reason), count));
         let by_socket =
             [("not_from_router", socket.not_from_router), ("bad_proxy_header", socket.bad_proxy_header)];
@@ -110,6 +110,11 @@ impl Page {
             Some(it.replica.campaigns)
         });
         of_each("log_applied", "The index of the last entry applied.", |it| Some(it.replica.applied));
+        of_each(
+            "shard_out_of_space",
+            "1 if it refuses reports for want of disk space. Only from a leader.",
+            |it| it.epoch.filter(|_| it.is_leading()).map(|_| it.out_of_space.into()),
+        );
         of_each("shard_sessions", "Vehicles that have connected.", |it| it.epoch.map(|_| it.sessions));
         of_each("shard_reports", "Saved, expired ones included.", |it| it.epoch.map(|_| it.reports));
         of_each("shard_key_series", "The series of its epoch.", |it| Some(it.epoch?.series.into()));
@@ -122,6 +127,17 @@ impl Page {
     }
 
     fn disk(&self, storage: &storage::Status) {
+        let storage::DiskStatus { space, used_bytes, seconds_left } = storage.disk;
+        self.gauge("disk_size_bytes", "Of the filesystem, or tuning.capacity_mib.", space.total_bytes as f64);
+        self.gauge("disk_free_bytes", "Of that size.", space.free_bytes as f64);
+        self.gauge("disk_used_bytes", "By the data directory.", used_bytes as f64);
+        if let Some(seconds) = seconds_left {
+            self.gauge(
+                "disk_left_seconds",
+                "Until the disk is low, at the last day's growth.",
+                seconds as f64,
+            );
+        }
         let of_each = |name, help, value: fn(&storage::ReplicaStatus) -> u64| {
             self.gauges(
                 name,

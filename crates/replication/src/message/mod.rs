@@ -101,6 +101,10 @@ pub enum Malformed {
 }
 
 impl Message {
+    pub fn has_entries(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.push(VERSION);
         put(&self.header, out);

@@ -45,6 +45,8 @@ pub enum Dropped {
     Busy,
     /// Its vehicle has saved all that the quota allows for now. It was told when to retry.
     OverQuota,
+    /// Likewise, because its shard's disks are nearly full.
+    DiskFull,
     /// Its shard gave no verdict in time.
     Unanswered,
     /// This server has no time or no nonces yet.

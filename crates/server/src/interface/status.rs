@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use context::{ClockOffset, GroupTime, WallTime};
-use directory::{Layout, LogId, ServerId};
+use directory::{DiskUsage, Layout, LogId, ServerId};
 use serde::{Deserialize, Serialize};
 use wire::Epoch;
 
@@ -49,6 +49,8 @@ pub struct ServerStatus {
     pub wall_clock: WallTime,
     /// The group time at which it was read.
     pub time: Option<GroupTime>,
+    /// `None` until it has been measured. The free space allows for the flushes that are yet to come.
+    pub disk: Option<DiskUsage>,
 }
 
 /// A log as its leader sees it or, while it has none, as one of its replicas does.
@@ -62,6 +64,8 @@ pub struct LogStatus {
     pub reports: u64,
     /// The id of the last forced rekey that it has applied.
     pub last_rekey: Option<u64>,
+    /// It refuses new reports, because fewer than three of its live voters have room for them.
+    pub out_of_space: bool,
 }
 
 impl GroupStatus {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{Buf, Bytes};
-use directory::{LogId, ServerId};
+use directory::{DiskLevel, LogId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::Message;
@@ -23,6 +23,7 @@ pub(crate) struct Header {
     pub stamp: Option<Stamp>,
     pub directory_version: u64,
     pub removed_digest: u32,
+    pub disk_level: DiskLevel,
 }
 
 pub(crate) struct Frame {

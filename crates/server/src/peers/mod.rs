@@ -1,10 +1,12 @@
 //! How servers talk to each other.
 
+mod disks;
 mod frame;
 mod gossip;
 mod leaders;
 mod message;
 
+pub(crate) use disks::{DiskLevels, Shortage};
 pub(crate) use frame::{Frame, Header, Post};
 pub(crate) use gossip::Gossip;
 pub(crate) use leaders::Leaders;

@@ -9,6 +9,9 @@ use crate::{
     shard::{Offer, Verdict},
 };
 
+/// Room takes an operator, or retention, so retries need come no faster than reports usually do.
+const DISK_FULL_RETRY_MS: u16 = 5000;
+
 /// `None` if this server cannot seal.
 pub(super) fn to_packet(
     packet: &ToAnswer,
@@ -26,6 +29,7 @@ pub(super) fn to_packet(
         },
         Verdict::Gap { position } => Outcome::Gap { position },
         Verdict::Busy { retry_ms } | Verdict::OverQuota { retry_ms } => Outcome::Busy { retry_ms },
+        Verdict::DiskFull => Outcome::Busy { retry_ms: DISK_FULL_RETRY_MS },
         Verdict::Superseded => Outcome::Superseded,
         Verdict::Revoked => Outcome::Revoked,
         Verdict::Expired => return Some(Reply::expired(packet.tag)),

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use context::{GroupSecret, GroupTime, WallTime};
-use directory::{Directory, LogId, ServerId};
+use directory::{Directory, DiskUsage, LogId, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -53,6 +53,7 @@ pub struct Server {
     replace_after: Duration,
     /// The wall clock as of the last turn, and when that was.
     wall: Option<(Duration, Duration)>,
+    disk: Option<DiskUsage>,
     beat: Beat,
     /// The log write that has been begun.
     changes: Vec<(LogId, LogChange)>,
@@ -76,6 +77,7 @@ impl Server {
             clock,
             gossip,
             leaders,
+            disk_levels: Default::default(),
             post,
             counters,
             reports_applied: 0,
@@ -92,6 +94,7 @@ impl Server {
             vitals: Vitals::new(now),
             replace_after,
             wall: None,
+            disk: None,
             beat: Beat::new(now),
             changes: Vec::new(),
             last_batch: 0,
@@ -140,6 +143,7 @@ impl Server {
             local.clock.hear(stamp);
             self.vitals.has_time = Some(from);
         }
+        local.disk_levels.set(from, frame.header.disk_level);
         if local.gossip.should_ask(&frame.header, now) {
             local.post.send(from, Message::WantDirectory);
         }
@@ -168,6 +172,14 @@ impl Server {
             (Some(hosted), Done::Read { id, found }) => hosted.read_from_disk(id, found, &mut self.local),
             _ => {}
         }
+    }
+
+    /// Takes a fresh measurement of the disk. The memtables count as written, since they soon must be.
+    pub fn on_disk_usage(&mut self, mut usage: DiskUsage) {
+        usage.space = usage.space.after(self.hosted.values().map(Hosted::unflushed_bytes).sum());
+        let Local { me, disk_levels, .. } = &mut self.local;
+        disk_levels.set(*me, usage.space.level_after(disk_levels.of(*me)));
+        self.disk = Some(usage);
     }
 
     /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
@@ -218,7 +230,10 @@ impl Server {
     }
 
     pub fn health(&self) -> Health {
-        self.status().health
+        match self.stopping_since {
+            Some(_) => Health::Stopping,
+            None => self.vitals.health(self.receiver.nonces.sealer.is_some(), &self.local),
+        }
     }
 
     pub fn counters(&self) -> &Counters {
@@ -256,14 +271,17 @@ impl Server {
     }
 
     fn status(&self) -> ServerStatus {
-        let health = match self.stopping_since {
-            Some(_) => Health::Stopping,
-            None => self.vitals.health(self.receiver.nonces.sealer.is_some(), &self.local),
-        };
+        let health = self.health();
         let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.fetching).map(|(&log, _)| log);
         let wall = self.wall.map(|(wall, read_at)| wall + self.local.now.saturating_sub(read_at));
         let wall_clock = WallTime::from_unix(wall.unwrap_or_default());
-        ServerStatus { health, fetching: fetching.collect(), wall_clock, time: self.time() }
+        ServerStatus {
+            health,
+            fetching: fetching.collect(),
+            wall_clock,
+            time: self.time(),
+            disk: self.disk.clone(),
+        }
     }
 
     fn has_proposal(&self) -> bool {

@@ -76,6 +76,7 @@ pub(crate) struct Grounds<'a> {
     pub date: WallTime,
     pub epochs: Epochs,
     pub room: Room,
+    pub out_of_space: bool,
 }
 
 impl Leader {
@@ -259,6 +260,9 @@ impl Leader {
             return Verdict::Revoked;
         } else if !same_generation && !key.generation.succeeds(had_key.generation) {
             return Verdict::Superseded;
+        } else if grounds.out_of_space && first_seq.saturating_add(reports.count() as u64) > had_position.next
+        {
+            return Verdict::DiskFull;
         } else if let Some(wait) = self.meter.wait(id, grounds.now)
             && !reports.0.is_empty()
             && first_seq.saturating_add(reports.count() as u64) > had_position.next

@@ -48,7 +48,7 @@ use wire::{SessionId, ShardId};
 use crate::{
     Checkpoint, Job, LogStatus, Outbox,
     local::Local,
-    peers::{Asked, Asker, Call, Reply, Told},
+    peers::{Asked, Asker, Call, Reply, Shortage, Told},
 };
 
 /// Session ids are certified by the root, so nobody can choose them to collide.
@@ -70,6 +70,8 @@ pub(crate) struct Shard {
     index: Option<Index>,
     leader: Option<Leader>,
     pub reads: Reads,
+    /// As of the last tick. Only a leader has any.
+    pub shortage: Shortage,
     next_settled_report: Duration,
     /// [`Local::bytes_applied`] when the last cut was made or asked for.
     applied_at_last_cut: u64,
@@ -91,6 +93,7 @@ impl Shard {
             index: None,
             leader: None,
             reads: Reads::new(id),
+            shortage: Shortage::default(),
             next_settled_report: Duration::ZERO,
             applied_at_last_cut: local.bytes_applied,
         }
@@ -143,6 +146,10 @@ impl Shard {
         self.unwritten(local).is_too_many()
     }
 
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.recent.unflushed_bytes()
+    }
+
     fn unwritten(&self, local: &Local) -> Unwritten {
         Unwritten { of_shard: self.recent.cuts_unwritten(), of_server: local.cuts_unwritten }
     }
@@ -181,6 +188,7 @@ impl Shard {
                 date,
                 epochs,
                 room,
+                out_of_space: self.shortage.refuses_reports,
             },
         ))
     }
@@ -242,6 +250,10 @@ impl Shard {
 
     pub fn tick(&mut self, replica: &Replica, local: &mut Local) {
         let log = self.log();
+        self.shortage = match self.leader {
+            Some(_) => local.disk_levels.shortage(|| replica.status(local.now)),
+            None => Shortage::default(),
+        };
         if self.is_in_the_logs_way(local)
             && let Some((leader, grounds)) = self.preside(replica, local)
         {
@@ -349,6 +361,7 @@ impl Shard {
             .map(|stamp| Epochs::new(ledger, ledger.floor, schedule, stamp.time()).offer.current);
         let as_of_last_cut = roll::rows(self.recent.roll()).len();
         status.sessions = self.index.as_ref().map_or(as_of_last_cut, Index::sessions) as u64;
+        status.out_of_space = self.shortage.refuses_reports;
         status.reports = self.state.reports;
         status.last_rekey = ledger.rekeys.back().copied();
     }

@@ -124,6 +124,11 @@ impl Recent {
         Cut { entries: self.entries.range(start..).cloned().collect(), checkpoint, before, after }
     }
 
+    /// About what the flushes of the entries here will write.
+    pub fn unflushed_bytes(&self) -> u64 {
+        (self.pushed.bytes - self.released.bytes - self.entries.len() * ENTRY_OVERHEAD_BYTES) as u64
+    }
+
     /// How many cuts the disk has yet to write.
     pub fn cuts_unwritten(&self) -> usize {
         self.writing.len()

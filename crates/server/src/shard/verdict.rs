@@ -80,6 +80,8 @@ pub(crate) enum Verdict {
     OverQuota {
         retry_ms: u16,
     },
+    /// The shard's disks have no room for its reports. The vehicle is told to retry.
+    DiskFull,
     Expired,
     Superseded,
     Revoked,
@@ -98,6 +100,7 @@ impl Verdict {
             Self::Gap { .. } => Some(Dropped::Gap),
             Self::Busy { .. } => Some(Dropped::Busy),
             Self::OverQuota { .. } => Some(Dropped::OverQuota),
+            Self::DiskFull => Some(Dropped::DiskFull),
             Self::Expired => Some(Dropped::Expired),
             Self::Superseded => Some(Dropped::Superseded),
             Self::Revoked => Some(Dropped::Revoked),

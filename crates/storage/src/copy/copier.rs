@@ -26,7 +26,12 @@ pub fn fetch(shared: &Shared, replica: &Replica, from: ServerId) -> Result<Optio
     let mut is_current = false;
     for _ in 0..MOST_ROUNDS {
         let after = replica.checkpoint().map_or(0, |ours| ours.at.index);
-        match copier.newer_checkpoint(after)? {
+        let newer = copier.newer_checkpoint(after)?;
+        if let Some((checkpoint, history)) = newer.as_ref().zip(replica.history.as_ref()) {
+            // On a full disk, this is what makes room for the rest.
+            history.expire(checkpoint.expired_cuts)?;
+        }
+        match newer {
             Some(checkpoint) if copier.fill(checkpoint.kept_cuts())? => {
                 if replica.history.is_some() {
                     tracing::info!("copied {} from peers, as far as cut {}", replica.log, checkpoint.cuts);
@@ -136,12 +141,13 @@ impl Copier<'_> {
     ) -> Result<(), CopyError> {
         let mut incoming = history.receive(segment).map_err(history::Error::Write)?;
         let mut left_bytes = segment.bytes.saturating_sub(incoming.received_bytes());
-        if !self.shared.data_dir.has_room_for(left_bytes) {
-            return Err(CopyError::NoRoom(left_bytes));
-        }
         send(stream, &incoming.received_bytes())?;
         let mut buffer = vec![0; BUFFER_BYTES];
         while left_bytes > 0 {
+            // Other copies, and new reports, take room meanwhile.
+            if !self.shared.data_dir.has_room_for(left_bytes) {
+                return Err(CopyError::NoRoom(left_bytes));
+            }
             let piece = &mut buffer[..left_bytes.min(BUFFER_BYTES as u64) as usize];
             stream.read_exact(piece)?;
             incoming.append(piece).map_err(history::Error::Write)?;

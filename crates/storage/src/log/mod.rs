@@ -42,14 +42,16 @@ impl MessageExt for Entries {
 }
 
 impl Log {
-    fn open(folder: &Path, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
+    /// A disk of `disk_bytes` that is too small for the usual length gets a short log, which keeps no spare files.
+    fn open(folder: &Path, disk_bytes: u64, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
         let not_text = || raft_engine::Error::InvalidArgument("the path must be UTF-8".into());
         let config = Config {
             dir: folder.to_str().ok_or_else(not_text)?.to_owned(),
             // Off: entries live for seconds, and the disk costs less than the CPU would.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(FILE_BYTES),
-            purge_threshold: ReadableSize(PURGE_ABOVE_BYTES),
+            purge_threshold: ReadableSize((disk_bytes / 16).clamp(FILE_BYTES, PURGE_ABOVE_BYTES)),
+            enable_log_recycle: disk_bytes / 16 >= PURGE_ABOVE_BYTES,
             ..Config::default()
         };
         let engine = Engine::open_with_file_system(config, Arc::new(Files(fuse.clone())))?;

@@ -24,9 +24,13 @@ use crate::{Failure, list, sealed};
 
 impl Log {
     /// Opens the log, and adds what it holds to `replicas`, whose checkpoints are already there.
-    pub fn recover(folder: &Path, replicas: &mut BTreeMap<LogId, SavedReplica>) -> Result<Self, Failure> {
+    pub fn recover(
+        folder: &Path,
+        disk_bytes: u64,
+        replicas: &mut BTreeMap<LogId, SavedReplica>,
+    ) -> Result<Self, Failure> {
         create_folder(folder)?;
-        let log = Self::open_past_damage(folder)?;
+        let log = Self::open_past_damage(folder, disk_bytes)?;
         let mut mends = raft_engine::LogBatch::default();
         for id in log.logs() {
             let replica = replicas.entry(id).or_default();
@@ -59,8 +63,8 @@ impl Log {
         if files_oldest_first(folder)?.is_empty() {
             return Ok(Vec::new());
         }
-        let log =
-            Self::open(folder, &Arc::new(Fuse::blown())).map_err(|error| Failure::Log(error.to_string()))?;
+        let log = Self::open(folder, u64::MAX, &Arc::new(Fuse::blown()))
+            .map_err(|error| Failure::Log(error.to_string()))?;
         let read = |id| match log.read(id)? {
             (saved, None) => Ok((id, saved)),
             (_, Some(damage)) => Err(Failure::Log(damage)),
@@ -69,7 +73,7 @@ impl Log {
     }
 
     /// The engine forgives damage only in its newest file, so newer ones go until that is where it is.
-    fn open_past_damage(folder: &Path) -> Result<Self, Failure> {
+    fn open_past_damage(folder: &Path, disk_bytes: u64) -> Result<Self, Failure> {
         let fuse = Arc::new(Fuse::default());
         let mut files = files_oldest_first(folder)?;
         if let Some(short) = files.iter().position(|file| is_unfinished(file)) {
@@ -78,7 +82,7 @@ impl Log {
             files.drain(short + 1..).rev().try_for_each(|newer| sealed::set_aside(&newer, &why))?;
         }
         loop {
-            match (Self::open(folder, &fuse), files.pop()) {
+            match (Self::open(folder, disk_bytes, &fuse), files.pop()) {
                 (Err(error), Some(newest)) if is_damage(&error) && !fuse.is_blown() => {
                     sealed::set_aside(
                         &newest,

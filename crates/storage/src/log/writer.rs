@@ -1,18 +1,14 @@
 //! The threads that write the log and trim it.
 
-use std::{
-    sync::{Arc, mpsc},
-    time::{Duration, Instant},
-};
+use std::sync::{Arc, mpsc};
 
-use server::{Done, LogBatch};
+use server::{Done, LogBatch, LogChange};
 
 use super::{FILE_BYTES, Log, add_change};
 use crate::{Failure, Threads, shared::Shared};
 
 /// Batches that piled up behind a slow sync are merged into writes of about this size at most.
 const MOST_WRITE_BYTES: usize = 8 << 20;
-const ROOM_CHECK_EVERY: Duration = Duration::from_millis(500);
 
 pub struct LogWriter {
     /// Replication bounds this queue, since it limits how many entries may wait for the disk. It is
@@ -51,13 +47,16 @@ fn keep_writing(
     purge: &mpsc::SyncSender<()>,
 ) -> Result<(), Failure> {
     let mut merged = raft_engine::LogBatch::default();
-    let mut room_checked = Instant::now();
     // As if a file had just filled, or a server that restarts often would never purge.
     let mut bytes_since_purge = FILE_BYTES;
     while let Ok(first) = waiting.recv() {
-        let mut number = first.number;
+        let (mut number, mut frees_entries) = (first.number, false);
         for batch in [first].into_iter().chain(waiting.try_iter()) {
             number = batch.number;
+            frees_entries |= batch
+                .changes
+                .iter()
+                .any(|(_, change)| !matches!(change, LogChange::Write(write) if write.discard.is_none()));
             batch.changes.iter().try_for_each(|(id, change)| add_change(&mut merged, *id, change))?;
             if merged.approximate_size() >= MOST_WRITE_BYTES {
                 break;
@@ -68,13 +67,10 @@ fn keep_writing(
 
         // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
         // volume, not by time, makes that mean the same at any load, and lets an idle server sleep.
-        if bytes_since_purge >= FILE_BYTES {
+        // But a disk that is short of space may see no more volume until some is freed.
+        if bytes_since_purge >= FILE_BYTES || frees_entries && !shared.data_dir.has_room_for(0) {
             bytes_since_purge = 0;
             let _ = purge.try_send(());
-        }
-        if room_checked.elapsed() >= ROOM_CHECK_EVERY {
-            room_checked = Instant::now();
-            shared.data_dir.check_room()?;
         }
     }
     Ok(())

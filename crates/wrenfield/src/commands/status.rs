@@ -9,7 +9,8 @@ use crate::{group::Target, overview::Overview};
 /// Show the servers, the shards, and what needs attention
 ///
 /// Under COPIES, (4) is a replica that is down or behind, and +7 one that is still being copied. SAVED,
-/// HANDSHAKES and REFUSED count what reached each server since it started.
+/// HANDSHAKES and REFUSED count what reached each server since it started. LASTS is how long its free
+/// disk space would last at the rate at which its data has lately grown.
 #[derive(clap::Args)]
 pub struct Status {
     /// Print everything as JSON, with each server's counters

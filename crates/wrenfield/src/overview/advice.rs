@@ -20,6 +20,7 @@ impl Overview {
         let mut advice = self.about_losses();
         advice.extend(self.about_stalled_logs());
         advice.extend(self.servers.iter().filter_map(|server| self.about_catching_up(server)));
+        advice.extend(self.about_disks());
         let keys_last = self.keys_last_s.map(Duration::from_secs).filter(|left| *left < KEYS_RUNNING_LOW);
         advice.extend(keys_last.map(|left| {
             format!(
@@ -71,7 +72,7 @@ impl Overview {
     /// One line for each set of servers that is holding logs up.
     fn about_stalled_logs(&self) -> Vec<String> {
         let mut by_cause = BTreeMap::<Vec<ServerId>, Vec<LogId>>::new();
-        for log in self.logs().filter(|log| log.condition == Condition::Stalled) {
+        for log in self.logs().filter(|log| log.condition == Condition::Stalled && !log.out_of_space) {
             let mut awaited = self.holding_up(log);
             awaited.retain(|server| !log.catching_up.contains(server));
             if awaited.is_empty() && !log.catching_up.is_empty() {
@@ -136,7 +137,7 @@ impl Overview {
         (!unrouted.is_empty()).then(|| format!("No route leads to {names} yet. {remedy}"))
     }
 
-    fn logs_where(&self, wanted: impl Fn(&Log) -> bool) -> Vec<LogId> {
+    pub(super) fn logs_where(&self, wanted: impl Fn(&Log) -> bool) -> Vec<LogId> {
         self.logs().filter(|log| wanted(log)).map(|log| log.id).collect()
     }
 }

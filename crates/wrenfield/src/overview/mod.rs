@@ -3,6 +3,7 @@
 
 mod advice;
 mod clocks;
+mod disks;
 mod render;
 
 use std::{collections::BTreeSet, thread};
@@ -66,6 +67,7 @@ struct Server {
     holds: usize,
     /// The logs that it is copying from peers.
     fetching: Vec<LogId>,
+    disk: Option<disks::Disk>,
     counters: Option<api::Counters>,
 }
 
@@ -88,6 +90,8 @@ struct Log {
     blank: Vec<ServerId>,
     /// Set while more of its replicas have been removed or emptied than it can spare.
     loss: Option<Loss>,
+    /// It refuses new reports for want of disk space, but still answers queries and commands.
+    out_of_space: bool,
     epoch: Option<Epoch>,
     sessions: u64,
     reports: u64,
@@ -193,6 +197,7 @@ impl Server {
             leads: leaders.filter(|leader| *leader == id).count(),
             holds: status.layout.logs_held_by(id).count(),
             fetching: checked_in.map(|server| server.fetching.clone()).unwrap_or_default(),
+            disk: counters.as_ref().map(|counters| disks::Disk::new(counters.storage.disk, checked_in)),
             counters,
         }
     }
@@ -217,6 +222,7 @@ impl Log {
             waiting_for: Vec::new(),
             catching_up: Vec::new(),
             blank: Vec::new(),
+            out_of_space: seen.is_some_and(|seen| seen.out_of_space),
             epoch: None,
             sessions: 0,
             reports: 0,
@@ -228,7 +234,7 @@ impl Log {
         log.catching_up = seen.awaited_but_live().collect();
         log.blank = replica.blank.clone();
         log.loss = log.loss.or_else(|| Loss::by_empty_disks(seen, status));
-        if seen.is_leading() {
+        if seen.is_leading() && !seen.out_of_space {
             let whole = log.lagging.is_empty() && replica.voters.len() == REPLICAS;
             log.condition = if whole { Condition::Healthy } else { Condition::Degraded };
         }

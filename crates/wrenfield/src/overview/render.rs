@@ -6,7 +6,7 @@ use api::Health;
 use directory::LogId;
 use serde::Serialize;
 
-use super::{Condition, Log, Overview, Router, Server};
+use super::{Condition, Log, Overview, Router, Server, disks::Disk};
 use crate::text::{self, count, number};
 
 /// A longer table shows only its troubled rows, unless all are asked for.
@@ -15,8 +15,19 @@ const LONGEST_TABLE: usize = 32;
 impl Overview {
     pub fn render(&self, all_rows: bool) -> String {
         let servers = self.servers.iter().map(|it| (it.health != Some(Health::Healthy), it.row()));
-        let server_headings =
-            [">SERVER", "NAME", "STATE", ">PID", ">LEADS", ">HOLDS", ">SAVED", ">HANDSHAKES", "REFUSED"];
+        let server_headings = [
+            ">SERVER",
+            "NAME",
+            "STATE",
+            ">PID",
+            ">LEADS",
+            ">HOLDS",
+            ">FREE",
+            ">LASTS",
+            ">SAVED",
+            ">HANDSHAKES",
+            "REFUSED",
+        ];
         let logs = self.logs().map(|it| (it.condition != Condition::Healthy, it.row()));
         let log_headings = [">SHARD", "HOME", "STATE", ">LEADER", "COPIES", "EPOCH", ">SESSIONS", ">REPORTS"];
         let parts = [
@@ -55,6 +66,7 @@ impl Overview {
             ("saved".into(), format!("{reports} from {sessions}")),
             ("keys".into(), format!("epoch {epochs}{keys_last}")),
         ];
+        lines.extend(self.disks_line().map(|line| ("disks".into(), line)));
         lines.extend(self.router.as_ref().map(|router| ("router".into(), router.line())));
         lines
     }
@@ -69,7 +81,7 @@ impl Router {
 }
 
 impl Server {
-    fn row(&self) -> [String; 9] {
+    fn row(&self) -> [String; 11] {
         let state = match self.health {
             None if self.complaint.is_some() => "out".into(),
             None => "down".into(),
@@ -86,6 +98,8 @@ impl Server {
             or_dash(self.pid),
             self.leads.to_string(),
             self.holds.to_string(),
+            or_dash(self.disk.as_ref().map(|disk| text::bytes(disk.free_bytes))),
+            or_dash(self.disk.as_ref().and_then(Disk::lasts).map(text::span)),
             or_dash(counters.map(|counters| number(counters.reports_saved))),
             or_dash(counters.map(|counters| number(counters.handshakes))),
             dropped.join(", "),

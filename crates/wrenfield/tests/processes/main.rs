@@ -13,6 +13,7 @@ mod disks;
 mod drill;
 mod feed;
 mod floods;
+mod full_disks;
 mod keys;
 mod main_job;
 mod membership;

@@ -30,6 +30,11 @@ impl Group {
         group
     }
 
+    pub fn stop(&mut self) {
+        signal(self.up.pid(), Signal::INT);
+        self.up.wait();
+    }
+
     /// Runs `up` again, once the last one has ended.
     pub fn resume(&mut self, flags: &str) {
         self.resume_with(Command::new(BINARY), flags);
@@ -44,7 +49,7 @@ impl Group {
     /// Stops the group, changes every server's configuration, and starts it again under some load.
     pub fn restart_with(&mut self, tune: impl Fn(&mut daemon::Tuning)) {
         let servers = self.of_each_server("/id");
-        signal(self.up.pid(), Signal::INT);
+        self.stop();
         for file in servers.into_iter().map(|id| self.paths.server_config(ServerId(id as u16))) {
             let mut config = daemon::Config::load(&file).unwrap();
             tune(&mut config.tuning);

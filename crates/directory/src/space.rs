@@ -1,0 +1,113 @@
+//! How much room a server's disk has, and what the group does as it runs out.
+//!
+//! The thresholds are multiples of one reserve, and each remedy starts before the next is needed:
+//!
+//! | Reserves free | Below this |
+//! |---|---|
+//! | 6 | Nothing that can wait is written here: no compaction, and no copy of another replica |
+//! | 4 | [`DiskLevel::Low`]: a shard without three voters above this refuses new reports |
+//! | 2 | [`DiskLevel::Full`]: its shards go on without it, if they can |
+//! | 1 | The server takes itself out of service |
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::LogId;
+
+/// Several flushes, and seconds of the busiest server's traffic. On a small disk it is a twentieth instead.
+const MAX_RESERVE_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskLevel {
+    #[default]
+    Ample,
+    Low,
+    Full,
+}
+
+/// What the planner knows of one server's disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUsage {
+    pub space: DiskSpace,
+    /// How much of it each replica's history takes.
+    #[serde(with = "as_pairs")]
+    pub replica_bytes: BTreeMap<LogId, u64>,
+}
+
+impl DiskSpace {
+    fn reserve_bytes(self) -> u64 {
+        MAX_RESERVE_BYTES.min(self.total_bytes / 20)
+    }
+
+    /// As it will be once `bytes` more have been written.
+    #[must_use]
+    pub fn after(self, bytes: u64) -> Self {
+        Self { free_bytes: self.free_bytes.saturating_sub(bytes), ..self }
+    }
+
+    /// Whether work that can wait may write `bytes`, and leave the server well clear of refusing reports.
+    pub fn can_spare(self, bytes: u64) -> bool {
+        self.free_bytes >= bytes.saturating_add(6 * self.reserve_bytes())
+    }
+
+    /// How much more can be written before the disk is [`DiskLevel::Low`].
+    pub fn bytes_until_low(self) -> u64 {
+        self.free_bytes.saturating_sub(4 * self.reserve_bytes())
+    }
+
+    pub fn level(self) -> DiskLevel {
+        match self.free_bytes {
+            free if free < 2 * self.reserve_bytes() => DiskLevel::Full,
+            free if free < 4 * self.reserve_bytes() => DiskLevel::Low,
+            _ => DiskLevel::Ample,
+        }
+    }
+
+    /// A level improves only with a little to spare, so that it does not flap with every file.
+    pub fn level_after(self, previous: DiskLevel) -> DiskLevel {
+        self.level().max(previous.min(self.after(self.reserve_bytes() / 2).level()))
+    }
+
+    /// Whether the server must stop, so that it seldom learns of a full disk from a failed write.
+    pub fn is_exhausted(self) -> bool {
+        self.free_bytes < self.reserve_bytes()
+    }
+
+    /// Whether a server that stopped may start again, and will not have to stop at once.
+    pub fn allows_restart(self) -> bool {
+        self.level() < DiskLevel::Full
+    }
+
+    /// Worth moving a replica away from. A move takes hours, so this comes long before the disk is low.
+    pub(crate) fn is_crowded(self) -> bool {
+        self.free_bytes < self.total_bytes / 10 || !self.can_spare(0)
+    }
+
+    /// So far from crowded that a replica moved here will not soon have to move again.
+    pub(crate) fn is_roomy(self) -> bool {
+        self.free_bytes >= self.total_bytes / 5 && self.can_spare(self.reserve_bytes())
+    }
+}
+
+/// JSON's keys must be strings.
+mod as_pairs {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(map: &BTreeMap<LogId, u64>, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(map)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<LogId, u64>, D::Error> {
+        Vec::<(LogId, u64)>::deserialize(from).map(BTreeMap::from_iter)
+    }
+}

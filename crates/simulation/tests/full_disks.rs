@@ -1,0 +1,125 @@
+//! Disks that fill up, and the ways in which an operator makes room.
+
+use std::time::Duration;
+
+use directory::{DiskLevel, DiskSpace, ServerId, SiteId};
+use server::Dropped;
+use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+
+const VEHICLES: usize = 8;
+const SMALL: DiskSpace = DiskSpace { total_bytes: 200_000, free_bytes: 200_000 };
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn with_small_disks(seed: u64, sites: usize, small: impl IntoIterator<Item = u16>) -> World {
+    let mut world = World::new(seed, Shape { cut_bytes: 8 << 10, ..Shape::calm(sites, 1, VEHICLES) });
+    world.run_until_whole(seconds(10));
+    small.into_iter().for_each(|id| world.inflict(Fault::ResizeDisk(ServerId(id), Some(SMALL))));
+    world.is_reporting = true;
+    world
+}
+
+fn refusals(world: &World) -> u64 {
+    world.count(|counters| counters.dropped.get(&Dropped::DiskFull).copied().unwrap_or(0))
+}
+
+/// Runs until `ailment` finds none. No server may meanwhile fill so far that it would have to stop.
+fn run_until(world: &mut World, mut ailment: impl FnMut(&World) -> Option<&'static str>) {
+    world.run_until(seconds(1800), |world| {
+        for id in world.servers() {
+            assert!(!world.disk_usage(id).space.is_exhausted(), "server {id} ran out of space");
+        }
+        ailment(world).map(String::from)
+    });
+}
+
+fn run_for(world: &mut World, span: Duration) {
+    let until = world.now() + span;
+    run_until(world, |world| (world.now() < until).then_some("time has not passed"));
+}
+
+fn fill(world: &mut World) {
+    run_until(world, |world| (refusals(world) == 0).then_some("nothing has been refused"));
+    run_for(world, seconds(60));
+}
+
+fn finish(mut world: World) {
+    world.is_reporting = false;
+    world.run_until_acked(seconds(120));
+    world.run_until_whole(seconds(60));
+    world.audit();
+}
+
+#[test]
+fn a_group_that_fills_up_refuses_reports_answers_reads_and_resumes_once_reports_expire() {
+    let mut world = with_small_disks(1, 5, 1..=5);
+    fill(&mut world);
+    world.audit();
+
+    world.retain(seconds(20));
+    finish(world);
+}
+
+#[test]
+fn a_group_that_fills_up_resumes_once_servers_are_added() {
+    let mut world = with_small_disks(2, 5, 1..=5);
+    fill(&mut world);
+
+    (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+    finish(world);
+}
+
+#[test]
+fn two_full_disks_refuse_no_report_and_catch_up_once_reports_expire() {
+    let mut world = with_small_disks(3, 5, [1, 2]);
+    let is_full = |world: &World, id| world.disk_usage(ServerId(id)).space.level() > DiskLevel::Ample;
+    run_until(&mut world, |world| (!is_full(world, 1) || !is_full(world, 2)).then_some("there is room"));
+    run_for(&mut world, seconds(120));
+    world.run_until_acked(seconds(2));
+    assert_eq!(refusals(&world), 0);
+
+    world.retain(seconds(20));
+    finish(world);
+}
+
+#[test]
+fn a_full_disk_does_not_keep_the_group_from_recovering_after_a_blackout() {
+    let mut world = with_small_disks(5, 5, []);
+    world.inflict(Fault::ResizeDisk(
+        ServerId(2),
+        Some(DiskSpace { total_bytes: 1 << 30, free_bytes: 80 << 20 }),
+    ));
+    run_for(&mut world, seconds(5));
+
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    run_for(&mut world, seconds(1));
+    world.run_until_acked(seconds(20));
+    world.audit();
+}
+
+#[test]
+fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
+    let mut world = with_small_disks(4, 6, []);
+    run_for(&mut world, seconds(120));
+    world.is_reporting = false;
+    world.run_until_acked(seconds(5));
+    // Each has room for what it holds and for its reserves, but not for much more.
+    for id in world.servers() {
+        let held_bytes: u64 = world.disk_usage(id).replica_bytes.values().sum();
+        let total_bytes = held_bytes * 3 / 2;
+        world.inflict(Fault::ResizeDisk(id, Some(DiskSpace { total_bytes, free_bytes: total_bytes })));
+    }
+    run_for(&mut world, seconds(5));
+
+    world.inflict(Fault::Kill(ServerId(3)));
+    world.inflict(Fault::Remove(ServerId(3)));
+    run_for(&mut world, seconds(30));
+    assert!(!world.has_done_all_commands(), "the largest shard had nowhere to go");
+    assert!(world.servers().into_iter().all(|id| world.disk_usage(id).space.can_spare(0)));
+
+    world.inflict(Fault::Add(SiteId(3)));
+    finish(world);
+}

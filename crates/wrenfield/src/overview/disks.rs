@@ -1,0 +1,87 @@
+//! How much disk space the servers have, how long it will last, and what to do as it runs out.
+
+use std::time::Duration;
+
+use api::ServerStatus;
+use directory::DiskLevel;
+use serde::Serialize;
+use storage::DiskStatus;
+
+use super::{Overview, Server};
+use crate::text;
+
+const DAY_S: f64 = 24.0 * 3600.0;
+const REMEDIES: &str = "Free some space, or run `wrenfield retain` or `wrenfield add`.";
+
+#[derive(Serialize)]
+pub struct Disk {
+    total_bytes: u64,
+    pub free_bytes: u64,
+    /// Until it is low, at the rate at which its data has lately grown. `None` if that has not grown.
+    days_left: Option<f64>,
+    level: DiskLevel,
+    /// It has no room to spare for compactions or for copies of other replicas.
+    nearly_full: bool,
+}
+
+impl Disk {
+    pub fn new(measured: DiskStatus, checked_in: Option<&ServerStatus>) -> Self {
+        // A server judges by what will be free after its next flushes.
+        let judged = checked_in.and_then(|server| server.disk.as_ref()).map_or(measured.space, |it| it.space);
+        Self {
+            total_bytes: measured.space.total_bytes,
+            free_bytes: measured.space.free_bytes,
+            days_left: measured.seconds_left.map(|seconds| seconds as f64 / DAY_S),
+            level: judged.level(),
+            nearly_full: !judged.can_spare(0),
+        }
+    }
+
+    pub fn lasts(&self) -> Option<Duration> {
+        self.days_left.and_then(|days| Duration::try_from_secs_f64(days * DAY_S).ok())
+    }
+}
+
+impl Overview {
+    fn disks(&self) -> impl Iterator<Item = (&Server, &Disk)> {
+        self.servers.iter().filter_map(|server| Some((server, server.disk.as_ref()?)))
+    }
+
+    /// How long the first disk to fill up will last, and whose it is.
+    pub(super) fn shortest_forecast(&self) -> Option<String> {
+        let forecasts = self.disks().filter_map(|(server, disk)| Some((disk.lasts()?, server.id)));
+        let (lasts, id) = forecasts.min()?;
+        Some(format!("server {id} has room for {} at the present rate", text::span(lasts)))
+    }
+
+    pub(super) fn disks_line(&self) -> Option<String> {
+        let least = self.disks().map(|(_, disk)| disk.free_bytes).min()?;
+        let forecast = self.shortest_forecast().unwrap_or("none is filling up".into());
+        Some(format!("at least {} free on each; {forecast}", text::bytes(least)))
+    }
+
+    pub(super) fn about_disks(&self) -> Vec<String> {
+        let mut advice = Vec::new();
+        let refusing = self.logs_where(|log| log.out_of_space);
+        if !refusing.is_empty() {
+            advice.push(format!(
+                "Refusing new reports for want of disk space: {}. Vehicles keep them, and queries still work. \
+                 Acks resume by themselves once three of a shard's servers have room.",
+                text::logs(&refusing)
+            ));
+        }
+        for (level, consequence) in [
+            (DiskLevel::Full, "is full, so shards that can are going on without it"),
+            (DiskLevel::Low, "is nearly full, and no longer counts as having room for reports"),
+            (DiskLevel::Ample, "is nearly full, so nothing is compacted or rebuilt there"),
+        ] {
+            let short = self.disks().filter(|(_, disk)| disk.nearly_full && disk.level == level);
+            let ids = Vec::from_iter(short.map(|(server, _)| server.id));
+            if !ids.is_empty() {
+                let servers = if ids.len() == 1 { "server" } else { "each of servers" };
+                advice.push(format!("The disk of {servers} {} {consequence}. {REMEDIES}", text::list(ids)));
+            }
+        }
+        advice
+    }
+}

@@ -1,0 +1,37 @@
+# Running out of disk
+
+A server [stepped out of service](outliving-a-failed-disk.md) when its disk was nearly full. That is right for one disk, and it was all that
+we had tested. But a shard's replicas fill at the same rate, so one busy vehicle took five servers out together. `query` and `export` then
+failed, and `retain` and `add` hung, because the control group's replicas had left with their servers. The planner knew nothing of space
+either, so the repair of one full server could fill the next. The simulation's disks had no size, so it could show none of this.
+
+## Who decides to refuse
+
+| Option | Why not |
+|---|---|
+| Each receiver refuses when its own disk is low | The receiver's disk is not the one that is written |
+| A shard refuses when *any* voter is low | One runaway log file on one machine would stop five shards. A dead server stops none |
+| A shard refuses when it lacks three live voters with room | Chosen. It is the ack's own promise, applied a little early |
+
+The level rides in every frame's header, so a leader needs no message and no control group to know it.
+
+That choice leaves the first two disks to fill while the others go on. If they stepped out of service, they could never apply the entry that
+lets reports expire, so `retain` could not mend them. Instead the leader stops sending them entries, and they stay in service, receiving
+packets and voting in the control group. A replica that gets no entries cannot learn what has expired, so it fetches the checkpoint every
+5 s while retention is on. We first meant to have a full follower drop entries itself. But it cannot know whether the shard can do without
+it, and if something else had filled all five disks, not even `retain` would have committed.
+
+## What counts as free
+
+Free space as the filesystem gives it is too hopeful: each memtable is in the log already, and is about to be written again as a segment.
+That is up to 160 MiB on a server that is keeping up, so it is subtracted. The log also kept 192 MiB of files for reuse, which on a small
+disk was all of it, and purged only as more was written. It is now a sixteenth of such a disk at most, and is purged after each flush when space is short.
+
+The forecast uses the growth of the data directory, not the fall in free space. On a developer's machine any compiler would otherwise
+predict doom. The alert watches both.
+
+## Placing by space
+
+Check-ins carry free space and each replica's size. The planner counts the copies that are under way, or five repairs would each see the same
+free space. It moves a replica off a disk with under 10% free only to one that will keep 20%, and never onto one that it would crowd, so
+nothing moves back and forth. A repair is less choosy: it takes any disk that keeps six reserves, since a fifth copy is worth more than tidiness.
