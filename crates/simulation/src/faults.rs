@@ -9,7 +9,7 @@ use server::Request;
 use vehicle::Vehicle;
 
 use crate::{
-    World,
+    SlowNet, World,
     agenda::Event,
     disk::Disk,
     machine::Machine,
@@ -34,6 +34,9 @@ pub enum Fault {
     SlowDisk(ServerId, Duration),
     /// Gives the space that the disk would have without the server's data. `None` is unlimited.
     ResizeDisk(ServerId, Option<DiskSpace>),
+    SlowNet(ServerId, SlowNet),
+    /// After each turn the process waits this long for a core.
+    SlowCpu(ServerId, Duration),
     WallClock(ServerId, i64),
     /// Moves the monotonic clock forward, and group time with it, as a broken timer or hypervisor might.
     ClockLeap(ServerId, Duration),
@@ -109,6 +112,8 @@ impl World {
             Fault::Resume(id) => self.resume(id),
             Fault::SlowDisk(id, delay) => self.machine(id).disk_delay = delay,
             Fault::ResizeDisk(id, space) => self.resize_disk(id, space),
+            Fault::SlowNet(id, slow) => self.machine(id).uplink.slow = slow,
+            Fault::SlowCpu(id, stall) => self.machine(id).cpu_stall = stall,
             Fault::WallClock(id, offset_s) => {
                 self.machine(id).wall_offset_s = offset_s;
                 self.promises.clock_stepped(id, offset_s, now);

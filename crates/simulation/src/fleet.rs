@@ -1,6 +1,7 @@
 //! Vehicles, their unreliable links, and the routes that lead them to one server or another.
 
 use std::{
+    collections::BTreeMap,
     net::{Ipv6Addr, SocketAddr},
     time::Duration,
 };
@@ -57,12 +58,27 @@ impl World {
             let event = event.expect("memory does not fail");
             if let vehicle::Event::Acked(acked) = &event {
                 assert_eq!(acked.renumbered, None, "session {} lost its place", van.vehicle.session());
+                let dues = acked.released.clone().map(|seq| self.promises.due_at(van.vehicle.session(), seq));
+                self.waits.extend(dues.map(|due| (due, self.agenda.now - due)));
             }
             if self.shape.trace.vehicle == Some(index) {
                 self.trace(format_args!("vehicle got {event:?}"));
             }
             self.transmit(index);
         }
+    }
+
+    /// The p99 wait of the acknowledged reports that fell due in each second from `since`.
+    pub fn p99_by_second(&self, since: Duration) -> Vec<Duration> {
+        let mut seconds = BTreeMap::<_, Vec<_>>::new();
+        for &(due, wait) in self.waits.iter().filter(|(due, _)| *due >= since) {
+            seconds.entry((due - since).as_secs()).or_default().push(wait);
+        }
+        let p99 = |mut waits: Vec<Duration>| {
+            waits.sort();
+            waits[waits.len() * 99 / 100]
+        };
+        seconds.into_values().map(p99).collect()
     }
 
     pub(crate) fn wake(&mut self, index: usize) {
@@ -128,11 +144,15 @@ impl World {
         self.feed(server, Input::Datagram(path, bytes));
     }
 
-    pub(crate) fn send_reply(&mut self, path: ReturnPath, reply: &[u8]) {
+    pub(crate) fn send_reply(&mut self, from: ServerId, path: ReturnPath, reply: &[u8]) {
         let SocketAddr::V6(to) = path.to else { unreachable!("deliveries are named in IPv6") };
         if let Some(vehicle) = self.promises.replied(to.ip().to_bits() as usize, reply, self.agenda.now) {
+            let uplink = &mut self.machines.get_mut(&from).expect("it is a machine").uplink;
+            let Some(late) = uplink.send_datagram(reply.len(), self.agenda.now, &mut self.rng) else {
+                return;
+            };
             for delay in self.link_delays() {
-                self.agenda.after(delay, Event::ToVehicle { vehicle, datagram: reply.to_vec() });
+                self.agenda.after(late + delay, Event::ToVehicle { vehicle, datagram: reply.to_vec() });
             }
         }
     }

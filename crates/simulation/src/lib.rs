@@ -21,9 +21,11 @@ mod promises;
 mod readers;
 mod space;
 mod storm;
+mod uplink;
 mod world;
 
 pub use faults::{Fault, OnDisk};
 pub use network::Traffic;
 pub use storm::{Tally, storm, storms};
+pub use uplink::SlowNet;
 pub use world::{Shape, Trace, World};

@@ -14,6 +14,7 @@ use crate::{
     agenda::{Event, ms},
     disk::{Disk, DiskWork, Platter, Queue},
     space::SmallDisk,
+    uplink::Uplink,
     world::FOUNDED,
 };
 
@@ -35,6 +36,9 @@ pub(crate) struct Machine {
     /// Added to every sync.
     pub disk_delay: Duration,
     pub small_disk: Option<SmallDisk>,
+    pub uplink: Uplink,
+    /// After each turn, the process gets no CPU for this long.
+    pub cpu_stall: Duration,
     pub wall_offset_s: i64,
     pub healthy_at: Option<Duration>,
 }
@@ -48,6 +52,8 @@ pub(crate) struct Process {
     pub paused: Option<Vec<Input>>,
     turn_at: Duration,
     last_turn: Duration,
+    /// Input waits until then.
+    stalled_until: Duration,
     is_syncing: bool,
     /// The last batch handed to the disk that no sync has been started for.
     unreported: Option<u64>,
@@ -64,6 +70,8 @@ impl Machine {
             backup,
             disk_delay: Duration::ZERO,
             small_disk: None,
+            uplink: Uplink::default(),
+            cpu_stall: Duration::ZERO,
             wall_offset_s: 0,
             healthy_at: None,
         }
@@ -99,6 +107,7 @@ impl World {
             paused: None,
             turn_at: now,
             last_turn: now,
+            stalled_until: now,
             is_syncing: false,
             unreported: None,
         });
@@ -114,6 +123,10 @@ impl World {
         let Some(process) = self.process(id) else { return };
         if let Some(waiting) = &mut process.paused {
             return waiting.push(input);
+        }
+        let until = process.stalled_until;
+        if true_now < until {
+            return self.agenda.at(until, Event::Input { server: id, life: self.machines[&id].life, input });
         }
         let Process { server, out, .. } = process;
         let now = true_now + process.uptime_offset;
@@ -151,7 +164,8 @@ impl World {
         let wall = Duration::from_secs(FOUNDED.as_secs().saturating_add_signed(machine.wall_offset_s)) + now;
         let due = process.server.end_turn(now + process.uptime_offset, wall, &mut process.out)
             - process.uptime_offset;
-        (process.last_turn, process.turn_at) = (now, due.max(now + self.shape.turn));
+        (process.last_turn, process.stalled_until) = (now + machine.cpu_stall, now + machine.cpu_stall);
+        process.turn_at = due.max(process.last_turn + self.shape.turn);
         self.agenda.at(process.turn_at, Event::Turn(id));
 
         let (out, life, has_stopped) =
@@ -164,7 +178,7 @@ impl World {
         idle.into_iter().for_each(|queue| self.start_job(id, queue));
         self.start_sync(id);
         out.frames.into_iter().for_each(|(to, frame)| self.send_frame(id, to, frame.into()));
-        out.replies.iter().for_each(|(path, reply)| self.send_reply(path, reply));
+        out.replies.iter().for_each(|(path, reply)| self.send_reply(id, path, reply));
         out.answers.into_iter().for_each(|(request, answer)| self.on_answer(request, answer));
         for handshake in out.handshakes {
             self.agenda

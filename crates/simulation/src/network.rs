@@ -77,10 +77,12 @@ impl World {
             None => now,
         };
         self.network.count(from, to, frame.len());
+        let uplink = &mut self.machines.get_mut(&from).expect("it is a machine").uplink;
+        let Some(late) = uplink.send_frame(frame.len(), now, &mut self.rng) else { return };
         let Some(destination) = self.machines.get(&to) else { return };
         let sites_apart = destination.site.0.abs_diff(self.machines[&from].site.0);
         let delay = (self.shape.delay_a_site * sites_apart.into()).min(ms(35));
-        let arrives = leaves + delay + Duration::from_micros(self.rng.random_range(50..500));
+        let arrives = leaves + late + delay + Duration::from_micros(self.rng.random_range(50..500));
 
         if self.rng.random_bool(self.shape.frame_mishaps) {
             // Late and out of order, which a second connection can cause; or twice; or never.

@@ -233,6 +233,10 @@ impl Promises {
         self.received[&report].ms_ahead_of(WallTime::from_unix(FOUNDED + self.acked_at[&report]))
     }
 
+    pub fn due_at(&self, session: SessionId, seq: u64) -> Duration {
+        self.sessions[&session].due[seq as usize]
+    }
+
     pub fn fell_due(&mut self, session: SessionId, now: Duration) {
         self.sessions.entry(session).or_default().due.push(now);
     }

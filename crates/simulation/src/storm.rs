@@ -18,7 +18,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::{Fault, OnDisk, Shape, Trace, World, agenda::ms};
+use crate::{Fault, OnDisk, Shape, SlowNet, Trace, World, agenda::ms};
 
 const SPELLS: usize = 2;
 const SPELL: Duration = Duration::from_secs(25);
@@ -162,6 +162,8 @@ const KINDS: &[Kind] = &[
     |spell| spell.partition(),
     |spell| spell.slow_disks(),
     |spell| spell.fill_disks(),
+    |spell| spell.slow_networks(),
+    |spell| spell.slow_cpus(),
     |spell| spell.step_clocks(),
     |spell| spell.add(),
     |spell| spell.lose_server(),
@@ -260,6 +262,27 @@ impl<'a> Spell<'a> {
             let space = DiskSpace { total_bytes: 1 << 30, free_bytes: self.rng.random_range(60..400) << 20 };
             self.world.inflict(Fault::ResizeDisk(id, Some(space)));
             self.later(lasts, Fault::ResizeDisk(id, None));
+        }
+    }
+
+    fn slow_networks(&mut self) {
+        let slow = match self.rng.random_range(0..3) {
+            0 => SlowNet { delay: self.up_to(1500), ..SlowNet::default() },
+            1 => SlowNet { bytes_per_s: Some(self.rng.random_range(2_000..50_000)), ..SlowNet::default() },
+            _ => SlowNet { loss: self.rng.random_range(0.02..0.3), ..SlowNet::default() },
+        };
+        let lasts = self.up_to(15_000);
+        for id in self.some_up(1..4) {
+            self.world.inflict(Fault::SlowNet(id, slow));
+            self.later(lasts, Fault::SlowNet(id, SlowNet::default()));
+        }
+    }
+
+    fn slow_cpus(&mut self) {
+        let (stall, lasts) = (self.up_to(600), self.up_to(15_000));
+        for id in self.some_up(1..4) {
+            self.world.inflict(Fault::SlowCpu(id, stall));
+            self.later(lasts, Fault::SlowCpu(id, Duration::ZERO));
         }
     }
 

@@ -10,7 +10,7 @@ use context::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{Addresses, Directory, Layout, LogId, Member, ServerId, Site, SiteId};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use server::{Counters, Dropped, Request, Start};
+use server::{Counters, Dropped, Health, Request, Start};
 use vehicle::{MemoryOutbox, Outbox, Vehicle};
 use wire::{RootKey, Secret, SessionId};
 
@@ -95,6 +95,8 @@ pub struct World {
     pub(crate) gone: BTreeSet<ServerId>,
     pub(crate) network: Network,
     pub(crate) fleet: Vec<Van>,
+    /// When each acknowledged report fell due, and how long it waited.
+    pub(crate) waits: Vec<(Duration, Duration)>,
     pub(crate) revoked: BTreeSet<usize>,
     /// Whether reports fall due by themselves.
     pub is_reporting: bool,
@@ -164,6 +166,7 @@ impl World {
             network: Network::default(),
             operator: Operator::default(),
             gone: BTreeSet::new(),
+            waits: Vec::new(),
             revoked: BTreeSet::new(),
             is_reporting: false,
             series: 0,
@@ -382,6 +385,17 @@ impl World {
 
     pub fn is_healthy(&self, server: ServerId) -> bool {
         self.machines[&server].is_healthy()
+    }
+
+    /// `None` unless it has a process.
+    pub fn health_of(&self, server: ServerId) -> Option<Health> {
+        Some(self.machines[&server].process.as_ref()?.server.health())
+    }
+
+    /// How many logs a server believes that it leads.
+    pub fn logs_led_by(&self, server: ServerId) -> usize {
+        let logs = self.machines[&server].process.iter().flat_map(|process| process.server.logs());
+        logs.filter(|(_, status)| status.replica.leader == Some(server)).count()
     }
 
     /// The latest that any live process has.

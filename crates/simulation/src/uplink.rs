@@ -1,0 +1,55 @@
+//! A server's way out to the network, which all its frames and datagrams share.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::agenda::ms;
+
+/// A datagram that would queue for longer is dropped.
+const MAX_DATAGRAM_BACKLOG: Duration = Duration::from_secs(1);
+/// Frames wait in sockets too, until their connection is replaced.
+const MAX_FRAME_BACKLOG: Duration = Duration::from_secs(4);
+/// Linux's least. It doubles each time that the same segment is lost.
+const RETRANSMIT_TIMEOUT: Duration = ms(200);
+const HEADER_BYTES: usize = 40;
+
+/// The default holds nothing back.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SlowNet {
+    pub delay: Duration,
+    pub bytes_per_s: Option<u32>,
+    /// The chance that a packet is lost. A frame is then sent again, and holds up those behind it.
+    pub loss: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct Uplink {
+    pub slow: SlowNet,
+    /// When all that is queued will have been sent.
+    idle_at: Duration,
+}
+
+impl Uplink {
+    /// How much later than usual a frame arrives, if it does.
+    pub fn send_frame(&mut self, bytes: usize, now: Duration, rng: &mut impl Rng) -> Option<Duration> {
+        let losses = (0..5).take_while(|_| self.loses(rng)).count();
+        Some(self.queue(bytes, MAX_FRAME_BACKLOG, now)? + RETRANSMIT_TIMEOUT * ((1 << losses) - 1))
+    }
+
+    pub fn send_datagram(&mut self, bytes: usize, now: Duration, rng: &mut impl Rng) -> Option<Duration> {
+        self.queue(bytes, MAX_DATAGRAM_BACKLOG, now).filter(|_| !self.loses(rng))
+    }
+
+    fn loses(&self, rng: &mut impl Rng) -> bool {
+        self.slow.loss > 0.0 && rng.random_bool(self.slow.loss)
+    }
+
+    fn queue(&mut self, bytes: usize, max_backlog: Duration, now: Duration) -> Option<Duration> {
+        let sending = |rate| Duration::from_secs((HEADER_BYTES + bytes) as u64) / rate;
+        (self.idle_at <= now + max_backlog).then(|| {
+            self.idle_at = self.idle_at.max(now) + self.slow.bytes_per_s.map_or(Duration::ZERO, sending);
+            self.idle_at - now + self.slow.delay
+        })
+    }
+}
