@@ -194,7 +194,7 @@ impl World {
 
     /// Turns retention on, which may be done once.
     pub fn retain(&mut self, age: Duration) {
-        self.promises.retention = Some(age);
+        (self.shape.retention, self.promises.retention) = (Some(age), Some(age));
         self.command(Request::Retain { age_s: Some(age.as_secs()) });
     }
 
