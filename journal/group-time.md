@@ -32,13 +32,17 @@ The first of those details was not enough. The answer took its time from the fra
 A server that woke from a pause answered promptly, with the time from before the pause. It took 4,707 seeds, and a check on retention rather than
 on keys, to show it: the stale time matters only if that server was the last to keep it and dies before its next frame. The answer now carries its own reading.
 
+Nor was it applied everywhere. A server that already had the time took a *later era* from any frame's header. A frame that had sat out a partition
+then gave it that era's name with a time from long before. If the era's real keepers had died meanwhile, the restarted group learnt the time from that
+server, saw no new era, and accepted a key for as long again as the frame had waited. It takes two cold starts that one server survives, and wrong clocks,
+which one random storm happened to line up. An era is now taken only from a prompt answer, as at a start, and `tests/clocks.rs` tells the story.
+
 ## What it costs
 
 After a blackout nobody knows how long it lasted, so every key is given up and every vehicle handshakes. Trusting wall clocks would avoid that
 when they are right, but a step back by less than the blackout's length cannot be detected. The promise outranks the cost.
 
-Group time is never pulled back towards the wall clock. If most timekeepers are wrong at a blackout's end, the times at which reports are
-said to be received stay off by that much.
+Group time is never pulled back towards the wall clock. Reports were first dated by it, which was a mistake: see [wrong clocks](wrong-clocks.md).
 
 ## Evidence
 

@@ -92,10 +92,16 @@ impl Clock {
         self.reached_ns.saturating_add(now.saturating_sub(self.reached_at).as_nanos() as u64)
     }
 
-    /// A peer's frame, of any age.
+    /// A peer's frame, of any age. A later era is not taken from it: the time since it was sent would go
+    /// uncounted, and no shard would know to give up its keys. Its sender must be asked instead.
     pub fn hear(&mut self, stamp: Stamp) {
-        self.heard_ns = self.heard_ns.max(stamp.since_1970_ns);
-        self.era = self.era.map(|era| era.max(stamp.era));
+        if !self.is_of_later_era(stamp) {
+            self.heard_ns = self.heard_ns.max(stamp.since_1970_ns);
+        }
+    }
+
+    pub fn is_of_later_era(&self, stamp: Stamp) -> bool {
+        self.era.is_some_and(|era| era < stamp.era)
     }
 
     /// A time found in a log, or in the directory.
@@ -113,7 +119,8 @@ impl Clock {
         wall: Duration,
         now: Duration,
     ) {
-        if self.era.is_some() || now.saturating_sub(asked_at) > LONGEST_ROUND_TRIP {
+        let is_news = self.era.is_none() || stamp.is_some_and(|stamp| self.is_of_later_era(stamp));
+        if !is_news || now.saturating_sub(asked_at) > LONGEST_ROUND_TRIP {
             return;
         }
         match stamp {

@@ -55,11 +55,10 @@ impl Vitals {
     pub fn tick(&mut self, status: ServerStatus, local: &mut Local) {
         let now = local.now;
         let is_due = |next: &mut Duration, every| (now >= *next).then(|| *next = now + every).is_some();
-        if local.stamp().is_none() && is_due(&mut self.next_time_ask, ASK_TIME_EVERY) {
-            let timekeepers = clock::timekeepers(local.layout());
-            for &peer in timekeepers.iter().chain(&self.has_time) {
-                local.post.send(peer, Message::WhatTime { run: local.run, asked_at: now });
-            }
+        if local.stamp().is_none() {
+            let mut peers = clock::timekeepers(local.layout());
+            peers.extend(self.has_time);
+            self.ask_time(&peers, local);
         }
         if is_due(&mut self.next_ping, PING_EVERY) {
             for log in self.nearby.iter().copied().map(LogId::Shard) {
@@ -70,6 +69,15 @@ impl Vitals {
         }
         if is_due(&mut self.next_check_in, CHECK_IN_EVERY) {
             local.notify(LogId::Control, Call::CheckIn(status));
+        }
+    }
+
+    /// Does nothing if the time has only just been asked for.
+    pub fn ask_time(&mut self, peers: &[ServerId], local: &mut Local) {
+        if local.now >= self.next_time_ask {
+            self.next_time_ask = local.now + ASK_TIME_EVERY;
+            let (run, asked_at) = (local.run, local.now);
+            peers.iter().for_each(|&peer| local.post.send(peer, Message::WhatTime { run, asked_at }));
         }
     }
 

@@ -75,3 +75,37 @@ fn a_leap_of_one_monotonic_clock_leaves_dates_right() {
 
     assert!(error_of_a_new_date_s(&mut world).abs() <= 2);
 }
+
+/// The frames carry the time at which they were sent, so the blackout that followed them would go uncounted.
+#[test]
+fn frames_that_were_held_up_do_not_carry_an_era_across_a_blackout() {
+    let mut world = World::new(1, Shape { rekey_period: Duration::from_secs(30), ..Shape::calm(3, 2, 1) });
+    world.run_until_whole(Duration::from_secs(10));
+    let holders = world.shard_servers(0);
+    let outsider = world.servers().into_iter().find(|id| !holders.contains(id)).unwrap();
+    let (lasts, heals_at) = (Duration::from_secs(90), world.now() + Duration::from_secs(90));
+
+    // The outsider keeps the first era, while the others begin one that is well ahead of it.
+    world.inflict(Fault::Partition {
+        from: holders.clone(),
+        to: vec![outsider],
+        lasts,
+        one_way: false,
+        stalls: true,
+    });
+    set_clocks(&mut world, 6, 1020);
+    holders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_for(Duration::from_secs(8));
+    world.push_reports(0, 1);
+    world.run_until_acked(Duration::from_secs(10));
+    holders.iter().for_each(|&id| world.inflict(Fault::CutPower(id)));
+    world.run_for(heals_at - world.now() + Duration::from_secs(1));
+    holders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_until_whole(Duration::from_secs(10));
+
+    // The world objects if the last packet is acknowledged, since its key is long dead.
+    world.inflict(Fault::Spray(0));
+    world.run_for(Duration::from_secs(1));
+    world.push_reports(0, 1);
+    world.run_until_acked(Duration::from_secs(10));
+}

@@ -141,6 +141,9 @@ impl Server {
         };
         if let Some(stamp) = frame.header.stamp {
             local.clock.hear(stamp);
+            if local.clock.is_of_later_era(stamp) {
+                self.vitals.ask_time(&[from], local);
+            }
             self.vitals.has_time = Some(from);
         }
         local.disk_levels.set(from, frame.header.disk_level);
