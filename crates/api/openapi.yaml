@@ -62,17 +62,13 @@ paths:
             application/json:
               schema:
                 type: [object, "null"]
-                required: [reports, last_heard, epoch, connected, revoked, last_refusal]
+                required: [reports, last_heard, connected, revoked, last_refusal]
                 properties:
                   reports: { type: integer, description: "How many it has saved, expired ones included." }
                   last_heard:
                     description: When its last saved packet came, to the second, and to which server.
                     type: [array, "null"]
                     prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer }]
-                  epoch:
-                    description: Of the newest key that it has used.
-                    type: object
-                    properties: { series: { type: integer }, period: { type: integer }, step: { type: integer } }
                   connected: { type: boolean, description: Whether any packet of it has been accepted. }
                   revoked: { type: boolean }
                   last_refusal:

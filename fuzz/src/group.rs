@@ -11,7 +11,7 @@ use server::{
     Checkpoint, Done, Job, LogBatch, Outbox, Request, RequestId, ReturnPath, Saved, Server, Setup, Start,
 };
 use wire::{
-    Answer, Credentials, Datagram, Grant, Header, Initiator, PacketWriter, RootKey, Secret, SessionId,
+    Credentials, Datagram, Epoch, Grant, Header, Initiator, PacketWriter, RootKey, Secret, SessionId,
     ShardId, Welcome,
 };
 
@@ -19,6 +19,7 @@ pub const SESSION: SessionId = SessionId(17);
 pub const SHARD: ShardId = ShardId(0);
 pub const REMOVED: ServerId = ServerId(6);
 const FOUNDED: Duration = Duration::from_secs(1_800_000_000);
+const YEAR_MS: u64 = 365 * 86_400_000;
 
 /// The same in every process, so that one's seeds are genuine to the next.
 pub struct Founding {
@@ -37,7 +38,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let mut layout = Layout::found((1..=5).map(site).collect(), (1..=5).map(member).collect()).unwrap();
     layout.removed.insert(REMOVED);
     // A year, so that no run outlasts its key.
-    let schedule = Schedule { founded: GroupTime(0) + FOUNDED, period_ms: 365 * 86_400_000 };
+    let schedule = Schedule { founded: GroupTime(0) + FOUNDED, period_ms: YEAR_MS, seed_ms: YEAR_MS };
     let handshake = HandshakeSeed::new(0, &secret, &root, &mut rng());
     let seeds = Seeds::new(handshake, &schedule, schedule.founded, &mut rng());
     let vehicle = root.enroll(SESSION, Secret::new([3; 32]), *seeds.handshake_key());
@@ -93,7 +94,7 @@ impl Group {
             let mut buffer = [0; _];
             let mut packet = PacketWriter::new(&mut buffer, 2 * u64::from(number));
             assert!(packet.push(b"north") && packet.push(b"east"));
-            let (len, _) = packet.seal(header(&grant, number), number == 3, &grant.packet_key);
+            let (len, _) = packet.seal(header(&grant, number), false, &key(&grant));
             assert_eq!(group.exchange(&buffer[..len]).len(), 1);
         }
         let (session, start) = (SESSION, Start::From(0));
@@ -149,8 +150,8 @@ impl Group {
         let len = initiator.hello.write(&mut hello);
         let replies = self.exchange(&hello[..len]);
         match Datagram::parse(&replies[0]) {
-            Ok(Datagram::Welcome(welcome)) => match Box::new(initiator).open(&welcome) {
-                Answer::Welcome(Welcome::Granted(grant)) => grant,
+            Ok(Datagram::Welcome(welcome)) => match initiator.open(&welcome) {
+                Ok(Welcome::Granted(grant)) => grant,
                 _ => panic!("the group gave no key"),
             },
             other => panic!("the group answered a hello with {other:?}"),
@@ -230,6 +231,11 @@ impl Group {
     }
 }
 
-pub fn header(grant: &Grant, packet_number: u32) -> Header {
-    Header { epoch: grant.epoch, ticket: grant.ticket, packet_number }
+pub fn header(grant: &Grant, packet_number: u16) -> Header {
+    let epoch = Epoch { series: 0, step: grant.clock.step, period: grant.clock.period };
+    Header { epoch, ticket: grant.ticket, packet_number }
+}
+
+pub fn key(grant: &Grant) -> Secret {
+    header(grant, 0).epoch.key(&grant.secret)
 }

@@ -258,7 +258,7 @@ fn revoke_retired(plan: &Plan, folder: &Path) -> Result<(), Error> {
 fn first_directory(root: &Root, layout: Layout, rekey_period_s: f64) -> Directory {
     let mut rng = rand::rng();
     let now = GroupTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let schedule = Schedule { founded: now, period_ms: (rekey_period_s * 1000.0) as u64 };
+    let schedule = Schedule::new(now, (rekey_period_s * 1000.0) as u64);
     Directory {
         format: Directory::FORMAT,
         group: rng.random(),

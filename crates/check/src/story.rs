@@ -36,12 +36,13 @@ pub(crate) struct Answer<'a> {
 }
 
 impl Answer<'_> {
-    /// Present if the shard took the packet's key and said how far the session has got.
+    /// Present if the shard said how far the session has got.
     pub(crate) fn position(&self) -> Option<Position> {
-        match self.ack.outcome {
-            Outcome::Saved { position, .. } | Outcome::Gap { position } => Some(position),
-            Outcome::Busy | Outcome::Superseded | Outcome::Revoked => None,
-        }
+        if let Outcome::Saved { position, .. } = self.ack.outcome { Some(position) } else { None }
+    }
+
+    pub(crate) fn took_key(&self) -> bool {
+        matches!(self.ack.outcome, Outcome::Saved { .. } | Outcome::Gap)
     }
 }
 

@@ -1,31 +1,35 @@
 //! Opens any session's packet with no lookup, and issues the tickets that make that possible.
 //!
 //! ```text
-//! ticket     = AES-256(ticket key of the epoch; session | generation)
-//! packet key | ack key = BLAKE3(session root of the epoch; ticket), 64 bytes
+//! ticket        = AES-256(ticket key of the seed; session 64 bits | step 12 bits | generation 52 bits)
+//! ticket secret = BLAKE3(session root of the seed; ticket)
 //! ```
 //!
-//! A ticket has no tag of its own. An altered one yields other keys, so the packet's tag fails, and
+//! A ticket has no tag of its own. An altered one yields another secret, so the packet's tag fails, and
 //! the ticket is not so much as decrypted until that tag has verified.
 
 use aws_lc_rs::cipher::{AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey};
 use wire::{
-    Body, Buffer, Epoch, Generation, Grant, Malformed, SealedPacket, Secret, SessionId, Ticket, Unreadable,
+    Body, Buffer, Epoch, Generation, Grant, Malformed, Position, SealedPacket, Secret, SessionId, Ticket,
+    Unreadable,
 };
 
 use crate::{GroupSecret, GroupTime, Schedule, Seeds};
 
-/// Shards may be on different forced steps of the old, the current and the next period at once.
-const CACHED_EPOCHS: usize = 8;
+/// A ticket holds its shard's step modulo this.
+const STEPS_IN_TICKET: u16 = 1 << (64 - Generation::BITS);
+/// Of the 16 periods that a packet can name, this many lie ahead. A clock is likelier to stop than to race.
+const PERIODS_AHEAD: u32 = 4;
 
-/// The keys of every epoch that the seeds cover. Build a new one when the seeds change.
+/// The keys of every ticket that the seeds cover. Build a new one when the seeds change.
 ///
-/// It does not judge whether an epoch is still *in force*: the session's shard does.
+/// It refuses a ticket that is too old. Whether an *epoch* is in force is for the session's shard to say.
 pub struct Keyring {
     secret: GroupSecret,
     seeds: Seeds,
-    /// Oldest first. Only an authentic packet or a grant adds one, so junk cannot churn it.
-    cached: Vec<EpochKeys>,
+    schedule: Schedule,
+    /// By the seed's number as a ticket gives it.
+    cached: [Option<Box<SeedKeys>>; Ticket::SEED_NUMBERS as usize],
 }
 
 /// An authentic packet. It may still be a replay.
@@ -33,20 +37,29 @@ pub struct Keyring {
 pub struct Opened<'a> {
     pub session: SessionId,
     pub generation: Generation,
+    /// Its step is known only in part, so compare it by [`steps_behind`].
+    pub epoch: Epoch,
     pub body: Body<'a>,
     /// Seals the reply.
-    pub ack_key: Secret,
+    pub key: Secret,
+}
+
+/// How many forced rekeys lie between an opened packet's epoch and the shard's `step`.
+pub fn steps_behind(opened: Epoch, step: u16) -> u16 {
+    step.wrapping_sub(opened.step) % STEPS_IN_TICKET
 }
 
 /// Why a packet was not opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unopened {
     /// The sender should get an "expired" hint.
-    #[error("its epoch's seed has been erased or replaced")]
+    #[error("its ticket's seed is too old")]
     Expired,
     /// This server may be the one that is behind, so it says nothing.
-    #[error("its epoch's seed has not reached this server")]
+    #[error("its ticket's seed has not reached this server")]
     NotYetKnown,
+    /// A ticket of another series looks the same, as do a very old one and a clock that is far out. So
+    /// this gets the hint too.
     #[error("it was altered, or sealed under another key")]
     Forged,
     #[error(transparent)]
@@ -54,105 +67,116 @@ pub enum Unopened {
 }
 
 impl Keyring {
-    pub fn new(secret: &GroupSecret, seeds: &Seeds) -> Self {
-        Self { secret: secret.clone(), seeds: seeds.clone(), cached: Vec::new() }
+    pub fn new(secret: &GroupSecret, seeds: &Seeds, schedule: Schedule) -> Self {
+        Self { secret: secret.clone(), seeds: seeds.clone(), schedule, cached: Default::default() }
     }
 
-    /// Decrypts `packet` into `scratch`.
+    pub fn series(&self) -> u8 {
+        self.seeds.series()
+    }
+
+    /// Decrypts `packet` into `scratch`. The whole period goes into its key, so a replay from 16 periods
+    /// ago does not open.
     pub fn open<'b>(
         &mut self,
         packet: &SealedPacket<'_>,
+        now: GroupTime,
         scratch: &'b mut Buffer,
     ) -> Result<Opened<'b>, Unopened> {
-        self.with_keys(packet.header.epoch, |keys| {
-            let (packet_key, ack_key) = keys.session_keys(packet.header.ticket);
-            let body = packet.open(&packet_key, scratch).map_err(|error| match error {
-                Unreadable::Forged => Unopened::Forged,
-                Unreadable::Malformed(how) => Unopened::Malformed(how),
-            })?;
-            let (session, generation) = keys.read_ticket(packet.header.ticket);
-            Ok(Opened { session, generation, body, ack_key })
-        })
+        let period = latest_up_to(self.schedule.period_at(now) + PERIODS_AHEAD, packet.period_bits, 16);
+        let epoch = Epoch { series: self.series(), step: packet.step_bits.into(), period };
+        let (seed_now, numbers) = (self.schedule.seed_at(now), u32::from(Ticket::SEED_NUMBERS));
+        let seed = latest_up_to(seed_now + numbers - Schedule::TICKET_SEEDS - 1, packet.ticket.seed, numbers);
+        if seed.checked_add(Schedule::TICKET_SEEDS).is_none_or(|dead_from| dead_from <= seed_now) {
+            return Err(Unopened::Expired);
+        }
+        let keys = self.keys_of(seed)?;
+        let key = epoch.key(&keys.ticket_secret(packet.ticket));
+        let body = packet.open(&key, scratch).map_err(|error| match error {
+            Unreadable::Forged => Unopened::Forged,
+            Unreadable::Malformed(how) => Unopened::Malformed(how),
+        })?;
+        let (session, generation, first_step) = keys.read_ticket(packet.ticket);
+        let step = first_step + epoch.step.wrapping_sub(first_step) % 16;
+        Ok(Opened { session, generation, epoch: Epoch { step, ..epoch }, body, key })
     }
 
-    /// The same on every server, bar its times. `None` if this one has no seed for `epoch`.
+    /// A ticket for a session whose shard is on `step`. `None` if this server has no seed for `now`.
     pub fn grant(
         &mut self,
         session: SessionId,
         generation: Generation,
-        epoch: Epoch,
-        schedule: &Schedule,
+        position: Position,
+        step: u16,
         now: GroupTime,
     ) -> Option<Grant> {
-        let ms_until = |time: GroupTime| time.since(now).as_millis().try_into().unwrap_or(u32::MAX);
-        let starts_in_ms = ms_until(schedule.start_of(epoch.period));
-        let ends_in_ms = ms_until(schedule.end_of(epoch.period));
-        let grant = self.with_keys(epoch, |keys| {
-            let ticket = keys.issue_ticket(session, generation);
-            let (packet_key, ack_key) = keys.session_keys(ticket);
-            Ok(Grant { epoch, ticket, packet_key, ack_key, starts_in_ms, ends_in_ms })
-        });
-        grant.ok()
+        let (schedule, seed) = (self.schedule, self.schedule.seed_at(now));
+        let keys = self.keys_of(seed).ok()?;
+        let ticket = keys.issue_ticket(session, generation, step);
+        let expires_in = schedule.seed_starts(seed + Schedule::TICKET_SEEDS).since(now);
+        Some(Grant {
+            ticket,
+            secret: keys.ticket_secret(ticket),
+            expires_in_ms: expires_in.as_millis().try_into().unwrap_or(u32::MAX),
+            period_ms: schedule.period_ms.try_into().unwrap_or(u32::MAX),
+            clock: schedule.clock(step, now),
+            position,
+        })
     }
 
-    fn with_keys<T>(
-        &mut self,
-        epoch: Epoch,
-        work: impl FnOnce(&EpochKeys) -> Result<T, Unopened>,
-    ) -> Result<T, Unopened> {
-        if let Some(keys) = self.cached.iter().rfind(|keys| keys.epoch == epoch) {
-            return work(keys);
+    fn keys_of(&mut self, number: u32) -> Result<&SeedKeys, Unopened> {
+        let slot = &mut self.cached[(number % u32::from(Ticket::SEED_NUMBERS)) as usize];
+        if slot.as_ref().is_none_or(|keys| keys.number != number) {
+            let seed = self.seeds.seed(number).ok_or_else(|| {
+                if Some(number) > self.seeds.last() { Unopened::NotYetKnown } else { Unopened::Expired }
+            })?;
+            *slot = Some(Box::new(SeedKeys::derive(&self.secret, seed, number)));
         }
-        let Some(seed) = self.seeds.seed(epoch) else {
-            return Err(if self.seeds.is_beyond(epoch) { Unopened::NotYetKnown } else { Unopened::Expired });
-        };
-        let keys = EpochKeys::derive(&self.secret, seed, epoch);
-        let result = work(&keys)?;
-        if self.cached.len() == CACHED_EPOCHS {
-            self.cached.remove(0);
-        }
-        self.cached.push(keys);
-        Ok(result)
+        Ok(slot.as_deref().expect("it was just filled"))
     }
 }
 
-struct EpochKeys {
-    epoch: Epoch,
+/// The greatest number up to `limit` that leaves `remainder` when divided by `modulus`, a power of two.
+/// Below zero it wraps.
+fn latest_up_to(limit: u32, remainder: u8, modulus: u32) -> u32 {
+    limit.wrapping_sub(limit.wrapping_sub(remainder.into()) % modulus)
+}
+
+struct SeedKeys {
+    number: u32,
     session_root: Secret,
     // A ticket is exactly one block, so "ECB" here is the bare block cipher.
     ticket_sealer: EncryptingKey,
     ticket_opener: DecryptingKey,
 }
 
-impl EpochKeys {
-    fn derive(secret: &GroupSecret, seed: &Secret, epoch: Epoch) -> Self {
-        let ticket_key = secret.derive("ticket", seed, &epoch.to_bytes());
+impl SeedKeys {
+    fn derive(secret: &GroupSecret, seed: &Secret, number: u32) -> Self {
+        let ticket_key = secret.derive("ticket", seed, &number.to_be_bytes());
         let aes = || UnboundCipherKey::new(&AES_256, ticket_key.expose()).expect("the key is 32 bytes");
         Self {
-            epoch,
-            session_root: secret.derive("session", seed, &epoch.to_bytes()),
+            number,
+            session_root: secret.derive("session", seed, &number.to_be_bytes()),
             ticket_sealer: EncryptingKey::ecb(aes()).expect("AES has this mode"),
             ticket_opener: DecryptingKey::ecb(aes()).expect("AES has this mode"),
         }
     }
 
-    fn issue_ticket(&self, session: SessionId, generation: Generation) -> Ticket {
-        let mut block = (u128::from(session.0) << 64 | u128::from(generation.0)).to_be_bytes();
-        self.ticket_sealer.encrypt(&mut block).expect("a ticket is one block");
-        Ticket(block)
+    fn issue_ticket(&self, session: SessionId, generation: Generation, step: u16) -> Ticket {
+        let rest = u64::from(step % STEPS_IN_TICKET) << Generation::BITS | generation.0;
+        let mut sealed = (u128::from(session.0) << 64 | u128::from(rest)).to_be_bytes();
+        self.ticket_sealer.encrypt(&mut sealed).expect("a ticket is one block");
+        Ticket { seed: self.number as u8 % Ticket::SEED_NUMBERS, sealed }
     }
 
-    fn read_ticket(&self, Ticket(mut block): Ticket) -> (SessionId, Generation) {
-        self.ticket_opener.decrypt(&mut block, DecryptionContext::None).expect("a ticket is one block");
-        let contents = u128::from_be_bytes(block);
-        (SessionId((contents >> 64) as u64), Generation(contents as u64))
+    fn read_ticket(&self, Ticket { mut sealed, .. }: Ticket) -> (SessionId, Generation, u16) {
+        self.ticket_opener.decrypt(&mut sealed, DecryptionContext::None).expect("a ticket is one block");
+        let contents = u128::from_be_bytes(sealed);
+        let (session, rest) = (SessionId((contents >> 64) as u64), contents as u64);
+        (session, Generation(rest % (1 << Generation::BITS)), (rest >> Generation::BITS) as u16)
     }
 
-    /// The packet key and the ack key: the two halves of one BLAKE3 output block.
-    fn session_keys(&self, ticket: Ticket) -> (Secret, Secret) {
-        let mut keys = [[0; 32]; 2];
-        let mut hasher = blake3::Hasher::new_keyed(self.session_root.expose());
-        hasher.update(&ticket.0).finalize_xof().fill(keys.as_flattened_mut());
-        keys.map(Secret::new).into()
+    fn ticket_secret(&self, ticket: Ticket) -> Secret {
+        Secret::new(blake3::keyed_hash(self.session_root.expose(), &ticket.sealed).into())
     }
 }

@@ -16,7 +16,7 @@ mod seeds;
 mod wall_time;
 mod window;
 
-pub use keyring::{Keyring, Opened, Unopened};
+pub use keyring::{Keyring, Opened, Unopened, steps_behind};
 pub use nonces::{AckSealer, NonceRange, NoncesSpent};
 pub use responder::{Refusal, Responder};
 pub use schedule::{GroupTime, Schedule};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use wire::{Ack, AckNonce, Reply, Secret, ShardId};
 
-/// 2³² nonces. Each shard numbers its own grants in its log, so no two ranges are equal.
+/// 2²⁴ nonces. Each shard numbers its own grants in its log, so no two ranges are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NonceRange {
     pub shard: ShardId,
@@ -27,17 +27,18 @@ impl AckSealer {
     /// Ownership ends at a crash, so `range` must have been committed for a request that this very
     /// process made, and must be given to no other sealer.
     pub fn new(range: NonceRange) -> Self {
-        Self { range, unused: 0..u32::MAX }
+        Self { range, unused: 0..AckNonce::COUNTERS }
     }
 
-    /// A range lasts 44 hours at 27,000 acks a second. Ask for the next well before it ends.
+    /// A range lasts 10 minutes at 27,000 acks a second. Ask for the next well before it ends.
     pub fn remaining(&self) -> u32 {
         self.unused.end - self.unused.start
     }
 
-    pub fn seal(&mut self, ack_key: &Secret, ack: &Ack) -> Result<Reply, NoncesSpent> {
+    /// Answers a packet that was sealed under `key` and carried this many `reports`.
+    pub fn seal(&mut self, key: &Secret, ack: &Ack, reports: u8) -> Result<Reply, NoncesSpent> {
         let counter = self.unused.next().ok_or(NoncesSpent)?;
-        Ok(ack.seal(ack_key, AckNonce { shard: self.range.shard, grant: self.range.grant, counter }))
+        Ok(ack.seal(reports, key, AckNonce { shard: self.range.shard, grant: self.range.grant, counter }))
     }
 }
 
@@ -50,9 +51,9 @@ mod tests {
     #[test]
     fn a_spent_range_seals_nothing_rather_than_wrap() {
         let range = NonceRange { shard: ShardId(1), grant: 1 };
-        let mut sealer = AckSealer { range, unused: u32::MAX - 2..u32::MAX };
-        let ack = Ack { packet_number: 0, outcome: Outcome::Revoked, collect: false, grant: None };
-        let mut seal = || sealer.seal(&Secret::new([7; 32]), &ack);
+        let mut sealer = AckSealer { range, unused: AckNonce::COUNTERS - 2..AckNonce::COUNTERS };
+        let ack = Ack { packet_number: 0, outcome: Outcome::Revoked, clock: None };
+        let mut seal = || sealer.seal(&Secret::new([7; 32]), &ack, 0);
 
         assert_ne!(seal().unwrap(), seal().unwrap());
         assert_eq!([seal(), seal()], [Err(NoncesSpent), Err(NoncesSpent)]);

@@ -61,7 +61,11 @@ impl Responder {
     /// randomness each time.
     pub fn greet(&self, hello: &Hello, ephemeral: Secret) -> Result<Greeted, Refusal> {
         self.check_series(hello)?;
-        Ok(hello.greet(&self.0.private, &self.0.root, ephemeral)?)
+        Ok(hello.greet(
+            &self.0.private,
+            |issuer| (issuer == self.0.root.issuer()).then_some(self.0.root),
+            ephemeral,
+        )?)
     }
 
     /// The reply to a hello of an older series.

@@ -1,4 +1,4 @@
-//! When each period's key is due. The schedule is fixed, so a rekey needs no message.
+//! When each period's keys and each seed are due. The schedule is fixed, so a rekey needs no message.
 
 use std::{
     ops::{Add, Sub},
@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use wire::Clock;
 
 /// The time that the group agrees on, in milliseconds. It starts from the date but never goes back, so
 /// after wrong clocks it may stay far ahead of [`WallTime`](crate::WallTime).
@@ -35,27 +36,52 @@ impl Sub<Duration> for GroupTime {
     }
 }
 
-/// Period 0 starts when the group is founded, and each lasts `period_ms`.
+/// Period 0 and seed 0 start when the group is founded. Vehicles change keys each period, and new tickets
+/// are sealed under another seed every hour.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Schedule {
     pub founded: GroupTime,
     pub period_ms: u64,
+    /// Only a simulation makes it shorter.
+    pub seed_ms: u64,
 }
 
 impl Schedule {
-    /// An epoch has 24 bits for its period: 1,900 years of hourly rekeys.
-    const LAST_PERIOD: u64 = (1 << 24) - 1;
+    /// A ticket dies this many seeds after the start of its own: within 28 hours, whatever its holder does.
+    pub const TICKET_SEEDS: u32 = 28;
+    /// Leaves room to count ahead without overflow. At one period a second it is 68 years away.
+    const LAST_NUMBER: u64 = 1 << 31;
 
-    pub fn period_at(&self, time: GroupTime) -> u32 {
-        (time.0.saturating_sub(self.founded.0) / self.period_ms.max(1)).min(Self::LAST_PERIOD) as u32
+    pub const fn new(founded: GroupTime, period_ms: u64) -> Self {
+        Self { founded, period_ms, seed_ms: 3_600_000 }
     }
 
-    pub fn start_of(&self, period: u32) -> GroupTime {
+    pub fn period_at(&self, time: GroupTime) -> u32 {
+        self.count(self.period_ms, time)
+    }
+
+    pub fn seed_at(&self, time: GroupTime) -> u32 {
+        self.count(self.seed_ms, time)
+    }
+
+    pub fn period_starts(&self, period: u32) -> GroupTime {
         self.founded + Duration::from_millis(self.period_ms.saturating_mul(period.into()))
     }
 
-    pub fn end_of(&self, period: u32) -> GroupTime {
-        self.start_of(period) + Duration::from_millis(self.period_ms)
+    pub fn seed_starts(&self, seed: u32) -> GroupTime {
+        self.founded + Duration::from_millis(self.seed_ms.saturating_mul(seed.into()))
+    }
+
+    /// What to tell a vehicle whose shard is on `step`.
+    pub fn clock(&self, step: u16, now: GroupTime) -> Clock {
+        let period = self.period_at(now);
+        let ends_in_ms =
+            self.period_starts(period + 1).0.saturating_sub(now.0).try_into().unwrap_or(u32::MAX);
+        Clock { step, period, ends_in_ms }
+    }
+
+    fn count(&self, each_ms: u64, time: GroupTime) -> u32 {
+        (time.0.saturating_sub(self.founded.0) / each_ms.max(1)).min(Self::LAST_NUMBER) as u32
     }
 }

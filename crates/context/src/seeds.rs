@@ -7,18 +7,14 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, PublicKey, RootKey, Secret, SignedHandshakeKey};
+use wire::{PublicKey, RootKey, Secret, SignedHandshakeKey};
 
 use crate::{GroupTime, Schedule};
 
-/// Servers go on acknowledging for this long with the control group down, within the limits below.
-const HORIZON: Duration = Duration::from_secs(24 * 3600);
-/// Keeps the seeds near 9 kB when periods are short.
-const HORIZON_PERIODS: u32 = 256;
-/// Outranks [`HORIZON_PERIODS`], so that a short period does not make a short outage fatal.
-const LEAST_HORIZON: Duration = Duration::from_secs(10 * 60);
-/// Well beyond the ten seconds for which any packet under an old key may be accepted.
-const ERASE_AFTER: Duration = Duration::from_secs(60);
+/// Seeds are minted this many ahead, so servers go on for a day with the control group down.
+const HORIZON_SEEDS: u32 = 24;
+/// So that a simulation's short seeds do not make a short outage fatal.
+const MIN_HORIZON: Duration = Duration::from_secs(10 * 60);
 
 /// The secret in every server's credentials. It is never sent, logged or kept with the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,12 +62,12 @@ impl HandshakeSeed {
     }
 }
 
-/// The current series, and one random seed for each period from about now to the horizon.
+/// The current series, and one random seed for each hour from the oldest live ticket's to the horizon.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Seeds {
     pub(crate) handshake: HandshakeSeed,
-    periods: BTreeMap<u32, Secret>,
+    hours: BTreeMap<u32, Secret>,
 }
 
 impl Seeds {
@@ -82,7 +78,7 @@ impl Seeds {
         now: GroupTime,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let mut seeds = Self { handshake, periods: BTreeMap::new() };
+        let mut seeds = Self { handshake, hours: BTreeMap::new() };
         seeds.mint_ahead(schedule, now, rng);
         seeds
     }
@@ -95,50 +91,47 @@ impl Seeds {
         self.handshake.handshake_key()
     }
 
-    pub fn first_period(&self) -> Option<u32> {
-        self.periods.first_key_value().map(|(period, _)| *period)
+    pub fn first(&self) -> Option<u32> {
+        self.hours.first_key_value().map(|(number, _)| *number)
     }
 
-    /// The last period with a seed. When it ends, a server that has heard of no more stops acknowledging.
-    pub fn last_period(&self) -> Option<u32> {
-        self.periods.last_key_value().map(|(period, _)| *period)
+    pub fn last(&self) -> Option<u32> {
+        self.hours.last_key_value().map(|(number, _)| *number)
     }
 
-    pub fn covers(&self, period: u32) -> bool {
-        self.periods.contains_key(&period)
+    /// After this, a server that has heard of no more seeds can issue no tickets.
+    pub fn last_until(&self, schedule: &Schedule) -> Option<GroupTime> {
+        self.last().map(|last| schedule.seed_starts(last + 1))
+    }
+
+    pub fn covers(&self, schedule: &Schedule, now: GroupTime) -> bool {
+        self.hours.contains_key(&schedule.seed_at(now))
     }
 
     /// Mints seeds if they no longer reach the horizon, and says whether it did. It goes an eighth
     /// further than it must, because each change has to reach every server.
     pub fn mint_ahead(&mut self, schedule: &Schedule, now: GroupTime, rng: &mut impl CryptoRng) -> bool {
-        let current = schedule.period_at(now);
-        let periods_within = |span: Duration| schedule.period_at(now + span) - current + 1;
-        let ahead = periods_within(HORIZON).min(HORIZON_PERIODS).max(periods_within(LEAST_HORIZON));
-        if self.last_period().is_some_and(|last| last >= current + ahead) {
+        let current = schedule.seed_at(now);
+        let ahead = HORIZON_SEEDS.max(schedule.seed_at(now + MIN_HORIZON) - current) + 1;
+        if self.last().is_some_and(|last| last >= current + ahead) {
             return false;
         }
-        // Only ever beyond the last seed: a period minted twice would have two keys.
-        let first = self.last_period().map_or(current, |last| current.max(last + 1));
-        self.periods
-            .extend((first..=current + ahead + ahead / 8).map(|period| (period, Secret::random(rng))));
+        // Only ever beyond the last seed: an hour minted twice would have two keys.
+        let first = self.last().map_or(current, |last| current.max(last + 1));
+        self.hours.extend((first..=current + ahead + ahead / 8).map(|number| (number, Secret::random(rng))));
         true
     }
 
-    /// Erases the seeds of periods that ended over a minute ago, and says whether there were any.
+    /// Erases the seeds whose tickets have all died, and says whether there were any.
     pub fn erase_ended(&mut self, schedule: &Schedule, now: GroupTime) -> bool {
+        let oldest_alive = (schedule.seed_at(now) + 1).saturating_sub(Schedule::TICKET_SEEDS);
         // The last seed stays even then, to mark where minting must resume.
-        let keep_from = schedule.period_at(now - ERASE_AFTER).min(self.last_period().unwrap_or(0));
-        let before = self.periods.len();
-        self.periods.retain(|period, _| *period >= keep_from);
-        self.periods.len() < before
+        let (keep_from, before) = (oldest_alive.min(self.last().unwrap_or(0)), self.hours.len());
+        self.hours.retain(|number, _| *number >= keep_from);
+        self.hours.len() < before
     }
 
-    pub(crate) fn seed(&self, epoch: Epoch) -> Option<&Secret> {
-        self.periods.get(&epoch.period).filter(|_| epoch.series == self.series())
-    }
-
-    /// Whether seeds that this server has yet to hear of could cover `epoch`.
-    pub(crate) fn is_beyond(&self, epoch: Epoch) -> bool {
-        (epoch.series, Some(epoch.period)) > (self.series(), self.last_period())
+    pub(crate) fn seed(&self, number: u32) -> Option<&Secret> {
+        self.hours.get(&number)
     }
 }

@@ -11,6 +11,8 @@ const FOUNDED: GroupTime = GroupTime(1_800_000_000_000);
 const HOUR: Duration = Duration::from_secs(3600);
 const SESSION: SessionId = SessionId(0x0007_0000_0000_002a);
 const GENERATION: Generation = Generation(0x0000_0100_0000_0005);
+/// Near the wrap of what a ticket holds.
+const STEP: u16 = 8190;
 
 struct Group {
     root: RootKey,
@@ -24,7 +26,7 @@ impl Group {
     fn new(period: Duration) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let (root, secret) = (RootKey::from_seed(&[1; 32]), GroupSecret::random(&mut rng));
-        let schedule = Schedule { founded: FOUNDED, period_ms: period.as_millis() as u64 };
+        let schedule = Schedule::new(FOUNDED, period.as_millis() as u64);
         let seeds = Seeds::new(HandshakeSeed::new(0, &secret, &root, &mut rng), &schedule, FOUNDED, &mut rng);
         Self { root, secret, schedule, seeds, rng }
     }
@@ -36,15 +38,16 @@ impl Group {
 
     /// A server that has only just been sent the seeds.
     fn cold_keyring(&self) -> Keyring {
-        Keyring::new(&self.secret, &postcard::from_bytes(&postcard::to_stdvec(&self.seeds).unwrap()).unwrap())
+        let seeds = postcard::from_bytes(&postcard::to_stdvec(&self.seeds).unwrap()).unwrap();
+        Keyring::new(&self.secret, &seeds, self.schedule)
     }
 
     fn responder(&self) -> Responder {
         Responder::new(&self.secret, &self.seeds, self.root.public())
     }
 
-    fn grant(&self, epoch: Epoch) -> Grant {
-        self.cold_keyring().grant(SESSION, GENERATION, epoch, &self.schedule, FOUNDED).unwrap()
+    fn grant(&self, now: GroupTime) -> Grant {
+        self.cold_keyring().grant(SESSION, GENERATION, Position::default(), STEP, now).unwrap()
     }
 
     fn enroll(&mut self) -> Credentials {
@@ -60,45 +63,71 @@ impl Group {
     }
 }
 
-fn period(period: u32) -> Epoch {
-    Epoch { period, ..Epoch::default() }
-}
-
-fn packet_under(grant: &Grant) -> Vec<u8> {
+fn packet_under(grant: &Grant, period: u32, step: u16) -> Vec<u8> {
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     let mut writer = PacketWriter::new(&mut buffer, 0);
     assert!(writer.push(b"report"));
-    let header = Header { epoch: grant.epoch, ticket: grant.ticket, packet_number: 0 };
-    let (length, _) = writer.seal(header, false, &grant.packet_key);
+    let header = Header { epoch: Epoch { series: 0, step, period }, ticket: grant.ticket, packet_number: 0 };
+    let (length, _) = writer.seal(header, false, &header.epoch.key(&grant.secret));
     buffer[..length].to_vec()
 }
 
-fn open(keyring: &mut Keyring, bytes: &[u8]) -> Result<(SessionId, Generation, Secret), Unopened> {
-    let Ok(Datagram::Packet(packet)) = Datagram::parse(bytes) else { panic!("not a packet") };
-    keyring.open(&packet, &mut [0; MAX_DATAGRAM_BYTES]).map(|it| (it.session, it.generation, it.ack_key))
+fn first_packet(grant: &Grant) -> Vec<u8> {
+    packet_under(grant, grant.clock.period, grant.clock.step)
+}
+
+fn open(keyring: &mut Keyring, bytes: &[u8], now: GroupTime) -> Result<(Epoch, Secret), Unopened> {
+    let Ok(Datagram::Packet(packet)) = Datagram::parse(bytes) else { return Err(Unopened::Forged) };
+    let mut scratch = [0; MAX_DATAGRAM_BYTES];
+    let opened = keyring.open(&packet, now, &mut scratch)?;
+    assert_eq!((opened.session, opened.generation), (SESSION, GENERATION));
+    Ok((opened.epoch, opened.key))
 }
 
 #[test]
 fn a_cold_server_opens_a_packet_of_any_period_or_forced_step_and_no_two_share_a_key() {
     let group = Group::new(HOUR);
-    let (mut cold, mut keys, mut tickets) = (group.cold_keyring(), HashSet::new(), HashSet::new());
-    for epoch in (0..24).flat_map(|number| [0, 1, 255].map(|step| Epoch { step, ..period(number) })) {
-        let grant = group.grant(epoch);
+    let (mut cold, mut keys, grant) = (group.cold_keyring(), HashSet::new(), group.grant(FOUNDED));
+    for (period, step) in (0..28).flat_map(|period| (STEP..STEP + 16).map(move |step| (period, step))) {
+        let (epoch, key) =
+            open(&mut cold, &packet_under(&grant, period, step), FOUNDED + period * HOUR).unwrap();
 
-        assert_eq!(open(&mut cold, &packet_under(&grant)), Ok((SESSION, GENERATION, grant.ack_key.clone())));
-        assert!(keys.insert(*grant.packet_key.expose()) && keys.insert(*grant.ack_key.expose()));
-        assert!(tickets.insert(grant.ticket), "an observer could link two epochs");
+        assert_eq!((epoch.period, steps_behind(epoch, STEP + 20)), (period, STEP + 20 - step));
+        assert!(keys.insert(*key.expose()));
     }
+}
+
+#[test]
+fn a_ticket_dies_within_28_hours_whatever_its_holder_does_and_though_its_seed_is_still_there() {
+    let mut group = Group::new(HOUR);
+    let issued = FOUNDED + HOUR / 2;
+    let grant = group.grant(issued);
+    let expires = issued + Duration::from_millis(grant.expires_in_ms.into());
+    assert_eq!(expires, FOUNDED + 28 * HOUR);
+    for now in (1..400).map(|quarter| issued + quarter * HOUR / 4) {
+        group.seeds.mint_ahead(&group.schedule, now, &mut group.rng);
+        let packet = packet_under(&grant, group.schedule.period_at(now), STEP);
+        assert_eq!(open(&mut group.cold_keyring(), &packet, now).is_ok(), now < expires, "at {now:?}");
+    }
+}
+
+#[test]
+fn a_replay_from_a_whole_wrap_of_the_period_does_not_open() {
+    let group = Group::new(Duration::from_secs(1));
+    let (mut keyring, packet) = (group.cold_keyring(), packet_under(&group.grant(FOUNDED), 20, STEP));
+    let opens = |period: &u64| open(&mut keyring, &packet, FOUNDED + Duration::from_secs(*period)).is_ok();
+
+    assert_eq!(Vec::from_iter((0..100).filter(opens)), Vec::from_iter(16..=31));
 }
 
 #[test]
 fn a_packet_with_any_bit_flipped_is_not_opened() {
     let group = Group::new(HOUR);
-    let (mut keyring, packet) = (group.cold_keyring(), packet_under(&group.grant(period(0))));
-    for bit in 8..8 * packet.len() {
+    let (mut keyring, packet) = (group.cold_keyring(), first_packet(&group.grant(FOUNDED)));
+    for bit in 0..8 * packet.len() {
         let mut altered = packet.clone();
         altered[bit / 8] ^= 1 << (bit % 8);
-        assert!(open(&mut keyring, &altered).is_err(), "bit {bit}");
+        assert!(open(&mut keyring, &altered, FOUNDED).is_err(), "bit {bit}");
     }
 }
 
@@ -106,63 +135,60 @@ fn a_packet_with_any_bit_flipped_is_not_opened() {
 fn one_vehicles_key_does_not_work_with_anothers_ticket() {
     let group = Group::new(HOUR);
     let mut keyring = group.cold_keyring();
-    let thief = keyring.grant(SessionId(1), GENERATION, period(0), &group.schedule, FOUNDED).unwrap();
+    let thief = keyring.grant(SessionId(1), GENERATION, Position::default(), STEP, FOUNDED).unwrap();
 
-    let forged = packet_under(&Grant { ticket: group.grant(period(0)).ticket, ..thief });
-    assert_eq!(open(&mut keyring, &forged), Err(Unopened::Forged));
+    let forged = first_packet(&Grant { ticket: group.grant(FOUNDED).ticket, ..thief });
+    assert_eq!(open(&mut keyring, &forged, FOUNDED), Err(Unopened::Forged));
 }
 
 #[test]
 fn the_seeds_on_a_stolen_disk_open_nothing_without_the_group_secret() {
     let group = Group::new(HOUR);
-    let mut thief = Keyring::new(&GroupSecret(Secret::new([0; 32])), &group.seeds);
+    let mut thief = Keyring::new(&GroupSecret(Secret::new([0; 32])), &group.seeds, group.schedule);
 
-    assert_eq!(open(&mut thief, &packet_under(&group.grant(period(0)))), Err(Unopened::Forged));
+    assert_eq!(open(&mut thief, &first_packet(&group.grant(FOUNDED)), FOUNDED), Err(Unopened::Forged));
 }
 
 #[test]
 fn a_fresh_series_locks_out_a_server_that_kept_all_it_knew() {
     let mut group = Group::new(HOUR);
-    let (mut thief, old_responder, old) = (group.cold_keyring(), group.responder(), group.grant(period(0)));
+    let (mut thief, old_responder, old) = (group.cold_keyring(), group.responder(), group.grant(FOUNDED));
     group.start_fresh_series();
-    let new = group.grant(Epoch { series: 1, ..period(0) });
     let credentials = group.enroll();
     let hello = group.hello(&credentials);
 
-    assert_eq!(open(&mut thief, &packet_under(&new)), Err(Unopened::NotYetKnown));
-    assert_eq!(open(&mut group.cold_keyring(), &packet_under(&old)), Err(Unopened::Expired));
+    assert_eq!(open(&mut thief, &first_packet(&group.grant(FOUNDED)), FOUNDED), Err(Unopened::Forged));
+    assert_eq!(open(&mut group.cold_keyring(), &first_packet(&old), FOUNDED), Err(Unopened::Forged));
     assert_eq!(old_responder.check_series(&hello), Err(Refusal::NewerSeries));
 }
 
 #[test]
-fn an_erased_period_is_expired_and_an_unminted_one_is_not_yet_known() {
+fn a_seed_is_erased_with_its_last_ticket_and_an_unminted_one_is_not_yet_known() {
     let mut group = Group::new(HOUR);
-    let (mut behind, first) = (group.cold_keyring(), packet_under(&group.grant(period(0))));
+    let (mut behind, first) = (group.cold_keyring(), first_packet(&group.grant(FOUNDED)));
 
-    assert!(!group.seeds.erase_ended(&group.schedule, FOUNDED + HOUR + Duration::from_secs(59)));
-    assert!(group.seeds.erase_ended(&group.schedule, FOUNDED + HOUR + Duration::from_secs(60)));
-    group.seeds.mint_ahead(&group.schedule, FOUNDED + 24 * HOUR, &mut group.rng);
+    assert!(!group.seeds.erase_ended(&group.schedule, FOUNDED + 28 * HOUR - Duration::from_millis(1)));
+    assert!(group.seeds.erase_ended(&group.schedule, FOUNDED + 28 * HOUR));
+    group.seeds.mint_ahead(&group.schedule, FOUNDED + 28 * HOUR, &mut group.rng);
 
-    assert_eq!(open(&mut group.cold_keyring(), &first), Err(Unopened::Expired));
-    assert_eq!(open(&mut behind, &packet_under(&group.grant(period(48)))), Err(Unopened::NotYetKnown));
-    assert_eq!(behind.grant(SESSION, GENERATION, period(48), &group.schedule, FOUNDED), None);
+    let later = FOUNDED + 48 * HOUR;
+    assert_eq!(open(&mut group.cold_keyring(), &first, FOUNDED), Err(Unopened::Expired));
+    assert_eq!(open(&mut behind, &first_packet(&group.grant(later)), later), Err(Unopened::NotYetKnown));
+    assert_eq!(behind.grant(SESSION, GENERATION, Position::default(), STEP, later), None);
 }
 
 #[test]
-fn seeds_always_reach_the_horizon_change_rarely_and_never_alter_a_key() {
-    for (period_s, horizon_s) in [(1, 600), (10, 2560), (3600, 86_400)] {
-        let length = Duration::from_secs(period_s);
-        let mut group = Group::new(length);
-        let (early_grant, mut mintings) = (group.grant(period(20)), 0);
-        for now in (0..1000).map(|number| FOUNDED + length * number) {
-            mintings += u32::from(group.seeds.mint_ahead(&group.schedule, now, &mut group.rng));
-            let reach = group.schedule.end_of(group.seeds.last_period().unwrap()).since(now).as_secs();
-            assert!((horizon_s..horizon_s * 5 / 4).contains(&reach), "{reach} s with a period of {period_s}");
-        }
-
-        assert!(mintings <= 250, "{mintings}");
-        assert_eq!(group.grant(period(20)), early_grant);
+fn seeds_always_reach_a_day_ahead_change_rarely_and_never_alter_a_key() {
+    let mut group = Group::new(HOUR);
+    let (early_grant, mut mintings) = (group.grant(FOUNDED + 20 * HOUR), 0);
+    for now in (0..1000).map(|number| FOUNDED + HOUR * number) {
+        mintings += u32::from(group.seeds.mint_ahead(&group.schedule, now, &mut group.rng));
+        let reach = group.seeds.last_until(&group.schedule).unwrap().since(now);
+        assert!((24 * HOUR..30 * HOUR).contains(&reach), "{reach:?}");
     }
+
+    assert!(mintings <= 250, "{mintings}");
+    assert_eq!(group.grant(FOUNDED + 20 * HOUR), early_grant);
 }
 
 #[test]
@@ -171,10 +197,10 @@ fn minting_resumes_at_the_present_after_the_seeds_ran_out() {
     let now = FOUNDED + 1000 * HOUR;
     group.seeds.erase_ended(&group.schedule, now);
 
-    // A clock that then reads too early must not give an erased period a second key.
+    // A clock that then reads too early must not give an erased hour a second key.
     assert!(!group.seeds.mint_ahead(&group.schedule, FOUNDED, &mut group.rng));
     assert!(group.seeds.mint_ahead(&group.schedule, now, &mut group.rng));
-    assert!(group.seeds.covers(1000) && !group.seeds.covers(999));
+    assert!(group.seeds.covers(&group.schedule, now) && !group.seeds.covers(&group.schedule, now - HOUR));
 }
 
 #[test]
@@ -209,7 +235,7 @@ fn an_altered_hello_is_refused_even_with_a_key_of_low_order() {
     let mut group = Group::new(HOUR);
     let (credentials, mut bytes) = (group.enroll(), [0; MAX_DATAGRAM_BYTES]);
     group.hello(&credentials).write(&mut bytes);
-    for (at, length) in [(18, 32), (50, 8), (100, 8), (178, 8)] {
+    for (at, length) in [(18, 32), (50, 8), (100, 8), (182, 8)] {
         let mut altered = bytes[..HELLO_BYTES].to_vec();
         altered[at..at + length].fill(0);
         let Ok(Datagram::Hello(hello)) = Datagram::parse(&altered) else { panic!("not a hello") };
@@ -240,12 +266,12 @@ fn a_cookie_is_good_at_any_server_but_only_from_its_address_and_not_for_long() {
 
 #[test]
 fn servers_that_send_the_same_ack_never_use_the_same_nonce() {
-    let ack = Ack { packet_number: 0, outcome: Outcome::Superseded, collect: false, grant: None };
+    let ack = Ack { packet_number: 0, outcome: Outcome::Superseded, clock: None };
     let mut nonces = HashSet::new();
     for (shard, grant) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         let mut sealer = AckSealer::new(NonceRange { shard: ShardId(shard), grant });
         for _ in 0..100 {
-            let reply = sealer.seal(&Secret::new([1; 32]), &ack).unwrap();
+            let reply = sealer.seal(&Secret::new([1; 32]), &ack, 0).unwrap();
             let Ok(Datagram::Ack(sealed)) = Datagram::parse(&reply) else { panic!("not an ack") };
             assert!(nonces.insert(sealed.nonce.to_bytes()));
         }

@@ -34,17 +34,15 @@ fn row(name: &str, bytes: &[u8]) -> String {
 #[test]
 fn the_documents_vectors_are_what_the_code_makes() {
     let (root, secret) = (RootKey::from_seed(&[1; 32]), GroupSecret(Secret::new([2; 32])));
-    let schedule = Schedule { founded: GroupTime(0), period_ms: 3_600_000 };
-    let now = schedule.start_of(258) + std::time::Duration::from_secs(600);
+    let schedule = Schedule::new(GroupTime(0), 3_600_000);
+    let now = schedule.period_starts(258) + std::time::Duration::from_secs(600);
     let seeds =
         Seeds::new(HandshakeSeed::new(0, &secret, &root, &mut Repeat(3)), &schedule, now, &mut Repeat(4));
     let session = SessionId::of_name(ShardId(7), "van-17");
     let credentials = root.enroll(session, Secret::new([5; 32]), *seeds.handshake_key());
     let generation = Generation::default().successor(0x08_0808_0808);
-    let mut keyring = Keyring::new(&secret, &seeds);
-    let [grant, next_grant] = [258, 259].map(|period| {
-        keyring.grant(session, generation, Epoch { series: 0, period, step: 0 }, &schedule, now).unwrap()
-    });
+    let mut keyring = Keyring::new(&secret, &seeds, schedule);
+    let grant = keyring.grant(session, generation, Position::default(), 17, now).unwrap();
 
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     let hello = Initiator::new(&credentials, seeds.handshake_key(), Secret::new([6; 32])).unwrap().hello;
@@ -59,33 +57,42 @@ fn the_documents_vectors_are_what_the_code_makes() {
         row("new key", &responder.new_key()),
         row("hello", &buffer[..length]),
         row("welcome", &greeted.welcome(&Welcome::Granted(grant.clone()))),
-        row("ticket", &grant.ticket.0),
-        row("packet key", grant.packet_key.expose()),
-        row("ack key", grant.ack_key.expose()),
+        row("ticket", &grant.ticket.sealed),
+        row("ticket secret", grant.secret.expose()),
     ];
 
     let mut sealer = AckSealer::new(NonceRange { shard: ShardId(3), grant: 9 });
-    let mut position = Position::default();
-    let exchanges: [(&[&str], _); 3] =
-        [(&[], None), (&["north"], None), (&["east", "south"], Some(next_grant))];
-    for (packet_number, (reports, offered)) in (0..).zip(exchanges) {
-        let saved_now = Span { first: position.next, count: reports.len() as u8 };
-        let mut writer = PacketWriter::new(&mut buffer, position.next);
-        for report in reports {
-            assert!(writer.push(report.as_bytes()));
-            position = position.after(report.as_bytes());
+    let (after_rekey, mut saved) = (Clock { step: 18, ..grant.clock }, Position::default());
+    let north = saved.after(b"north");
+    // The step, where it starts, its reports, whether it is a retry, and the clock in its ack.
+    let exchanges: [(_, _, &[&str], _, _); 6] = [
+        (17, saved, &[], false, None),
+        (17, saved, &["north"], false, None),
+        (17, saved, &["north"], true, None),
+        (17, north, &["east", "south"], false, Some(after_rekey)),
+        (17, north, &["east", "south"], true, Some(after_rekey)),
+        (18, north.after(b"east").after(b"south"), &["west"], false, None),
+    ];
+    for (packet_number, (step, start, reports, is_retry, clock)) in (0..).zip(exchanges) {
+        let mut writer = PacketWriter::new(&mut buffer, start.next);
+        assert!(reports.iter().all(|report| writer.push(report.as_bytes())));
+        let epoch = Epoch { series: 0, step, period: 258 };
+        let key = epoch.key(&grant.secret);
+        let (length, _) = writer.seal(Header { epoch, ticket: grant.ticket, packet_number }, is_retry, &key);
+
+        let position = reports.iter().fold(start, |at, report| at.after(report.as_bytes()));
+        let saved_now = (position.next - std::mem::replace(&mut saved, position).next) as u8;
+        let outcome =
+            if is_retry && clock.is_some() { Outcome::Stale } else { Outcome::Saved { position, saved_now } };
+        let ack = sealer.seal(&key, &Ack { packet_number, outcome, clock }, reports.len() as u8).unwrap();
+        if packet_number == 0 || step == 18 {
+            rows.push(row(&format!("key of step {step}"), key.expose()));
         }
-        let header = Header { epoch: grant.epoch, ticket: grant.ticket, packet_number };
-        let (length, _) = writer.seal(header, offered.is_some(), &grant.packet_key);
-        let ack = Ack {
-            packet_number,
-            outcome: Outcome::Saved { position, saved_now },
-            collect: false,
-            grant: offered,
-        };
         rows.push(row(&format!("packet {packet_number}"), &buffer[..length]));
-        rows.push(row(&format!("ack {packet_number}"), &sealer.seal(&grant.ack_key, &ack).unwrap()));
-        rows.push(row(&format!("hash after {packet_number}"), &position.hash.to_be_bytes()));
+        rows.push(row(&format!("ack {packet_number}"), &ack));
+        if saved_now > 0 {
+            rows.push(row(&format!("hash after {packet_number}"), &position.hash));
+        }
     }
 
     let vectors = rows.concat();

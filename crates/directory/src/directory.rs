@@ -43,8 +43,8 @@ impl Directory {
     /// A time that the group has surely reached, since it has erased seeds or expired reports up to it.
     /// The founding is left out: that time came from one wall clock, which may have been ahead.
     pub fn time_reached(&self) -> Option<GroupTime> {
-        let first_kept = self.seeds.first_period().filter(|period| *period > 0);
-        let by_seeds = first_kept.map(|period| self.schedule.start_of(period));
+        let first_kept = self.seeds.first().filter(|seed| *seed > 0);
+        let by_seeds = first_kept.map(|seed| self.schedule.seed_starts(seed));
         by_seeds.max(self.retention.and_then(Retention::time_reached))
     }
 

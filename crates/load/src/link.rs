@@ -77,6 +77,7 @@ mod tests {
             duplicate: 0.5,
             reorder: 0.25,
             reorder_delay: ms(200),
+            ..Link::default()
         };
         let mut rng = SmallRng::seed_from_u64(1);
         let fates: Vec<_> = (0..100_000).map(|_| Fate::draw(&link, &mut rng)).collect();

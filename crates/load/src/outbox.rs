@@ -29,7 +29,9 @@ impl<'a> CountingOutbox<'a> {
 }
 
 impl Outbox for CountingOutbox<'_> {
-    fn push(&mut self, report: &[u8]) -> Result<(), PushError> {
+    type Error = io::Error;
+
+    fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
         assert_eq!(workload::payload_owner(report), Some((self.vehicle.into(), self.counters.end)));
         self.counters.end += 1;
         Ok(())

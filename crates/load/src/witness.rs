@@ -1,55 +1,67 @@
 //! Reads servers' datagrams for the record, apart from the vehicle that they are meant for.
 //!
 //! The checker needs them all: also those that the link drops, that go to an attacker, or that arrive after
-//! a reboot has made the vehicle forget its keys.
+//! the vehicle has forgotten their packet. An ack opens only with what that packet said.
 
-use check::record::{Ack, Key, Reply};
-use wire::{Datagram, Epoch, Header, SealedAck, Secret};
+use std::{collections::VecDeque, time::Duration};
 
+use check::record::{Ack, Key, Reply, Time};
+use wire::{Datagram, Expected, SealedAck, Secret};
+
+/// A packet that has had no answer is kept for three times as long as a server waits for its verdict.
+const KEEP_UNANSWERED: Duration = Duration::from_secs(10);
+/// One that has may still get another, for a copy that the link made.
+const KEEP_ANSWERED: Duration = Duration::from_secs(2);
+
+/// All that opens the acks of one packet.
 #[derive(Clone)]
 pub struct AckKey {
     pub name: Key,
-    secret: Secret,
+    pub secret: Secret,
+    pub expected: Expected,
 }
 
 impl AckKey {
     pub fn open(&self, sealed: &SealedAck<'_>) -> Option<Ack> {
-        sealed.open(&self.secret).ok().map(|ack| Ack::new(self.name, &ack))
+        sealed.open(&self.secret, &self.expected).ok().map(|ack| Ack::new(self.name, &ack))
     }
 }
 
 #[derive(Default)]
 pub struct Witness {
-    current: Option<AckKey>,
-    previous: Option<Box<AckKey>>,
-    /// The latest packet's tag and epoch, which an "expired" hint may be about.
-    latest: Option<(u64, Epoch)>,
+    /// Oldest first.
+    packets: VecDeque<Packet>,
+}
+
+struct Packet {
+    key: AckKey,
+    echo: u64,
+    keep_until: Time,
 }
 
 impl Witness {
-    /// Notes a packet that the vehicle sent, and returns the key of its acks.
-    pub fn on_packet(&mut self, header: &Header, packet: &[u8], secret: impl FnOnce() -> Secret) -> &AckKey {
-        if let Ok(Datagram::Packet(sealed)) = Datagram::parse(packet) {
-            self.latest = Some((sealed.tag.short(), header.epoch));
+    /// Notes a packet that is on its way to a server.
+    pub fn on_packet(&mut self, key: AckKey, packet: &[u8], now: Time) {
+        let Ok(Datagram::Packet(sealed)) = Datagram::parse(packet) else { return };
+        while self.packets.pop_front_if(|packet| packet.keep_until < now).is_some() {}
+        if self.packets.is_empty() && self.packets.capacity() != 1 {
+            self.packets = VecDeque::with_capacity(1); // Most vehicles never have a second.
         }
-        let name = Key::new(header.epoch, header.ticket);
-        if let Some(replaced) = self.current.take_if(|key| key.name != name) {
-            self.previous = Some(Box::new(replaced));
-        }
-        self.current.get_or_insert_with(|| AckKey { name, secret: secret() })
+        self.packets.push_back(Packet { key, echo: sealed.tag.short(), keep_until: now + KEEP_UNANSWERED });
     }
 
-    pub fn read(&self, datagram: &[u8]) -> Reply {
+    pub fn read(&mut self, datagram: &[u8], now: Time) -> Reply {
+        let mut packets = self.packets.iter_mut().rev();
         let reply = match Datagram::parse(datagram) {
-            Ok(Datagram::Ack(sealed)) => self
-                .current
-                .iter()
-                .chain(self.previous.as_deref())
-                .find_map(|key| key.open(&sealed))
-                .map(Reply::Ack),
-            Ok(Datagram::Expired { echo }) => {
-                self.latest.filter(|(tag, _)| *tag == echo.short()).map(|(_, epoch)| Reply::Expired(epoch))
-            }
+            Ok(Datagram::Ack(sealed)) => packets.find_map(|packet| {
+                let ack = packet.key.open(&sealed)?;
+                packet.keep_until = now + KEEP_ANSWERED;
+                Some(Reply::Ack(ack))
+            }),
+            // A server that has yet to hear of the packet's series says nothing about its key.
+            Ok(Datagram::Expired { echo, series }) => packets
+                .find(|packet| packet.echo == echo && packet.key.name.epoch.series <= series)
+                .map(|packet| Reply::Expired(packet.key.name.epoch)),
             _ => None,
         };
         reply.unwrap_or(Reply::Other)

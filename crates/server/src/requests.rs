@@ -190,7 +190,7 @@ impl Open {
             (Call::Status, _) => Ok(Answer::Status(Box::new(GroupStatus {
                 time: local.stamp().map(|stamp| stamp.time()),
                 date: local.clock.date(local.now),
-                keys_until: directory.seeds.last_period().map(|period| directory.schedule.end_of(period)),
+                keys_until: directory.seeds.last_until(&directory.schedule),
                 layout: directory.layout.clone(),
                 servers: self.servers,
                 logs: directory.layout.placements().map(|(log, _)| (log, self.logs.remove(&log))).collect(),

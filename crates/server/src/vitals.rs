@@ -89,9 +89,7 @@ impl Vitals {
         match local.stamp() {
             _ if directory.layout.removed.contains(&local.me) => Health::Removed,
             None => Health::NoTime,
-            Some(stamp) if !directory.seeds.covers(directory.schedule.period_at(stamp.time())) => {
-                Health::NoKeys
-            }
+            Some(stamp) if !directory.seeds.covers(&directory.schedule, stamp.time()) => Health::NoKeys,
             _ if !has_nonces => Health::NoNonces,
             _ if self.nearby.iter().filter(is_reachable).count() * 2 < self.nearby.len().max(1) => {
                 Health::CutOff

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use context::GroupTime;
 use directory::ServerId;
 use rand::{Rng, seq::IteratorRandom};
 use server::ReturnPath;
@@ -29,6 +30,7 @@ pub(crate) struct Van {
     /// `None` until its next datagram picks one.
     pub route: Option<ServerId>,
     pub offline_until: Duration,
+    pub welcomed_at: GroupTime,
     pub wakes_at: Option<Duration>,
 }
 
@@ -56,6 +58,9 @@ impl World {
         if self.agenda.now >= van.offline_until {
             let event = van.vehicle.handle_datagram(self.agenda.now, &mut self.rng, datagram);
             let event = event.expect("memory does not fail");
+            if let vehicle::Event::Welcomed { .. } = event {
+                van.welcomed_at = self.promises.welcomes[datagram];
+            }
             if let vehicle::Event::Acked(acked) = &event {
                 assert_eq!(acked.renumbered, None, "session {} lost its place", van.vehicle.session());
                 let dues = acked.released.clone().map(|seq| self.promises.due_at(van.vehicle.session(), seq));
@@ -96,10 +101,14 @@ impl World {
             }
             let packet = match transmit.sent {
                 Sent::Hello => None,
-                Sent::Packet { header, .. } => van.vehicle.ack_key(&header).map(|key| (header, key.clone())),
+                Sent::Packet { header, expected } => {
+                    van.vehicle.key(&header).map(|key| (header, key, expected))
+                }
             };
             let (session, bytes) = (van.vehicle.session(), buffer[..transmit.len].to_vec());
-            let datagram = self.promises.sent(Captured { vehicle: index, session, bytes, packet }, now);
+            let datagram = self
+                .promises
+                .sent(Captured { vehicle: index, session, bytes, packet, welcomed_at: van.welcomed_at }, now);
             if let Some(server) = (now >= van.offline_until).then(|| self.route(index)).flatten() {
                 for delay in self.link_delays() {
                     self.agenda.after(delay, Event::ToServer { server, datagram, replayed: false });
@@ -146,6 +155,9 @@ impl World {
 
     pub(crate) fn send_reply(&mut self, from: ServerId, path: ReturnPath, reply: &[u8]) {
         let SocketAddr::V6(to) = path.to else { unreachable!("deliveries are named in IPv6") };
+        let server = &self.machines[&from].process.as_ref().expect("it has just replied").server;
+        let time = server.time().expect("it replies only with the time");
+        self.promises.check_opened(to.ip().to_bits() as usize, reply, server.directory(), time);
         if let Some(vehicle) = self.promises.replied(to.ip().to_bits() as usize, reply, self.agenda.now) {
             let uplink = &mut self.machines.get_mut(&from).expect("it is a machine").uplink;
             let Some(late) = uplink.send_datagram(reply.len(), self.agenda.now, &mut self.rng) else {

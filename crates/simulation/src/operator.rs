@@ -18,7 +18,7 @@ use crate::{
 
 const ROUND: Duration = ms(100);
 const REPEAT_AFTER: Duration = ms(500);
-/// A period has 200 steps for forced rekeys. It begins at up to the 16th, and each new era takes one.
+/// A period may have 200 forced rekeys.
 const REKEYS_NEVER_REFUSED: u64 = 150;
 
 #[derive(Default)]

@@ -8,10 +8,10 @@ use std::{
     time::Duration,
 };
 
-use context::WallTime;
-use directory::{ServerId, SiteId};
+use context::{GroupTime, Schedule, WallTime};
+use directory::{Directory, ServerId, SiteId};
 use server::{Page, Start};
-use wire::{AckNonce, Datagram, Header, Outcome, Position, Secret, SessionId};
+use wire::{AckNonce, Datagram, Expected, Header, Outcome, Position, Secret, SessionId};
 
 use crate::world::FOUNDED;
 
@@ -37,8 +37,10 @@ pub(crate) struct Captured {
     pub vehicle: usize,
     pub session: SessionId,
     pub bytes: Vec<u8>,
-    /// With the key that opens its acks. `None` for a hello.
-    pub packet: Option<(Header, Secret)>,
+    /// With all that opens its acks. `None` for a hello.
+    pub packet: Option<(Header, Secret, Expected)>,
+    /// When its ticket was issued, by the group time of the server that did so.
+    pub welcomed_at: GroupTime,
 }
 
 struct Delivery {
@@ -80,6 +82,8 @@ pub(crate) struct Promises {
     /// Every disk that each report has ever been durable on.
     synced: HashMap<(SessionId, u64), BTreeMap<ServerId, SiteId>>,
     pub hellos: u64,
+    /// When each welcome was sent, by its server's group time.
+    pub welcomes: HashMap<Vec<u8>, GroupTime>,
     pub retention: Option<Duration>,
     /// Those whose wall clocks have ever been ahead.
     clocks_ahead: BTreeSet<ServerId>,
@@ -96,7 +100,7 @@ impl Promises {
     pub fn sent(&mut self, captured: Captured, now: Duration) -> usize {
         let keys = &mut self.sessions.entry(captured.session).or_default().keys;
         match &captured.packet {
-            Some((_, ack_key)) if keys.iter().rev().all(|key| key.ack_key != *ack_key) => {
+            Some((_, ack_key, _)) if keys.iter().rev().all(|key| key.ack_key != *ack_key) => {
                 keys.push(Key {
                     ack_key: ack_key.clone(),
                     first_used: now,
@@ -123,16 +127,43 @@ impl Promises {
         self.synced.entry((session, seq)).or_default().insert(server, site);
     }
 
+    /// Any server decrypts. One that fails to, with the right series, must have the excuse that the packet's
+    /// ticket or period is far from its own `time`. Otherwise the group's keys have split.
+    pub fn check_opened(&mut self, delivery: usize, reply: &[u8], directory: &Directory, time: GroupTime) {
+        let schedule = &directory.schedule;
+        let Captured { session, packet, welcomed_at, .. } =
+            &self.captured[self.deliveries[delivery].datagram];
+        match (Datagram::parse(reply), packet) {
+            (Ok(Datagram::Welcome(_)), _) => drop(self.welcomes.insert(reply.into(), time)),
+            (Ok(Datagram::Expired { series, .. }), Some((Header { epoch, .. }, ..)))
+                if series == epoch.series =>
+            {
+                let (period, seed) = (schedule.period_at(time), schedule.seed_at(*welcomed_at));
+                let is_near = (epoch.period.saturating_sub(3)..=epoch.period + 11).contains(&period);
+                let is_alive = (seed..seed + Schedule::TICKET_SEEDS).contains(&schedule.seed_at(time))
+                    // A blackout may put the time back to before a seed was erased.
+                    && directory.seeds.first() <= Some(seed);
+                assert!(
+                    !(is_near && is_alive),
+                    "keys split: a packet of {session} under {epoch} and seed {seed} did not open at {time:?}"
+                );
+            }
+            _ => {}
+        }
+    }
+
     /// Returns the vehicle that the reply goes to, unless it goes to an attacker.
     pub fn replied(&mut self, delivery: usize, reply: &[u8], now: Duration) -> Option<usize> {
         let delivery = &mut self.deliveries[delivery];
-        let Captured { vehicle, session: id, bytes, packet } = &self.captured[delivery.datagram];
+        let Captured { vehicle, session: id, bytes, packet, .. } = &self.captured[delivery.datagram];
         assert!(reply.len() <= bytes.len() && !delivery.answered, "a sender got back more than it sent");
         delivery.answered = true;
 
-        if let (Ok(Datagram::Ack(sealed)), Some((header, ack_key))) = (Datagram::parse(reply), packet) {
+        if let (Ok(Datagram::Ack(sealed)), Some((header, ack_key, expected))) =
+            (Datagram::parse(reply), packet)
+        {
             assert!(self.nonces.insert(sealed.nonce), "{:?} was used twice", sealed.nonce);
-            let ack = sealed.open(ack_key).expect("every server derives the same key");
+            let ack = sealed.open(ack_key, expected).expect("every server derives the same key and hash");
             assert_eq!(ack.packet_number, header.packet_number, "an ack answers another packet");
             let session = self.sessions.get_mut(id).expect("it sent the packet");
 
@@ -147,6 +178,8 @@ impl Promises {
                 }
                 self.acked_at.extend((session.acked..position.next).map(|seq| ((*id, seq), now)));
                 session.acked = session.acked.max(position.next);
+            }
+            if let Outcome::Saved { .. } | Outcome::Gap = ack.outcome {
                 session.acked_under(
                     ack_key,
                     delivery.at,
@@ -154,8 +187,8 @@ impl Promises {
                     format_args!("session {id}, epoch {}", header.epoch),
                 );
             }
-            if let Outcome::Saved { saved_now, .. } = ack.outcome {
-                for seq in saved_now.range() {
+            if let Outcome::Saved { position, saved_now } = ack.outcome {
+                for seq in position.next - u64::from(saved_now)..position.next {
                     assert!(session.saved_now.insert(seq), "report {seq} of {id} was accepted twice");
                 }
             }

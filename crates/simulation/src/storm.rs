@@ -123,6 +123,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         servers_in_sites: pick(rng, &sites).to_vec(),
         vehicles: rng.random_range(4..=12),
         rekey_period: Duration::from_secs(pick(rng, &[5, 12, 30, 3600])),
+        seed_period: Duration::from_secs(pick(rng, &[2, 30, 3600])),
         cut_bytes: pick(rng, &[16 << 10, 64 << 10, 32 << 20]),
         retention: None,
         replace_after: Duration::from_secs(pick(rng, &[6, 60])),

@@ -10,7 +10,7 @@ use context::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{Addresses, Directory, Layout, LogId, Member, ServerId, Site, SiteId};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use server::{Counters, Dropped, Health, Request, Start};
+use server::{Counters, Health, Request, Start};
 use vehicle::{MemoryOutbox, Outbox, Vehicle};
 use wire::{RootKey, Secret, SessionId};
 
@@ -35,6 +35,8 @@ pub struct Shape {
     pub servers_in_sites: Vec<u16>,
     pub vehicles: usize,
     pub rekey_period: Duration,
+    /// How often tickets get a new seed. They last for 28 of these.
+    pub seed_period: Duration,
     pub cut_bytes: usize,
     pub retention: Option<Duration>,
     pub replace_after: Duration,
@@ -68,6 +70,7 @@ impl Shape {
             servers_in_sites: vec![servers_a_site; sites],
             vehicles,
             rekey_period: Duration::from_secs(3600),
+            seed_period: Duration::from_secs(3600),
             cut_bytes: Directory::USUAL_CUT_BYTES,
             retention: None,
             replace_after: Duration::from_secs(60),
@@ -127,8 +130,11 @@ impl World {
         let layout =
             Layout::found(sites.map(|(id, _)| (id, site(id))).collect(), members).expect("it is big enough");
 
-        let schedule =
-            Schedule { founded: GroupTime(0) + FOUNDED, period_ms: shape.rekey_period.as_millis() as u64 };
+        let schedule = Schedule {
+            founded: GroupTime(0) + FOUNDED,
+            period_ms: shape.rekey_period.as_millis() as u64,
+            seed_ms: shape.seed_period.as_millis() as u64,
+        };
         let seeds = Seeds::new(
             HandshakeSeed::new(0, &secret, &root, &mut rng),
             &schedule,
@@ -141,7 +147,15 @@ impl World {
             let credentials = root.enroll(session, Secret::random(&mut rng), *seeds.handshake_key());
             let vehicle = Vehicle::new(credentials, MemoryOutbox::new(usize::MAX));
             let period = ms([5000, 1000, 100, 1000, 5000, 300, 30_000, 2000][nth % 8]);
-            Van { vehicle, period, due: 0, route: None, offline_until: Duration::ZERO, wakes_at: None }
+            Van {
+                vehicle,
+                period,
+                due: 0,
+                route: None,
+                offline_until: Duration::ZERO,
+                welcomed_at: GroupTime(0),
+                wakes_at: None,
+            }
         };
         let fleet: Vec<Van> = (0..shape.vehicles).map(enroll).collect();
         let readers = fleet.iter().map(|van| Reader::new(van.vehicle.session().shard())).collect();
@@ -318,11 +332,6 @@ impl World {
             (!unread.is_empty()).then(|| format!("the audit has read only {unread:?}"))
         });
         self.audit_feed();
-        assert_eq!(
-            self.count(|counters| counters.dropped.get(&Dropped::Forged).copied().unwrap_or(0)),
-            0,
-            "keys split"
-        );
     }
 
     /// Adds up a counter over the processes now alive.

@@ -232,7 +232,8 @@ fn idle_and_then_lose_the_time(world: &mut World) {
 
 #[test]
 fn an_idle_group_that_loses_the_time_does_not_go_back_to_keys_that_it_has_erased() {
-    let mut world = running(Shape { rekey_period: seconds(30), ..Shape::calm(5, 1, 1) });
+    let mut world =
+        running(Shape { rekey_period: seconds(30), seed_period: seconds(2), ..Shape::calm(5, 1, 1) });
 
     idle_and_then_lose_the_time(&mut world);
 
@@ -252,7 +253,7 @@ fn an_idle_group_that_loses_the_time_does_not_take_new_reports_for_old() {
 
 /// The blackout hides the end of a period, so that group time has yet to reach keys that are already old.
 #[test]
-fn a_key_collected_ahead_does_not_outlive_its_period_when_a_blackout_sets_the_time_back() {
+fn a_key_derived_ahead_does_not_outlive_its_period_when_a_blackout_sets_the_time_back() {
     let mut world = running(Shape { rekey_period: seconds(30), ..Shape::calm(5, 1, 1) });
     world.push_reports(0, 1);
     world.run_until_acked(seconds(1));

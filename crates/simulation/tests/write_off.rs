@@ -137,7 +137,7 @@ fn a_key_that_only_the_lost_servers_knew_to_be_dead_stays_dead() {
 
 /// A later handshake, which only the lost servers knew of, may have ended it.
 #[test]
-fn a_key_collected_for_the_next_period_does_not_outlive_a_write_off() {
+fn a_key_for_the_next_period_does_not_outlive_a_write_off() {
     let period = Duration::from_secs(100);
     let mut world = running_as(1, Shape { rekey_period: period, ..Shape::calm(5, 1, 4) });
     LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
@@ -148,7 +148,7 @@ fn a_key_collected_for_the_next_period_does_not_outlive_a_write_off() {
     let hellos = world.hellos_sent();
     world.push_reports(0, 1);
     world.run_until_acked(PATIENCE);
-    assert!(world.hellos_sent() > hellos, "the key that it had collected still worked");
+    assert!(world.hellos_sent() > hellos, "its ticket still worked");
     world.audit();
 }
 

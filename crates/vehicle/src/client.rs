@@ -8,7 +8,7 @@ use std::{
 
 use wire::{Credentials, MAX_DATAGRAM_BYTES};
 
-use crate::{Acked, Event, Outbox, PushError, Renumbered, Vehicle};
+use crate::{Acked, Event, Outbox, Outcome, PushError, Renumbered, Vehicle};
 
 /// Sends a vehicle's reports to the group's address. It has no thread: it works only while one of
 /// [`step`](Self::step), [`run_for`](Self::run_for) and [`flush`](Self::flush) is running.
@@ -21,13 +21,20 @@ pub struct Client<O> {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    #[error("this vehicle has been revoked; its operator must enrol it again under a new name")]
+    #[error(
+        "this vehicle has been revoked, or its key replaced; `wrenfield enroll NAME --replace` gives it a new one"
+    )]
     Revoked,
     #[error(
         "{unacknowledged} reports are still unacknowledged, as {group} has saved none for {patience:?}; \
          check that the group is running there, and that these credentials are from that group"
     )]
     Stalled { group: SocketAddr, unacknowledged: usize, patience: Duration },
+    #[error(
+        "the path drops datagrams of {bytes} bytes while shorter ones pass, and the oldest report needs one \
+         that long; it is kept, and the rest wait behind it until the vehicle is on a wider path"
+    )]
+    TooLongForPath { bytes: usize },
     /// A warning, returned as an error so that it cannot be overlooked: it is the only sign of a cloned
     /// vehicle. The client has already adopted the new numbers, and the next call carries on.
     #[error(
@@ -42,7 +49,7 @@ pub enum ClientError {
     Outbox(io::Error),
 }
 
-impl<O: Outbox> Client<O> {
+impl<O: Outbox<Error = io::Error>> Client<O> {
     pub fn new(group: SocketAddr, credentials: Credentials, outbox: O) -> Result<Self, ClientError> {
         let any = if group.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         // Not connected, so that it follows the vehicle from one network to the next.
@@ -55,7 +62,7 @@ impl<O: Outbox> Client<O> {
     }
 
     /// Puts a report in the outbox. Reports pushed together share packets.
-    pub fn push(&mut self, report: &[u8]) -> Result<(), PushError> {
+    pub fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
         self.vehicle.push(report)
     }
 
@@ -64,6 +71,9 @@ impl<O: Outbox> Client<O> {
         let mut progressed = Instant::now();
         while !self.vehicle.outbox().is_empty() {
             let Some(left) = patience.checked_sub(progressed.elapsed()) else {
+                if self.vehicle.is_revoked() {
+                    return Err(ClientError::Revoked);
+                }
                 let unacknowledged = self.vehicle.outbox().len();
                 return Err(ClientError::Stalled { group: self.group, unacknowledged, patience });
             };
@@ -85,9 +95,6 @@ impl<O: Outbox> Client<O> {
 
     /// Sends what is due, then waits at most `wait` for one datagram, and says what that meant.
     pub fn step(&mut self, wait: Duration) -> Result<Option<Event>, ClientError> {
-        if self.vehicle.is_revoked() {
-            return Err(ClientError::Revoked);
-        }
         let (rng, mut buffer) = (&mut rand::rng(), [0; MAX_DATAGRAM_BYTES]);
         while let Some(transmit) = self.vehicle.poll_transmit(self.started.elapsed(), rng, &mut buffer) {
             // No route is what being out of coverage looks like. It is a loss, and is retried as one.
@@ -103,6 +110,12 @@ impl<O: Outbox> Client<O> {
                 let event = self.vehicle.handle_datagram(self.started.elapsed(), rng, &buffer[..len]);
                 match event.map_err(ClientError::Outbox)? {
                     Event::Acked(Acked { renumbered: Some(it), .. }) => Err(ClientError::Renumbered(it)),
+                    Event::Revoked | Event::Acked(Acked { outcome: Outcome::Revoked, .. }) => {
+                        Err(ClientError::Revoked)
+                    }
+                    Event::Acked(_) if let Some(bytes) = self.vehicle.too_long_for_path() => {
+                        Err(ClientError::TooLongForPath { bytes })
+                    }
                     event => Ok(Some(event)),
                 }
             }

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{MemoryOutbox, Outbox, PushError};
 
 const MAGIC: &[u8] = b"wrenfield outbox";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const FILE: &str = "reports";
 const LONGEST_RECORD_BYTES: usize = MAX_REPORT_BYTES + 256;
 /// The file is rewritten once it has grown by its own size and this much more.
@@ -166,7 +166,9 @@ impl DiskOutbox {
 }
 
 impl Outbox for DiskOutbox {
-    fn push(&mut self, report: &[u8]) -> Result<(), PushError> {
+    type Error = io::Error;
+
+    fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
         PushError::check(report, self.len(), self.capacity)?;
         self.append(Record { report: Some((self.front + self.len() as u64, report)), ..self.state() })?;
         self.memory.push(report)

@@ -1,8 +1,8 @@
 //! What a vehicle tells its caller about each datagram, in and out.
 
-use std::ops::Range;
+use core::ops::Range;
 
-use wire::{AckNonce, Epoch, Header, Malformed, Outcome, Position, Span};
+use wire::{AckNonce, Epoch, Expected, Header, Malformed, Outcome, Position};
 
 /// A datagram that is now in the caller's buffer, to be sent to the group's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,14 +14,14 @@ pub struct Transmit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sent {
     Hello,
-    Packet { header: Header, reports: Span },
+    Packet { header: Header, expected: Expected },
 }
 
 /// What a received datagram meant. The vehicle has already acted on it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     Acked(Acked),
-    /// A handshake gave a key. Reports flow once the first packet under it is acknowledged.
+    /// A handshake gave a ticket.
     Welcomed {
         epoch: Epoch,
     },
@@ -31,9 +31,9 @@ pub enum Event {
     NewHandshakeKey {
         series: u8,
     },
-    /// Someone on the path says that a packet's key has expired.
+    /// Someone on the path says that the ticket has expired.
     Hinted,
-    /// A handshake found the vehicle revoked. It sends nothing more.
+    /// A handshake found the vehicle revoked, or its key replaced. It will ask again in an hour.
     Revoked,
     Ignored(Ignored),
 }
@@ -62,7 +62,7 @@ pub struct Renumbered {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ignored {
     Malformed(Malformed),
-    /// Forged, or sealed under a key that the vehicle no longer holds.
+    /// Forged, or the answer to a packet that the vehicle no longer remembers.
     Unreadable,
     /// It answers nothing that the vehicle is waiting for.
     Unexpected,

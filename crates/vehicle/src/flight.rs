@@ -5,20 +5,20 @@
 //! With a backlog that wastes a whole window, so for a while afterwards each packet gets a twin with
 //! the same reports: on a lossy link that is several times quicker, for about as many bytes.
 
-use std::{collections::VecDeque, time::Duration};
+use core::{ops::RangeInclusive, time::Duration};
 
 use rand::Rng;
-use wire::{Header, MAX_DATAGRAM_BYTES, Span, Tag};
+use wire::{Epoch, Expected, MAX_DATAGRAM_BYTES, Position};
 
-use crate::timing::{Backoff, RoundTrip};
+use crate::{
+    collections::{List, MAX_IN_FLIGHT, MAX_REMEMBERED, append},
+    path::Path,
+    timing::{Backoff, PATIENT_WAIT, RoundTrip},
+};
 
 /// Counted in bytes, so that a vehicle with many small reports need not wait between them while one
 /// with a backlog starts gently: 600,000 may come back into coverage together.
-const LEAST_WINDOW_BYTES: u32 = 2 * MAX_DATAGRAM_BYTES as u32;
-/// Carries 5,000 of the longest reports over a 100 ms link in seven seconds. With many more, mere
-/// jitter overflows the 64 that a shard holds behind a gap.
-const MOST_IN_FLIGHT: usize = 96;
-const MOST_REMEMBERED: usize = 2 * MOST_IN_FLIGHT;
+const MIN_WINDOW_BYTES: u32 = 2 * MAX_DATAGRAM_BYTES as u32;
 /// A gap among fewer packets than this wasted too little to be worth insuring against.
 const TWINS_FROM_IN_FLIGHT: usize = 4;
 /// Twins pay only at losses above 1%, so they stop after this many and must be earned again.
@@ -26,13 +26,14 @@ const TWINS_AFTER_GAP: u8 = 200;
 
 pub(crate) struct Flight {
     /// Oldest first. The first `abandoned` are no longer waited for, but are remembered so that a
-    /// late answer still teaches the round trip.
-    packets: VecDeque<Packet>,
+    /// late answer still opens.
+    packets: List<Packet>,
     abandoned: usize,
     window_bytes: u32,
     twins_left: u8,
     /// The next packet is to repeat the last one's reports. Twins count against the window.
     twin_is_due: bool,
+    pub path: Path,
     round_trip: RoundTrip,
     silence: Backoff,
     refusals: Backoff,
@@ -42,12 +43,12 @@ pub(crate) struct Flight {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Packet {
-    pub header: Header,
-    pub tag: Tag,
-    pub reports: Span,
-    pub bytes: u32,
+    pub epoch: Epoch,
+    pub expected: Expected,
+    /// The end of its tag, which a hint repeats.
+    pub echo: u64,
+    pub bytes: u16,
     pub sent_at: Duration,
-    pub asks_for_grant: bool,
     /// Every report before its first had been acknowledged, so the shard can have no gap before it.
     pub leads: bool,
 }
@@ -62,11 +63,12 @@ pub(crate) struct Answered {
 impl Flight {
     pub fn new() -> Self {
         Self {
-            packets: VecDeque::new(),
+            packets: List::new(),
             abandoned: 0,
-            window_bytes: LEAST_WINDOW_BYTES,
+            window_bytes: MIN_WINDOW_BYTES,
             twins_left: 0,
             twin_is_due: false,
+            path: Path::WIDE,
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
             refusals: Backoff::NONE,
@@ -80,8 +82,9 @@ impl Flight {
             return Some(self.timer);
         }
         // Until a packet gets through, a second would only add to whatever stopped the first.
-        let probing = self.silence != Backoff::NONE || self.refusals != Backoff::NONE;
-        let full = self.in_flight().len() >= MOST_IN_FLIGHT || self.bytes() >= self.window_bytes;
+        let probing =
+            self.silence != Backoff::NONE || self.refusals != Backoff::NONE || self.path.is_testing();
+        let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window_bytes;
         (!probing && !full).then_some(Duration::ZERO)
     }
 
@@ -95,12 +98,14 @@ impl Flight {
 
     /// The sequence number that the next packet should start at, if any is in flight.
     pub fn resume_at(&self) -> Option<u64> {
-        let last = self.in_flight().next_back()?.reports.range();
+        let last = self.in_flight().next_back()?.expected.span().range();
         Some(if self.twin_is_due { last.start } else { last.end })
     }
 
-    pub fn is_asking_for_grant(&self) -> bool {
-        self.in_flight().any(|packet| packet.asks_for_grant)
+    /// The furthest position among `seqs` at which some packet ends.
+    pub fn last_end_within(&self, seqs: RangeInclusive<u64>) -> Option<Position> {
+        let ends = self.packets.iter().map(|packet| packet.expected.end);
+        ends.filter(|end| seqs.contains(&end.next)).max_by_key(|end| end.next)
     }
 
     pub fn round_trip(&self) -> RoundTrip {
@@ -114,41 +119,48 @@ impl Flight {
         if self.is_empty() {
             self.timer = packet.sent_at + self.silence.wait(self.round_trip.timeout(), rng);
         }
-        if self.packets.len() == MOST_REMEMBERED {
+        if self.packets.len() == MAX_REMEMBERED {
             self.remove(0);
         }
-        if self.packets.capacity() == 0 {
-            self.packets.reserve_exact(1); // Most vehicles never have a second.
-        }
-        self.packets.push_back(packet);
+        append(&mut self.packets, packet);
     }
 
     pub fn check_timeout(&mut self, now: Duration) {
         if self.timeout_at().is_some_and(|at| at <= now) {
             self.silence.fail();
+            self.oldest_was_lost();
             self.lost();
         }
     }
 
-    /// Takes note of an authentic ack, whatever it says.
-    pub fn answered(&mut self, header: &Header, now: Duration) -> Option<Answered> {
-        let index = self.packets.iter().position(|packet| packet.header == *header)?;
+    /// Finds the packet with which `open` can read an ack, and takes note of that, whatever it says.
+    pub fn answered<T>(
+        &mut self,
+        open: impl Fn(&Packet) -> Option<T>,
+        now: Duration,
+    ) -> Option<(T, Answered)> {
+        let (index, ack) =
+            self.packets.iter().enumerate().rev().find_map(|(at, it)| Some((at, open(it)?)))?;
         let answered = Answered { packet: self.packets[index], was_in_flight: index >= self.abandoned };
+        self.path.passed(answered.packet.bytes, now);
         self.round_trip.sample(now.saturating_sub(answered.packet.sent_at));
         self.silence = Backoff::NONE;
-        Some(answered)
+        Some((ack, answered))
     }
 
-    /// The packet in flight that ended in `tag`.
-    pub fn find(&self, tag: Tag) -> Option<Header> {
-        self.in_flight().find(|packet| packet.tag == tag).map(|packet| packet.header)
+    /// The number of the packet in flight that ended in `echo`.
+    pub fn find(&self, echo: u64) -> Option<u16> {
+        self.in_flight().find(|packet| packet.echo == echo).map(|packet| packet.expected.packet_number)
     }
 
     /// Forgets the packets that have nothing left to say, now that all before `next` is saved.
-    pub fn saved(&mut self, next: u64, now: Duration, rng: &mut impl Rng) {
+    pub fn saved(&mut self, next: u64, is_progress: bool, now: Duration, rng: &mut impl Rng) {
+        if is_progress {
+            self.path.progressed();
+        }
         let (count_before, bytes_before) = (self.packets.len(), self.bytes());
         for index in (0..count_before).rev() {
-            if self.packets[index].reports.range().end <= next {
+            if self.packets[index].expected.end.next <= next {
                 self.remove(index);
             }
         }
@@ -162,11 +174,13 @@ impl Flight {
         }
         if !self.is_empty() {
             self.timer = now + self.silence.wait(self.round_trip.timeout(), rng);
+        } else if self.path.too_long().is_some() {
+            self.timer = now + PATIENT_WAIT;
         } else if bytes_before > 0 {
             self.timer = Duration::ZERO;
         }
         if self.packets.is_empty() {
-            self.packets = VecDeque::new();
+            self.packets = List::new();
         }
     }
 
@@ -174,11 +188,18 @@ impl Flight {
         if self.in_flight().len() >= TWINS_FROM_IN_FLIGHT {
             self.twins_left = TWINS_AFTER_GAP;
         }
+        self.oldest_was_lost();
         self.lost();
     }
 
+    fn oldest_was_lost(&mut self) {
+        if let Some(oldest) = self.packets.get(self.abandoned) {
+            self.path.lost(oldest.bytes, oldest.expected.reports);
+        }
+    }
+
     fn lost(&mut self) {
-        self.window_bytes = (self.window_bytes / 2).max(LEAST_WINDOW_BYTES);
+        self.window_bytes = (self.window_bytes / 2).max(MIN_WINDOW_BYTES);
         self.go_back();
     }
 
@@ -193,17 +214,22 @@ impl Flight {
         (self.abandoned, self.timer) = (self.packets.len(), Duration::ZERO);
     }
 
-    /// A handshake has succeeded, so the group is there, and older packets are about to be fenced off.
+    /// Forgets every packet, since they are about to be fenced off, and keeps what it knows of the link.
     pub fn restart(&mut self) {
-        *self = Self { round_trip: self.round_trip, ..Self::new() };
+        *self = Self {
+            round_trip: self.round_trip,
+            path: self.path,
+            window_bytes: self.window_bytes,
+            ..Self::new()
+        };
     }
 
     fn in_flight(&self) -> impl DoubleEndedIterator<Item = &Packet> + ExactSizeIterator {
-        self.packets.range(self.abandoned..)
+        self.packets[self.abandoned..].iter()
     }
 
     fn bytes(&self) -> u32 {
-        self.in_flight().map(|packet| packet.bytes).sum()
+        self.in_flight().map(|packet| u32::from(packet.bytes)).sum()
     }
 
     fn remove(&mut self, index: usize) {

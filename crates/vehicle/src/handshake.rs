@@ -3,45 +3,42 @@
 //! A handshake costs the group as much as dozens of reports, and the hint that asks for one is not
 //! authenticated. So handshakes are spaced out, and silence alone never causes one.
 
-use std::time::Duration;
+use core::{borrow::Borrow, time::Duration};
 
 use rand::CryptoRng;
-use wire::{
-    Answer, Buffer, Cookie, Credentials, Initiator, SealedWelcome, Secret, SignedHandshakeKey, Tag, Welcome,
+use wire::{Buffer, Cookie, Credentials, Initiator, Secret, SignedHandshakeKey, Tag};
+
+use crate::{
+    collections::{Boxed, boxed},
+    timing::{Backoff, RoundTrip},
 };
 
-use crate::timing::{Backoff, RoundTrip, up_to};
-
-/// Heals a theft of session keys. The spread keeps a fleet that started together from staying so.
-const RENEW_AFTER: Duration = Duration::from_secs(20 * 3600);
-const RENEW_SPREAD: Duration = Duration::from_secs(8 * 3600);
 /// The least time from one handshake to the next. It grows while they get no report saved.
 const SPACING: Duration = Duration::from_millis(500);
 
 pub(crate) struct Handshakes {
-    pending: Option<Box<Pending>>,
+    pending: Option<Boxed<Pending>>,
     not_before: Duration,
     fruitless: Backoff,
-    renew_at: Duration,
 }
 
 struct Pending {
     /// When the next hello is due.
     due: Duration,
     /// Made when the first hello is sent, so a handshake that is called off costs no curve work.
-    initiator: Option<Box<Initiator>>,
+    initiator: Option<Boxed<Initiator>>,
     failures: Backoff,
     /// The next hello answers a cookie, and is no retry.
     answers_cookie: bool,
     /// Each retry may be followed by one such answer, so forged cookies cannot cause a flood.
     may_answer_cookie: bool,
     /// The packet that drew a hint, if that is the only reason for this handshake.
-    hinted: Option<u32>,
+    hinted: Option<u16>,
 }
 
 impl Handshakes {
     pub fn new() -> Self {
-        Self { pending: None, not_before: Duration::ZERO, fruitless: Backoff::NONE, renew_at: Duration::MAX }
+        Self { pending: None, not_before: Duration::ZERO, fruitless: Backoff::NONE }
     }
 
     pub fn due_at(&self) -> Option<Duration> {
@@ -54,13 +51,13 @@ impl Handshakes {
     }
 
     /// The same, on the word of a hint about the packet with this number.
-    pub fn request_on_hint(&mut self, at: Duration, packet_number: u32) {
+    pub fn request_on_hint(&mut self, at: Duration, packet_number: u16) {
         self.pend(at, Some(packet_number));
     }
 
-    fn pend(&mut self, at: Duration, hinted: Option<u32>) -> &mut Pending {
+    fn pend(&mut self, at: Duration, hinted: Option<u16>) -> &mut Pending {
         self.pending.get_or_insert_with(|| {
-            Box::new(Pending {
+            boxed(Pending {
                 due: at.max(self.not_before),
                 initiator: None,
                 failures: Backoff::NONE,
@@ -72,18 +69,12 @@ impl Handshakes {
     }
 
     /// An ack for the hinted packet, or a later one, shows that the hint was false or is out of date.
-    pub fn key_worked(&mut self, packet_number: u32) {
+    pub fn key_worked(&mut self, packet_number: u16) {
         self.pending.take_if(|pending| pending.hinted.is_some_and(|hinted| hinted <= packet_number));
     }
 
     pub fn reports_saved(&mut self) {
         self.fruitless = Backoff::NONE;
-    }
-
-    pub fn renew_if_due(&mut self, now: Duration) {
-        if self.renew_at <= now {
-            self.request(now);
-        }
     }
 
     /// Writes a hello if one is due, and returns its length.
@@ -98,19 +89,20 @@ impl Handshakes {
     ) -> Option<usize> {
         let pending = self.pending.as_mut().filter(|pending| pending.due <= now)?;
         pending.due = now + pending.failures.wait(round_trip.timeout(), rng);
-        pending.may_answer_cookie = !std::mem::take(&mut pending.answers_cookie);
+        pending.may_answer_cookie = !core::mem::take(&mut pending.answers_cookie);
         if pending.may_answer_cookie {
             pending.failures.fail();
         }
         if pending.initiator.is_none() {
             let initiator = Initiator::new(credentials, &handshake_key(), Secret::random(rng));
-            pending.initiator = initiator.ok().map(Box::new);
+            pending.initiator = initiator.ok().map(boxed);
         }
         Some(pending.initiator.as_ref()?.hello.write(out))
     }
 
-    pub fn awaits_welcome(&self) -> bool {
-        self.pending.as_ref().is_some_and(|pending| pending.initiator.is_some())
+    /// The handshake that awaits a welcome, if any does.
+    pub fn initiator(&self) -> Option<&Initiator> {
+        self.pending.as_ref()?.initiator.as_ref().map(Borrow::borrow)
     }
 
     /// Says whether the cookie was for this handshake.
@@ -120,7 +112,7 @@ impl Handshakes {
             return false;
         };
         initiator.hello.cookie = cookie;
-        if std::mem::take(&mut pending.may_answer_cookie) {
+        if core::mem::take(&mut pending.may_answer_cookie) {
             (pending.due, pending.answers_cookie) = (now, true);
         }
         true
@@ -133,29 +125,18 @@ impl Handshakes {
         }
     }
 
-    pub fn on_welcome(
-        &mut self,
-        sealed: &SealedWelcome<'_>,
-        now: Duration,
-        rng: &mut impl CryptoRng,
-    ) -> Option<Welcome> {
-        let pending = self.pending.as_mut()?;
-        let welcome = match pending.initiator.take()?.open(sealed) {
-            Answer::Welcome(welcome) => welcome,
-            Answer::NotOurs(initiator) => {
-                pending.initiator = Some(initiator);
-                return None;
-            }
-            Answer::Spoilt => return None,
-        };
-        if let Welcome::Busy { retry_ms } = welcome {
+    /// The handshake is kept. Anyone can replay a hello to a server that is in trouble, so its Busy must
+    /// not stop another server's welcome from opening.
+    pub fn refused(&mut self, retry_ms: u16, now: Duration, rng: &mut impl CryptoRng) {
+        if let Some(pending) = &mut self.pending {
             pending.due = now + pending.failures.wait_when_busy(retry_ms, rng);
-        } else {
-            self.pending = None;
-            self.not_before = now + self.fruitless.wait(SPACING, rng);
-            self.fruitless.fail();
-            self.renew_at = now + RENEW_AFTER + up_to(RENEW_SPREAD, rng);
         }
-        Some(welcome)
+    }
+
+    /// Erases the ephemeral key, so that no other welcome opens.
+    pub fn succeeded(&mut self, now: Duration, rng: &mut impl CryptoRng) {
+        self.pending = None;
+        self.not_before = now + self.fruitless.wait(SPACING, rng);
+        self.fruitless.fail();
     }
 }

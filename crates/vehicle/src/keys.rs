@@ -1,151 +1,120 @@
-//! The keys that a vehicle holds: the one it sends under, the one before, and the one to come.
+//! One ticket: which epoch to send under, and when the ticket must be replaced.
 
-use std::{cmp::Reverse, time::Duration};
+use core::time::Duration;
 
 use rand::Rng;
-use wire::{Ack, Epoch, Grant, Header, SealedAck, Secret, Ticket};
+use wire::{Clock, Epoch, Grant, Header, MAX_REPORTS_PER_TICKET, MAX_STEPS_PER_TICKET, Secret, Ticket};
 
 use crate::timing::up_to;
 
-/// The next grant is asked for at least this long before it is needed, so that a vehicle that reports
-/// only now and then still collects it with an ordinary report.
-const COLLECT_MARGIN: Duration = Duration::from_secs(120);
-/// A forced rekey allows seven seconds, which must also cover a few retries.
-const URGENT_SPREAD: Duration = Duration::from_millis(500);
+/// Time is counted 200 parts in a million slow. A vehicle whose crystal is that fast is then never early,
+/// which is refused after a second; being late has seven, and draws an ack with the right time.
+const SLOW_BY_ONE_PART_IN: u64 = 5_000;
+/// A new ticket is fetched while this many packet numbers, or sequence numbers, are left.
+const SPARE_NUMBERS: u16 = 4_096;
 
-/// The keys of one generation. Its epochs only ever go forward, so no key is taken up twice, and no
-/// packet number repeats under one however often its grant arrives.
 pub(crate) struct Keys {
-    current: Key,
-    packet_number: u32,
-    /// Any packet from then on asks for the next grant, until there is one.
-    collect_from: Duration,
-    /// A grant is to be asked for then even if there is no report to send.
-    urgent_at: Option<Duration>,
-    next: Option<Box<Key>>,
-    /// Opens acks that were on their way when the key changed. It may be of an earlier generation.
-    previous: Option<Box<Key>>,
-}
-
-struct Key {
-    epoch: Epoch,
     ticket: Ticket,
-    packet_key: Secret,
-    ack_key: Secret,
-    starts_at: Duration,
-    ends_at: Duration,
+    secret: Secret,
+    series: u8,
+    period_ms: u32,
+    /// The last that a server said, and when that arrived.
+    clock: Clock,
+    clock_at_ms: u64,
+    first_step: u16,
+    /// `None` once they are used up. They run on through every epoch, so the clock may safely go back.
+    packet_number: Option<u16>,
+    /// No report from this sequence number on may be sent under the ticket.
+    seq_limit: u64,
+    expires_at_ms: u64,
+    // Both are drawn at random, so that a fleet that started together does not stay together.
+    renew_at_ms: u64,
+    renew_after_steps: u16,
 }
 
-impl Key {
-    fn new(grant: Grant, now: Duration) -> Self {
-        let Grant { epoch, ticket, packet_key, ack_key, starts_in_ms, ends_in_ms } = grant;
-        let at = |ms: u32| now + Duration::from_millis(ms.into());
-        Self { epoch, ticket, packet_key, ack_key, starts_at: at(starts_in_ms), ends_at: at(ends_in_ms) }
-    }
-
-    /// A random moment, so that the fleet collects over most of a period and not at its end.
-    fn collect_from(&self, now: Duration, rng: &mut impl Rng) -> Duration {
-        now + up_to(self.ends_at.saturating_sub(now + COLLECT_MARGIN) * 3 / 4, rng)
-    }
-
-    fn header(&self, packet_number: u32) -> Header {
-        Header { epoch: self.epoch, ticket: self.ticket, packet_number }
-    }
+fn ms(time: Duration) -> u64 {
+    time.as_millis() as u64
 }
 
 impl Keys {
-    /// Starts a generation from a welcome's grant.
-    pub fn new(grant: Grant, replaced: Option<Self>, now: Duration, rng: &mut impl Rng) -> Self {
-        let current = Key::new(grant, now);
+    pub fn new(grant: Grant, series: u8, now: Duration, rng: &mut impl Rng) -> Self {
+        let Grant { ticket, secret, expires_in_ms, period_ms, clock, position } = grant;
+        let life = Duration::from_millis(expires_in_ms.into());
         Self {
-            collect_from: current.collect_from(now, rng),
-            current,
-            packet_number: 0,
-            urgent_at: None,
-            next: None,
-            previous: replaced.map(|keys| Box::new(keys.current)),
+            ticket,
+            secret,
+            series,
+            period_ms,
+            clock,
+            clock_at_ms: ms(now),
+            first_step: clock.step,
+            packet_number: Some(0),
+            seq_limit: position.next + MAX_REPORTS_PER_TICKET,
+            expires_at_ms: ms(now + life),
+            renew_at_ms: ms(now + life * 3 / 4 + up_to(life / 5, rng)),
+            renew_after_steps: rng.random_range(MAX_STEPS_PER_TICKET / 2..=MAX_STEPS_PER_TICKET),
         }
     }
 
-    /// Takes the grant from an ack under the current key.
-    pub fn accept(&mut self, grant: Grant, now: Duration, rng: &mut impl Rng) {
-        self.advance(now, rng);
-        if grant.epoch <= self.current.epoch {
-            return;
+    /// Counts the ticket's sequence numbers from `next`, since none has been sent under it yet.
+    pub fn open_at(&mut self, next: u64) {
+        self.seq_limit = next + MAX_REPORTS_PER_TICKET;
+    }
+
+    pub fn seq_limit(&self) -> u64 {
+        self.seq_limit
+    }
+
+    pub fn series(&self) -> u8 {
+        self.series
+    }
+
+    pub fn epoch(&self, now: Duration) -> Epoch {
+        let Clock { step, period, ends_in_ms } = self.clock;
+        let elapsed_ms = ms(now).saturating_sub(self.clock_at_ms);
+        let beyond_ms = (elapsed_ms - elapsed_ms / SLOW_BY_ONE_PART_IN).checked_sub(ends_in_ms.into());
+        let periods = beyond_ms.map_or(0, |beyond_ms| 1 + beyond_ms / u64::from(self.period_ms));
+        Epoch { series: self.series, step, period: period.wrapping_add(periods as u32) }
+    }
+
+    /// Takes the clock from the ack of a packet sent under `used`. If the step has changed since, the
+    /// ack may have been overtaken, and is ignored.
+    pub fn set_clock(&mut self, clock: Clock, used: Epoch, now: Duration) {
+        if used.step == self.clock.step {
+            (self.clock, self.clock_at_ms) = (clock, ms(now));
         }
-        if grant.starts_in_ms == 0 {
-            // A forced step comes before the next period's key, which stays good.
-            self.next.take_if(|next| next.epoch <= grant.epoch);
-            self.switch_to(Key::new(grant, now), now, rng);
-            return;
-        }
-        // Of two keys to come, the one to keep is the nearer period's, at its latest step.
-        let rank = |epoch: Epoch| (epoch.period, Reverse(epoch.step));
-        if self.next.as_ref().is_none_or(|next| rank(grant.epoch) < rank(next.epoch)) {
-            self.next = Some(Box::new(Key::new(grant, now)));
-        }
     }
 
-    /// Moves to the next key if its time has come.
-    pub fn advance(&mut self, now: Duration, rng: &mut impl Rng) {
-        if let Some(next) = self.next.take_if(|next| next.starts_at <= now) {
-            self.switch_to(*next, now, rng);
-        }
+    pub fn header(&self, epoch: Epoch, packet_number: u16) -> Header {
+        Header { epoch, ticket: self.ticket, packet_number }
     }
 
-    fn switch_to(&mut self, key: Key, now: Duration, rng: &mut impl Rng) {
-        self.collect_from = key.collect_from(now, rng);
-        self.previous = Some(Box::new(std::mem::replace(&mut self.current, key)));
-        (self.packet_number, self.urgent_at) = (0, None);
+    /// The header for one more packet, or `None` if the ticket can carry no more.
+    pub fn next_header(&mut self, now: Duration) -> Option<Header> {
+        let packet_number =
+            self.packet_number.filter(|_| ms(now) < self.expires_at_ms && !self.is_outrun())?;
+        self.packet_number = packet_number.checked_add(1);
+        Some(self.header(self.epoch(now), packet_number))
     }
 
-    /// The header and key for one more packet, or `None` once the packet numbers are used up.
-    pub fn next_packet(&mut self) -> Option<(Header, &Secret)> {
-        let header = self.current.header(self.packet_number);
-        self.packet_number = self.packet_number.checked_add(1)?;
-        Some((header, &self.current.packet_key))
+    pub fn key(&self, header: &Header) -> Option<Secret> {
+        (header.ticket == self.ticket).then(|| header.epoch.key(&self.secret))
     }
 
-    /// Returns the ack, and the header of the packet that it answers.
-    pub fn open(&self, sealed: &SealedAck<'_>) -> Option<(Ack, Header)> {
-        let (ack, key) = self.used().find_map(|key| Some((sealed.open(&key.ack_key).ok()?, key)))?;
-        let header = key.header(ack.packet_number);
-        Some((ack, header))
+    /// Whether the shard's step has gone beyond what a packet can name, as it does after a blackout.
+    pub fn is_outrun(&self) -> bool {
+        self.steps() > MAX_STEPS_PER_TICKET
     }
 
-    pub fn ack_key(&self, header: &Header) -> Option<&Secret> {
-        self.used().find(|key| key.ticket == header.ticket).map(|key| &key.ack_key)
+    /// Whether to fetch the next ticket while this one still works. `sent_end` follows the last report sent.
+    pub fn wants_renewal(&self, sent_end: u64, now: Duration) -> bool {
+        self.renew_at_ms <= ms(now)
+            || self.steps() >= self.renew_after_steps
+            || self.packet_number.is_none_or(|number| number > u16::MAX - SPARE_NUMBERS)
+            || sent_end + u64::from(SPARE_NUMBERS) > self.seq_limit
     }
 
-    /// The keys that packets have been sent under, newest first.
-    fn used(&self) -> impl Iterator<Item = &Key> {
-        [Some(&self.current), self.previous.as_deref()].into_iter().flatten()
-    }
-
-    pub fn is_current(&self, header: &Header) -> bool {
-        header.ticket == self.current.ticket
-    }
-
-    pub fn has_ended(&self, now: Duration) -> bool {
-        self.current.ends_at <= now
-    }
-
-    pub fn wants_grant(&self, now: Duration) -> bool {
-        self.urgent_at.is_some() || (self.next.is_none() && self.collect_from <= now)
-    }
-
-    pub fn urgent_at(&self) -> Option<Duration> {
-        self.urgent_at
-    }
-
-    /// Notes an ack's "collect" flag. An answer to a request starts the wait afresh, so a server
-    /// that sets the flag but has no grant to give is not asked in a tight loop.
-    pub fn note_collect(&mut self, collect: bool, had_asked: bool, now: Duration, rng: &mut impl Rng) {
-        if had_asked {
-            self.urgent_at = None;
-        }
-        if collect {
-            self.urgent_at.get_or_insert_with(|| now + up_to(URGENT_SPREAD, rng));
-        }
+    fn steps(&self) -> u16 {
+        self.clock.step.wrapping_sub(self.first_step)
     }
 }

@@ -3,6 +3,7 @@
 //! [`Client`] is a blocking UDP client. It is a thin loop around [`Vehicle`], which holds all the
 //! logic and touches no socket or clock, so that it also fits an async runtime or a simulation.
 //! Either keeps reports in an [`Outbox`] until an ack proves that the group has those very bytes.
+//! With the `portable` feature in place of `std`, [`Vehicle`] needs neither an operating system nor a heap.
 //!
 //! The credentials are the file that `wrenfield enroll van-17` writes. The address is the group's
 //! anycast one, or the router's that `wrenfield up` prints.
@@ -32,19 +33,31 @@
 //! }
 //! ```
 
+#![cfg_attr(not(feature = "std"), no_std)]
+
+#[cfg(feature = "std")]
 mod client;
+mod collections;
+#[cfg(feature = "std")]
 mod disk;
 mod event;
 mod flight;
 mod handshake;
 mod keys;
+#[cfg(feature = "std")]
+mod memory;
 mod outbox;
+mod path;
 mod timing;
 mod vehicle;
 
+#[cfg(feature = "std")]
 pub use client::{Client, ClientError};
+#[cfg(feature = "std")]
 pub use disk::{DiskOutbox, OpenError};
 pub use event::{Acked, Event, Ignored, Renumbered, Sent, Transmit};
-pub use outbox::{MemoryOutbox, Outbox, PushError};
+#[cfg(feature = "std")]
+pub use memory::MemoryOutbox;
+pub use outbox::{Outbox, PushError};
 pub use vehicle::Vehicle;
-pub use wire::{Credentials, MAX_REPORT_BYTES, Outcome, Position};
+pub use wire::{BusyReason, Credentials, MAX_REPORT_BYTES, Outcome, Position};

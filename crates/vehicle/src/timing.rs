@@ -1,6 +1,6 @@
 //! How long to wait before trying again. Every wait has jitter, or a fault would line the fleet up.
 
-use std::time::Duration;
+use core::time::Duration;
 
 use rand::Rng;
 
@@ -12,7 +12,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(1600);
 /// After about a minute of failures the vehicle is probably out of coverage, and retries cost money.
 const PATIENT_AFTER: u8 = 36;
 /// Eight seconds with jitter: acks must still resume within ten of a blackout's end.
-const PATIENT_WAIT: Duration = Duration::from_millis(6400);
+pub(crate) const PATIENT_WAIT: Duration = Duration::from_millis(6400);
 
 /// The time from a packet to its ack, smoothed as in RFC 6298. Every transmission has its own packet
 /// number, so retries give samples too.
@@ -64,7 +64,9 @@ impl Backoff {
     pub fn wait(self, first: Duration, rng: &mut impl Rng) -> Duration {
         let wait = match self.0 {
             0 => first,
-            failures @ ..PATIENT_AFTER => first.mul_f32(1.5_f32.powi(failures.into())).min(LONGEST_WAIT),
+            failures @ ..PATIENT_AFTER => {
+                (0..failures).fold(first, |wait, _| (wait * 3 / 2).min(LONGEST_WAIT))
+            }
             _ => PATIENT_WAIT,
         };
         wait + up_to(wait / 4, rng)

@@ -1,16 +1,17 @@
 //! The vehicle's side of the protocol, with time, randomness and datagrams as inputs.
 
-use std::{io, ops::Range, time::Duration};
+use core::{ops::Range, time::Duration};
 
 use rand::CryptoRng;
 use wire::{
-    Buffer, Credentials, Datagram, Header, Outcome, PacketWriter, Position, SealedAck, SealedWelcome, Secret,
-    SessionId, SignedHandshakeKey, Span, Tag, Welcome,
+    Buffer, Credentials, Datagram, Expected, Header, Outcome, PACKET_OVERHEAD_BYTES, PacketWriter, Position,
+    SealedAck, SealedWelcome, Secret, SessionId, SignedHandshakeKey, Welcome,
 };
 
 use crate::{
     Acked, Event, Ignored, Outbox, PushError, Renumbered, Sent, Transmit,
-    flight::{Answered, Flight, Packet},
+    collections::{Boxed, boxed},
+    flight::{Flight, Packet},
     handshake::Handshakes,
     keys::Keys,
     timing::up_to,
@@ -18,12 +19,15 @@ use crate::{
 
 /// A blackout or a fresh rekey sends the whole fleet to handshake, and this takes the edge off.
 const HANDSHAKE_SPREAD: Duration = Duration::from_millis(250);
+/// A replacement tracker may be switched on before its operator has told the group of its key.
+const REVOKED_RETRY: Duration = Duration::from_secs(3600);
 
 /// One vehicle's session, as a state machine.
 ///
 /// After each [`push`](Self::push) or [`handle_datagram`](Self::handle_datagram), and at the
 /// [`next_deadline`](Self::next_deadline), call [`poll_transmit`](Self::poll_transmit) until it
-/// returns `None`. `now` is any monotonic clock; the wall clock is never used.
+/// returns `None`. `now` is any monotonic clock; the wall clock is never used. If the clock stops while
+/// the vehicle sleeps, waking costs a round trip or two more.
 pub struct Vehicle<O> {
     outbox: O,
     stage: Stage,
@@ -32,15 +36,16 @@ pub struct Vehicle<O> {
     handshakes: Handshakes,
     /// No report from this sequence number on has ever been sent, so no ack can be about it.
     sent_end: u64,
-    credentials: Box<Credentials>,
+    credentials: Boxed<Credentials>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
-    /// It has no key that it may send under.
+    /// It has no ticket that it may send under.
     Closed,
-    /// An empty packet is to commit the new generation. That fences off every older packet, so the
-    /// position in its ack is final, and is the only one that may renumber reports.
+    /// The welcome's position was not the outbox's, so an empty packet is to commit the new generation.
+    /// That fences off every older packet, so the position in its ack is final, and is the only one
+    /// that may renumber reports.
     Opening,
     Open,
     Revoked,
@@ -56,7 +61,7 @@ impl<O: Outbox> Vehicle<O> {
             keys: None,
             flight: Flight::new(),
             handshakes: Handshakes::new(),
-            credentials: Box::new(credentials),
+            credentials: boxed(credentials),
         };
         if !vehicle.outbox.is_empty() {
             vehicle.connect();
@@ -66,10 +71,10 @@ impl<O: Outbox> Vehicle<O> {
 
     /// All that a reboot keeps.
     pub fn into_parts(self) -> (Credentials, O) {
-        (*self.credentials, self.outbox)
+        (Credentials::clone(&self.credentials), self.outbox)
     }
 
-    /// Handshakes now if it has no session key, so that the first report need not wait for that.
+    /// Handshakes now if it has no ticket, so that the first report need not wait for that.
     pub fn connect(&mut self) {
         if self.stage == Stage::Closed {
             self.handshakes.request(Duration::ZERO);
@@ -77,14 +82,14 @@ impl<O: Outbox> Vehicle<O> {
     }
 
     /// Puts a report of 1 to 1,024 bytes in the outbox, where it stays until it is acknowledged.
-    pub fn push(&mut self, report: &[u8]) -> Result<(), PushError> {
+    pub fn push(&mut self, report: &[u8]) -> Result<(), PushError<O::Error>> {
         self.outbox.push(report)?;
         self.connect();
         Ok(())
     }
 
     pub fn session(&self) -> SessionId {
-        self.credentials.session()
+        self.credentials.certificate.session
     }
 
     /// The reports that are not yet acknowledged.
@@ -101,10 +106,16 @@ impl<O: Outbox> Vehicle<O> {
         self.stage == Stage::Revoked
     }
 
-    /// The key that opens the acks for a packet lately sent. It is for test rigs that replay the
-    /// packet from elsewhere and judge the replies; a vehicle has no need of it.
-    pub fn ack_key(&self, packet: &Header) -> Option<&Secret> {
-        self.keys.as_ref()?.ack_key(packet)
+    /// If short datagrams get through but the oldest report never does, the length of datagram that it
+    /// needs. Reports are saved in order, so the rest wait behind it. It is tried again now and then.
+    pub fn too_long_for_path(&self) -> Option<usize> {
+        self.flight.path.too_long()
+    }
+
+    /// The key of a packet lately sent. It is for test rigs that replay the packet from elsewhere and
+    /// judge the replies; a vehicle has no need of it.
+    pub fn key(&self, packet: &Header) -> Option<Secret> {
+        self.keys.as_ref()?.key(packet)
     }
 
     /// When `poll_transmit` may next have something. `None` while there is nothing to do.
@@ -134,10 +145,10 @@ impl<O: Outbox> Vehicle<O> {
         now: Duration,
         rng: &mut impl CryptoRng,
         datagram: &[u8],
-    ) -> io::Result<Event> {
+    ) -> Result<Event, O::Error> {
         Ok(match Datagram::parse(datagram) {
             Ok(Datagram::Ack(ack)) => self.on_ack(&ack, now, rng)?,
-            Ok(Datagram::Expired { echo }) => self.on_hint(echo, now, rng),
+            Ok(Datagram::Expired { echo, series }) => self.on_hint(echo, series, now, rng),
             Ok(Datagram::Welcome(welcome)) => self.on_welcome(&welcome, now, rng),
             Ok(Datagram::NewKey(key)) => self.on_new_key(key, now)?,
             Ok(Datagram::Cookie { echo, cookie }) if self.handshakes.on_cookie(echo, cookie, now) => {
@@ -158,41 +169,59 @@ impl<O: Outbox> Vehicle<O> {
     fn unsent(&self) -> Range<u64> {
         let held = self.held();
         let first = self.flight.resume_at().map_or(held.start, |first| first.max(held.start));
-        first..if self.stage == Stage::Open { held.end } else { first }
+        let keys = self.keys.as_ref().filter(|_| self.stage == Stage::Open);
+        first..keys.map_or(first, |keys| held.end.min(keys.seq_limit()))
+    }
+
+    /// Where the session stands once the reports held before `next` are saved. Packets remember where
+    /// they end, so each report is usually hashed just once.
+    fn position_at(&self, next: u64) -> Position {
+        let front = self.outbox.position().unwrap_or_default();
+        let known = self.flight.last_end_within(front.next + 1..=next).unwrap_or(front);
+        let after =
+            |at: Position, seq| self.outbox.with_report((seq - front.next) as usize, |it| at.after(it));
+        (known.next..next).fold(known, after)
     }
 
     fn packet_due_at(&self) -> Option<Duration> {
-        let wanted_at = match self.stage {
-            Stage::Opening if self.flight.is_empty() => Duration::ZERO,
-            Stage::Open if !self.unsent().is_empty() => Duration::ZERO,
-            Stage::Open => self.keys.as_ref()?.urgent_at().filter(|_| !self.flight.is_asking_for_grant())?,
-            _ => return None,
-        };
-        Some(wanted_at.max(self.flight.room_at()?))
+        let is_wanted =
+            if self.stage == Stage::Opening { self.flight.is_empty() } else { !self.unsent().is_empty() };
+        self.flight.room_at().filter(|_| is_wanted)
     }
 
     fn poll_packet(&mut self, now: Duration, rng: &mut impl CryptoRng, out: &mut Buffer) -> Option<Transmit> {
-        self.keys.as_mut()?.advance(now, rng);
         self.packet_due_at().filter(|at| *at <= now)?;
         let (front, unsent) = (self.held().start, self.unsent());
-        let keys = self.keys.as_mut()?;
-        let asks_for_grant = keys.wants_grant(now) && !self.flight.is_asking_for_grant();
-        let Some((header, key)) = keys.next_packet() else {
+        let Some(header) = self.keys.as_mut()?.next_header(now) else {
             self.close(now);
             return None;
         };
 
-        let mut writer = PacketWriter::new(out, unsent.start);
-        let fits = |seq: &u64| self.outbox.with_report((seq - front) as usize, |report| writer.push(report));
-        let reports = Span { first: unsent.start, count: unsent.clone().take_while(fits).count() as u8 };
-        let (len, tag) = writer.seal(header, asks_for_grant, key);
+        let (limit, must_be_short) = (self.flight.path.limit(now), self.flight.path.is_testing());
+        let mut writer = PacketWriter::new(out, unsent.start).within(limit);
+        let mut end = self.position_at(unsent.start);
+        let mut add = |report: &[u8]| {
+            let fits =
+                !(must_be_short && PACKET_OVERHEAD_BYTES + report.len() > limit) && writer.push(report);
+            fits.then(|| end = end.after(report)).is_some()
+        };
+        let fits = |seq: &u64| self.outbox.with_report((seq - front) as usize, &mut add);
+        let reports = unsent.clone().take_while(fits).count() as u8;
+        let keys = self.keys.as_ref()?;
+        let (len, tag) = writer.seal(header, unsent.start < self.sent_end, &keys.key(&header)?);
 
-        let (bytes, leads) = (len as u32, reports.first == front);
-        let packet = Packet { header, tag, reports, bytes, sent_at: now, asks_for_grant, leads };
-        self.flight.sent(packet, reports.range().end < unsent.end, rng);
-        self.sent_end = self.sent_end.max(reports.range().end);
-        self.handshakes.renew_if_due(now);
-        Some(Transmit { len, sent: Sent::Packet { header, reports } })
+        let expected = Expected { packet_number: header.packet_number, reports, end };
+        let (epoch, echo, bytes, leads) = (header.epoch, tag.short(), len as u16, unsent.start == front);
+        self.flight.sent(
+            Packet { epoch, expected, echo, bytes, sent_at: now, leads },
+            end.next < unsent.end,
+            rng,
+        );
+        self.sent_end = self.sent_end.max(end.next);
+        if self.stage == Stage::Open && keys.wants_renewal(end.next, now) {
+            self.handshakes.request(now);
+        }
+        Some(Transmit { len, sent: Sent::Packet { header, expected } })
     }
 
     fn on_ack(
@@ -200,136 +229,133 @@ impl<O: Outbox> Vehicle<O> {
         sealed: &SealedAck<'_>,
         now: Duration,
         rng: &mut impl CryptoRng,
-    ) -> io::Result<Event> {
-        let Some((ack, answers)) = self.keys.as_ref().and_then(|keys| keys.open(sealed)) else {
-            return Ok(Event::Ignored(Ignored::Unreadable));
+    ) -> Result<Event, O::Error> {
+        let unreadable = Ok(Event::Ignored(Ignored::Unreadable));
+        let Some(keys) = &mut self.keys else { return unreadable };
+        let open = |packet: &Packet| {
+            let header = keys.header(packet.epoch, packet.expected.packet_number);
+            let key = sealed.may_answer(header.packet_number).then(|| keys.key(&header))??;
+            Some((sealed.open(&key, &packet.expected).ok()?, header))
         };
-        let is_current = self.keys.as_ref().is_some_and(|keys| keys.is_current(&answers));
-        let answered = self.flight.answered(&answers, now);
-        let front = self.held().start;
-        let (outcome, nonce) = (ack.outcome, sealed.nonce);
-        let mut acked = Acked { answers, nonce, outcome, released: front..front, renumbered: None };
-
-        if let Some(position) = outcome.position() {
-            self.on_position(position, is_current, &mut acked, now, rng)?;
+        let Some(((ack, answers), answered)) = self.flight.answered(open, now) else { return unreadable };
+        if let Some(clock) = ack.clock {
+            keys.set_clock(clock, answers.epoch, now);
         }
-        match (outcome, &answered) {
-            (Outcome::Gap { .. }, Some(Answered { packet, was_in_flight: true })) => {
-                self.flight.gap();
-                if packet.leads && packet.reports.count > 0 {
-                    // The shard lacks reports that it once acknowledged, so ask it afresh where we are.
-                    self.close(now);
-                }
-            }
-            (Outcome::Busy { retry_ms }, Some(Answered { was_in_flight: true, .. })) => {
-                self.flight.refused(retry_ms, now, rng);
-            }
-            (Outcome::Superseded, _) if is_current => self.close(now + up_to(HANDSHAKE_SPREAD, rng)),
-            (Outcome::Revoked, _) => self.revoke(),
-            _ => {}
-        }
+        let (is_outrun, has_moved_on) = (keys.is_outrun(), keys.epoch(now) != answers.epoch);
 
-        if let (Some(keys), Outcome::Saved { .. }, true) = (&mut self.keys, outcome, is_current) {
-            self.handshakes.key_worked(answers.packet_number);
-            let had_asked = answered.is_some_and(|answered| answered.packet.asks_for_grant);
-            keys.note_collect(ack.collect, had_asked, now, rng);
-            if let Some(grant) = ack.grant {
-                keys.accept(grant, now, rng);
+        let (front, outcome) = (self.held().start, ack.outcome);
+        let mut acked =
+            Acked { answers, nonce: sealed.nonce, outcome, released: front..front, renumbered: None };
+        match outcome {
+            Outcome::Saved { position, .. } => {
+                self.handshakes.key_worked(answers.packet_number);
+                self.on_position(position, &mut acked, now, rng)?;
             }
+            Outcome::Superseded => self.close(now + up_to(HANDSHAKE_SPREAD, rng)),
+            Outcome::Revoked => self.revoke(now, rng),
+            // The vehicle has already gone back, so other bad news about the packet is out of date.
+            _ if !answered.was_in_flight => {}
+            // The shard lacks reports that it once acknowledged, so ask it afresh where we are.
+            Outcome::Gap if answered.packet.leads => self.close(now),
+            Outcome::Gap => self.flight.gap(),
+            Outcome::Stale if has_moved_on => self.flight.go_back(),
+            Outcome::Stale => self.flight.refused(0, now, rng),
+            Outcome::Busy { retry_ms, .. } => self.flight.refused(retry_ms, now, rng),
+        }
+        if is_outrun && self.keys.is_some() {
+            self.close(now + up_to(HANDSHAKE_SPREAD, rng));
         }
         Ok(Event::Acked(acked))
     }
 
-    /// Erases reports on a match, and on nothing else.
     fn on_position(
         &mut self,
         position: Position,
-        is_current: bool,
         acked: &mut Acked,
         now: Duration,
         rng: &mut impl CryptoRng,
-    ) -> io::Result<()> {
-        let opens = is_current && self.stage == Stage::Opening;
-        if let Some(count) = self.reports_up_to(position) {
-            if count > 0 {
-                self.outbox.release(count, position)?;
-                acked.released.end = position.next;
-                self.handshakes.reports_saved();
+    ) -> Result<(), O::Error> {
+        match (self.release_up_to(position)?, self.stage) {
+            (Some(released), _) => acked.released = released,
+            (None, Stage::Opening) => {
+                acked.renumbered = self.outbox.position().map(|from| Renumbered { from, to: position });
+                self.outbox.number_from(position)?;
+                (self.sent_end, acked.released) = (position.next, position.next..position.next);
             }
-        } else if opens {
-            acked.renumbered = self.outbox.position().map(|from| Renumbered { from, to: position });
-            self.outbox.number_from(position)?;
-            (self.sent_end, acked.released) = (position.next, position.next..position.next);
-        } else {
             // An older position is only a late ack. Any other is a true mismatch, but packets with
             // the old numbers may still be on their way, so they are fenced off before renumbering.
-            if is_current && position.next >= self.held().start {
-                self.close(now);
+            (None, _) => {
+                if position.next >= self.held().start {
+                    self.close(now);
+                }
+                return Ok(());
             }
-            return Ok(());
         }
 
-        if opens {
+        if let (Stage::Opening, Some(keys)) = (self.stage, &mut self.keys) {
+            keys.open_at(position.next);
             self.stage = Stage::Open;
             self.flight.restart();
-        } else if self.stage == Stage::Open {
-            self.flight.saved(position.next, now, rng);
+        } else {
+            self.flight.saved(position.next, !acked.released.is_empty(), now, rng);
         }
         Ok(())
     }
 
-    /// How many of the outbox's reports take the session to `position`, if its very bytes do.
-    fn reports_up_to(&self, position: Position) -> Option<usize> {
-        let front = self.outbox.position()?;
-        let count =
-            position.next.checked_sub(front.next).filter(|_| position.next <= self.sent_end)? as usize;
-        let ours = (0..count).fold(front, |at, index| self.outbox.with_report(index, |it| at.after(it)));
-        (ours == position).then_some(count)
+    /// Erases the reports that take the session to `position`, if their very bytes do. Nothing else
+    /// ever erases a report.
+    fn release_up_to(&mut self, position: Position) -> Result<Option<Range<u64>>, O::Error> {
+        let Some(front) = self.outbox.position() else { return Ok(None) };
+        if !(front.next..=self.sent_end).contains(&position.next)
+            || self.position_at(position.next) != position
+        {
+            return Ok(None);
+        }
+        if position != front {
+            self.outbox.release((position.next - front.next) as usize, position)?;
+            self.handshakes.reports_saved();
+        }
+        Ok(Some(front.next..position.next))
     }
 
-    /// A hint is not authenticated, so the key is kept, and retries go on under it.
-    fn on_hint(&mut self, echo: Tag, now: Duration, rng: &mut impl CryptoRng) -> Event {
-        let (Some(header), Some(keys)) = (self.flight.find(echo), &mut self.keys) else {
+    /// A hint is not authenticated, so the ticket is kept, and retries go on under it.
+    fn on_hint(&mut self, echo: u64, series: u8, now: Duration, rng: &mut impl CryptoRng) -> Event {
+        // A server that has yet to hear of the ticket's series cannot open it either.
+        let is_informed = self.keys.as_ref().is_some_and(|keys| series >= keys.series());
+        let Some(packet_number) = self.flight.find(echo).filter(|_| is_informed) else {
             return Event::Ignored(Ignored::Unexpected);
         };
-        keys.advance(now, rng);
-        if !keys.is_current(&header) {
-            self.flight.go_back();
-        } else if keys.has_ended(now) {
-            // It overslept, as its own clock confirms. Vehicles do not wake in step.
-            self.handshakes.request_on_hint(now, header.packet_number);
-        } else {
-            // If the hint is forged, the real ack arrives first and calls this off.
-            let at = now + self.flight.round_trip().mean() + up_to(HANDSHAKE_SPREAD, rng);
-            self.handshakes.request_on_hint(at, header.packet_number);
-        }
+        // If the hint is forged, the real ack arrives first and calls this off.
+        let at = now + self.flight.round_trip().mean() + up_to(HANDSHAKE_SPREAD, rng);
+        self.handshakes.request_on_hint(at, packet_number);
         Event::Hinted
     }
 
     fn on_welcome(&mut self, sealed: &SealedWelcome<'_>, now: Duration, rng: &mut impl CryptoRng) -> Event {
-        if !self.handshakes.awaits_welcome() {
-            return Event::Ignored(Ignored::Unexpected);
-        }
-        match self.handshakes.on_welcome(sealed, now, rng) {
-            Some(Welcome::Granted(grant)) => {
-                let epoch = grant.epoch;
-                self.keys = Some(Keys::new(grant, self.keys.take(), now, rng));
-                self.stage = Stage::Opening;
+        let Some(initiator) = self.handshakes.initiator() else { return Event::Ignored(Ignored::Unexpected) };
+        let series = initiator.hello.series;
+        match initiator.open(sealed) {
+            Ok(Welcome::Granted(grant)) => {
+                self.handshakes.succeeded(now, rng);
+                let is_as_expected = self.outbox.position() == Some(grant.position);
+                self.stage = if is_as_expected { Stage::Open } else { Stage::Opening };
                 self.flight.restart();
-                Event::Welcomed { epoch }
+                Event::Welcomed { epoch: self.keys.insert(Keys::new(grant, series, now, rng)).epoch(now) }
             }
-            Some(Welcome::Busy { .. }) => Event::Deferred,
-            Some(Welcome::Revoked) => {
-                self.revoke();
+            Ok(Welcome::Busy { retry_ms, .. }) => {
+                self.handshakes.refused(retry_ms, now, rng);
+                Event::Deferred
+            }
+            Ok(Welcome::Revoked) => {
+                self.revoke(now, rng);
                 Event::Revoked
             }
-            None => Event::Ignored(Ignored::Unreadable),
+            Err(_) => Event::Ignored(Ignored::Unreadable),
         }
     }
 
-    fn on_new_key(&mut self, key: SignedHandshakeKey, now: Duration) -> io::Result<Event> {
-        let known = Self::handshake_key(&self.credentials, &self.outbox);
-        if !self.handshakes.awaits_welcome() || key.series <= known.series {
+    fn on_new_key(&mut self, key: SignedHandshakeKey, now: Duration) -> Result<Event, O::Error> {
+        if self.handshakes.initiator().is_none_or(|initiator| key.series <= initiator.hello.series) {
             return Ok(Event::Ignored(Ignored::Unexpected));
         }
         if key.verify(&self.credentials.root).is_err() {
@@ -349,15 +375,16 @@ impl<O: Outbox> Vehicle<O> {
         outbox.handshake_key().filter(is_better).unwrap_or(enrolled)
     }
 
-    /// Stops sending under this generation, and handshakes at `at`.
+    /// Stops sending under this ticket, and handshakes at `at`.
     fn close(&mut self, at: Duration) {
         self.stage = Stage::Closed;
         self.flight.restart();
         self.handshakes.request(at);
     }
 
-    fn revoke(&mut self) {
+    fn revoke(&mut self, now: Duration, rng: &mut impl CryptoRng) {
         (self.stage, self.keys) = (Stage::Revoked, None);
         (self.flight, self.handshakes) = (Flight::new(), Handshakes::new());
+        self.handshakes.request(now + REVOKED_RETRY + up_to(REVOKED_RETRY / 4, rng));
     }
 }

@@ -103,7 +103,7 @@ fn the_file_does_not_grow_with_the_reports_that_have_passed_through() {
     outbox.push(&[0; 1000]).unwrap();
     for number in 1..=600_u32 {
         outbox.push(&[number as u8; 1000]).unwrap();
-        outbox.release(1, Position { next: number.into(), hash: 0 }).unwrap();
+        outbox.release(1, Position { next: number.into(), hash: [0; 16] }).unwrap();
     }
     drop(outbox);
 
@@ -111,7 +111,7 @@ fn the_file_does_not_grow_with_the_reports_that_have_passed_through() {
     assert!(file.len() < 300_000, "{} bytes", file.len());
     assert_eq!(
         boot(&file).unwrap(),
-        (vec![vec![600_u32 as u8; 1000]], Some(Position { next: 600, hash: 0 }), 0)
+        (vec![vec![600_u32 as u8; 1000]], Some(Position { next: 600, hash: [0; 16] }), 0)
     );
 }
 

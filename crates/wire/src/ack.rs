@@ -1,57 +1,72 @@
-//! The ack: what became of one packet, and how far its session has got.
+//! The ack: what became of one packet.
 //!
 //! ```text
-//! kind 1 | nonce 10 | sealed { outcome 1 | packet number 4 | details 16 | grant 0 or 93 } | tag 16
+//! short: 11, packet number 6 bits | nonce 9 | sealed { clock 0 or 10 } | tag 16
+//! long:  kind 1 | packet number 2 | nonce 9 | sealed { outcome 1 | details | clock 0 or 10 } | tag 16
 //! ```
+//!
+//! Nearly every ack says that its packet saved all of its reports. The vehicle knows where that leaves
+//! the session, so the short form authenticates the position and does not send it.
 
-use std::ops::Range;
+use core::ops::Range;
 
-use zeroize::Zeroize;
+use arrayvec::ArrayVec;
 
 use crate::{
-    Grant, Kind, Malformed, Position, Reply, Secret, ShardId, Tag, Unreadable,
-    reader::{Reader, u40_bytes},
+    Clock, Kind, MIN_PATH_BYTES, Malformed, Position, Reply, Secret, ShardId, Tag, Unreadable,
+    datagram::SHORT_ACK, reader::Reader,
 };
 
-/// Every outcome has this length, so an observer cannot tell them apart. An empty packet is as long.
-pub const ACK_BYTES: usize = HEADER_BYTES + 1 + 4 + DETAILS_BYTES + Tag::BYTES;
+/// The length of nearly every ack.
+pub const ACK_BYTES: usize = SHORT_HEADER_BYTES + Tag::BYTES;
 
-/// The length of an ack with a grant, and so of the shortest packet that may ask for one.
-pub const GRANTING_ACK_BYTES: usize = ACK_BYTES + Grant::BYTES;
+/// The length of an ack that spells out a position. No other is longer than a packet with a report.
+pub const LONG_ACK_BYTES: usize = LONG_HEADER_BYTES + 1 + Position::BYTES + 1 + Tag::BYTES;
 
-const HEADER_BYTES: usize = 1 + 10;
-const DETAILS_BYTES: usize = 16;
-const COLLECT: u8 = 0x80;
+const SHORT_HEADER_BYTES: usize = 1 + AckNonce::BYTES;
+const LONG_HEADER_BYTES: usize = 1 + 2 + AckNonce::BYTES;
+const PACKET_NUMBER_MASK: u8 = !SHORT_ACK;
+/// How an outcome is read that was defined after the firmware shipped.
+const UNKNOWN_OUTCOME: Outcome = Outcome::Busy { retry_ms: 1_000, reason: BusyReason::Unavailable };
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
     /// The packet that this answers.
-    pub packet_number: u32,
+    pub packet_number: u16,
     pub outcome: Outcome,
-    /// The packet's key has been replaced, and is in its grace: ask for a grant at once.
-    pub collect: bool,
-    /// Only for a packet whose [`wants_grant`](crate::Body::wants_grant) is set.
-    pub grant: Option<Grant>,
+    /// Sent when the packet's epoch is not the one in force.
+    pub clock: Option<Clock>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// Every report before `position` is durable, the packet's among them. `saved_now` is those that
-    /// this very packet added; the rest were already saved.
+    /// Every report before `position` is durable, the packet's among them. This very packet added the
+    /// last `saved_now` of them; the rest were already saved.
     Saved {
         position: Position,
-        saved_now: Span,
+        saved_now: u8,
     },
-    /// The packet starts beyond `position`, so nothing of it was saved.
-    Gap {
-        position: Position,
-    },
+    /// The packet starts beyond the session's next report, so nothing of it was saved.
+    Gap,
     Busy {
         retry_ms: u16,
+        reason: BusyReason,
     },
-    /// The session has moved to another generation, so this key is fenced off: handshake.
+    /// The session has moved to another generation, so this ticket is fenced off: handshake.
     Superseded,
     Revoked,
+    /// The packet's epoch is not accepted, and the ack's clock names the one that is.
+    Stale,
+}
+
+/// It changes nothing in what a vehicle does, but its application may want to know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
+pub enum BusyReason {
+    /// The shard is overloaded or between leaders. A code that is not known is read as this.
+    Unavailable = 0,
+    OverQuota = 1,
+    DiskFull = 2,
 }
 
 /// Some consecutive reports of one packet.
@@ -62,10 +77,23 @@ pub struct Span {
 }
 
 impl Span {
-    pub const EMPTY: Self = Self { first: 0, count: 0 };
-
     pub fn range(self) -> Range<u64> {
         self.first..self.first + u64::from(self.count)
+    }
+}
+
+/// What a vehicle must remember of a packet, besides its key, to open the ack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Expected {
+    pub packet_number: u16,
+    /// How many reports the packet carries, and the position after the last.
+    pub reports: u8,
+    pub end: Position,
+}
+
+impl Expected {
+    pub fn span(&self) -> Span {
+        Span { first: self.end.next - u64::from(self.reports), count: self.reports }
     }
 }
 
@@ -74,135 +102,162 @@ impl Span {
 pub struct AckNonce {
     pub shard: ShardId,
     pub grant: u32,
+    /// Below [`AckNonce::COUNTERS`].
     pub counter: u32,
 }
 
 impl AckNonce {
-    pub fn to_bytes(self) -> [u8; 10] {
-        let [_, _, bytes @ ..] = self.padded();
+    pub const BYTES: usize = 2 + 4 + 3;
+    pub const COUNTERS: u32 = 1 << 24;
+
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let [_, _, _, bytes @ ..] = self.padded();
         bytes
     }
 
+    /// Packets are sealed under the same key, with nonces whose first byte is 0.
     fn padded(self) -> [u8; 12] {
-        let mut nonce = [0; 12];
-        nonce[2..4].copy_from_slice(&self.shard.0.to_be_bytes());
-        nonce[4..8].copy_from_slice(&self.grant.to_be_bytes());
-        nonce[8..].copy_from_slice(&self.counter.to_be_bytes());
+        assert!(self.counter < Self::COUNTERS, "a nonce would repeat");
+        let mut nonce = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+        nonce[3..5].copy_from_slice(&self.shard.0.to_be_bytes());
+        nonce[5..9].copy_from_slice(&self.grant.to_be_bytes());
+        nonce[9..].copy_from_slice(&self.counter.to_be_bytes()[1..]);
         nonce
+    }
+
+    fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self { shard: ShardId(fields.u16()?), grant: fields.u32()?, counter: fields.u24()? })
     }
 }
 
-impl Ack {
-    /// Servers call this only through their `AckSealer`, which sees to it that no nonce repeats.
-    pub fn seal(&self, ack_key: &Secret, nonce: AckNonce) -> Reply {
-        let (code, details) = self.outcome.encode();
-        let mut reply = Reply::of(Kind::Ack);
-        reply.put(&nonce.to_bytes());
-        reply.put(&[if self.collect { code | COLLECT } else { code }]);
-        reply.put(&self.packet_number.to_be_bytes());
-        reply.put(&details);
-        if let Some(grant) = &self.grant {
-            grant.write(&mut reply);
-        }
-        let (header, body) = reply.0.split_at_mut(HEADER_BYTES);
-        let tag = ack_key.seal(nonce.padded(), header, body);
-        reply.put(&tag.0);
-        reply
-    }
+/// The associated data of a short ack: its header, and all that it does not send.
+fn implied(header: &[u8], packet_number: u16, end: Position) -> ArrayVec<u8, 40> {
+    header.iter().copied().chain(packet_number.to_be_bytes()).chain(end.to_bytes()).collect()
+}
 
-    fn read(mut fields: Reader<'_>) -> Result<Self, Malformed> {
-        let code = fields.u8()?;
-        Ok(Self {
-            collect: code & COLLECT != 0,
-            packet_number: fields.u32()?,
-            outcome: Outcome::decode(code & !COLLECT, Reader(fields.slice(DETAILS_BYTES)?))?,
-            grant: if fields.0.is_empty() { None } else { Some(Grant::read(&mut fields)?) },
-        })
+impl Ack {
+    /// Answers a packet with this many `reports`. Servers call it only through their `AckSealer`,
+    /// which sees to it that no nonce repeats.
+    pub fn seal(&self, reports: u8, key: &Secret, nonce: AckNonce) -> Reply {
+        let short = match self.outcome {
+            Outcome::Saved { position, saved_now } if saved_now == reports && reports > 0 => Some(position),
+            _ => None,
+        };
+        let mut reply = match short {
+            Some(_) => Reply::default().and(&[SHORT_ACK | self.packet_number as u8]),
+            None => Reply::of(Kind::Ack).and(&self.packet_number.to_be_bytes()),
+        };
+        reply.put(&nonce.to_bytes());
+        let header_bytes = reply.len();
+        if short.is_none() {
+            self.outcome.write(&mut reply);
+        }
+        if let Some(clock) = self.clock {
+            clock.write(&mut reply);
+        }
+        let (header, body) = reply.0.split_at_mut(header_bytes);
+        let tag = match short {
+            Some(end) => key.seal(nonce.padded(), &implied(header, self.packet_number, end), body),
+            None => key.seal(nonce.padded(), header, body),
+        };
+        reply.and(&tag.0)
     }
 }
 
 impl Outcome {
     /// The committed position that it carries, if any.
     pub fn position(self) -> Option<Position> {
+        if let Self::Saved { position, .. } = self { Some(position) } else { None }
+    }
+
+    pub(crate) fn write(self, out: &mut Reply) {
         match self {
-            Self::Saved { position, .. } | Self::Gap { position } => Some(position),
-            Self::Busy { .. } | Self::Superseded | Self::Revoked => None,
-        }
-    }
-
-    fn encode(self) -> (u8, [u8; DETAILS_BYTES]) {
-        let mut details = [0; DETAILS_BYTES];
-        if let Some(position) = self.position() {
-            details[..5].copy_from_slice(&u40_bytes(position.next));
-            details[5..13].copy_from_slice(&position.hash.to_be_bytes());
-        }
-        let code = match self {
             Self::Saved { position, saved_now } => {
-                // Counted back from the position, so that an ack names its reports even when the
-                // vehicle has forgotten the packet. No vehicle has 65,536 reports in flight.
-                if saved_now.count > 0 {
-                    let back = position.next.wrapping_sub(saved_now.first) as u16;
-                    details[13..15].copy_from_slice(&back.to_be_bytes());
-                    details[15] = saved_now.count;
-                }
-                1
+                out.put(&[1]);
+                out.put(&position.to_bytes());
+                out.put(&[saved_now]);
             }
-            Self::Gap { .. } => 2,
-            Self::Busy { retry_ms } => {
-                details[..2].copy_from_slice(&retry_ms.to_be_bytes());
-                3
+            Self::Gap => out.put(&[2]),
+            Self::Busy { retry_ms, reason } => {
+                let [high, low] = retry_ms.to_be_bytes();
+                out.put(&[3, high, low, reason as u8]);
             }
-            Self::Superseded => 4,
-            Self::Revoked => 5,
-        };
-        (code, details)
+            Self::Superseded => out.put(&[4]),
+            Self::Revoked => out.put(&[5]),
+            Self::Stale => out.put(&[6]),
+        }
     }
 
-    fn decode(code: u8, mut details: Reader<'_>) -> Result<Self, Malformed> {
-        let mut position = || Ok(Position { next: details.u40()?, hash: details.u64()? });
-        Ok(match code {
-            1 => {
-                let position = position()?;
-                let first = position.next.checked_sub(details.u16()?.into()).ok_or(Malformed::BadReports)?;
-                let count = details.u8()?;
-                let saved_now = if count == 0 { Span::EMPTY } else { Span { first, count } };
-                Self::Saved { position, saved_now }
-            }
-            2 => Self::Gap { position: position()? },
-            3 => Self::Busy { retry_ms: details.u16()? },
+    pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(match fields.u8()? {
+            1 => Self::Saved { position: Position::read(fields)?, saved_now: fields.u8()? },
+            2 => Self::Gap,
+            3 => Self::Busy {
+                retry_ms: fields.u16()?,
+                reason: match fields.u8()? {
+                    1 => BusyReason::OverQuota,
+                    2 => BusyReason::DiskFull,
+                    _ => BusyReason::Unavailable,
+                },
+            },
             4 => Self::Superseded,
             5 => Self::Revoked,
-            _ => return Err(Malformed::UnknownField),
+            6 => Self::Stale,
+            _ => {
+                fields.0 = &[];
+                UNKNOWN_OUTCOME
+            }
         })
     }
 }
 
-/// An ack as it arrived. It does not name its key: a vehicle tries the two that it last sent under.
+/// An ack as it arrived. It is sealed under the key of the packet that it answers.
 #[derive(Clone, Copy, Debug)]
 pub struct SealedAck<'a> {
     pub nonce: AckNonce,
-    bytes: &'a [u8],
+    /// `None` in the short form, whose first byte has the low six bits.
+    packet_number: Option<u16>,
+    header: &'a [u8],
+    sealed: &'a [u8],
 }
 
 impl<'a> SealedAck<'a> {
     pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
-        match bytes.len() {
-            ACK_BYTES | GRANTING_ACK_BYTES => {}
-            ..GRANTING_ACK_BYTES => return Err(Malformed::Truncated),
-            _ => return Err(Malformed::Oversized),
+        let mut fields = Reader(bytes);
+        let is_short = fields.u8()? & SHORT_ACK == SHORT_ACK;
+        let packet_number = if is_short { None } else { Some(fields.u16()?) };
+        let nonce = AckNonce::read(&mut fields)?;
+        let (header, sealed) = bytes.split_at(bytes.len() - fields.0.len());
+        match sealed.len().checked_sub(Tag::BYTES + usize::from(!is_short)) {
+            None => Err(Malformed::Truncated),
+            Some(_) if bytes.len() > MIN_PATH_BYTES => Err(Malformed::Oversized),
+            Some(_) => Ok(Self { nonce, packet_number, header, sealed }),
         }
-        let mut fields = Reader(&bytes[1..]);
-        let nonce = AckNonce { shard: ShardId(fields.u16()?), grant: fields.u32()?, counter: fields.u32()? };
-        Ok(Self { nonce, bytes })
     }
 
-    pub fn open(&self, ack_key: &Secret) -> Result<Ack, Unreadable> {
-        let (header, sealed) = self.bytes.split_at(HEADER_BYTES);
-        let mut scratch = [0; GRANTING_ACK_BYTES];
-        let ack = Ack::read(Reader(ack_key.open(self.nonce.padded(), header, sealed, &mut scratch)?))?;
-        if ack.grant.is_some() {
-            scratch.zeroize();
+    /// Whether it is worth trying to open as the answer to this packet.
+    pub fn may_answer(&self, packet_number: u16) -> bool {
+        match self.packet_number {
+            Some(named) => named == packet_number,
+            None => (self.header[0] ^ packet_number as u8) & PACKET_NUMBER_MASK == 0,
         }
-        Ok(ack)
+    }
+
+    /// A short ack opens only if the group's running hash is the one expected.
+    pub fn open(&self, key: &Secret, expected: &Expected) -> Result<Ack, Unreadable> {
+        let &Expected { packet_number, reports, end } = expected;
+        if !self.may_answer(packet_number) {
+            return Err(Unreadable::Forged);
+        }
+        let (nonce, scratch) = (self.nonce.padded(), &mut [0; MIN_PATH_BYTES]);
+        let (outcome, mut rest) = if self.packet_number.is_some() {
+            let mut fields = Reader(key.open(nonce, self.header, self.sealed, scratch)?);
+            (Outcome::read(&mut fields)?, fields)
+        } else {
+            let body = key.open(nonce, &implied(self.header, packet_number, end), self.sealed, scratch)?;
+            (Outcome::Saved { position: end, saved_now: reports }, Reader(body))
+        };
+        // Anything beyond the clock is room for servers to say more to newer vehicles.
+        Ok(Ack { packet_number, outcome, clock: Clock::read(&mut rest).ok() })
     }
 }

@@ -1,6 +1,6 @@
 //! The seven kinds of datagram, as anyone on the path sees them.
 
-use std::ops::Deref;
+use core::ops::Deref;
 
 use arrayvec::ArrayVec;
 
@@ -9,8 +9,13 @@ use crate::{
     reader::Reader,
 };
 
-/// The protocol's version: the high four bits of every datagram.
-pub const VERSION: u8 = 1;
+/// The protocol's version. Packets and short acks leave it out, since a handshake has settled it.
+/// Every other datagram has it in its high four bits.
+pub const VERSION: u8 = 2;
+
+/// The high two bits of a packet, and of a short ack.
+pub(crate) const PACKET: u8 = 0b1000_0000;
+pub(crate) const SHORT_ACK: u8 = 0b1100_0000;
 
 /// Room for any datagram.
 pub type Buffer = [u8; MAX_DATAGRAM_BYTES];
@@ -20,9 +25,10 @@ pub type Buffer = [u8; MAX_DATAGRAM_BYTES];
 pub enum Datagram<'a> {
     Packet(SealedPacket<'a>),
     Ack(SealedAck<'a>),
-    /// A hint that the key of the packet that ended in `echo` is no longer accepted.
+    /// A hint that a server with the seeds of `series` cannot open the packet that ended in `echo`.
     Expired {
-        echo: Tag,
+        echo: u64,
+        series: u8,
     },
     Hello(Hello),
     Welcome(SealedWelcome<'a>),
@@ -45,7 +51,7 @@ impl<'a> Datagram<'a> {
         let datagram = match kind {
             Kind::Packet => return SealedPacket::parse(bytes).map(Self::Packet),
             Kind::Ack => return SealedAck::parse(bytes).map(Self::Ack),
-            Kind::Expired => Self::Expired { echo: Tag(fields.array()?) },
+            Kind::Expired => Self::Expired { echo: fields.u64()?, series: fields.u8()? },
             Kind::Hello => Self::Hello(Hello::read(&mut fields)?),
             Kind::Welcome => Self::Welcome(SealedWelcome::read(&mut fields)?),
             Kind::Cookie => Self::Cookie { echo: Tag(fields.array()?), cookie: Cookie(fields.array()?) },
@@ -55,10 +61,10 @@ impl<'a> Datagram<'a> {
     }
 }
 
-/// The low four bits of a datagram's first byte.
+/// The low four bits of a datagram's first byte, if that is not a packet's or a short ack's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
-    Packet = 1,
+    Packet,
     Ack = 2,
     Expired = 3,
     Hello = 4,
@@ -71,13 +77,15 @@ impl Kind {
     /// Looks at the first byte alone.
     pub fn of(datagram: &[u8]) -> Result<Self, Malformed> {
         let first = Reader(datagram).u8()?;
-        if first >> 4 != VERSION {
-            return Err(Malformed::UnknownVersion);
+        match first {
+            SHORT_ACK.. => Ok(Self::Ack),
+            PACKET.. => Ok(Self::Packet),
+            _ if first >> 4 != VERSION => Err(Malformed::UnknownVersion),
+            _ => [Self::Ack, Self::Expired, Self::Hello, Self::Welcome, Self::Cookie, Self::NewKey]
+                .into_iter()
+                .find(|kind| kind.byte() == first)
+                .ok_or(Malformed::UnknownKind),
         }
-        [Self::Packet, Self::Ack, Self::Expired, Self::Hello, Self::Welcome, Self::Cookie, Self::NewKey]
-            .into_iter()
-            .find(|kind| kind.byte() == first)
-            .ok_or(Malformed::UnknownKind)
     }
 
     pub(crate) fn byte(self) -> u8 {
@@ -96,7 +104,7 @@ pub enum Malformed {
     UnknownVersion,
     #[error("it is of no known kind")]
     UnknownKind,
-    #[error("it has a flag or an outcome that this version does not define")]
+    #[error("it has an outcome or a value that this version does not define")]
     UnknownField,
     #[error("its reports are too long, too many or badly framed")]
     BadReports,
@@ -109,9 +117,9 @@ pub struct Tag(pub [u8; 16]);
 impl Tag {
     pub(crate) const BYTES: usize = 16;
 
-    /// Half of the tag: enough to tell packets apart where many are remembered.
+    /// The second half of the tag: enough to tell packets apart where many are remembered.
     pub fn short(self) -> u64 {
-        (u128::from_be_bytes(self.0) >> 64) as u64
+        u128::from_be_bytes(self.0) as u64
     }
 }
 
@@ -120,12 +128,12 @@ impl Tag {
 pub struct Cookie(pub [u8; 16]);
 
 /// A datagram from a server, held without allocation. None is longer than a hello.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Reply(pub(crate) ArrayVec<u8, HELLO_BYTES>);
 
 impl Reply {
-    pub fn expired(echo: Tag) -> Self {
-        Self::of(Kind::Expired).and(&echo.0)
+    pub fn expired(tag: Tag, series: u8) -> Self {
+        Self::of(Kind::Expired).and(&tag.short().to_be_bytes()).and(&[series])
     }
 
     pub fn cookie(echo: Tag, cookie: Cookie) -> Self {
@@ -137,16 +145,14 @@ impl Reply {
     }
 
     pub(crate) fn of(kind: Kind) -> Self {
-        let mut reply = Self(ArrayVec::new());
-        reply.put(&[kind.byte()]);
-        reply
+        Self::default().and(&[kind.byte()])
     }
 
     pub(crate) fn put(&mut self, field: &[u8]) {
         self.0.try_extend_from_slice(field).expect("no reply is longer than a hello");
     }
 
-    fn and(mut self, field: &[u8]) -> Self {
+    pub(crate) fn and(mut self, field: &[u8]) -> Self {
         self.put(field);
         self
     }

@@ -1,35 +1,60 @@
-//! The name of a group key.
+//! Which of a ticket's keys is in force, and how a vehicle is told.
 
-use std::fmt;
+use core::fmt;
 
-use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
-/// Names one group key. Later keys compare greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+use crate::{Malformed, Reply, Secret, reader::Reader};
+
+/// Names one key of every session in a shard. Any kind of rekey makes it greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
 pub struct Epoch {
-    /// Counts fresh rekeys, each of which replaces every seed.
+    /// Counts fresh rekeys, each of which ends every ticket.
     pub series: u8,
-    /// Counts scheduled rekeys since the group was founded. 24 bits.
+    /// Counts forced rekeys and blackouts. It wraps.
+    pub step: u16,
+    /// Counts scheduled rekeys since the group was founded.
     pub period: u32,
-    /// Counts forced rekeys within the period.
-    pub step: u8,
 }
 
 impl Epoch {
-    pub const BYTES: usize = 5;
-
-    pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        let [_, high, middle, low] = self.period.to_be_bytes();
-        [self.series, high, middle, low, self.step]
-    }
-
-    pub fn from_bytes([series, high, middle, low, step]: [u8; Self::BYTES]) -> Self {
-        Self { series, period: u32::from_be_bytes([0, high, middle, low]), step }
+    /// The key that seals a ticket's packets and their acks during this epoch.
+    ///
+    /// The input has a fixed length and fits one block, so the bare hash is a sound derivation (the
+    /// one-step KDF of NIST SP 800-56C) at a quarter of the cost of HMAC. Four bits of the step are
+    /// enough, because a ticket does not outlive 16 of them.
+    pub fn key(self, ticket_secret: &Secret) -> Secret {
+        let hash = Sha256::new().chain_update(ticket_secret.expose()).chain_update(b"wrenfield 2 key");
+        let hash = hash.chain_update(self.period.to_be_bytes()).chain_update([self.step as u8 % 16]);
+        Secret::new(hash.finalize().into())
     }
 }
 
 impl fmt::Display for Epoch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}.{}", self.series, self.period, self.step)
+    }
+}
+
+/// The epoch in force, and when it ends. That counts from its arrival, so a vehicle needs no wall clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Clock {
+    pub step: u16,
+    pub period: u32,
+    pub ends_in_ms: u32,
+}
+
+impl Clock {
+    pub(crate) const BYTES: usize = 2 + 4 + 4;
+
+    pub(crate) fn write(self, out: &mut Reply) {
+        out.put(&self.step.to_be_bytes());
+        out.put(&self.period.to_be_bytes());
+        out.put(&self.ends_in_ms.to_be_bytes());
+    }
+
+    pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self { step: fields.u16()?, period: fields.u32()?, ends_in_ms: fields.u32()? })
     }
 }

@@ -1,36 +1,34 @@
 //! The handshake: Noise IK in one request and one reply, so no server holds state between them.
 //!
 //! ```text
-//! hello:   kind 1 | series 1 | cookie 16 | Noise message 1 { session 8 | signature 64 }
-//! welcome: kind 1 | Noise message 2 { } | first transport message { outcome 1 | details 93 }
+//! hello:   kind 1 | series 1 | cookie 16 | Noise message 1 { session 8 | issuer 4 | signature 64 }
+//! welcome: kind 1 | Noise message 2 { } | first transport message { outcome 1 | details 88 }
 //! ```
 //!
 //! The grant travels in a transport message, not in message 2, so that a server can finish all the
 //! curve work on another thread before it asks the session's shard what to say.
 
-use std::fmt;
+use core::fmt;
 
-use snow::{HandshakeState, StatelessTransportState};
 use zeroize::Zeroizing;
 
 use crate::{
-    Buffer, Cookie, Credentials, Grant, Kind, Malformed, PublicKey, Reply, RootPublic, Secret, SessionId,
-    SignedHandshakeKey, Tag, Unreadable, VehicleCertificate, noise, reader::Reader,
+    Buffer, BusyReason, Cookie, Credentials, Grant, Issuer, Kind, MIN_PATH_BYTES, Malformed, Outcome,
+    PublicKey, Reply, RootPublic, Secret, SessionId, SignedHandshakeKey, Tag, Unreadable, VehicleCertificate,
+    noise, reader::Reader,
 };
 
 /// Longer than any reply to it, so a forged source address amplifies nothing.
 pub const HELLO_BYTES: usize = 1 + 1 + 16 + MESSAGE_1_BYTES;
+const _: () = assert!(HELLO_BYTES <= MIN_PATH_BYTES);
 
-const CLAIM_BYTES: usize = 8 + 64;
+const CLAIM_BYTES: usize = 8 + 4 + 64;
 const MESSAGE_1_BYTES: usize = 32 + (32 + Tag::BYTES) + (CLAIM_BYTES + Tag::BYTES);
 const MESSAGE_2_BYTES: usize = 32 + Tag::BYTES;
 const WELCOME_BODY_BYTES: usize = 1 + Grant::BYTES;
+const GRANTED: u8 = 0;
 
-fn prologue(series: u8) -> Vec<u8> {
-    [b"wrenfield 1".as_slice(), &[series]].concat()
-}
-
-/// A vehicle's request for a grant. Owned, so that it can be queued for another thread.
+/// A vehicle's request for a ticket. Owned, so that it can be queued for another thread.
 #[derive(Clone, Copy, Debug)]
 pub struct Hello {
     /// Which handshake key it is sealed to.
@@ -57,39 +55,36 @@ impl Hello {
         Tag(*self.message.last_chunk().expect("the message ends in a tag"))
     }
 
-    /// Does all of a server's curve work. `ephemeral` must be fresh randomness, even for a hello seen
-    /// before: it alone keeps two welcomes from sharing a key and nonce.
+    /// Does all of a server's curve work. `signer` finds the key of an issuer that may enrol vehicles.
+    /// `ephemeral` must be fresh randomness, even for a hello seen before: it alone keeps two welcomes
+    /// from sharing a key and nonce.
     pub fn greet(
         &self,
         handshake_key: &Secret,
-        root: &RootPublic,
+        signer: impl FnOnce(Issuer) -> Option<RootPublic>,
         ephemeral: Secret,
     ) -> Result<Greeted, Unwelcome> {
-        let prologue = prologue(self.series);
-        let mut noise = noise::builder(ephemeral)
-            .prologue(&prologue)
-            .and_then(|builder| builder.local_private_key(handshake_key.expose()))
-            .and_then(|builder| builder.build_responder())
-            .expect("a responder needs only its own key");
-
+        let mut noise = noise::start(self.series, handshake_key, ephemeral, None);
         let mut claim = [0; CLAIM_BYTES];
         noise.read_message(&self.message, &mut claim).map_err(|_| Unwelcome::Forged)?;
         let certificate = Self::certificate(&noise, &claim).ok_or(Unwelcome::Forged)?;
         // Before message 2, so that a stranger costs two curve operations less than a vehicle.
-        certificate.verify(root).map_err(|_| Unwelcome::Stranger)?;
+        signer(certificate.issuer)
+            .and_then(|key| certificate.verify(&key).ok())
+            .ok_or(Unwelcome::Stranger)?;
 
         let mut message = [0; MESSAGE_2_BYTES];
         noise.write_message(&[], &mut message).map_err(|_| Unwelcome::Forged)?;
-        let transport = noise.into_stateless_transport_mode().expect("IK has two messages");
-        Ok(Greeted { certificate, message, transport: Box::new(transport) })
+        Ok(Greeted { series: self.series, certificate, message, transport: noise.get_ciphers().1 })
     }
 
     /// The certificate's key is not sent twice: it is the one that Noise has just authenticated.
-    fn certificate(noise: &HandshakeState, claim: &[u8]) -> Option<VehicleCertificate> {
+    fn certificate(noise: &noise::Handshake, claim: &[u8]) -> Option<VehicleCertificate> {
         let mut fields = Reader(claim);
         Some(VehicleCertificate {
             session: SessionId(fields.u64().ok()?),
-            public: PublicKey(noise.get_remote_static()?.try_into().ok()?),
+            public: PublicKey(noise.get_rs()?),
+            issuer: Issuer(fields.array().ok()?),
             signature: fields.array().ok()?,
         })
     }
@@ -100,15 +95,17 @@ impl Hello {
 pub enum Unwelcome {
     #[error("it was altered, or sealed to another handshake key")]
     Forged,
-    #[error("its certificate was not signed by this group's root key")]
+    #[error("its certificate was not signed by a key that this group trusts")]
     Stranger,
 }
 
 /// A hello from an enrolled vehicle, perhaps replayed, that awaits its shard's answer.
 pub struct Greeted {
+    /// The vehicle will take its ticket to be of this series.
+    pub series: u8,
     certificate: VehicleCertificate,
     message: [u8; MESSAGE_2_BYTES],
-    transport: Box<StatelessTransportState>,
+    transport: noise::Transport,
 }
 
 impl Greeted {
@@ -121,17 +118,12 @@ impl Greeted {
     }
 
     /// Consumes the handshake, so its key seals only this one message.
-    pub fn welcome(self, welcome: &Welcome) -> Reply {
-        let mut reply = Reply::of(Kind::Welcome);
-        reply.put(&self.message);
+    pub fn welcome(mut self, welcome: &Welcome) -> Reply {
+        let mut reply = Reply::of(Kind::Welcome).and(&self.message);
         let body_at = reply.len();
         welcome.write(&mut reply);
-        reply.put(&[0; WELCOME_BODY_BYTES][reply.len() - body_at..]);
-
-        let mut sealed = [0; WELCOME_BODY_BYTES + Tag::BYTES];
-        self.transport.write_message(0, &reply[body_at..], &mut sealed).expect("the buffer fits the body");
-        reply.0.truncate(body_at);
-        reply.put(&sealed);
+        reply.put(&[0; WELCOME_BODY_BYTES + Tag::BYTES][reply.len() - body_at..]);
+        self.transport.encrypt_in_place(&mut reply.0[body_at..], WELCOME_BODY_BYTES);
         reply
     }
 }
@@ -149,31 +141,31 @@ pub enum Welcome {
     Granted(Grant),
     Busy {
         retry_ms: u16,
+        reason: BusyReason,
     },
     Revoked,
 }
 
 impl Welcome {
-    // The codes are those of the matching ack outcomes.
+    // A refusal is written as it is in an ack.
     fn write(&self, out: &mut Reply) {
-        match self {
-            Self::Granted(grant) => {
-                out.put(&[1]);
+        match *self {
+            Self::Granted(ref grant) => {
+                out.put(&[GRANTED]);
                 grant.write(out);
             }
-            Self::Busy { retry_ms } => {
-                out.put(&[3]);
-                out.put(&retry_ms.to_be_bytes());
-            }
-            Self::Revoked => out.put(&[5]),
+            Self::Busy { retry_ms, reason } => Outcome::Busy { retry_ms, reason }.write(out),
+            Self::Revoked => Outcome::Revoked.write(out),
         }
     }
 
-    fn read(mut fields: Reader<'_>) -> Result<Self, Malformed> {
-        match fields.u8()? {
-            1 => Grant::read(&mut fields).map(Self::Granted),
-            3 => Ok(Self::Busy { retry_ms: fields.u16()? }),
-            5 => Ok(Self::Revoked),
+    fn read(body: &[u8]) -> Result<Self, Malformed> {
+        if let Some(grant) = body.strip_prefix(&[GRANTED]) {
+            return Grant::read(&mut Reader(grant)).map(Self::Granted);
+        }
+        match Outcome::read(&mut Reader(body))? {
+            Outcome::Busy { retry_ms, reason } => Ok(Self::Busy { retry_ms, reason }),
+            Outcome::Revoked => Ok(Self::Revoked),
             _ => Err(Malformed::UnknownField),
         }
     }
@@ -189,7 +181,9 @@ pub struct SealedWelcome<'a> {
 impl<'a> SealedWelcome<'a> {
     pub(crate) fn read(fields: &mut Reader<'a>) -> Result<Self, Malformed> {
         let message = fields.slice(MESSAGE_2_BYTES)?;
-        Ok(Self { message, body: fields.slice(WELCOME_BODY_BYTES + Tag::BYTES)? })
+        // A longer body is room for servers to say more to newer vehicles.
+        let length = fields.0.len().clamp(WELCOME_BODY_BYTES + Tag::BYTES, HELLO_BYTES - 1 - MESSAGE_2_BYTES);
+        Ok(Self { message, body: fields.slice(length)? })
     }
 
     /// The server's ephemeral key. Two welcomes can share a key and nonce only if they share this.
@@ -202,7 +196,7 @@ impl<'a> SealedWelcome<'a> {
 pub struct Initiator {
     /// Sent again as it is when no answer comes, so that a late welcome to any copy still opens.
     pub hello: Hello,
-    noise: HandshakeState,
+    noise: noise::Handshake,
 }
 
 impl Initiator {
@@ -212,37 +206,24 @@ impl Initiator {
         handshake_key: &SignedHandshakeKey,
         ephemeral: Secret,
     ) -> Result<Self, Unreadable> {
-        let prologue = prologue(handshake_key.series);
-        let mut noise = noise::builder(ephemeral)
-            .prologue(&prologue)
-            .and_then(|builder| builder.local_private_key(credentials.private_key.expose()))
-            .and_then(|builder| builder.remote_public_key(&handshake_key.public.0))
-            .and_then(|builder| builder.build_initiator())
-            .expect("an initiator needs only these two keys");
+        let &SignedHandshakeKey { series, public, .. } = handshake_key;
+        let mut noise = noise::start(series, &credentials.private_key, ephemeral, Some(public));
 
-        let VehicleCertificate { session, signature, .. } = &credentials.certificate;
-        let claim = [session.0.to_be_bytes().as_slice(), signature].concat();
+        let VehicleCertificate { session, issuer, signature, .. } = &credentials.certificate;
+        let claim = Reply::default().and(&session.0.to_be_bytes()).and(&issuer.0).and(signature);
         let mut message = [0; MESSAGE_1_BYTES];
         noise.write_message(&claim, &mut message).map_err(|_| Unreadable::Forged)?;
-        Ok(Self { hello: Hello { series: handshake_key.series, cookie: Cookie::default(), message }, noise })
+        Ok(Self { hello: Hello { series, cookie: Cookie::default(), message }, noise })
     }
 
-    pub fn open(mut self: Box<Self>, welcome: &SealedWelcome<'_>) -> Answer {
-        if self.noise.read_message(welcome.message, &mut []).is_err() {
-            return Answer::NotOurs(self);
-        }
-        let transport = self.noise.into_stateless_transport_mode().expect("IK has two messages");
-        let mut body = Zeroizing::new([0; WELCOME_BODY_BYTES]);
-        let opened = transport.read_message(0, welcome.body, &mut *body).ok();
-        opened.and_then(|_| Welcome::read(Reader(&*body)).ok()).map_or(Answer::Spoilt, Answer::Welcome)
+    /// Works on a copy of the handshake, so that no altered welcome can use it up. The caller must drop
+    /// `self` once it takes a ticket: a replay would otherwise start the same packet numbers again.
+    pub fn open(&self, welcome: &SealedWelcome<'_>) -> Result<Welcome, Unreadable> {
+        let mut noise = self.noise.clone();
+        noise.read_message(welcome.message, &mut []).map_err(|_| Unreadable::Forged)?;
+        let mut scratch = Zeroizing::new([0; HELLO_BYTES]);
+        let body = &mut scratch[..welcome.body.len() - Tag::BYTES];
+        noise.get_ciphers().1.decrypt(welcome.body, body).map_err(|()| Unreadable::Forged)?;
+        Ok(Welcome::read(body)?)
     }
-}
-
-/// What a welcome meant to the handshake that tried it.
-pub enum Answer {
-    Welcome(Welcome),
-    /// A forgery, or the answer to another hello. The handshake goes on.
-    NotOurs(Box<Initiator>),
-    /// Ours, but altered after message 2, which has used the handshake up. Start another.
-    Spoilt,
 }

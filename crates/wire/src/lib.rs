@@ -2,32 +2,42 @@
 //!
 //! `docs/protocol.md` is the specification. Start at [`Datagram::parse`], which reads all that
 //! anyone on the path can see; the rest needs a key.
+//!
+//! With the `portable` feature in place of `std`, it needs neither an operating system nor a heap.
+
+#![cfg_attr(not(feature = "std"), no_std)]
 
 mod ack;
+mod crypto;
 mod datagram;
 mod epoch;
-mod grant;
 mod handshake;
+#[cfg(feature = "std")]
 mod hex_bytes;
 mod identity;
 mod noise;
 mod packet;
 mod reader;
+#[cfg(feature = "std")]
+mod root_key;
 mod secret;
 mod session;
+mod ticket;
 
-pub use ack::{ACK_BYTES, Ack, AckNonce, GRANTING_ACK_BYTES, Outcome, SealedAck, Span};
+pub use ack::{ACK_BYTES, Ack, AckNonce, BusyReason, Expected, LONG_ACK_BYTES, Outcome, SealedAck, Span};
 pub use datagram::{Buffer, Cookie, Datagram, Kind, Malformed, Reply, Tag, VERSION};
-pub use epoch::Epoch;
-pub use grant::{Grant, Ticket};
-pub use handshake::{Answer, Greeted, HELLO_BYTES, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
+pub use epoch::{Clock, Epoch};
+pub use handshake::{Greeted, HELLO_BYTES, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
 pub use identity::{
-    Credentials, CredentialsVersion, Fingerprint, PublicKey, RootKey, RootPublic, SignedHandshakeKey,
+    Credentials, CredentialsVersion, Fingerprint, Issuer, PublicKey, RootPublic, SignedHandshakeKey,
     Untrusted, VehicleCertificate,
 };
-pub use packet::{Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket};
+pub use packet::{Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket, ShortSeq};
+#[cfg(feature = "std")]
+pub use root_key::RootKey;
 pub use secret::{Secret, Unreadable};
 pub use session::{BadSessionId, Generation, Position, SessionId, ShardId};
+pub use ticket::{Grant, Ticket};
 
 /// The longest report. The shortest is one byte.
 pub const MAX_REPORT_BYTES: usize = 1024;
@@ -35,5 +45,14 @@ pub const MAX_REPORT_BYTES: usize = 1024;
 /// The longest datagram: it fits IPv6's minimum MTU of 1,280, so it is never fragmented.
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
 
+/// The narrowest path that the protocol works on. Only a packet can be longer than this.
+pub const MIN_PATH_BYTES: usize = 256;
+
 /// The most reports in one packet, since an ack counts them in one byte.
 pub const MAX_REPORTS_PER_PACKET: usize = 255;
+
+/// The most sequence numbers that one ticket may be used for. See [`ShortSeq`].
+pub const MAX_REPORTS_PER_TICKET: u64 = 32_767;
+
+/// The most forced rekeys that a ticket outlives, since a packet names its step in four bits.
+pub const MAX_STEPS_PER_TICKET: u16 = 15;

@@ -1,77 +1,70 @@
 //! The packet: consecutive reports, from a vehicle to whichever server the route picks.
 //!
 //! ```text
-//! kind 1 | epoch 5 | ticket 16 | packet number 4 | sealed { flags 1 | first 5 | reports } | tag 16
+//! 10, framed 1 bit, seed 5 bits | ticket 16 | period 4 bits, step 4 bits | packet number 2
+//!     | sealed { first sequence number 2 | reports } | tag 16
 //! ```
 
-use std::fmt;
+use core::fmt;
 
 use crate::{
-    Buffer, Epoch, GRANTING_ACK_BYTES, Kind, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES, MAX_REPORTS_PER_PACKET,
-    Malformed, Secret, Tag, Ticket, Unreadable,
-    reader::{Reader, u40_bytes},
+    Buffer, Epoch, LONG_ACK_BYTES, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES, MAX_REPORTS_PER_PACKET, Malformed,
+    Secret, Tag, Ticket, Unreadable, datagram::PACKET, reader::Reader,
 };
 
-/// What a packet adds to a lone report, and so the length of an empty one.
+/// What a packet adds to a lone report.
 pub const PACKET_OVERHEAD_BYTES: usize = REPORTS_AT + Tag::BYTES;
 
-const HEADER_BYTES: usize = 1 + Epoch::BYTES + 16 + 4;
-const REPORTS_AT: usize = HEADER_BYTES + 1 + 5;
+const HEADER_BYTES: usize = 1 + 16 + 1 + 2;
+const REPORTS_AT: usize = HEADER_BYTES + 2;
 const PREFIX_BYTES: usize = 2;
 
 /// Each report has a length before it, and zeros may follow the last.
-const FRAMED: u8 = 1;
-const WANTS_GRANT: u8 = 2;
+const FRAMED: u8 = 0b0010_0000;
 
-/// The part of a packet that travels in clear: enough for any server to derive its key.
+/// Names a packet and its key. Only the low four bits of the period and of the step are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub epoch: Epoch,
     pub ticket: Ticket,
-    /// Counts transmissions under this ticket, retries included. It is the nonce.
-    pub packet_number: u32,
+    /// Counts transmissions under this ticket, through all its epochs, retries included. It is the nonce.
+    pub packet_number: u16,
 }
 
-impl Header {
-    fn nonce(&self) -> [u8; 12] {
-        let mut nonce = [0; 12];
-        nonce[8..].copy_from_slice(&self.packet_number.to_be_bytes());
-        nonce
-    }
+fn nonce(packet_number: u16) -> [u8; 12] {
+    let mut nonce = [0; 12];
+    nonce[10..].copy_from_slice(&packet_number.to_be_bytes());
+    nonce
 }
 
 /// A packet as it arrived.
 #[derive(Clone, Copy, Debug)]
 pub struct SealedPacket<'a> {
-    pub header: Header,
+    pub ticket: Ticket,
+    /// The low four bits of the period, and of the step.
+    pub period_bits: u8,
+    pub step_bits: u8,
+    pub packet_number: u16,
     pub tag: Tag,
-    bytes: &'a [u8],
+    pub bytes: &'a [u8],
 }
 
 impl<'a> SealedPacket<'a> {
     pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
-        let tag = bytes.last_chunk().filter(|_| bytes.len() >= PACKET_OVERHEAD_BYTES);
+        let tag = bytes.last_chunk().filter(|_| bytes.len() > PACKET_OVERHEAD_BYTES);
         let tag = Tag(*tag.ok_or(Malformed::Truncated)?);
-        let mut fields = Reader(&bytes[1..]);
-        let header = Header {
-            epoch: Epoch::from_bytes(fields.array()?),
-            ticket: Ticket(fields.array()?),
-            packet_number: fields.u32()?,
-        };
-        Ok(Self { header, tag, bytes })
+        let mut fields = Reader(bytes);
+        let ticket = Ticket { seed: fields.u8()? % Ticket::SEED_NUMBERS, sealed: fields.array()? };
+        let (epoch, packet_number) = (fields.u8()?, fields.u16()?);
+        Ok(Self { ticket, period_bits: epoch >> 4, step_bits: epoch % 16, packet_number, tag, bytes })
     }
 
-    pub fn open<'b>(&self, packet_key: &Secret, scratch: &'b mut Buffer) -> Result<Body<'b>, Unreadable> {
+    pub fn open<'b>(&self, key: &Secret, scratch: &'b mut Buffer) -> Result<Body<'b>, Unreadable> {
         let (header, sealed) = self.bytes.split_at(HEADER_BYTES);
-        let mut fields = Reader(packet_key.open(self.header.nonce(), header, sealed, scratch)?);
-        let flags = fields.u8()?;
-        if flags & !(FRAMED | WANTS_GRANT) != 0 {
-            return Err(Malformed::UnknownField.into());
-        }
+        let mut fields = Reader(key.open(nonce(self.packet_number), header, sealed, scratch)?);
         Ok(Body {
-            wants_grant: flags & WANTS_GRANT != 0 && self.bytes.len() >= GRANTING_ACK_BYTES,
-            first: fields.u40()?,
-            reports: Reports::parse(fields.0, flags & FRAMED != 0)?,
+            first: ShortSeq(fields.u16()?),
+            reports: Reports::parse(fields.0, header[0] & FRAMED != 0)?,
         })
     }
 }
@@ -79,12 +72,25 @@ impl<'a> SealedPacket<'a> {
 /// What an authentic packet says.
 #[derive(Clone, Debug)]
 pub struct Body<'a> {
-    /// The vehicle asked for a grant, *and* sent enough bytes to be answered with one.
-    pub wants_grant: bool,
-    /// The sequence number of the first report.
-    pub first: u64,
-    /// Empty in a packet that only opens a generation or asks for a grant.
+    pub first: ShortSeq,
+    /// Empty in a packet that only asks for the session's position.
     pub reports: Reports<'a>,
+}
+
+/// The low 16 bits of a sequence number. Only the session's shard can supply the rest.
+///
+/// A ticket is used for at most [`MAX_REPORTS_PER_TICKET`](crate::MAX_REPORTS_PER_TICKET) numbers from where
+/// it opened, and while it is accepted the session's `next` lies among them too. So the nearest match
+/// is the right one, and a replay can never pass for a packet from one wrap later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
+pub struct ShortSeq(pub u16);
+
+impl ShortSeq {
+    /// `None` if it would be negative, which only a session that has lost reports can see.
+    pub fn nearest(self, next: u64) -> Option<u64> {
+        next.checked_add_signed((self.0.wrapping_sub(next as u16) as i16).into())
+    }
 }
 
 /// A packet's reports in order, already checked: at most 255, each of 1 to 1,024 bytes.
@@ -147,6 +153,7 @@ impl fmt::Debug for Reports<'_> {
 /// Builds a packet in the caller's buffer.
 pub struct PacketWriter<'a> {
     buffer: &'a mut Buffer,
+    max_bytes: usize,
     end: usize,
     count: usize,
 }
@@ -154,8 +161,13 @@ pub struct PacketWriter<'a> {
 impl<'a> PacketWriter<'a> {
     /// Starts a packet whose first report has the sequence number `first`.
     pub fn new(buffer: &'a mut Buffer, first: u64) -> Self {
-        buffer[HEADER_BYTES + 1..REPORTS_AT].copy_from_slice(&u40_bytes(first));
-        Self { buffer, end: REPORTS_AT, count: 0 }
+        buffer[HEADER_BYTES..REPORTS_AT].copy_from_slice(&(first as u16).to_be_bytes());
+        Self { buffer, max_bytes: MAX_DATAGRAM_BYTES, end: REPORTS_AT, count: 0 }
+    }
+
+    /// Keeps the datagram within `max_bytes`, unless its first report alone makes it longer.
+    pub fn within(self, max_bytes: usize) -> Self {
+        Self { max_bytes: max_bytes.min(MAX_DATAGRAM_BYTES), ..self }
     }
 
     /// Adds the next report, or returns `false` if the packet has no room for it.
@@ -164,9 +176,9 @@ impl<'a> PacketWriter<'a> {
     /// If the report is empty or longer than [`MAX_REPORT_BYTES`].
     #[must_use]
     pub fn push(&mut self, report: &[u8]) -> bool {
-        assert!((1..=MAX_REPORT_BYTES).contains(&report.len()), "a report of {} bytes", report.len());
+        assert!((1..=MAX_REPORT_BYTES).contains(&report.len()), "a report is empty or too long");
         let (start, end) = (self.end + PREFIX_BYTES, self.end + PREFIX_BYTES + report.len());
-        if end + Tag::BYTES > MAX_DATAGRAM_BYTES || self.count == MAX_REPORTS_PER_PACKET {
+        if self.count > 0 && (end + Tag::BYTES > self.max_bytes || self.count == MAX_REPORTS_PER_PACKET) {
             return false;
         }
         self.buffer[self.end..start].copy_from_slice(&(report.len() as u16).to_be_bytes());
@@ -175,29 +187,30 @@ impl<'a> PacketWriter<'a> {
         true
     }
 
-    /// Returns the datagram's length and tag. Never seal twice under one key and packet number.
-    pub fn seal(self, header: Header, wants_grant: bool, packet_key: &Secret) -> (usize, Tag) {
-        let Self { buffer, mut end, count } = self;
-        // No reply may be longer than what it answers, so asking for a grant means paying for it.
-        let least_end = if wants_grant { GRANTING_ACK_BYTES - Tag::BYTES } else { 0 };
-        let mut flags = if wants_grant { WANTS_GRANT } else { 0 };
-        if count == 1 && end - PREFIX_BYTES >= least_end {
+    /// Returns the datagram's length and tag. Never seal twice under one ticket and packet number.
+    ///
+    /// No reply may be longer than what it answers, so a retry or an empty packet, either of which may
+    /// draw a position, is padded to the length of that ack.
+    pub fn seal(self, header: Header, is_retry: bool, key: &Secret) -> (usize, Tag) {
+        let Self { buffer, mut end, count, .. } = self;
+        let min_end = if is_retry || count == 0 { LONG_ACK_BYTES - Tag::BYTES } else { 0 };
+        let mut first_byte = PACKET | (header.ticket.seed % Ticket::SEED_NUMBERS);
+        if count == 1 && end - PREFIX_BYTES >= min_end {
             buffer.copy_within(REPORTS_AT + PREFIX_BYTES..end, REPORTS_AT);
             end -= PREFIX_BYTES;
         } else {
-            flags |= FRAMED;
-            let padded_end = end.max(least_end);
+            first_byte |= FRAMED;
+            let padded_end = end.max(min_end);
             buffer[end..padded_end].fill(0);
             end = padded_end;
         }
 
         let (clear, body) = buffer[..end].split_at_mut(HEADER_BYTES);
-        clear[0] = Kind::Packet.byte();
-        clear[1..6].copy_from_slice(&header.epoch.to_bytes());
-        clear[6..22].copy_from_slice(&header.ticket.0);
-        clear[22..].copy_from_slice(&header.packet_number.to_be_bytes());
-        body[0] = flags;
-        let tag = packet_key.seal(header.nonce(), clear, body);
+        clear[0] = first_byte;
+        clear[1..17].copy_from_slice(&header.ticket.sealed);
+        clear[17] = ((header.epoch.period as u8) << 4) | (header.epoch.step as u8 % 16);
+        clear[18..].copy_from_slice(&header.packet_number.to_be_bytes());
+        let tag = key.seal(nonce(header.packet_number), clear, body);
         buffer[end..end + Tag::BYTES].copy_from_slice(&tag.0);
         (end + Tag::BYTES, tag)
     }
@@ -209,38 +222,40 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::MAX_REPORTS_PER_TICKET;
 
     /// Seals `reports` as they are, and counts what a server would find in them.
-    fn count_reports(flags: u8, reports: &[u8]) -> Result<(usize, bool), Unreadable> {
+    fn count_reports(flags: u8, reports: &[u8]) -> Result<usize, Unreadable> {
         let key = Secret::new([1; 32]);
-        let mut bytes =
-            [&[Kind::Packet.byte()], &[0; HEADER_BYTES - 1][..], &[flags, 0, 0, 0, 0, 0], reports].concat();
+        let mut bytes = [&[PACKET | flags], &[0; REPORTS_AT - 1][..], reports].concat();
         let (header, body) = bytes.split_at_mut(HEADER_BYTES);
         let tag = key.seal([0; 12], header, body);
         bytes.extend(tag.0);
         let mut scratch = [0; MAX_DATAGRAM_BYTES];
         let body = SealedPacket::parse(&bytes)?.open(&key, &mut scratch)?;
         assert_eq!(body.reports.len(), body.reports.clone().count());
-        Ok((body.reports.len(), body.wants_grant))
+        Ok(body.reports.len())
     }
 
     #[test]
     fn a_vehicle_with_a_good_key_cannot_break_the_limits_on_reports() {
         let bad = Err(Malformed::BadReports.into());
-        assert_eq!(count_reports(0, &[1; 1024]), Ok((1, false)));
+        assert_eq!(count_reports(0, &[1; 1024]), Ok(1));
         assert_eq!(count_reports(0, &[0; 1025]), bad);
-        assert_eq!(count_reports(FRAMED, &[0, 1, 9].repeat(255)), Ok((255, false)));
+        assert_eq!(count_reports(FRAMED, &[0, 1, 9].repeat(255)), Ok(255));
         assert_eq!(count_reports(FRAMED, &[0, 1, 9].repeat(256)), bad);
         assert_eq!(count_reports(FRAMED, &[0, 3, 9, 9]), bad, "a report cut short");
         assert_eq!(count_reports(FRAMED, &[0, 1, 9, 0, 0, 0, 1, 9]), bad, "a report after the padding");
-        assert_eq!(count_reports(4, &[9]), Err(Malformed::UnknownField.into()));
     }
 
     #[test]
-    fn a_request_for_a_grant_counts_only_if_the_packet_is_as_long_as_the_reply() {
-        let paid = GRANTING_ACK_BYTES - PACKET_OVERHEAD_BYTES;
-        assert_eq!(count_reports(FRAMED | WANTS_GRANT, &vec![0; paid - 1]), Ok((0, false)));
-        assert_eq!(count_reports(FRAMED | WANTS_GRANT, &vec![0; paid]), Ok((0, true)));
+    fn any_two_numbers_within_one_tickets_reach_resolve_exactly() {
+        for opened_at in [0, 1, 32_768, 65_535, 65_536, (1 << 39) + 40_000] {
+            let reach = [0, 1, 20_000, MAX_REPORTS_PER_TICKET].map(|offset| opened_at + offset);
+            for (first, next) in reach.into_iter().flat_map(|first| reach.map(|next| (first, next))) {
+                assert_eq!(ShortSeq(first as u16).nearest(next), Some(first));
+            }
+        }
     }
 
     #[test]
@@ -248,7 +263,7 @@ mod tests {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let opened = (0..50_000).filter(|_| {
             let reports: Vec<u8> = (0..rng.random_range(0..12)).map(|_| rng.random_range(0..3)).collect();
-            count_reports(FRAMED, &reports).is_ok_and(|(count, _)| count > 1)
+            count_reports(FRAMED, &reports).is_ok_and(|count| count > 1)
         });
         assert!(opened.count() > 0, "the inputs never got past the first report");
     }

@@ -23,6 +23,10 @@ impl<'a> Reader<'a> {
         self.array().map(u16::from_be_bytes)
     }
 
+    pub fn u24(&mut self) -> Result<u32, Malformed> {
+        self.array().map(|[a, b, c]| u32::from_be_bytes([0, a, b, c]))
+    }
+
     pub fn u32(&mut self) -> Result<u32, Malformed> {
         self.array().map(u32::from_be_bytes)
     }
@@ -38,10 +42,4 @@ impl<'a> Reader<'a> {
     pub fn finish(self) -> Result<(), Malformed> {
         if self.0.is_empty() { Ok(()) } else { Err(Malformed::Oversized) }
     }
-}
-
-/// Sequence numbers travel as 40 bits, which last 348 years at 100 reports a second.
-pub(crate) fn u40_bytes(value: u64) -> [u8; 5] {
-    let [_, _, _, low @ ..] = value.to_be_bytes();
-    low
 }

@@ -1,21 +1,17 @@
-//! Key material, and the one cipher that seals packets and acks.
+//! Key material, and the one cipher that seals everything.
 
-use std::fmt;
+use core::fmt;
 
-use aws_lc_rs::{
-    aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey},
-    constant_time,
-};
-use rand::CryptoRng;
-use serde::{Deserialize, Serialize};
+use rand_core::CryptoRng;
+use subtle::ConstantTimeEq;
 use zeroize::ZeroizeOnDrop;
 
-use crate::{Malformed, Tag, hex_bytes};
+use crate::{Malformed, Tag, crypto};
 
 /// 32 secret bytes: wiped on drop, left out of `Debug`, and with no default value.
-#[derive(Clone, Eq, ZeroizeOnDrop, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Secret(#[serde(with = "hex_bytes")] [u8; 32]);
+#[derive(Clone, Eq, ZeroizeOnDrop)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(transparent))]
+pub struct Secret(#[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub(crate) [u8; 32]);
 
 /// Why a sealed message could not be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,11 +39,7 @@ impl Secret {
     }
 
     pub(crate) fn seal(&self, nonce: [u8; 12], header: &[u8], body: &mut [u8]) -> Tag {
-        let tag = self
-            .cipher()
-            .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(header), body)
-            .expect("a datagram is far below the cipher's limit");
-        Tag(tag.as_ref().try_into().expect("the cipher's tag is 16 bytes"))
+        Tag(crypto::seal(&self.0, nonce, header, body))
     }
 
     /// Decrypts into `scratch`, since a failure destroys the text and the caller may try another key.
@@ -60,21 +52,13 @@ impl Secret {
     ) -> Result<&'b [u8], Unreadable> {
         let text = scratch.get_mut(..body_and_tag.len()).ok_or(Malformed::Oversized)?;
         text.copy_from_slice(body_and_tag);
-        match self.cipher().open_in_place(Nonce::assume_unique_for_key(nonce), Aad::from(header), text) {
-            Ok(body) => Ok(body),
-            Err(_) => Err(Unreadable::Forged),
-        }
-    }
-
-    /// Set up for each datagram: a server keeps nothing between a session's packets.
-    fn cipher(&self) -> LessSafeKey {
-        LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &self.0).expect("the key is 32 bytes"))
+        crypto::open(&self.0, nonce, header, text).ok_or(Unreadable::Forged)
     }
 }
 
 impl PartialEq for Secret {
     fn eq(&self, other: &Self) -> bool {
-        constant_time::verify_slices_are_equal(&self.0, &other.0).is_ok()
+        self.0.ct_eq(&other.0).into()
     }
 }
 

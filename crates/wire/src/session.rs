@@ -1,12 +1,14 @@
 //! A session's name, which handshake it is on, and how far it has got.
 
-use std::{fmt, str::FromStr};
+use core::{fmt, str::FromStr};
 
-use aws_lc_rs::digest::{SHA256, digest};
-use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{Malformed, reader::Reader};
 
 /// One Raft group's share of the sessions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
 pub struct ShardId(pub u16);
 
 impl fmt::Display for ShardId {
@@ -16,7 +18,8 @@ impl fmt::Display for ShardId {
 }
 
 /// A vehicle's one session for life. The top 16 bits name its shard, so finding it needs no lookup.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
 pub struct SessionId(pub u64);
 
 impl SessionId {
@@ -27,8 +30,8 @@ impl SessionId {
 
     /// The session of the vehicle enrolled under `name`: the first 48 bits of the name's SHA-256.
     pub fn of_name(shard: ShardId, name: &str) -> Self {
-        let hash = digest(&SHA256, name.as_bytes());
-        let first = hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes");
+        let hash = Sha256::digest(name);
+        let first = hash.first_chunk().expect("SHA-256 gives 32 bytes");
         Self::new(shard, u64::from_be_bytes(*first) >> 16)
     }
 
@@ -61,39 +64,62 @@ impl FromStr for SessionId {
     }
 }
 
-/// Which handshake a key descends from: a 24-bit count of the session's handshakes, then 40 bits of
+/// Which handshake a ticket comes from: a 16-bit count of the session's handshakes, then 36 bits of
 /// salt that tell apart two handshakes racing for the same count. Zero means none yet.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
 pub struct Generation(pub u64);
 
 impl Generation {
-    const SALT_BITS: u32 = 40;
+    pub const BITS: u32 = 16 + Self::SALT_BITS;
+    const SALT_BITS: u32 = 36;
 
     /// The generation that a handshake offers to a session now on `self`. The count wraps, so that a
-    /// vehicle caught in a reboot loop is not locked out; keys of the last lap died with their epoch.
+    /// vehicle caught in a reboot loop is not locked out; packets of the last lap died with their epoch.
     pub fn successor(self, salt: u64) -> Self {
-        let count = (self.0 >> Self::SALT_BITS) + 1;
-        Self(count << Self::SALT_BITS | salt & ((1 << Self::SALT_BITS) - 1))
+        let count = ((self.0 >> Self::SALT_BITS) as u16).wrapping_add(1);
+        Self(u64::from(count) << Self::SALT_BITS | salt & ((1 << Self::SALT_BITS) - 1))
     }
 
     pub fn succeeds(self, earlier: Self) -> bool {
         self == earlier.successor(self.0)
     }
+
+    /// A generation that ends the ticket in use, and also any that has been offered and not yet used.
+    pub fn beyond_every_ticket(self) -> Self {
+        self.successor(0).successor(0)
+    }
 }
 
 /// How far a session has got: how many reports it has saved, and a running hash of their bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
 pub struct Position {
     /// The sequence number of the next report. A session's first is 0.
     pub next: u64,
-    pub hash: u64,
+    pub hash: [u8; 16],
 }
 
 impl Position {
-    /// The position once `report` is saved. The hash need not resist forgery, since only the vehicle
-    /// writes to its session: it exposes a vehicle whose own storage was rolled back.
+    pub(crate) const BYTES: usize = 5 + 16;
+
+    /// The position once `report` is saved. A vehicle erases what the hash vouches for, so it must resist
+    /// a second preimage: a clone could otherwise save other bytes in the place of a report.
     #[must_use]
     pub fn after(self, report: &[u8]) -> Self {
-        Self { next: self.next + 1, hash: xxhash_rust::xxh64::xxh64(report, self.hash) }
+        let hash = Sha256::new().chain_update(self.hash).chain_update(report).finalize();
+        Self { next: self.next + 1, hash: *hash.first_chunk().expect("SHA-256 gives 32 bytes") }
+    }
+
+    /// Sequence numbers travel as 40 bits, which last 174 years at 200 reports a second.
+    pub(crate) fn to_bytes(self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..5].copy_from_slice(&self.next.to_be_bytes()[3..]);
+        bytes[5..].copy_from_slice(&self.hash);
+        bytes
+    }
+
+    pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self { next: fields.u40()?, hash: fields.array()? })
     }
 }

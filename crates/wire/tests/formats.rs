@@ -5,19 +5,16 @@ use rand_chacha::ChaCha8Rng;
 use wrenfield_wire::*;
 
 const HEADER: Header = Header {
-    epoch: Epoch { series: 1, period: 0x02_0304, step: 5 },
-    ticket: Ticket([6; 16]),
+    epoch: Epoch { series: 1, period: 0x02_0304, step: 0x15 },
+    ticket: Ticket { seed: 31, sealed: [6; 16] },
     packet_number: 7,
 };
+const EXPECTED: Expected =
+    Expected { packet_number: u16::MAX, reports: 2, end: Position { next: 1 << 39, hash: [9; 16] } };
 const NONCE: AckNonce = AckNonce { shard: ShardId(1), grant: 2, counter: 3 };
 
 fn key() -> Secret {
     Secret::new([0xab; 32])
-}
-
-fn grant() -> Grant {
-    let (packet_key, ack_key) = (Secret::new([1; 32]), Secret::new([2; 32]));
-    Grant { epoch: HEADER.epoch, ticket: HEADER.ticket, packet_key, ack_key, starts_in_ms: 3, ends_in_ms: 4 }
 }
 
 fn credentials() -> Credentials {
@@ -26,11 +23,11 @@ fn credentials() -> Credentials {
 }
 
 /// Returns the datagram, and how many of the reports fitted.
-fn packet(reports: &[Vec<u8>], wants_grant: bool) -> (Vec<u8>, usize) {
+fn packet(reports: &[Vec<u8>], is_retry: bool) -> (Vec<u8>, usize) {
     let mut buffer = [0xff; MAX_DATAGRAM_BYTES];
     let mut writer = PacketWriter::new(&mut buffer, (1 << 40) - 256);
     let count = reports.iter().take_while(|report| writer.push(report)).count();
-    let (length, _) = writer.seal(HEADER, wants_grant, &key());
+    let (length, _) = writer.seal(HEADER, is_retry, &key());
     (buffer[..length].to_vec(), count)
 }
 
@@ -39,11 +36,12 @@ fn one_of_each_kind() -> Vec<Vec<u8>> {
     let hello = Initiator::new(&credentials, &credentials.handshake_key, key()).unwrap().hello;
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     let length = hello.write(&mut buffer);
-    let greeted = hello.greet(&Secret::new([2; 32]), &credentials.root, Secret::new([3; 32])).unwrap();
-    let ack = Ack { packet_number: 0, outcome: Outcome::Revoked, collect: false, grant: None };
+    let greeted =
+        hello.greet(&Secret::new([2; 32]), |_| Some(credentials.root), Secret::new([3; 32])).unwrap();
+    let ack = Ack { packet_number: 0, outcome: Outcome::Revoked, clock: None };
     let replies = [
-        ack.seal(&key(), NONCE),
-        Reply::expired(hello.tag()),
+        ack.seal(0, &key(), NONCE),
+        Reply::expired(hello.tag(), 0),
         greeted.welcome(&Welcome::Revoked),
         Reply::cookie(hello.tag(), Cookie([4; 16])),
         Reply::new_key(&credentials.handshake_key),
@@ -51,7 +49,7 @@ fn one_of_each_kind() -> Vec<Vec<u8>> {
     replies
         .iter()
         .map(|reply| reply.to_vec())
-        .chain([packet(&[], false).0, buffer[..length].to_vec()])
+        .chain([packet(&[vec![1]], false).0, buffer[..length].to_vec()])
         .collect()
 }
 
@@ -63,36 +61,71 @@ fn any_reports_come_back_from_their_packet() {
         let count = [0, 1, 2, 300][rng.random_range(..4_usize)];
         let reports: Vec<_> =
             (0..count).map(|_| vec![rng.random_range(0..2); rng.random_range(1..=longest)]).collect();
-        let wants_grant = rng.random();
-        let (bytes, fitted) = packet(&reports, wants_grant);
+        let is_retry = rng.random();
+        let (bytes, fitted) = packet(&reports, is_retry);
 
         let Ok(Datagram::Packet(sealed)) = Datagram::parse(&bytes) else { panic!("not a packet") };
         let mut scratch = [0; MAX_DATAGRAM_BYTES];
         let body = sealed.open(&key(), &mut scratch).unwrap();
-        assert_eq!((sealed.header, body.first, body.wants_grant), (HEADER, (1 << 40) - 256, wants_grant));
+        let header = (sealed.ticket, sealed.period_bits, sealed.step_bits, sealed.packet_number);
+        assert_eq!((header, body.first), ((HEADER.ticket, 4, 5, 7), ShortSeq(0xff00)));
+        assert!(bytes.len() >= LONG_ACK_BYTES || !is_retry && fitted > 0);
         assert!(body.reports.eq(&reports[..fitted]));
         assert!(fitted > 0 || count == 0);
     }
 }
 
 #[test]
-fn every_outcome_comes_back_from_an_ack_of_the_same_length() {
-    let position = Position { next: 1 << 39, hash: u64::MAX };
-    for outcome in [
-        Outcome::Saved { position, saved_now: Span::EMPTY },
-        Outcome::Saved { position, saved_now: Span { first: position.next - 40_000, count: 255 } },
-        Outcome::Gap { position },
-        Outcome::Busy { retry_ms: 60_000 },
-        Outcome::Superseded,
-        Outcome::Revoked,
+fn every_outcome_comes_back_from_its_ack_and_all_but_a_position_fit_any_packet() {
+    let (position, clock) = (EXPECTED.end, Clock { step: 1, period: 2, ends_in_ms: 3 });
+    for (outcome, clock, length) in [
+        (Outcome::Saved { position, saved_now: 2 }, None, ACK_BYTES),
+        (Outcome::Saved { position, saved_now: 2 }, Some(clock), 36),
+        (Outcome::Saved { position, saved_now: 1 }, None, LONG_ACK_BYTES),
+        (Outcome::Gap, None, 29),
+        (Outcome::Busy { retry_ms: 60_000, reason: BusyReason::DiskFull }, None, 32),
+        (Outcome::Superseded, None, 29),
+        (Outcome::Revoked, None, 29),
+        (Outcome::Stale, Some(clock), PACKET_OVERHEAD_BYTES + 1),
     ] {
-        for (collect, grant, length) in [(true, None, 48), (false, Some(grant()), 141)] {
-            let ack = Ack { packet_number: u32::MAX, outcome, collect, grant };
-            let bytes = ack.seal(&key(), NONCE);
-            let Ok(Datagram::Ack(sealed)) = Datagram::parse(&bytes) else { panic!("not an ack") };
-            assert_eq!((sealed.open(&key()), sealed.nonce, bytes.len()), (Ok(ack), NONCE, length));
-        }
+        let ack = Ack { packet_number: EXPECTED.packet_number, outcome, clock };
+        let bytes = ack.seal(EXPECTED.reports, &key(), NONCE);
+        let Ok(Datagram::Ack(sealed)) = Datagram::parse(&bytes) else { panic!("not an ack") };
+        assert_eq!((sealed.open(&key(), &EXPECTED), sealed.nonce, bytes.len()), (Ok(ack), NONCE, length));
     }
+    assert_eq!(PACKET_OVERHEAD_BYTES + ACK_BYTES, 64);
+}
+
+#[test]
+fn a_short_ack_opens_only_for_its_own_packet_and_position() {
+    let outcome = Outcome::Saved { position: EXPECTED.end, saved_now: 2 };
+    let bytes = Ack { packet_number: EXPECTED.packet_number, outcome, clock: None }.seal(2, &key(), NONCE);
+    let Ok(Datagram::Ack(sealed)) = Datagram::parse(&bytes) else { panic!("not an ack") };
+    for other in [
+        Expected { packet_number: EXPECTED.packet_number - 64, ..EXPECTED },
+        Expected { end: Position { next: 2, ..EXPECTED.end }, ..EXPECTED },
+        Expected { end: Position { hash: [8; 16], ..EXPECTED.end }, ..EXPECTED },
+    ] {
+        assert_eq!(sealed.open(&key(), &other), Err(Unreadable::Forged));
+    }
+}
+
+#[test]
+fn an_ack_from_a_later_server_is_read_as_far_as_it_is_known() {
+    use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit};
+    let open = |body: &[u8]| {
+        let (header, mut body) = ([0x22, 0xff, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0], body.to_vec());
+        let (cipher, nonce) =
+            (Aes256GcmSiv::new(key().expose().into()), [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+        let tag = cipher.encrypt_inout_detached(&nonce.into(), &header, (&mut body[..]).into()).unwrap();
+        let bytes = [&header[..], &body, &tag].concat();
+        let Ok(Datagram::Ack(sealed)) = Datagram::parse(&bytes) else { panic!("not an ack") };
+        sealed.open(&key(), &EXPECTED).map(|ack| (ack.outcome, ack.clock.is_some()))
+    };
+    let busy = |retry_ms| Outcome::Busy { retry_ms, reason: BusyReason::Unavailable };
+    assert_eq!(open(&[99; 40]), Ok((busy(1000), false)));
+    assert_eq!(open(&[3, 0, 5, 99]), Ok((busy(5), false)));
+    assert_eq!(open(&[6; 40]), Ok((Outcome::Stale, true)));
 }
 
 #[test]
@@ -104,11 +137,8 @@ fn a_datagram_of_the_wrong_length_version_or_kind_is_refused_by_name() {
             assert_eq!(refusal(&datagram[..length]), Some(Malformed::Truncated));
         }
         assert_eq!(refusal(&[&datagram[..], &[0; MAX_DATAGRAM_BYTES]].concat()), Some(Malformed::Oversized));
-        assert_eq!(
-            refusal(&[&[datagram[0] + 0x10], &datagram[1..]].concat()),
-            Some(Malformed::UnknownVersion)
-        );
-        assert_eq!(refusal(&[&[datagram[0] | 0x08], &datagram[1..]].concat()), Some(Malformed::UnknownKind));
+        assert_eq!(refusal(&[&[0x11], &datagram[1..]].concat()), Some(Malformed::UnknownVersion));
+        assert_eq!(refusal(&[&[0x28], &datagram[1..]].concat()), Some(Malformed::UnknownKind));
     }
 }
 
@@ -116,7 +146,7 @@ fn a_datagram_of_the_wrong_length_version_or_kind_is_refused_by_name() {
 fn no_reply_is_longer_than_the_shortest_datagram_that_can_draw_it() {
     for datagram in one_of_each_kind() {
         let limit = match Kind::of(&datagram).unwrap() {
-            Kind::Packet | Kind::Ack | Kind::Expired => PACKET_OVERHEAD_BYTES,
+            Kind::Packet | Kind::Ack | Kind::Expired => PACKET_OVERHEAD_BYTES + 1,
             Kind::Hello | Kind::Welcome | Kind::Cookie | Kind::NewKey => HELLO_BYTES,
         };
         assert!(datagram.len() <= limit);
@@ -142,6 +172,6 @@ fn credentials_survive_text_and_binary_but_never_show_in_debug() {
 fn credentials_of_an_unknown_version_are_refused_as_such() {
     let later = serde_json::to_string(&credentials())
         .unwrap()
-        .replace(r#""version":1"#, r#""version":2,"novelty":0"#);
-    assert!(serde_json::from_str::<Credentials>(&later).unwrap_err().to_string().contains("of version 2"));
+        .replace(r#""version":2"#, r#""version":3,"novelty":0"#);
+    assert!(serde_json::from_str::<Credentials>(&later).unwrap_err().to_string().contains("of version 3"));
 }

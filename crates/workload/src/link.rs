@@ -16,6 +16,8 @@ pub struct Link {
     /// The chance of being held for a further `reorder_delay`.
     pub reorder: f64,
     pub reorder_delay: Duration,
+    /// Datagrams with a longer UDP payload are dropped.
+    pub mtu: usize,
 }
 
 impl Default for Link {
@@ -27,6 +29,7 @@ impl Default for Link {
             duplicate: 0.0,
             reorder: 0.0,
             reorder_delay: Duration::from_millis(200),
+            mtu: 1500,
         }
     }
 }
@@ -40,6 +43,7 @@ pub struct LinkOverride {
     duplicate: Option<f64>,
     reorder: Option<f64>,
     reorder_delay: Option<Duration>,
+    mtu: Option<usize>,
 }
 
 impl LinkOverride {
@@ -51,6 +55,7 @@ impl LinkOverride {
             duplicate: keys.share("duplicate")?,
             reorder: keys.share("reorder")?,
             reorder_delay: keys.millis("reorder_ms")?,
+            mtu: keys.optional("mtu")?,
         })
     }
 
@@ -63,6 +68,7 @@ impl LinkOverride {
             duplicate: self.duplicate.unwrap_or(base.duplicate),
             reorder: self.reorder.unwrap_or(base.reorder),
             reorder_delay: self.reorder_delay.unwrap_or(base.reorder_delay),
+            mtu: self.mtu.unwrap_or(base.mtu),
         }
     }
 }

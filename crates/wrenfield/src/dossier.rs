@@ -2,9 +2,9 @@
 
 use api::{Client, Dropped, GroupStatus, Report, Start, Summary, WallTime};
 use authority::{Name, Paths};
-use directory::{LogId, ServerId};
+use directory::ServerId;
 use serde::Serialize;
-use wire::{Epoch, SessionId};
+use wire::SessionId;
 
 use crate::{escape, group::Group, text};
 
@@ -52,7 +52,6 @@ impl Dossier {
             lines.push(("last heard", self.when_and_where(at, via)));
         }
         lines.extend(self.reports.last().map(|it| ("last report", format!("{}: {}", it.seq, excerpt(it)))));
-        lines.push(("key", self.about_key(summary.epoch)));
         let refusal = summary
             .last_refusal
             .map(|it| format!("{}: {}", self.when_and_where(it.at, it.via), explain(it.why)));
@@ -67,16 +66,6 @@ impl Dossier {
         let site = site.map(|site| format!(" in site {}", site.name)).unwrap_or_default();
         format!("{ago} ago, through server {via}{site}")
     }
-
-    fn about_key(&self, epoch: Epoch) -> String {
-        let shard = self.status.logs.iter().find(|(log, _)| *log == LogId::Shard(self.session.shard()));
-        match shard.and_then(|(_, seen)| seen.as_ref()?.epoch) {
-            Some(current) if current > epoch => {
-                format!("epoch {epoch}, though its shard has moved on to {current}")
-            }
-            _ => format!("epoch {epoch}"),
-        }
-    }
 }
 
 pub fn excerpt(Report { payload, .. }: &Report) -> String {
@@ -87,7 +76,8 @@ pub fn excerpt(Report { payload, .. }: &Report) -> String {
 fn explain(why: Dropped) -> &'static str {
     match why {
         Dropped::Revoked => "it has been revoked",
-        Dropped::Expired => "its key had expired. It should handshake, unless that was somebody's replay",
+        Dropped::Expired => "its ticket had expired. It should handshake, unless that was somebody's replay",
+        Dropped::Stale => "its key had been replaced, and it was told which to use",
         Dropped::Superseded => {
             "a later handshake had replaced its key. Are two devices using its credentials?"
         }

@@ -9,18 +9,18 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use context::Responder;
 use udp::proxy;
 use vehicle::{MemoryOutbox, Sent, Vehicle};
-use wire::{Cookie, Datagram, Grant, Header, Position, Reply, Secret, Tag, Welcome};
+use wire::{Cookie, Datagram, Expected, Grant, Position, Reply, Secret, Tag, Welcome};
 
 use super::{Target, join, split};
-use crate::group::{FOUNDING, Group, header, rng};
+use crate::group::{FOUNDING, Group, header, key, rng};
 
-const PACKET_HEADER_BYTES: usize = 26;
-const ACK_HEADER: [u8; 11] = [0x12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-/// The flags and first sequence number of a packet, and then one report, or two with lengths.
-const PACKET_BODIES: [&[u8]; 3] =
-    [b"\0\0\0\0\0\0", b"\0\0\0\0\0\0north", b"\x03\0\0\0\0\x01\0\x01a\0\x02bc\0\0"];
+const PACKET_HEADER_BYTES: usize = 20;
+const FRAMED: u8 = 0x20;
+/// Whether it is framed, the first sequence number, and then nothing, one report, or two with lengths.
+const PACKET_BODIES: [&[u8]; 3] = [b"\x20\0\0\0", b"\0\0\0north", b"\x20\0\x01\0\x01a\0\x02bc\0\0"];
 
 static GRANT: LazyLock<Grant> = LazyLock::new(|| Group::start().1);
+static KEY: LazyLock<Secret> = LazyLock::new(|| key(&GRANT));
 /// It lives on from one input to the next, so an input that breaks it may need its predecessors.
 static GROUP: LazyLock<Mutex<Group>> = LazyLock::new(|| Mutex::new(Group::start().0));
 
@@ -30,9 +30,9 @@ pub const DATAGRAM: Target =
 pub const PACKET_BODY: Target = Target {
     name: "packet-body",
     run: |input| {
-        let bytes = seal_packet(header(&GRANT, 0), input);
+        let bytes = seal_packet(input);
         let Ok(Datagram::Packet(packet)) = Datagram::parse(&bytes) else { return };
-        match packet.open(&GRANT.packet_key, &mut [0; _]) {
+        match packet.open(&KEY, &mut [0; _]) {
             Ok(body) => assert_eq!(body.reports.len(), body.reports.count()),
             Err(error) => assert_ne!(error, wire::Unreadable::Forged),
         }
@@ -43,8 +43,9 @@ pub const PACKET_BODY: Target = Target {
 pub const ACK_BODY: Target = Target {
     name: "ack-body",
     run: |input| {
-        if let Ok(Datagram::Ack(ack)) = Datagram::parse(&seal_ack(&GRANT.ack_key, input)) {
-            assert_ne!(ack.open(&GRANT.ack_key).err(), Some(wire::Unreadable::Forged));
+        if let Ok(Datagram::Ack(ack)) = Datagram::parse(&seal_ack(&KEY, 0, input)) {
+            let expected = Expected { packet_number: 0, reports: 0, end: Position::default() };
+            assert_ne!(ack.open(&KEY, &expected).err(), Some(wire::Unreadable::Forged));
         }
     },
     seeds: ack_bodies,
@@ -55,7 +56,7 @@ pub const DATAGRAM_TO_GROUP: Target =
 
 pub const PACKET_TO_GROUP: Target = Target {
     name: "packet-to-group",
-    run: |input| draws_no_more_than_itself(&seal_packet(header(&GRANT, 0), input)),
+    run: |input| draws_no_more_than_itself(&seal_packet(input)),
     seeds: packet_bodies,
 };
 
@@ -106,7 +107,7 @@ fn answer_a_vehicle(input: &[u8]) {
     });
     let mut vehicle = Vehicle::new(FOUNDING.vehicle.clone(), MemoryOutbox::new(usize::MAX));
     let (mut now, mut rng, mut buffer) = (Duration::ZERO, rng(), [0; _]);
-    let (mut hello, mut ack_key, mut echo) = (None, GRANT.ack_key.clone(), Tag([0; 16]));
+    let (mut hello, mut last, mut echo) = (None, (KEY.clone(), 0), Tag([0; 16]));
 
     let mut pieces = split(input);
     while let (Some(&[action, ..]), Some(bytes)) = (pieces.next(), pieces.next()) {
@@ -116,7 +117,7 @@ fn answer_a_vehicle(input: &[u8]) {
             match (Datagram::parse(&buffer[..transmit.len]).unwrap(), transmit.sent) {
                 (Datagram::Hello(sent), _) => hello = Some(sent),
                 (Datagram::Packet(sent), Sent::Packet { header, .. }) => {
-                    (ack_key, echo) = (vehicle.ack_key(&header).unwrap().clone(), sent.tag);
+                    (last, echo) = ((vehicle.key(&header).unwrap(), header.packet_number), sent.tag);
                 }
                 (other, _) => panic!("a vehicle sent {other:?}"),
             }
@@ -128,12 +129,15 @@ fn answer_a_vehicle(input: &[u8]) {
                 let welcome = match *bytes {
                     [] => Welcome::Granted(GRANT.clone()),
                     [_] => Welcome::Revoked,
-                    [high, low, ..] => Welcome::Busy { retry_ms: u16::from_be_bytes([high, low]) },
+                    [high, low, ..] => Welcome::Busy {
+                        retry_ms: u16::from_be_bytes([high, low]),
+                        reason: wire::BusyReason::Unavailable,
+                    },
                 };
                 RESPONDER.greet(&hello, Secret::random(&mut rng)).unwrap().welcome(&welcome).to_vec()
             }
-            ACK => seal_ack(&ack_key, bytes),
-            _ => Reply::expired(echo).to_vec(),
+            ACK => seal_ack(&last.0, last.1, bytes),
+            _ => Reply::expired(echo, 0).to_vec(),
         };
         vehicle.handle_datagram(now, &mut rng, &reply).unwrap();
     }
@@ -141,59 +145,39 @@ fn answer_a_vehicle(input: &[u8]) {
 
 fn every_kind_of_datagram() -> Vec<Vec<u8>> {
     let (echo, key) = (Tag([0; 16]), &FOUNDING.vehicle.handshake_key);
-    let unsealed = [Reply::expired(echo), Reply::cookie(echo, Cookie::default()), Reply::new_key(key)];
+    let unsealed = [Reply::expired(echo, 0), Reply::cookie(echo, Cookie::default()), Reply::new_key(key)];
     Group::transcript().datagrams.into_iter().chain(unsealed.map(|reply| reply.to_vec())).collect()
 }
 
 fn packet_bodies() -> Vec<Vec<u8>> {
-    let asks_for_a_grant = [PACKET_BODIES[2], &[0; 100]].concat();
-    PACKET_BODIES.map(Vec::from).into_iter().chain([asks_for_a_grant]).collect()
+    PACKET_BODIES.map(Vec::from).into()
 }
 
-/// The answer to an opening packet comes first.
+/// The bodies of long acks. The answer to an opening packet comes first.
 fn ack_bodies() -> Vec<Vec<u8>> {
-    use wire::Outcome::{Busy, Gap, Revoked, Saved, Superseded};
-    let (start, saved_now) = (Position::default(), wire::Span::EMPTY);
-    let mut next = GRANT.clone();
-    next.epoch.period += 1;
-    let acks = [
-        (0, Saved { position: start, saved_now }, None),
-        (1, Saved { position: start.after(b"north"), saved_now }, Some(next)),
-        (1, Gap { position: start }, None),
-        (1, Busy { retry_ms: 500 }, None),
-        (1, Superseded, None),
-        (1, Revoked, None),
-    ];
-    let body = |(packet_number, outcome, grant)| {
-        let nonce = wire::AckNonce { shard: wire::ShardId(0), grant: 0, counter: 0 };
-        let ack = wire::Ack { packet_number, outcome, collect: false, grant }.seal(&GRANT.ack_key, nonce);
-        let mut sealed = ack[ACK_HEADER.len()..].to_vec();
-        cipher(&GRANT.ack_key).open_in_place(zeros(), Aad::from(ACK_HEADER), &mut sealed).unwrap().to_vec()
-    };
-    acks.map(body).into()
+    let saved = |at: Position| [&[1], &at.next.to_be_bytes()[3..], &at.hash, &[0]].concat();
+    let positions = [Position::default(), Position::default().after(b"north")].map(saved);
+    let others: [&[u8]; 5] = [&[2], &[3, 1, 244, 0], &[4], &[5], &[6, 0, 17, 0, 0, 0, 1, 0, 0, 1, 0]];
+    positions.into_iter().chain(others.map(Vec::from)).collect()
 }
 
-/// Only for packet number 0, whose nonce is zeros.
-fn seal_packet(header: Header, body: &[u8]) -> Vec<u8> {
+/// Packet number 0, whose nonce is zeros. The input's first byte says whether it is framed.
+fn seal_packet(input: &[u8]) -> Vec<u8> {
+    let (flags, body) = input.split_first().unwrap_or((&0, &[]));
     let mut buffer = [0; _];
-    wire::PacketWriter::new(&mut buffer, 0).seal(header, false, &GRANT.packet_key);
-    seal(&GRANT.packet_key, &buffer[..PACKET_HEADER_BYTES], body)
+    wire::PacketWriter::new(&mut buffer, 0).seal(header(&GRANT, 0), false, &KEY);
+    buffer[0] = buffer[0] & !FRAMED | flags & FRAMED;
+    seal(&KEY, 0, &buffer[..PACKET_HEADER_BYTES], body)
 }
 
-fn seal_ack(key: &Secret, body: &[u8]) -> Vec<u8> {
-    seal(key, &ACK_HEADER, body)
+fn seal_ack(key: &Secret, packet_number: u16, body: &[u8]) -> Vec<u8> {
+    seal(key, 1, &[&[0x22][..], &packet_number.to_be_bytes(), &[0; wire::AckNonce::BYTES]].concat(), body)
 }
 
-fn seal(key: &Secret, header: &[u8], body: &[u8]) -> Vec<u8> {
+fn seal(key: &Secret, direction: u8, header: &[u8], body: &[u8]) -> Vec<u8> {
+    let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.expose()).unwrap());
+    let nonce = Nonce::assume_unique_for_key([direction, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
     let mut sealed = body.to_vec();
-    cipher(key).seal_in_place_append_tag(zeros(), Aad::from(header), &mut sealed).unwrap();
+    cipher.seal_in_place_append_tag(nonce, Aad::from(header), &mut sealed).unwrap();
     [header, &sealed].concat()
-}
-
-fn cipher(key: &Secret) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.expose()).unwrap())
-}
-
-fn zeros() -> Nonce {
-    Nonce::assume_unique_for_key([0; 12])
 }

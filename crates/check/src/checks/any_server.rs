@@ -1,6 +1,6 @@
 //! Any live server can decrypt a current-epoch packet, with no handshake and no help.
 //!
-//! From outside one cannot see whom a server asks, but one can see it send a vehicle back to the handshake.
+//! From outside one cannot see whom a server asks, but one can see it turn a key away.
 //! That is wrong if the epoch was current, and hindsight tells: an epoch that the same shard had taken
 //! before, and still took more than 10 s later, had not been replaced at the time.
 
@@ -10,7 +10,7 @@ use wire::{Epoch, ShardId};
 
 use super::{Check, Findings, finding::Victim, old_keys::GRACE};
 use crate::{
-    record::{Ack, Outcome, Reply, Seen, Time},
+    record::{Ack, Key, Outcome, Reply, Seen, Time},
     scene::Scene,
     story::Story,
 };
@@ -35,7 +35,7 @@ impl Epochs {
     pub(super) fn vehicle(&mut self, scene: &Scene, story: &Story, findings: &mut Findings) {
         let shard = story.session.shard();
         let mut takers = Vec::new();
-        for answer in story.answers.iter().filter(|answer| answer.position().is_some()) {
+        for answer in story.answers.iter().filter(|answer| answer.took_key()) {
             if let Some((sent, _)) = answer.packet {
                 self.note_taken((shard, answer.ack.key.epoch), [answer.at, sent]);
             }
@@ -49,13 +49,12 @@ impl Epochs {
             takers.chunk_by(|a, b| a.0 == b.0).filter(|of_key| of_key.len() > 1).count(),
         );
 
-        let (mut handshakes, mut newest) = (0, Epoch::default());
+        let mut handshakes = 0;
         for item in story.seen {
             match item.what {
                 Seen::Welcomed => handshakes += 1,
-                Seen::Sent(packet) => newest = newest.max(packet.key.epoch),
-                // An epoch that the session itself has left behind is rightly refused at once.
-                Seen::Reply(_, Reply::Expired(epoch)) if epoch >= newest => {
+                Seen::Reply(_, Reply::Expired(epoch))
+                | Seen::Reply(_, Reply::Ack(Ack { outcome: Outcome::Stale, key: Key { epoch, .. }, .. })) => {
                     self.refusals.push(Refusal { at: item.at, epoch: (shard, epoch), victim: story.into() });
                 }
                 Seen::Reply(_, Reply::Ack(Ack { outcome: Outcome::Superseded, .. })) if handshakes <= 1 => {

@@ -41,7 +41,7 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
         findings.examined(Check::OldKeys, tried.iter().count());
     }
 
-    for answer in story.answers.iter().filter(|answer| answer.position().is_some()) {
+    for answer in story.answers.iter().filter(|answer| answer.took_key()) {
         if let Some(reached) = answer.replayed.or(answer.packet.map(|(sent, packet)| arrival(sent, packet)))
             && let Some(life) = outlived(answer.ack.key, reached)
         {
@@ -78,7 +78,7 @@ fn lives(scene: &Scene, story: &Story) -> Vec<Life> {
             lives.push(life);
         }
     }
-    for answer in story.answers.iter().filter(|answer| answer.position().is_some()) {
+    for answer in story.answers.iter().filter(|answer| answer.took_key()) {
         let older = lives.iter().rposition(|life| life.key == answer.ack.key).unwrap_or(0);
         lives[..older].iter_mut().for_each(|life| life.replace(answer.at, "an ack under a newer key"));
     }

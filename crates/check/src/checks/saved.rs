@@ -2,7 +2,7 @@
 //! sites, and it stays readable.
 //!
 //! There are three witnesses. Queries and the audit show what can be read. Disks, read with their servers
-//! stopped, show how many copies there are. And every ack states the session's position, so a loss shows
+//! stopped, show how many copies there are. And an ack either states the session's position or finds a gap, so a loss shows
 //! at the vehicle's next packet, even in a session that nobody queries.
 
 use workload::ServerName;
@@ -99,6 +99,16 @@ fn are_enough<'a>(servers: impl Iterator<Item = &'a ServerName> + Clone) -> bool
 
 fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
     for answer in &story.answers {
+        if let (Outcome::Gap, Some((sent, packet))) = (answer.ack.outcome, answer.packet)
+            && packet.first_seq <= story.acknowledged.before(sent)
+        {
+            let (at, acknowledged) = (scene.clock(answer.at), story.acknowledged.before(sent));
+            let evidence = format!(
+                "an ack at {at} finds a gap before report {}, but {acknowledged} were acknowledged before its packet was sent",
+                packet.first_seq
+            );
+            findings.fail(Check::TrueAcks, story, evidence);
+        }
         let Some(position) = answer.position() else { continue };
         findings.examined(Check::TrueAcks, 1);
         let problem = match answer.packet {
@@ -111,8 +121,7 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
             }
             Some((_, packet)) => {
                 let end = packet.first_seq.saturating_add(packet.reports.into());
-                let says_saved = matches!(answer.ack.outcome, Outcome::Saved { .. });
-                if !says_saved || packet.reports == 0 || end <= position.next {
+                if packet.reports == 0 || end <= position.next {
                     continue;
                 }
                 format!("it calls report {} saved", end - 1)

@@ -62,7 +62,7 @@ pub struct Key {
 }
 
 impl Key {
-    pub fn new(epoch: Epoch, Ticket([a, b, c, d, ..]): Ticket) -> Self {
+    pub fn new(epoch: Epoch, Ticket { sealed: [a, b, c, d, ..], .. }: Ticket) -> Self {
         Self { epoch, ticket: [a, b, c, d] }
     }
 }
@@ -81,7 +81,7 @@ pub struct Packet {
 
 /// Never repeated by any server, under any key. An ack's is the range that a process was granted, then a
 /// counter. A welcome is sealed under a key of its own, for which the start of its ephemeral key stands.
-pub type Nonce = [u8; 10];
+pub type Nonce = [u8; wire::AckNonce::BYTES];
 
 /// A server's datagram, as anyone on the path sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,26 +129,28 @@ pub enum Outcome {
         first_now: u64,
         now: u8,
     },
-    Gap {
-        position: Position,
-    },
+    Gap,
     Busy,
     Superseded,
     Revoked,
+    Stale,
 }
 
 impl Ack {
     pub fn new(key: Key, ack: &wire::Ack) -> Self {
         let outcome = match ack.outcome {
-            wire::Outcome::Saved { position, saved_now } => {
-                Outcome::Saved { position, first_now: saved_now.first, now: saved_now.count }
-            }
-            wire::Outcome::Gap { position } => Outcome::Gap { position },
+            wire::Outcome::Saved { position, saved_now } => Outcome::Saved {
+                position,
+                first_now: position.next.saturating_sub(saved_now.into()),
+                now: saved_now,
+            },
+            wire::Outcome::Gap => Outcome::Gap,
+            wire::Outcome::Stale => Outcome::Stale,
             wire::Outcome::Busy { .. } => Outcome::Busy,
             wire::Outcome::Superseded => Outcome::Superseded,
             wire::Outcome::Revoked => Outcome::Revoked,
         };
-        Self { key, packet: ack.packet_number, outcome }
+        Self { key, packet: ack.packet_number.into(), outcome }
     }
 }
 

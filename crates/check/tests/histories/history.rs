@@ -48,7 +48,7 @@ pub fn session(vehicle: Vehicle) -> SessionId {
 }
 
 pub fn key(period: u32, step: u8) -> Key {
-    Key { epoch: Epoch { series: 0, period, step }, ticket: [period as u8, step, 0, 0] }
+    Key { epoch: Epoch { series: 0, period, step: step.into() }, ticket: [period as u8, step, 0, 0] }
 }
 
 pub fn server(site: u16, number: u16) -> ServerName {
@@ -152,7 +152,7 @@ impl History {
         Datagram {
             bytes: 48,
             digest: self.datagrams.to_le_bytes(),
-            nonce: Some([0, 0, 0, 0, 0, d % 2, a, b, c, d]),
+            nonce: Some([0, 0, 0, 0, a, d % 2, b, c, d]),
         }
     }
 

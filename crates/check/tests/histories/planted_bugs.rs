@@ -41,8 +41,8 @@ fn an_ack_before_fsync_is_caught_on_the_disks_after_a_power_loss() {
 fn an_ack_before_fsync_is_caught_at_the_vehicles_next_packet() {
     let mut history = History::good();
     let packet = history.send(31_000, VAN, key(0, 1), 29);
-    history.answer(31_020, VAN, packet, Outcome::Gap { position: history.position(VAN, 28) });
-    history.fails(&[Check::TrueAcks], "counts 28 reports, but 30 were acknowledged before");
+    history.answer(31_020, VAN, packet, Outcome::Gap);
+    history.fails(&[Check::TrueAcks], "a gap before report 29, but 30 were acknowledged before");
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn three_copies_in_one_site_are_caught() {
 #[test]
 fn a_disk_with_the_wrong_bytes_is_caught() {
     let mut history = History::good();
-    history.disks.push((0, server(3, 1), VAN, Position { next: 30, hash: 1 }));
+    history.disks.push((0, server(3, 1), VAN, Position { next: 30, hash: [1; 16] }));
     history.fails(&[Check::OnDisks], "server 3.1 holds 30 reports that are not those that were sent");
 }
 
@@ -130,7 +130,7 @@ fn a_key_that_outlives_an_ack_under_a_newer_one_is_caught() {
 fn a_gap_under_a_newer_key_replaces_the_old_one_too() {
     let mut history = History::good();
     let packet = history.send(31_000, VAN, key(1, 0), 31);
-    history.answer(31_020, VAN, packet, Outcome::Gap { position: history.position(VAN, 30) });
+    history.answer(31_020, VAN, packet, Outcome::Gap);
     history.retry(41_021, key(0, 1), 29, 30);
     history.fails(&[Check::OldKeys], "replaced at 31.020 s by an ack under a newer key");
 }

@@ -33,8 +33,8 @@ impl Page {
         );
         self.gauge("directory_version", "Of this server's copy of the directory.", directory.version as f64);
         self.gauge("key_series", "How many fresh rekeys it knows of.", directory.seeds.series().into());
-        if let Some((period, now)) = directory.seeds.last_period().zip(*time) {
-            let left = directory.schedule.end_of(period).since(now);
+        if let Some((until, now)) = directory.seeds.last_until(&directory.schedule).zip(*time) {
+            let left = until.since(now);
             self.gauge("keys_left_seconds", "Until the last key in hand runs out.", left.as_secs_f64());
         }
         if let Some(date) = date {

@@ -10,6 +10,7 @@ use super::Convoy;
 use crate::{
     census::Seat,
     link::{Fate, Way},
+    witness::AckKey,
 };
 
 impl Convoy<'_> {
@@ -77,38 +78,42 @@ impl Convoy<'_> {
         let bytes = datagram.len() as u16;
         let (seen, ack_key) = match sent {
             Sent::Hello => (Seen::Hello { bytes }, None),
-            Sent::Packet { header, reports } => {
+            Sent::Packet { header, expected } => {
                 let packet = Packet {
                     key: Key::new(header.epoch, header.ticket),
-                    number: header.packet_number,
-                    first_seq: reports.first,
-                    reports: reports.count,
+                    number: header.packet_number.into(),
+                    first_seq: expected.span().first,
+                    reports: expected.reports,
                     bytes,
                     transit_us: micros(fate.delays().min().unwrap_or_default()),
                 };
-                let secret = || member.vehicle.ack_key(&header).expect("it has just used this key").clone();
-                (Seen::Sent(packet), Some(member.witness.on_packet(&header, datagram, secret)))
+                let secret = member.vehicle.key(&header).expect("it has just used this key");
+                (Seen::Sent(packet), Some(AckKey { name: packet.key, secret, expected }))
             }
         };
         self.record.vehicle(now, member.number, &seen);
-        self.attackers.overhear(elapsed, member.number, datagram, ack_key);
+        self.attackers.overhear(elapsed, member.number, datagram, ack_key.as_ref());
+        if let Some(key) = ack_key.filter(|_| fate != Fate::default()) {
+            member.witness.on_packet(key, datagram, now);
+        }
     }
 
     /// A server's datagram has come from the router, to the far end of the link.
     pub(super) fn on_reply(&mut self, address: SocketAddr, datagram: &[u8]) {
         let Some(seat) = self.world.census.seat(self.number, address.ip()) else { return };
-        let (member, now) = (&self.members[seat as usize], Time::now());
-        let seen = Seen::Reply(Datagram::new(datagram), member.witness.read(datagram));
+        let (member, now) = (&mut self.members[seat as usize], Time::now());
+        let seen = Seen::Reply(Datagram::new(datagram), member.witness.read(datagram, now));
         self.record.vehicle(now, member.number, &seen);
         self.cross_link(seat, Way::ToVehicle { seat, at: address }, datagram, now);
     }
 
     fn cross_link(&mut self, seat: Seat, way: Way, datagram: &[u8], now: Time) -> Fate {
         let member = &self.members[seat as usize];
-        if member.is_offline() {
+        let link = member.link(self.world.workload);
+        if member.is_offline() || datagram.len() > link.mtu {
             return Fate::default();
         }
-        let fate = Fate::draw(member.link(self.world.workload), &mut self.chance);
+        let fate = Fate::draw(link, &mut self.chance);
         if fate.delays().next().is_none() {
             self.record.vehicle(now, member.number, &Seen::Lost);
         }

@@ -28,10 +28,12 @@ pub enum Dropped {
     /// Not a datagram of our protocol.
     Malformed,
     Oversized,
-    /// Its tag did not verify.
+    /// Its tag did not verify. A ticket from before a fresh rekey looks the same, so it was sent a hint.
     Forged,
-    /// Its key's time is over. It was answered with a hint.
+    /// Its ticket's time is over. It was answered with a hint.
     Expired,
+    /// Its key has been replaced. It was told the epoch in force.
+    Stale,
     /// Under a key that this server does not have yet.
     UnknownKey,
     /// A late copy of a packet that this server has already handled, or of a hello that it is working on.

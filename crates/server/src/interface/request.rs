@@ -7,7 +7,7 @@ use context::{GroupTime, WallTime};
 use directory::{LayoutError, LogId, Member, ServerId, Site};
 use replication::Incarnation;
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, Fingerprint, SessionId, ShardId};
+use wire::{Fingerprint, SessionId, ShardId};
 
 use crate::{Cursor, Dropped, FeedPage, GroupStatus};
 
@@ -138,8 +138,6 @@ pub struct Summary {
     pub reports: u64,
     /// When its last saved packet came, and to which server.
     pub last_heard: Option<(WallTime, ServerId)>,
-    /// Of the newest key that it has used.
-    pub epoch: Epoch,
     /// Whether any packet of it has been accepted.
     pub connected: bool,
     pub revoked: bool,

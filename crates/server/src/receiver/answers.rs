@@ -1,7 +1,7 @@
 //! Turns a shard's verdict into the one datagram that a vehicle gets back.
 
-use context::{AckSealer, Keyring};
-use wire::{Ack, Epoch, Generation, Grant, Greeted, Outcome, Reply, SessionId, Span, Welcome};
+use context::{AckSealer, Keyring, steps_behind};
+use wire::{Ack, BusyReason, Greeted, Outcome, Reply, Welcome};
 
 use super::pending::ToAnswer;
 use crate::{
@@ -12,39 +12,40 @@ use crate::{
 /// Room takes an operator, or retention, so retries need come no faster than reports usually do.
 const DISK_FULL_RETRY_MS: u16 = 5000;
 
-/// `None` if this server cannot seal.
+/// `None` if this server cannot seal, or the answer would be longer than the packet.
 pub(super) fn to_packet(
     packet: &ToAnswer,
     (verdict, offer): (Verdict, Offer),
-    keyring: &mut Keyring,
     sealer: Option<&mut AckSealer>,
     local: &mut Local,
 ) -> Option<Reply> {
     count(verdict, local);
     let outcome = match verdict {
-        Verdict::Saved { position, now: 0 } => Outcome::Saved { position, saved_now: Span::EMPTY },
-        Verdict::Saved { position, now } => Outcome::Saved {
-            position,
-            saved_now: Span { first: position.next.checked_sub(now.into())?, count: now },
-        },
-        Verdict::Gap { position } => Outcome::Gap { position },
-        Verdict::Busy { retry_ms } | Verdict::OverQuota { retry_ms } => Outcome::Busy { retry_ms },
-        Verdict::DiskFull => Outcome::Busy { retry_ms: DISK_FULL_RETRY_MS },
+        Verdict::Saved { position, now } => Outcome::Saved { position, saved_now: now },
+        Verdict::Gap { .. } => Outcome::Gap,
+        Verdict::Busy { retry_ms } => Outcome::Busy { retry_ms, reason: BusyReason::Unavailable },
+        Verdict::OverQuota { retry_ms } => Outcome::Busy { retry_ms, reason: BusyReason::OverQuota },
+        Verdict::DiskFull => Outcome::Busy { retry_ms: DISK_FULL_RETRY_MS, reason: BusyReason::DiskFull },
         Verdict::Superseded => Outcome::Superseded,
         Verdict::Revoked => Outcome::Revoked,
-        Verdict::Expired => return Some(Reply::expired(packet.tag)),
+        Verdict::Stale => Outcome::Stale,
+        Verdict::Expired => return Some(Reply::expired(packet.tag, offer.series)),
         Verdict::Known { .. } => return None,
     };
 
-    let (saved, used) = (matches!(outcome, Outcome::Saved { .. }), packet.key.epoch);
-    let in_grace = saved && used < offer.current;
-
-    let grant = (saved && packet.wants_grant)
-        .then(|| grant(packet.session, packet.key.generation, offer.after(used), keyring, local))
-        .flatten();
-    let ack =
-        Ack { packet_number: packet.packet_number, outcome, collect: in_grace && grant.is_none(), grant };
-    sealer?.seal(&packet.ack_key, &ack).ok()
+    // Only these verdicts come with a step that has committed.
+    let clock = local.directory().schedule.clock(offer.step, local.stamp()?.time());
+    let is_in_force = steps_behind(packet.epoch, clock.step) == 0 && packet.epoch.period == clock.period;
+    let tells_time = match verdict {
+        Verdict::Stale => true,
+        // The long form is as long as a padded packet already, and a later ack will tell.
+        Verdict::Saved { now, .. } => !is_in_force && now == packet.reports && now > 0,
+        _ => false,
+    };
+    let ack = Ack { packet_number: packet.packet_number, outcome, clock: tells_time.then_some(clock) };
+    let reply = sealer?.seal(&packet.key, &ack, packet.reports).ok()?;
+    // The vehicle's retry will be padded to fit.
+    (reply.len() <= packet.bytes.into()).then_some(reply)
 }
 
 pub(super) fn to_hello(
@@ -55,27 +56,21 @@ pub(super) fn to_hello(
 ) -> Option<Reply> {
     count(verdict, local);
     let welcome = match verdict {
-        Verdict::Known { generation } => {
+        // A fresh rekey may have reached either end since the hello came. The vehicle's retry will find out.
+        Verdict::Known { generation, position }
+            if [offer.series, keyring.series()] == [greeted.series; 2] =>
+        {
             let generation = generation.successor(rand::Rng::random(&mut local.rng));
-            let grant = grant(greeted.session(), generation, offer.current, keyring, local)?;
+            let grant =
+                keyring.grant(greeted.session(), generation, position, offer.step, local.stamp()?.time())?;
             local.counters.handshakes += 1;
             Welcome::Granted(grant)
         }
-        Verdict::Busy { retry_ms } => Welcome::Busy { retry_ms },
+        Verdict::Busy { retry_ms } => Welcome::Busy { retry_ms, reason: BusyReason::Unavailable },
         Verdict::Revoked => Welcome::Revoked,
         _ => return None,
     };
     Some(greeted.welcome(&welcome))
-}
-
-fn grant(
-    session: SessionId,
-    generation: Generation,
-    epoch: Epoch,
-    keyring: &mut Keyring,
-    local: &Local,
-) -> Option<Grant> {
-    keyring.grant(session, generation, epoch, &local.directory().schedule, local.stamp()?.time())
 }
 
 fn count(verdict: Verdict, local: &mut Local) {

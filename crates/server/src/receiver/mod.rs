@@ -11,7 +11,7 @@ mod pending;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use context::{GroupSecret, Keyring, Responder, Sighting, Unopened, Window};
+use context::{GroupSecret, Keyring, Opened, Responder, Sighting, Unopened, Window};
 use directory::Directory;
 use forwards::Forwards;
 pub(crate) use forwards::Reach;
@@ -24,7 +24,7 @@ use wire::{Buffer, Datagram, Fingerprint, Malformed, Reply, SealedPacket};
 use crate::{
     Dropped, Outbox, ReturnPath,
     local::Local,
-    shard::{Forwarded, KeyName, Offer, Packet, Run, Verdict},
+    shard::{Forwarded, Offer, Packet, Run, Verdict},
 };
 
 /// The window only saves shards some work, so it is kept small enough to stay in the cache.
@@ -51,7 +51,7 @@ pub(crate) struct Receiver {
 impl Receiver {
     pub fn new(secret: GroupSecret, directory: &Directory) -> Self {
         Self {
-            keyring: Keyring::new(&secret, &directory.seeds),
+            keyring: Keyring::new(&secret, &directory.seeds, directory.schedule),
             responder: Responder::new(&secret, &directory.seeds, directory.root),
             secret,
             nonces: Nonces::default(),
@@ -66,7 +66,7 @@ impl Receiver {
     }
 
     pub fn use_keys_of(&mut self, directory: &Directory) {
-        self.keyring = Keyring::new(&self.secret, &directory.seeds);
+        self.keyring = Keyring::new(&self.secret, &directory.seeds, directory.schedule);
         self.responder = Responder::new(&self.secret, &directory.seeds, directory.root);
     }
 
@@ -92,33 +92,35 @@ impl Receiver {
         local: &mut Local,
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
-        let opened = self.keyring.open(sealed, &mut self.plaintext).map_err(|unopened| match unopened {
-            Unopened::Expired => {
-                out.replies.push(path, &Reply::expired(sealed.tag));
-                Dropped::Expired
+        let time = local.stamp().ok_or(Dropped::NotReady)?.time();
+        let opened = self.keyring.open(sealed, time, &mut self.plaintext).map_err(|unopened| {
+            if matches!(unopened, Unopened::Expired | Unopened::Forged) {
+                out.replies.push(path, &Reply::expired(sealed.tag, self.keyring.series()));
             }
-            Unopened::NotYetKnown => Dropped::UnknownKey,
-            Unopened::Forged => Dropped::Forged,
-            Unopened::Malformed(_) => Dropped::Malformed,
+            match unopened {
+                Unopened::Expired => Dropped::Expired,
+                Unopened::NotYetKnown => Dropped::UnknownKey,
+                Unopened::Forged => Dropped::Forged,
+                Unopened::Malformed(_) => Dropped::Malformed,
+            }
         })?;
         if self.nonces.sealer.is_none() {
             return Err(Dropped::NotReady);
         }
+        let Opened { session, generation, epoch, body, key } = opened;
+        let &SealedPacket { packet_number, tag, .. } = sealed;
+        let (reports, bytes) = (body.reports.len() as u8, sealed.bytes.len() as u16);
+        let packet = ToAnswer { session, epoch, key, packet_number, tag, reports, bytes };
         let id = self.pending.next_id();
-        if let Sighting::CopyOf(original) = self.window.sight(sealed.tag, id, local.now)
-            && !self.pending.get_mut(original).is_some_and(|slot| slot.only_shares_a_tag_with(&opened))
+        if let Sighting::CopyOf(original) = self.window.sight(tag, id, local.now)
+            && !self.pending.get_mut(original).is_some_and(|slot| slot.only_shares_a_tag_with(&packet))
         {
             return self.on_copy(original, path, local, out);
         }
 
-        let (session, body) = (opened.session, opened.body);
-        let key = KeyName { generation: opened.generation, epoch: sealed.header.epoch };
-        let packet =
-            Packet { session, key, first_seq: body.first, reports: Run::pack(body.reports, &mut self.run) };
-        self.forwards.push(&Forwarded::Packet { id, packet }, local);
-
-        let (packet_number, tag, wants_grant) = (sealed.header.packet_number, sealed.tag, body.wants_grant);
-        let packet = ToAnswer { session, key, ack_key: opened.ack_key, packet_number, tag, wants_grant };
+        let reports = Run::pack(body.reports, &mut self.run);
+        let forwarded = Packet { session, generation, epoch, first: body.first, reports };
+        self.forwards.push(&Forwarded::Packet { id, packet: forwarded }, local);
         self.pending.push(Slot { arrived: local.now, path, about: About::Packet { packet, verdict: None } });
         Ok(())
     }
@@ -134,8 +136,7 @@ impl Receiver {
         match slot.map(|slot| &slot.about) {
             Some(About::Packet { packet, verdict: Some(verdict) }) => {
                 let sealer = self.nonces.sealer.as_mut();
-                out.replies
-                    .push_any(path, answers::to_packet(packet, *verdict, &mut self.keyring, sealer, local));
+                out.replies.push_any(path, answers::to_packet(packet, *verdict, sealer, local));
             }
             Some(About::Packet { .. }) if self.copies.len() < MOST_COPIES => {
                 self.copies.insert((original, local.counters.datagrams), path);
@@ -171,10 +172,7 @@ impl Receiver {
             About::Packet { packet, verdict: kept @ None } => {
                 let mut answer = |path, verdict| {
                     let sealer = self.nonces.sealer.as_mut();
-                    out.replies.push_any(
-                        path,
-                        answers::to_packet(packet, verdict, &mut self.keyring, sealer, local),
-                    );
+                    out.replies.push_any(path, answers::to_packet(packet, verdict, sealer, local));
                 };
                 answer(slot.path, (verdict, offer));
                 // Only one datagram ever says "saved now".

@@ -10,8 +10,8 @@ use wire::ShardId;
 use crate::{local::Local, peers::Call};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
-/// Ten minutes of acks at the most that one server can send.
-const RENEW_BELOW: u32 = 1 << 27;
+/// Half a range: 40 seconds of acks at the most that one server can send.
+const RENEW_BELOW: u32 = wire::AckNonce::COUNTERS / 2;
 
 #[derive(Default)]
 pub(crate) struct Nonces {

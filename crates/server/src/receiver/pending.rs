@@ -2,13 +2,12 @@
 
 use std::{collections::VecDeque, slice, time::Duration};
 
-use context::Opened;
-use wire::{Greeted, Secret, SessionId, Tag};
+use wire::{Epoch, Greeted, Secret, SessionId, Tag};
 
 use crate::{
     ReturnPath,
     prefetch::prefetch,
-    shard::{KeyName, Offer, Verdict},
+    shard::{Offer, Verdict},
 };
 
 /// For this long a copy of a packet shares its verdict. An attacker's copy may have come first.
@@ -36,19 +35,20 @@ pub(super) enum About {
 /// All that it takes to answer a packet.
 pub(super) struct ToAnswer {
     pub session: SessionId,
-    pub key: KeyName,
-    pub ack_key: Secret,
-    pub packet_number: u32,
+    pub epoch: Epoch,
+    pub key: Secret,
+    pub packet_number: u16,
     pub tag: Tag,
-    pub wants_grant: bool,
+    pub reports: u8,
+    pub bytes: u16,
 }
 
 impl Slot {
     /// The holder of a key can give its packet any tag. Taken for a copy, such a packet could shadow
-    /// another vehicle's, or draw a grant that it was not padded for.
-    pub fn only_shares_a_tag_with(&self, other: &Opened<'_>) -> bool {
+    /// another vehicle's, or draw an answer longer than itself.
+    pub fn only_shares_a_tag_with(&self, other: &ToAnswer) -> bool {
         matches!(&self.about, About::Packet { packet, .. }
-            if (packet.session, packet.wants_grant) != (other.session, other.body.wants_grant))
+            if (packet.session, packet.bytes) != (other.session, other.bytes))
     }
 
     fn is_answered(&self) -> bool {

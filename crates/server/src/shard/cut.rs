@@ -122,7 +122,7 @@ mod tests {
     use wire::{Generation, ShardId};
 
     use super::*;
-    use crate::shard::{Command, Index, KeyName, Recent, Run, entry::Draft};
+    use crate::shard::{Command, Index, Recent, Run, entry::Draft};
 
     const SESSIONS: u64 = 40;
 
@@ -141,10 +141,7 @@ mod tests {
                 let record = match rng.random_range(0..20) {
                     0 => Record::Command(Command::GrantNonces),
                     1 => Record::Revoke { session },
-                    2 => Record::Key {
-                        session,
-                        key: KeyName { generation: Generation(second), ..KeyName::default() },
-                    },
+                    2 => Record::Open { session, generation: Generation(second) },
                     _ => {
                         let (count, next) = (rng.random_range(1..4), &mut next[session.0 as usize]);
                         *next += count;

@@ -14,12 +14,12 @@ use bytes::{Buf, BufMut, Bytes};
 use context::{ClockOffset, GroupTime, WallTime};
 use directory::ServerId;
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, Fingerprint, Generation, SessionId};
+use wire::{Fingerprint, Generation, SessionId};
 
-use super::{Command, KeyName};
+use super::Command;
 use crate::{ReportKey, encoding};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const TIME_ENDS_AT: usize = 1 + 8;
 const HEADER_BYTES: usize = TIME_ENDS_AT + 8 + 4;
 
@@ -27,7 +27,7 @@ const HEADER_BYTES: usize = TIME_ENDS_AT + 8 + 4;
 const MAX_DATE_ERROR: Duration = Duration::from_millis(250);
 
 const REPORTS: u8 = 0;
-const KEY: u8 = 1;
+const OPEN: u8 = 1;
 const REVOKE: u8 = 2;
 const COMMAND: u8 = 3;
 const REGISTER: u8 = 4;
@@ -40,10 +40,10 @@ pub(crate) enum Record<'a> {
         via: ServerId,
         reports: Run<'a>,
     },
-    /// A session has moved to a newer key, which fences all its older ones.
-    Key {
+    /// A session has moved to a newer ticket, which fences all its older ones.
+    Open {
         session: SessionId,
-        key: KeyName,
+        generation: Generation,
     },
     Revoke {
         session: SessionId,
@@ -88,11 +88,10 @@ impl<'a> Record<'a> {
                 let (first_seq, via) = (packed & ((1 << 48) - 1), ServerId((packed >> 48) as u16));
                 Record::Reports { session, first_seq, via, reports: Run(take_sized(&mut rest)?) }
             }
-            KEY => {
-                let (session, generation) = (session(&mut rest)?, Generation(rest.try_get_u64_le().ok()?));
-                let epoch = Epoch::from_bytes(rest.split_off(..Epoch::BYTES)?.try_into().ok()?);
-                Record::Key { session, key: KeyName { generation, epoch } }
-            }
+            OPEN => Record::Open {
+                session: session(&mut rest)?,
+                generation: Generation(rest.try_get_u64_le().ok()?),
+            },
             REVOKE => Record::Revoke { session: session(&mut rest)? },
             REGISTER => Record::Register {
                 session: session(&mut rest)?,
@@ -132,7 +131,7 @@ impl<'a> Record<'a> {
     pub fn session(&self) -> Option<SessionId> {
         match self {
             Self::Reports { session, .. }
-            | Self::Key { session, .. }
+            | Self::Open { session, .. }
             | Self::Revoke { session }
             | Self::Register { session, .. } => Some(*session),
             Self::Command(_) => None,
@@ -225,11 +224,10 @@ impl Draft {
                 out.put_u16_le(reports.0.len() as u16);
                 out.extend_from_slice(reports.0);
             }
-            Record::Key { session, key } => {
-                out.put_u8(KEY);
+            Record::Open { session, generation } => {
+                out.put_u8(OPEN);
                 out.put_u64_le(session.0);
-                out.put_u64_le(key.generation.0);
-                out.extend_from_slice(&key.epoch.to_bytes());
+                out.put_u64_le(generation.0);
             }
             Record::Revoke { session } => {
                 out.put_u8(REVOKE);

@@ -4,7 +4,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | [`EARLY_MS`] | 1.0 s |
+//! | [`EARLY`] | 1.0 s |
 //! | [`GRACE`] | 7.0 s |
 //! | a new leader's clock, behind by one answer's delay | 0.5 s |
 //! | a copy that shares a verdict at the receiver | 0.5 s |
@@ -12,125 +12,112 @@
 //! which leaves a second to spare. A leader that has been deposed without knowing it stops within
 //! its lease, which is well inside the grace that it might have missed the start of.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
-use context::{GroupTime, Schedule};
+use context::{GroupTime, Schedule, steps_behind};
 use serde::{Deserialize, Serialize};
 use wire::Epoch;
 
-use super::ledger::{FIRST_STEPS, Ledger};
+use super::{Verdict, ledger::Ledger};
 
-/// A vehicle's clock that is 200 parts in a million fast gains 0.7 s in an hour.
-const EARLY_MS: u64 = 1_000;
-/// More than the 5 s between a van's reports, so that it hears of a forced rekey in time.
+/// A vehicle has its time from a server whose group time may be a little ahead of ours.
+const EARLY: Duration = Duration::from_secs(1);
+/// More than the 5 s between a van's reports, so that its ordinary ack tells it of a forced rekey. One
+/// that misses the grace only pays another round trip.
 const GRACE: Duration = Duration::from_secs(7);
-/// Operators may use this many of a period's 255 steps. The rest are kept for blackouts.
-pub(crate) const MOST_FORCED_STEPS: u8 = 200;
 
 /// The epochs of one shard at one moment.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Epochs {
-    pub oldest: Epoch,
-    floor: Epoch,
     pub offer: Offer,
-    pub newest: Epoch,
+    pub period: u32,
+    periods: RangeInclusive<u32>,
+    steps_in_grace: u16,
 }
 
-/// What a receiver needs to hand out a shard's keys.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// What a receiver needs, besides the time, to name a shard's epoch to a vehicle.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Offer {
-    pub current: Epoch,
-    first_step: u8,
-}
-
-impl Offer {
-    /// The epoch for a vehicle now on `used` to collect.
-    pub fn after(self, used: Epoch) -> Epoch {
-        if used < self.current {
-            self.current
-        } else {
-            Epoch { period: used.period + 1, step: self.first_step, ..used }
-        }
-    }
+    pub series: u8,
+    pub step: u16,
 }
 
 impl Epochs {
-    /// `lowest` is the floor, or what grace lowers it to.
-    pub fn new(ledger: &Ledger, lowest: Epoch, schedule: &Schedule, time: GroupTime) -> Self {
-        let &Ledger { floor, first_step, .. } = ledger;
-        let scheduled =
-            |ms| Epoch { series: floor.series, period: schedule.period_at(GroupTime(ms)), step: first_step };
+    pub fn new(ledger: &Ledger, steps_in_grace: u16, schedule: &Schedule, time: GroupTime) -> Self {
         Self {
-            oldest: lowest.max(scheduled(time.0.saturating_sub(GRACE.as_millis() as u64))),
-            floor,
-            offer: Offer { current: floor.max(scheduled(time.0)), first_step },
-            newest: floor.max(scheduled(time.0 + EARLY_MS)),
+            offer: ledger.offer(),
+            period: schedule.period_at(time),
+            periods: schedule.period_at(time - GRACE)..=schedule.period_at(time + EARLY),
+            steps_in_grace,
         }
     }
 
-    pub fn accepts(&self, epoch: Epoch) -> bool {
-        let is_scheduled = epoch.period > self.oldest.period;
-        (self.oldest..=self.newest).contains(&epoch)
-            && (!is_scheduled || epoch.step >= self.offer.first_step)
-            // A higher step than the first is one that a forced rekey reached, or another era's.
-            && (epoch <= self.floor || epoch.step == self.offer.first_step)
+    pub fn current(&self) -> Epoch {
+        Epoch { series: self.offer.series, step: self.offer.step, period: self.period }
     }
 
-    /// Where a new series begins: above any first step, so that it is accepted whichever this era has.
-    pub fn first_of(&self, series: u8) -> Epoch {
-        Epoch { series, period: self.offer.current.period, step: FIRST_STEPS }
-    }
-
-    /// The first epoch that no vehicle can have used yet.
-    pub fn unused(&self) -> Epoch {
-        match self.newest.step.checked_add(1) {
-            Some(step) => Epoch { step, ..self.newest },
-            None => Epoch { period: self.newest.period + 1, step: FIRST_STEPS, ..self.newest },
+    /// `None` if a packet under this epoch may be accepted.
+    pub fn refusal(&self, epoch: Epoch) -> Option<Verdict> {
+        if epoch.series != self.offer.series {
+            // If the receiver is ahead, the new seeds are about to reach this leader too.
+            return Some(if epoch.series < self.offer.series {
+                Verdict::Expired
+            } else {
+                Verdict::NO_LEADER
+            });
         }
+        let is_in_force = self.periods.contains(&epoch.period)
+            && steps_behind(epoch, self.offer.step) <= self.steps_in_grace;
+        (!is_in_force).then_some(Verdict::Stale)
     }
 }
 
-/// Floors that forced rekeys have replaced, each with the end of its grace. It lives only in a
-/// leader's memory, so neither a failover nor a replayed log can start a grace again.
+/// When the grace of each recent forced rekey ends. It lives only in a leader's memory, so neither a
+/// failover nor a replayed log can start a grace again.
 #[derive(Default)]
-pub(crate) struct Grace(VecDeque<(Epoch, Duration)>);
+pub(crate) struct Grace(VecDeque<Duration>);
 
 impl Grace {
-    pub fn begin(&mut self, old_floor: Epoch, now: Duration) {
-        self.0.retain(|&(_, until)| now < until);
-        self.0.push_back((old_floor, now + GRACE));
+    pub fn begin(&mut self, now: Duration) {
+        self.0.retain(|&until| now < until);
+        self.0.push_back(now + GRACE);
     }
 
-    pub fn lowest(&self, floor: Epoch, now: Duration) -> Epoch {
-        self.0.iter().find(|&&(_, until)| now < until).map_or(floor, |&(old_floor, _)| old_floor)
+    pub fn steps(&self, now: Duration) -> u16 {
+        self.0.iter().filter(|&&until| now < until).count() as u16
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use wire::MAX_STEPS_PER_TICKET;
+
     use super::{super::Command, *};
     use crate::clock::Era;
 
-    const SCHEDULE: Schedule = Schedule { founded: GroupTime(0), period_ms: 60_000 };
+    const SCHEDULE: Schedule = Schedule::new(GroupTime(0), 60_000);
 
-    fn epochs(ledger: &Ledger, ms: u64) -> Epochs {
-        Epochs::new(ledger, ledger.floor, &SCHEDULE, GroupTime(ms))
+    fn accepts(ledger: &Ledger, steps_in_grace: u16, ms: u64, epoch: Epoch) -> bool {
+        Epochs::new(ledger, steps_in_grace, &SCHEDULE, GroupTime(ms)).refusal(epoch).is_none()
     }
 
     #[test]
-    fn a_key_collected_ahead_of_a_blackout_is_never_accepted_after_it() {
-        for first_step in 0..FIRST_STEPS {
-            let mut ledger = Ledger::default();
-            ledger.first_step = first_step;
-            let before = epochs(&ledger, 30_000);
-            let collected = before.offer.after(before.offer.current);
-            assert!(epochs(&ledger, 60_000).accepts(collected));
+    fn a_periods_key_is_accepted_from_one_second_early_to_seven_late() {
+        let epoch = Epoch { period: 1, ..Epoch::default() };
+        let accepted = [58_999, 59_000, 126_999, 127_000].map(|ms| accepts(&Ledger::default(), 0, ms, epoch));
+        assert_eq!(accepted, [false, true, true, false]);
+    }
 
-            ledger.apply(Command::RaiseFloor { floor: before.unused(), era: Era(1), rekey: None });
+    #[test]
+    fn no_key_that_a_ticket_can_derive_is_accepted_after_a_blackout() {
+        let mut ledger = Ledger::default();
+        ledger.apply(Command::EndTickets { series: 0, era: Era(1) });
+        // Not even in the grace of a later rekey.
+        ledger.apply(Command::Rekey { id: 1, period: 0 });
 
-            let accepted_at =
-                (30_000..200_000).step_by(500).find(|&ms| epochs(&ledger, ms).accepts(collected));
-            assert_eq!(accepted_at, None, "{collected}");
+        for step in 0..=MAX_STEPS_PER_TICKET {
+            assert!(!accepts(&ledger, 1, 0, Epoch { step, ..Epoch::default() }), "step {step}");
         }
+        assert!(accepts(&ledger, 1, 0, Epoch { step: MAX_STEPS_PER_TICKET + 1, ..Epoch::default() }));
     }
 }

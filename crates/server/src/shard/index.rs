@@ -17,9 +17,21 @@ use super::{
 };
 use crate::{Report, prefetch::prefetch};
 
-/// Counts places from 1. The default is no place.
+/// Counts places from 1. The default is no place. Seven bytes are what a session's cache line has left.
 #[derive(Clone, Copy, Default)]
-struct Link(u64);
+struct Link([u8; 7]);
+
+impl Link {
+    fn to(place: u64) -> Self {
+        let [low @ .., _] = place.to_le_bytes();
+        Self(low)
+    }
+
+    fn place(self) -> u64 {
+        let [a, b, c, d, e, f, g] = self.0;
+        u64::from_le_bytes([a, b, c, d, e, f, g, 0])
+    }
+}
 
 struct Place {
     /// The entry's number in [`Recent`]. It wraps, since far fewer than that are ever held.
@@ -57,7 +69,7 @@ impl Index {
             session.apply(&record, time);
             if let Record::Reports { .. } = record {
                 self.places.push_back(Place { entry: number, offset: offset as u32, previous: *last });
-                *last = Link(self.released + self.places.len() as u64);
+                *last = Link::to(self.released + self.places.len() as u64);
             }
         }
     }
@@ -87,8 +99,8 @@ impl Index {
     pub fn read(&self, id: SessionId, seqs: Range<u64>, recent: &Recent) -> (Vec<Report>, Option<u64>) {
         let (mut found, mut oldest_seen) = (Vec::new(), None);
         let mut link = self.sessions.get(id).map_or_else(Link::default, |(_, last)| *last);
-        while link.0 > self.released {
-            let place = &self.places[(link.0 - self.released - 1) as usize];
+        while link.place() > self.released {
+            let place = &self.places[(link.place() - self.released - 1) as usize];
             let entry = recent.entry(place.entry).expect("its place would have been released with it");
             let Records { time: position, offset, .. } = Records::of(entry).expect("it was applied");
             let Record::Reports { first_seq, reports, .. } = Record::at(entry, place.offset as usize) else {

@@ -21,7 +21,7 @@ use wire::{Fingerprint, SessionId};
 use super::{
     BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
     entry::{Draft, Record},
-    epochs::{Epochs, Grace, MOST_FORCED_STEPS},
+    epochs::{Epochs, Grace},
     meter::Meter,
     refusals::Refusals,
     reorder::{Held, Reorder},
@@ -31,7 +31,7 @@ use super::{
 };
 use crate::{
     Refusal,
-    clock::Stamp,
+    clock::{Era, Stamp},
     local::Local,
     peers::{Asker, Call, Reply, Told},
 };
@@ -98,27 +98,24 @@ impl Leader {
     }
 
     pub fn epochs(&self, time: GroupTime, local: &Local) -> Epochs {
-        let lowest = self.grace.lowest(self.ledger.floor, local.now);
-        Epochs::new(&self.ledger, lowest, &local.directory().schedule, time)
+        Epochs::new(&self.ledger, self.grace.steps(local.now), &local.directory().schedule, time)
     }
 
     pub fn follow_date(&mut self, time: GroupTime, date: WallTime) {
         self.draft.follow_offset(ClockOffset::between(time, date));
     }
 
-    /// Gives up every key in use, at once, if their age is unknown or their secrets were replaced.
+    /// Ends every ticket, at once, if their age is unknown or their secrets were replaced.
     pub fn drop_unsound_keys(&mut self, stamp: Stamp, local: &Local) {
         let series = local.directory().seeds.series();
-        let epochs = self.epochs(stamp.time(), local);
-        let floor = if series > self.ledger.floor.series {
-            epochs.first_of(series)
-        } else if stamp.era != self.ledger.era {
-            epochs.unused()
-        } else {
-            return;
-        };
+        if series > self.ledger.series || stamp.era != self.ledger.era {
+            self.end_tickets(series, stamp.era, stamp.time());
+        }
+    }
+
+    fn end_tickets(&mut self, series: u8, era: Era, time: GroupTime) {
         self.grace = Grace::default();
-        self.command(Command::RaiseFloor { floor, era: stamp.era, rekey: None }, stamp.time());
+        self.command(Command::EndTickets { series: series.max(self.ledger.series), era }, time);
     }
 
     /// After a write-off, skips every grant and every key that the lost entries could have got to.
@@ -126,9 +123,7 @@ impl Leader {
     pub fn allow_for_loss(&mut self, grounds: &Grounds<'_>, local: &Local) {
         let count = local.layout().write_offs.count;
         if count > self.ledger.write_offs() {
-            let floor = grounds.epochs.first_of(local.directory().latest_series()).max(self.ledger.floor);
-            self.grace = Grace::default();
-            self.command(Command::RaiseFloor { floor, era: self.ledger.era, rekey: None }, grounds.time);
+            self.end_tickets(local.directory().latest_series(), self.ledger.era, grounds.time);
             self.command(Command::WriteOff { count }, grounds.time);
         }
     }
@@ -142,11 +137,11 @@ impl Leader {
                 return Some(Reply::Nonces { grant });
             }
             Call::Rekey { id } if self.ledger.rekeys.contains(&id) => {}
-            Call::Rekey { .. } if grounds.epochs.newest.step >= MOST_FORCED_STEPS => {
+            Call::Rekey { .. } if !self.ledger.may_rekey_in(grounds.epochs.period) => {
                 return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
             }
             Call::Rekey { id } => self.rekey(id, grounds, local),
-            Call::ReachSeries(series) if self.ledger.floor.series >= series => {}
+            Call::ReachSeries(series) if self.ledger.series >= series => {}
             Call::Revoke { session } => self.revoke(session, grounds),
             Call::Cut => self.command(Command::Cut, grounds.time),
             _ => return None,
@@ -155,9 +150,8 @@ impl Leader {
     }
 
     fn rekey(&mut self, id: u64, grounds: &Grounds<'_>, local: &Local) {
-        self.grace.begin(self.ledger.floor, local.now);
-        let (floor, era) = (grounds.epochs.unused(), self.ledger.era);
-        self.command(Command::RaiseFloor { floor, era, rekey: Some(id) }, grounds.time);
+        self.grace.begin(local.now);
+        self.command(Command::Rekey { id, period: grounds.epochs.period }, grounds.time);
     }
 
     pub fn command(&mut self, command: Command, time: GroupTime) {
@@ -209,7 +203,12 @@ impl Leader {
                     (&mut verdicts, self.greet(session, public_key, grounds))
                 }
                 Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, grounds) {
-                    Verdict::Gap { .. } if self.reorder.hold(asker, id, packet, local.now) => continue,
+                    Verdict::Gap { next } if self.reorder.hold(asker, id, packet, next, local.now) => {
+                        continue;
+                    }
+                    Verdict::Stale if grounds.epochs.offer == grounds.state.ledger.offer() => {
+                        (&mut refusals, Verdict::Stale)
+                    }
                     verdict => (&mut verdicts, verdict),
                 },
             };
@@ -224,7 +223,7 @@ impl Leader {
         if !verdicts.is_empty() {
             self.withhold(asker, Told::Verdicts { offer, verdicts });
         }
-        // "Not now" promises nothing, so it alone need not wait.
+        // "Not now" promises nothing, and nor does naming a step that has committed, so they need not wait.
         if !refusals.is_empty() {
             local.tell(log, asker, Told::Verdicts { offer, verdicts: refusals });
         }
@@ -241,60 +240,55 @@ impl Leader {
 
     /// A hello only reads, so a replayed one changes nothing.
     fn greet(&self, id: SessionId, public_key: Fingerprint, grounds: &Grounds<'_>) -> Verdict {
-        match self.session(id, grounds) {
-            Session { revoked: true, .. } => Verdict::Revoked,
-            Session { public_key: Some(registered), .. } if registered != public_key => Verdict::Revoked,
-            Session { key, .. } => Verdict::Known { generation: key.generation },
+        let Session { revoked, public_key: registered, generation, position, .. } = self.session(id, grounds);
+        if revoked || registered.is_some_and(|registered| registered != public_key) {
+            return Verdict::Revoked;
         }
+        Verdict::Known { generation, position }
     }
 
     fn judge_packet(&mut self, asker: Asker, packet: Packet<'_>, grounds: &Grounds<'_>) -> Verdict {
-        let Packet { session: id, key, first_seq, mut reports } = packet;
+        let Packet { session: id, generation, epoch, first, mut reports } = packet;
         let mut session = self.session(id, grounds);
-        let (had_key, had_position) = (session.key, session.position);
+        let (next, is_opening) = (session.position.next, !session.is_on(generation));
+        if is_opening && generation.succeeds(session.generation) {
+            session.open(generation);
+        }
+        // An empty packet only asks for the position, so its sequence number means nothing.
+        let first = if reports.0.is_empty() { Some(next) } else { first.nearest(next) };
+        let already_saved = first.and_then(|first| next.checked_sub(first));
+        reports.by_ref().take(already_saved.unwrap_or(0) as usize).for_each(drop);
+        let new = reports.count() as u8;
 
-        let same_generation = key.generation == had_key.generation;
-        if !grounds.epochs.accepts(key.epoch) || same_generation && key.epoch < had_key.epoch {
-            return Verdict::Expired;
+        if let Some(refusal) = grounds.epochs.refusal(epoch) {
+            return refusal;
         } else if session.revoked {
             return Verdict::Revoked;
-        } else if !same_generation && !key.generation.succeeds(had_key.generation) {
+        } else if !session.is_on(generation) || !session.has_numbers_for(new.into()) {
             return Verdict::Superseded;
-        } else if grounds.out_of_space && first_seq.saturating_add(reports.count() as u64) > had_position.next
-        {
+        } else if grounds.out_of_space && new > 0 {
             return Verdict::DiskFull;
-        } else if let Some(wait) = self.meter.wait(id, grounds.now)
-            && !reports.0.is_empty()
-            && first_seq.saturating_add(reports.count() as u64) > had_position.next
-        {
+        } else if let Some(wait) = self.meter.wait(id, grounds.now).filter(|_| new > 0) {
             return Verdict::OverQuota { retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) };
         }
-        if key != had_key {
-            session.key = key;
-            self.draft.push(&Record::Key { session: id, key }, grounds.time);
-        }
 
-        let next = had_position.next;
-        let leaves_gap = first_seq > next && !reports.0.is_empty();
-        if !leaves_gap {
-            let already_saved = next.saturating_sub(first_seq) as usize;
-            reports.by_ref().take(already_saved).for_each(drop);
-            session.position = reports.fold(had_position, wire::Position::after);
+        if is_opening {
+            self.draft.push(&Record::Open { session: id, generation }, grounds.time);
         }
-        let position = session.position;
-        if position != had_position {
+        let saves = already_saved.is_some() && new > 0;
+        if saves {
+            session.position = reports.fold(session.position, wire::Position::after);
             self.is_pressed |= grounds.time <= session.heard_by();
             self.meter.charge(id, reports, grounds.now);
             let via = asker.origin.server;
             self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports }, grounds.time);
         }
-        if key != had_key || position != had_position {
+        if is_opening || saves {
             self.change(id, session);
         }
-        if leaves_gap {
-            Verdict::Gap { position }
-        } else {
-            Verdict::Saved { position, now: (position.next - next) as u8 }
+        match already_saved {
+            Some(_) => Verdict::Saved { position: session.position, now: new },
+            None => Verdict::Gap { next },
         }
     }
 

@@ -5,29 +5,30 @@ use std::collections::VecDeque;
 use context::GroupTime;
 use directory::{REPLICAS, ServerId};
 use serde::{Deserialize, Serialize};
-use wire::Epoch;
+use wire::MAX_STEPS_PER_TICKET;
 
+use super::Offer;
 use crate::clock::Era;
 
-/// More than a period has steps for. A rekey is repeated to every shard for as long as any is down,
+/// More than a period may have. A rekey is repeated to every shard for as long as any is down,
 /// and each repeat of one that had been forgotten would use up another step.
 const REKEYS_REMEMBERED: usize = 256;
 
-/// Few, to leave steps for forced rekeys. A key would have to sit out this many blackouts to live again.
-pub(crate) const FIRST_STEPS: u8 = 16;
+/// Far fewer than the 4,096 steps that a ticket can tell apart, so no step comes round again within a period.
+const MAX_REKEYS_A_PERIOD: u8 = 200;
 
 /// A grant's number is a count of write-offs and then this many bits: 16 million starts of a server.
 const GRANT_BITS: u32 = 24;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
-    /// No older key is accepted, but for the grace that only a leader's memory holds.
-    pub floor: Epoch,
-    /// The era of group time in which keys at or above the floor were handed out.
+    /// No key of another series or step is accepted, but for the grace that only a leader's memory holds.
+    pub series: u8,
+    pub step: u16,
+    /// The era of group time in which every live ticket was issued.
     pub era: Era,
-    /// The step at which each scheduled period begins. It changes with the era, because vehicles may
-    /// have begun to use the next period's key during a blackout that group time then undercounts.
-    pub first_step: u8,
+    /// The last period to have a forced rekey, and how many it had.
+    forced: (u32, u8),
     pub rekeys: VecDeque<u64>,
     /// The number of the next range of nonces to be granted.
     grants: u32,
@@ -46,11 +47,15 @@ pub(crate) struct Aim {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// `rekey` names the operator's command that asked for it, if one did.
-    RaiseFloor {
-        floor: Epoch,
+    /// `id` names the operator's command that asked for it.
+    Rekey {
+        id: u64,
+        period: u32,
+    },
+    /// Moves the step beyond the reach of every ticket issued so far.
+    EndTickets {
+        series: u8,
         era: Era,
-        rekey: Option<u64>,
     },
     GrantNonces,
     Aim(Aim),
@@ -67,6 +72,14 @@ pub(crate) enum Command {
 }
 
 impl Ledger {
+    pub fn offer(&self) -> Offer {
+        Offer { series: self.series, step: self.step }
+    }
+
+    pub fn may_rekey_in(&self, period: u32) -> bool {
+        self.forced != (period, MAX_REKEYS_A_PERIOD)
+    }
+
     /// The latest of the group's write-offs that this shard has had to allow for.
     pub fn write_offs(&self) -> u8 {
         (self.grants >> GRANT_BITS) as u8
@@ -79,12 +92,15 @@ impl Ledger {
 
     pub fn apply(&mut self, command: Command) {
         match command {
-            Command::RaiseFloor { floor, era, rekey } => {
-                if era != self.era {
-                    self.first_step = (self.first_step + 1) % FIRST_STEPS;
-                }
-                (self.floor, self.era) = (floor, era);
-                self.rekeys.extend(rekey);
+            Command::EndTickets { series, era } => {
+                (self.series, self.era) = (series, era);
+                self.step = self.step.wrapping_add(MAX_STEPS_PER_TICKET + 1);
+            }
+            Command::Rekey { id, period } => {
+                self.step = self.step.wrapping_add(1);
+                self.forced =
+                    (period, if self.forced.0 == period { self.forced.1.saturating_add(1) } else { 1 });
+                self.rekeys.push_back(id);
                 if self.rekeys.len() > REKEYS_REMEMBERED {
                     self.rekeys.pop_front();
                 }

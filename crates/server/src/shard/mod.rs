@@ -42,7 +42,7 @@ use replication::Replica;
 pub use roll::positions_at;
 use room::{Room, Unwritten};
 pub(crate) use state::State;
-pub(crate) use verdict::{Forwarded, KeyName, Packet, Verdict};
+pub(crate) use verdict::{Forwarded, Packet, Verdict};
 use wire::{SessionId, ShardId};
 
 use crate::{
@@ -356,9 +356,7 @@ impl Shard {
 
     pub fn describe(&self, status: &mut LogStatus, local: &Local) {
         let (ledger, schedule) = (&self.state.ledger, &local.directory().schedule);
-        status.epoch = local
-            .stamp()
-            .map(|stamp| Epochs::new(ledger, ledger.floor, schedule, stamp.time()).offer.current);
+        status.epoch = local.stamp().map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
         let as_of_last_cut = roll::rows(self.recent.roll()).len();
         status.sessions = self.index.as_ref().map_or(as_of_last_cut, Index::sessions) as u64;
         status.out_of_space = self.shortage.refuses_reports;

@@ -6,9 +6,9 @@ use std::{
     time::Duration,
 };
 
-use wire::SessionId;
+use wire::{Epoch, Generation, SessionId, ShortSeq};
 
-use super::{KeyName, Packet, Run};
+use super::{Packet, Run};
 use crate::peers::Asker;
 
 /// About the spread of delays between routes. A packet later than that is better sent again.
@@ -21,8 +21,9 @@ pub(crate) struct Held {
     pub asker: Asker,
     pub id: u64,
     session: SessionId,
-    key: KeyName,
-    first_seq: u64,
+    generation: Generation,
+    epoch: Epoch,
+    first: ShortSeq,
     reports: Vec<u8>,
 }
 
@@ -30,8 +31,9 @@ impl Held {
     pub fn packet(&self) -> Packet<'_> {
         Packet {
             session: self.session,
-            key: self.key,
-            first_seq: self.first_seq,
+            generation: self.generation,
+            epoch: self.epoch,
+            first: self.first,
             reports: Run(&self.reports),
         }
     }
@@ -49,15 +51,17 @@ pub(crate) struct Reorder {
 }
 
 impl Reorder {
-    /// Returns whether there was room.
-    pub fn hold(&mut self, asker: Asker, id: u64, packet: Packet<'_>, now: Duration) -> bool {
-        let Packet { session, key, first_seq, reports } = packet;
+    /// Holds a packet that starts beyond its session's `next`. Returns whether there was room.
+    pub fn hold(&mut self, asker: Asker, id: u64, packet: Packet<'_>, next: u64, now: Duration) -> bool {
+        let Packet { session, generation, epoch, first, reports } = packet;
+        let Some(first_seq) = first.nearest(next) else { return false };
         if self.deadlines.len() >= MOST || self.up_to(session, u64::MAX).count() >= MOST_A_SESSION {
             return false;
         }
         self.arrivals += 1;
         let slot = (session, first_seq, self.arrivals);
-        self.held.insert(slot, Held { asker, id, session, key, first_seq, reports: reports.0.to_vec() });
+        self.held
+            .insert(slot, Held { asker, id, session, generation, epoch, first, reports: reports.0.to_vec() });
         self.deadlines.push_back((now + HOLD, slot));
         true
     }

@@ -1,12 +1,12 @@
 //! The *roll*: a shard's sessions as of a cut, in rows of one width, in order of id.
 
 use bytes::{Buf, BufMut};
-use wire::{Epoch, Fingerprint, Generation, Position, SessionId};
+use wire::{Fingerprint, Generation, Position, SessionId};
 
-use super::{KeyName, session::Session};
+use super::session::Session;
 use crate::Checkpoint;
 
-pub(super) type Row = [u8; 52];
+pub(super) type Row = [u8; 57];
 
 pub(super) fn rows(roll: &[u8]) -> &[Row] {
     roll.as_chunks().0
@@ -21,9 +21,9 @@ pub(super) fn encode(id: SessionId, session: &Session, row: &mut Row) {
     let mut rest = &mut row[..];
     rest.put_u64_le(id.0);
     rest.put_u64_le(session.position.next);
-    rest.put_u64_le(session.position.hash);
-    rest.put_u64_le(session.key.generation.0);
-    rest.put_slice(&session.key.epoch.to_bytes());
+    rest.put_slice(&{ session.position.hash });
+    rest.put_u64_le(session.generation.0);
+    rest.put_u16_le(session.opened_at);
     rest.put_u64_le(session.public_key.map_or(0, |key| key.0.get()));
     rest.put_u8(session.revoked.into());
     rest.put_u16_le(session.via);
@@ -33,13 +33,13 @@ pub(super) fn encode(id: SessionId, session: &Session, row: &mut Row) {
 #[inline]
 pub(super) fn decode(row: &Row) -> Session {
     let mut rest = &row[size_of::<SessionId>()..];
-    let position = Position { next: rest.get_u64_le(), hash: rest.get_u64_le() };
-    let generation = Generation(rest.get_u64_le());
-    let key = KeyName { generation, epoch: Epoch::from_bytes(std::array::from_fn(|_| rest.get_u8())) };
+    let position = Position { next: rest.get_u64_le(), hash: rest.get_u128_le().to_le_bytes() };
+    let (generation, opened_at) = (Generation(rest.get_u64_le()), rest.get_u16_le());
     let public_key = rest.get_u64_le().try_into().ok().map(Fingerprint);
     Session {
         position,
-        key,
+        generation,
+        opened_at,
         public_key,
         revoked: rest.get_u8() != 0,
         via: rest.get_u16_le(),

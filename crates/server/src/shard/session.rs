@@ -2,17 +2,20 @@
 
 use context::GroupTime;
 use directory::ServerId;
-use wire::{Fingerprint, Position};
+use wire::{Fingerprint, Generation, MAX_REPORTS_PER_TICKET, Position};
 
-use super::{KeyName, calendar::Calendar, entry::Record};
+use super::{calendar::Calendar, entry::Record};
 use crate::{Refused, Summary};
 
 /// This is the replay state: only the report at `position.next` can be saved.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
+// Without padding it fits one cache line of a leader's table, together with its id and a link.
+#[repr(Rust, packed)]
 pub(crate) struct Session {
     pub position: Position,
-    /// The newest key that it has used.
-    pub key: KeyName,
+    /// Of the only ticket that it accepts, and the low bits of where it stood when that was first used.
+    pub generation: Generation,
+    pub opened_at: u16,
     /// The only key that may handshake, if its enrolment was registered with the group.
     pub public_key: Option<Fingerprint>,
     pub revoked: bool,
@@ -29,24 +32,43 @@ impl Session {
     pub fn apply(&mut self, record: &Record<'_>, time: GroupTime) {
         match *record {
             Record::Reports { session, first_seq, via, reports } => {
-                assert_eq!(first_seq, self.position.next, "session {session} would have a gap or a repeat");
+                assert_eq!(
+                    first_seq,
+                    { self.position.next },
+                    "session {session} would have a gap or a repeat"
+                );
                 self.position = reports.fold(self.position, Position::after);
                 (self.via, self.heard_s) = (via.0, (time.0 / 1000) as u32);
             }
-            Record::Key { key, .. } => self.key = key,
+            Record::Open { generation, .. } => self.open(generation),
             Record::Revoke { .. } => self.revoked = true,
             Record::Register { public_key, .. } => self.public_key = Some(public_key),
             Record::Command(_) => unreachable!("a command is about no session"),
         }
     }
 
+    pub fn is_on(&self, generation: Generation) -> bool {
+        generation == { self.generation }
+    }
+
+    pub fn open(&mut self, generation: Generation) {
+        (self.generation, self.opened_at) = (generation, self.position.next as u16);
+    }
+
+    /// Whether the ticket in use may save this many more. Vehicles keep to the limit themselves, but one
+    /// that did not would let a replay pass for the packet 65,536 reports later.
+    pub fn has_numbers_for(&self, reports: u64) -> bool {
+        u64::from((self.position.next as u16).wrapping_sub(self.opened_at)) + reports
+            <= MAX_REPORTS_PER_TICKET
+    }
+
     pub fn has_connected(&self) -> bool {
-        self.key != KeyName::default()
+        !self.is_on(Generation::default())
     }
 
     /// A revocation alone does not show that a vehicle exists: one made by name goes to every shard.
     pub fn is_a_vehicles(&self) -> bool {
-        self.public_key.is_some() || self.has_connected()
+        ({ self.public_key }).is_some() || self.has_connected()
     }
 
     /// None of its reports was received after this.
@@ -60,7 +82,6 @@ impl Session {
         Summary {
             reports: self.position.next,
             last_heard: (self.via != 0).then_some(heard),
-            epoch: self.key.epoch,
             connected: self.has_connected(),
             revoked: self.revoked,
             last_refusal,

@@ -13,7 +13,7 @@ use super::{
 use crate::encoding;
 
 /// It covers the roll too.
-const CHECKPOINT_VERSION: u8 = 3;
+const CHECKPOINT_VERSION: u8 = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {

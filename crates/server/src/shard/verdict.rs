@@ -1,7 +1,7 @@
 //! What a receiver asks a shard about each datagram, and what the shard decides.
 
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, Fingerprint, Generation, Position, SessionId};
+use wire::{Epoch, Fingerprint, Generation, Position, SessionId, ShortSeq};
 
 use super::Run;
 use crate::Dropped;
@@ -25,17 +25,11 @@ pub(crate) enum Forwarded<'a> {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Packet<'a> {
     pub session: SessionId,
-    pub key: KeyName,
-    pub first_seq: u64,
-    #[serde(borrow)]
-    pub reports: Run<'a>,
-}
-
-/// Which of a session's keys.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct KeyName {
     pub generation: Generation,
     pub epoch: Epoch,
+    pub first: ShortSeq,
+    #[serde(borrow)]
+    pub reports: Run<'a>,
 }
 
 impl<'a> Forwarded<'a> {
@@ -65,13 +59,14 @@ pub(crate) enum Verdict {
         position: Position,
         now: u8,
     },
-    /// Reports between `position` and the packet's are missing.
+    /// Reports between `next` and the packet's are missing.
     Gap {
-        position: Position,
+        next: u64,
     },
-    /// For a hello: the session's present generation.
+    /// For a hello: the session's present generation and position.
     Known {
         generation: Generation,
+        position: Position,
     },
     Busy {
         retry_ms: u16,
@@ -82,7 +77,10 @@ pub(crate) enum Verdict {
     },
     /// The shard's disks have no room for its reports. The vehicle is told to retry.
     DiskFull,
+    /// The ticket is of an earlier series.
     Expired,
+    /// The epoch is not in force.
+    Stale,
     Superseded,
     Revoked,
 }
@@ -102,6 +100,7 @@ impl Verdict {
             Self::OverQuota { .. } => Some(Dropped::OverQuota),
             Self::DiskFull => Some(Dropped::DiskFull),
             Self::Expired => Some(Dropped::Expired),
+            Self::Stale => Some(Dropped::Stale),
             Self::Superseded => Some(Dropped::Superseded),
             Self::Revoked => Some(Dropped::Revoked),
         }

@@ -297,8 +297,7 @@ pub fn directory(version: u64) -> Directory {
         revision: 0,
         settled_at: Default::default(),
     };
-    let (root, schedule) =
-        (RootKey::from_seed(&[1; 32]), Schedule { founded: GroupTime(0), period_ms: 3_600_000 });
+    let (root, schedule) = (RootKey::from_seed(&[1; 32]), Schedule::new(GroupTime(0), 3_600_000));
     let handshake = HandshakeSeed::new(0, &GroupSecret::random(&mut rng), &root, &mut rng);
     Directory {
         format: Directory::FORMAT,

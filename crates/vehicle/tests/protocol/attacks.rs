@@ -1,7 +1,7 @@
 //! What someone on the path can do to a vehicle with the datagrams that they see.
 
 use wire::{Cookie, Datagram, PublicKey, Reply, RootKey, Tag};
-use wrenfield_vehicle::{Event, Ignored, MemoryOutbox, Outbox, Outcome, Vehicle};
+use wrenfield_vehicle::{Event, Ignored, MemoryOutbox, Outbox, Vehicle};
 
 use crate::{
     group::Group,
@@ -26,7 +26,7 @@ fn forged_hints_that_beat_every_ack_cause_no_handshake() {
     for _ in 0..100 {
         world.push(100);
         world.transmit();
-        assert_eq!(world.deliver(&Reply::expired(last_tag(&world))), Event::Hinted);
+        assert_eq!(world.deliver(&Reply::expired(last_tag(&world), 0)), Event::Hinted);
         world.run_for(secs(5));
     }
 
@@ -38,7 +38,7 @@ fn a_hint_from_off_the_path_is_ignored() {
     let mut world = World::connected(1, HOUR);
     world.link = Link::DOWN;
     world.report_every(ms(10), 1);
-    world.deliver(&Reply::expired(Tag([7; 16])));
+    world.deliver(&Reply::expired(Tag([7; 16]), 0));
     world.run_for(secs(10));
 
     assert_eq!(world.hellos(), 0);
@@ -55,7 +55,7 @@ fn swapping_every_ack_for_a_hint_causes_only_a_trickle_of_handshakes() {
         for index in before..world.sent.len() {
             let datagram = world.sent[index].bytes.clone();
             let reply = match Datagram::parse(&datagram).unwrap() {
-                Datagram::Packet(packet) => Reply::expired(packet.tag),
+                Datagram::Packet(packet) => Reply::expired(packet.tag, 0),
                 _ => world.group.receive(&datagram, world.now).remove(0),
             };
             world.deliver(&reply);
@@ -97,8 +97,8 @@ fn an_ack_with_any_bit_flipped_erases_nothing() {
 }
 
 #[test]
-fn an_altered_welcome_is_never_taken_and_only_delays_the_vehicle() {
-    for byte in [1, 32, 33, 48, 49, 100, 158] {
+fn an_altered_welcome_that_comes_first_does_not_spoil_the_real_one() {
+    for byte in [1, 32, 33, 48, 49, 100, 153] {
         let mut world = World::new(1, HOUR);
         world.push(100);
         let welcome = intercept_reply(&mut world);
@@ -106,14 +106,36 @@ fn an_altered_welcome_is_never_taken_and_only_delays_the_vehicle() {
         altered[byte] ^= 1;
 
         assert_eq!(world.deliver(&altered), Event::Ignored(Ignored::Unreadable));
-        // Only someone who has seen the real welcome can get as far as its second part.
-        assert_eq!(matches!(world.deliver(&welcome), Event::Welcomed { .. }), byte < 49);
+        assert!(matches!(world.deliver(&welcome), Event::Welcomed { .. }), "byte {byte}");
         world.assert_all_saved_once();
     }
 }
 
 #[test]
-fn a_replayed_grant_does_not_restart_packet_numbers() {
+fn a_busy_welcome_fetched_by_replaying_the_hello_does_not_spoil_the_real_one() {
+    let mut world = World::new(1, HOUR);
+    world.push(100);
+    let welcome = intercept_reply(&mut world);
+    world.group.busy_ms = Some(60_000);
+    let busy = intercept_reply(&mut world);
+
+    assert_eq!(world.deliver(&busy), Event::Deferred);
+    assert!(matches!(world.deliver(&welcome), Event::Welcomed { .. }));
+}
+
+#[test]
+fn a_hint_from_a_server_that_has_not_heard_of_the_series_is_ignored() {
+    let mut world = World::new(1, HOUR);
+    world.group.rekey_fresh(world.now);
+    world.report_every(secs(5), 1);
+    world.push(100);
+    world.transmit();
+
+    assert_eq!(world.deliver(&Reply::expired(last_tag(&world), 0)), Event::Ignored(Ignored::Unexpected));
+}
+
+#[test]
+fn a_replayed_clock_does_not_restart_packet_numbers() {
     let mut world = World::connected(1, secs(60));
     world.group.rekey(world.now);
     world.report_every(secs(1), 3);
@@ -151,21 +173,18 @@ fn acks_held_back_from_the_last_generation_neither_renumber_nor_close_the_new_on
     world.link = Link::DOWN;
     world.report_every(ms(1), 1);
     let old_packet = world.sent.last().unwrap().bytes.clone();
-    world.deliver(&Reply::expired(last_tag(&world)));
+    world.deliver(&Reply::expired(last_tag(&world), 0));
     while world.hellos() == 0 {
         world.run_for(ms(1));
     }
     let welcome = intercept_reply(&mut world);
     assert!(matches!(world.deliver(&welcome), Event::Welcomed { .. }));
 
-    world.deliver(&oldest_ack);
-    assert!(!world.vehicle.is_connected());
+    assert_eq!(world.deliver(&oldest_ack), Event::Ignored(Ignored::Unreadable));
     world.assert_all_saved_once();
 
     let superseded = world.group.receive(&old_packet, world.now).remove(0);
-    assert!(
-        matches!(world.deliver(&superseded), Event::Acked(acked) if acked.outcome == Outcome::Superseded)
-    );
+    assert_eq!(world.deliver(&superseded), Event::Ignored(Ignored::Unreadable));
     assert!(world.vehicle.is_connected());
 }
 
@@ -180,6 +199,23 @@ fn a_thief_with_the_credentials_fences_the_vehicle_off_only_until_it_handshakes(
 
     world.assert_all_saved_once();
     assert_eq!(world.acks().filter(|acked| acked.renumbered.is_some()).count(), 1, "the vehicle is told");
+}
+
+#[test]
+fn other_bytes_that_a_clone_saved_in_a_reports_place_do_not_erase_it() {
+    let mut world = World::connected(1, HOUR);
+    let mut clones_disk = world.vehicle.outbox().clone();
+    world.link = Link::DOWN;
+    world.report_every(ms(1), 1);
+    let own_disk = world.vehicle.outbox().clone();
+    world.link = Link::default();
+    clones_disk.push(b"forged").unwrap();
+    for disk in [clones_disk, own_disk] {
+        world.reboot_with(disk);
+        world.drain();
+    }
+
+    assert_eq!(world.group.session.saved, [b"forged", &world.pushed[0][..]]);
 }
 
 #[test]

@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 use rand::Rng;
-use wrenfield_vehicle::{Event, MemoryOutbox, Outbox, Outcome, PushError, Sent};
+use wrenfield_vehicle::{Event, Ignored, MemoryOutbox, Outbox, Outcome, PushError, Sent};
 
 use crate::world::{HOUR, Link, World, ms, secs};
 
 #[test]
-fn a_lone_report_costs_one_packet_48_bytes_longer_and_one_ack_of_48() {
+fn a_lone_report_costs_one_packet_38_bytes_longer_and_one_ack_of_26() {
     for length in [1, 100, 1024] {
         let mut world = World::connected(1, 100 * HOUR);
         world.push(length);
 
         assert_eq!(world.drain(), ms(100));
         assert_eq!(world.vehicle.next_deadline(), None);
-        assert_eq!(world.sent.iter().map(|sent| sent.bytes.len()).collect::<Vec<_>>(), [length + 48]);
-        assert_eq!(world.received.last().unwrap().len(), 48);
+        assert_eq!(world.sent.iter().map(|sent| sent.bytes.len()).collect::<Vec<_>>(), [length + 38]);
+        assert_eq!(world.received.last().unwrap().len(), 26);
     }
 }
 
@@ -37,6 +37,8 @@ fn every_report_is_saved_once_through_any_mix_of_faults() {
                 0..3 => world.reboot(),
                 3..5 => world.group.rekey(world.now),
                 5 => world.group.rekey_fresh(world.now),
+                40 => world.group.black_out(),
+                41 => world.link.mtu = Some(world.rng.random_range(256..1200)),
                 6..8 => world.link = Link::DOWN,
                 8..16 => world.link = Link::AWFUL,
                 16..18 => world.link = Link { extra: ms(900), jitter: secs(2), ..Link::AWFUL },
@@ -71,20 +73,18 @@ fn a_lost_acks_retry_is_acknowledged_again_and_stored_once() {
 
     world.assert_all_saved_once();
     let acked = world.acks().last().unwrap();
-    assert!(matches!(acked.outcome, Outcome::Saved { saved_now, .. } if saved_now.count == 0));
+    assert!(matches!(acked.outcome, Outcome::Saved { saved_now: 0, .. }));
     assert_eq!(acked.released, 0..1);
 }
 
 #[test]
-fn a_late_ack_is_no_mismatch_and_still_names_what_it_saved() {
+fn a_late_ack_is_no_mismatch() {
     let mut world = World::connected(1, HOUR);
     world.report_every(secs(1), 2);
     let late = world.received.last().unwrap().clone();
     world.report_every(secs(1), 2);
 
-    let Event::Acked(acked) = world.deliver(&late) else { panic!("the ack was not opened") };
-    assert!(matches!(acked.outcome, Outcome::Saved { saved_now, .. } if saved_now.range() == (1..2)));
-    assert!(acked.released.is_empty() && acked.renumbered.is_none());
+    assert_eq!(world.deliver(&late), Event::Ignored(Ignored::Unreadable));
     assert_eq!(world.vehicle.next_deadline(), None);
 }
 
@@ -150,6 +150,43 @@ fn a_busy_group_is_left_alone_for_as_long_as_it_asks() {
 
     world.group.busy_ms = None;
     world.assert_all_saved_once();
+}
+
+#[test]
+fn after_a_reboot_the_first_packet_carries_the_report() {
+    let mut world = World::connected(1, HOUR);
+    world.report_every(secs(1), 2);
+    world.reboot();
+    world.push(50);
+
+    assert_eq!(world.drain(), ms(200));
+}
+
+#[test]
+fn a_tiny_report_whose_ack_was_lost_is_padded_to_draw_another() {
+    let mut world = World::connected(1, HOUR);
+    world.link.loses_all_replies = true;
+    world.push(1);
+    world.run_for(ms(200));
+    world.link.loses_all_replies = false;
+
+    world.assert_all_saved_once();
+    assert_eq!(Vec::from_iter(world.sent.iter().map(|sent| sent.bytes.len())), [39, 51]);
+}
+
+#[test]
+fn a_backlog_beyond_one_tickets_numbers_is_saved_once_though_every_packet_is_replayed_a_wrap_later() {
+    let mut world = World::connected(1, HOUR);
+    for _ in 0..14 {
+        (0..10_000).for_each(|_| world.push(4));
+        world.drain();
+        for old in world.sent.iter().step_by(7) {
+            world.group.receive(&old.bytes, world.now);
+        }
+    }
+
+    world.assert_all_saved_once();
+    assert_eq!(world.hellos(), 4);
 }
 
 #[test]
@@ -225,5 +262,9 @@ fn a_revoked_vehicle_falls_silent_and_keeps_its_reports() {
         assert!(world.vehicle.is_revoked());
         assert_eq!((world.sent.len(), world.vehicle.outbox().len()), (1, 5));
         assert_eq!(world.sent[0].what == Sent::Hello, reboots);
+
+        world.group.session.revoked = false;
+        world.run_for(2 * HOUR);
+        assert!(world.vehicle.outbox().is_empty(), "it asks again now and then");
     }
 }

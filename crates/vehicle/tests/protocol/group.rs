@@ -5,13 +5,13 @@ use std::{net::SocketAddr, time::Duration};
 
 use context::{
     AckSealer, GroupSecret, GroupTime, HandshakeSeed, Keyring, NonceRange, Refusal, Responder, Schedule,
-    Seeds, Unopened,
+    Seeds, Unopened, steps_behind,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::{
-    Ack, Credentials, Datagram, Epoch, Generation, Grant, Hello, MAX_DATAGRAM_BYTES, Outcome, Position,
-    Reply, Reports, RootKey, Secret, SessionId, ShardId, Span, Welcome,
+    Ack, Body, BusyReason, Credentials, Datagram, Epoch, Generation, Hello, MAX_DATAGRAM_BYTES,
+    MAX_REPORTS_PER_TICKET, Outcome, Position, Reply, RootKey, Secret, SessionId, ShardId, Welcome,
 };
 
 const EARLY: Duration = Duration::from_secs(1);
@@ -30,8 +30,11 @@ pub struct Group {
     seeds: Seeds,
     keyring: Keyring,
     sealer: AckSealer,
-    /// The epoch that the last forced rekey moved to, and when its grace ends.
-    forced: (Epoch, Duration),
+    step: u16,
+    /// When the grace of the step before ends.
+    grace_ends: Duration,
+    /// Added to the vehicle's time, as if its clock had stopped or raced.
+    pub time_offset_ms: i64,
     /// Packets that arrived beyond a gap, and when each is to be told so.
     held: Vec<(Duration, Vec<u8>)>,
     rng: ChaCha8Rng,
@@ -43,42 +46,41 @@ pub struct Session {
     pub revoked: bool,
     position: Position,
     generation: Generation,
-    epoch: Epoch,
+    opened_at: u64,
 }
 
 impl Session {
-    fn save(&mut self, first: u64, reports: Reports<'_>) -> Outcome {
+    fn save(&mut self, Body { first, reports }: Body<'_>) -> Outcome {
         let next = self.position.next;
-        if first > next && reports.len() > 0 {
-            return Outcome::Gap { position: self.position };
-        }
-        for report in reports.skip(next.saturating_sub(first) as usize) {
+        let first = if reports.len() == 0 { Some(next) } else { first.nearest(next) };
+        let Some(already_saved) = first.and_then(|first| next.checked_sub(first)) else {
+            return Outcome::Gap;
+        };
+        for report in reports.skip(already_saved as usize) {
             self.position = self.position.after(report);
             self.saved.push(report.to_vec());
         }
-        let saved_now = Span { first: next, count: (self.position.next - next) as u8 };
-        Outcome::Saved { position: self.position, saved_now }
+        assert!(self.position.next - self.opened_at <= MAX_REPORTS_PER_TICKET, "a ticket was overused");
+        Outcome::Saved { position: self.position, saved_now: (self.position.next - next) as u8 }
     }
-}
-
-fn time(now: Duration) -> GroupTime {
-    GroupTime(0) + now
 }
 
 impl Group {
     pub fn new(seed: u64, period: Duration) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         let (root, secret) = (RootKey::from_seed(&rng.random()), GroupSecret::random(&mut rng));
-        let schedule = Schedule { founded: GroupTime(0), period_ms: period.as_millis() as u64 };
+        let schedule = Schedule::new(GroupTime(0), period.as_millis() as u64);
         let seeds =
             Seeds::new(HandshakeSeed::new(0, &secret, &root, &mut rng), &schedule, GroupTime(0), &mut rng);
         Self {
             session: Session::default(),
             busy_ms: None,
             wants_cookies: false,
-            keyring: Keyring::new(&secret, &seeds),
+            keyring: Keyring::new(&secret, &seeds, schedule),
             sealer: AckSealer::new(NonceRange { shard: ShardId(0), grant: 0 }),
-            forced: Default::default(),
+            step: 0,
+            grace_ends: Duration::ZERO,
+            time_offset_ms: 0,
             held: Vec::new(),
             root,
             secret,
@@ -93,14 +95,21 @@ impl Group {
     }
 
     pub fn rekey(&mut self, now: Duration) {
-        let epoch = self.epoch_at(now + EARLY);
-        self.forced = (Epoch { step: epoch.step + 1, ..epoch }, now + GRACE);
+        (self.step, self.grace_ends) = (self.step.wrapping_add(1), now + GRACE);
+    }
+
+    pub fn black_out(&mut self) {
+        (self.step, self.grace_ends) = (self.step.wrapping_add(16), Duration::ZERO);
+    }
+
+    fn time(&self, now: Duration) -> GroupTime {
+        GroupTime((now.as_millis() as u64).saturating_add_signed(self.time_offset_ms))
     }
 
     pub fn rekey_fresh(&mut self, now: Duration) {
         let handshake = HandshakeSeed::new(self.seeds.series() + 1, &self.secret, &self.root, &mut self.rng);
-        self.seeds = Seeds::new(handshake, &self.schedule, time(now), &mut self.rng);
-        self.keyring = Keyring::new(&self.secret, &self.seeds);
+        self.seeds = Seeds::new(handshake, &self.schedule, self.time(now), &mut self.rng);
+        self.keyring = Keyring::new(&self.secret, &self.seeds, self.schedule);
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
@@ -108,9 +117,10 @@ impl Group {
     }
 
     pub fn receive(&mut self, datagram: &[u8], now: Duration) -> Vec<Reply> {
-        let minted = self.seeds.mint_ahead(&self.schedule, time(now), &mut self.rng);
-        if self.seeds.erase_ended(&self.schedule, time(now)) || minted {
-            self.keyring = Keyring::new(&self.secret, &self.seeds);
+        let time = self.time(now);
+        let minted = self.seeds.mint_ahead(&self.schedule, time, &mut self.rng);
+        if self.seeds.erase_ended(&self.schedule, time) || minted {
+            self.keyring = Keyring::new(&self.secret, &self.seeds, self.schedule);
         }
         let reply = self.answer(datagram, now + HOLD, now);
         reply.into_iter().chain(self.answer_held(now)).collect()
@@ -135,86 +145,78 @@ impl Group {
             Datagram::Hello(hello) => self.answer_hello(&hello, now),
             _ => self.answer_packet(datagram, hold_until, now),
         }?;
-        assert!(reply.len() <= datagram.len(), "a reply is longer than what it answers");
-        Some(reply)
+        (reply.len() <= datagram.len()).then_some(reply)
     }
 
     fn answer_hello(&mut self, hello: &Hello, now: Duration) -> Option<Reply> {
         let responder = Responder::new(&self.secret, &self.seeds, self.root.public());
         let from = SocketAddr::from(([192, 0, 2, 1], 4000));
-        if self.wants_cookies && !responder.has_cookie(hello, from, time(now)) {
-            return Some(responder.demand_cookie(hello, from, time(now)));
+        if self.wants_cookies && !responder.has_cookie(hello, from, self.time(now)) {
+            return Some(responder.demand_cookie(hello, from, self.time(now)));
         }
         let greeted = match responder.greet(hello, Secret::random(&mut self.rng)) {
             Ok(greeted) => greeted,
             Err(refusal) => return (refusal == Refusal::OlderSeries).then(|| responder.new_key()),
         };
-        let generation = self.session.generation.successor(self.rng.random());
+        let (generation, time) = (self.session.generation.successor(self.rng.random()), self.time(now));
         Some(greeted.welcome(&match self.busy_ms {
             _ if self.session.revoked => Welcome::Revoked,
-            Some(retry_ms) => Welcome::Busy { retry_ms },
-            None => Welcome::Granted(self.grant(generation, self.epoch_at(now), now)?),
+            Some(retry_ms) => Welcome::Busy { retry_ms, reason: BusyReason::Unavailable },
+            None => Welcome::Granted(self.keyring.grant(
+                SESSION,
+                generation,
+                self.session.position,
+                self.step,
+                time,
+            )?),
         }))
     }
 
     fn answer_packet(&mut self, datagram: &[u8], hold_until: Duration, now: Duration) -> Option<Reply> {
         let Ok(Datagram::Packet(packet)) = Datagram::parse(datagram) else { return None };
-        let mut scratch = [0; MAX_DATAGRAM_BYTES];
-        let opened = match self.keyring.open(&packet, &mut scratch) {
+        let (mut scratch, time) = ([0; MAX_DATAGRAM_BYTES], self.time(now));
+        let opened = match self.keyring.open(&packet, time, &mut scratch) {
             Ok(opened) => opened,
-            Err(why) => return (why == Unopened::Expired).then(|| Reply::expired(packet.tag)),
+            Err(why) => {
+                return (why != Unopened::NotYetKnown)
+                    .then(|| Reply::expired(packet.tag, self.seeds.series()));
+            }
         };
-        let (epoch, body) = (packet.header.epoch, opened.body);
-        let is_same_generation = opened.generation == self.session.generation;
-        if !self.accepts(epoch, now) || (is_same_generation && epoch < self.session.epoch) {
-            return Some(Reply::expired(packet.tag));
-        }
-
+        let (epoch, reports) = (opened.epoch, opened.body.reports.len() as u8);
+        let is_accepted = self.accepts(epoch, now);
         let session = &mut self.session;
         let outcome = if let Some(retry_ms) = self.busy_ms {
-            Outcome::Busy { retry_ms }
+            Outcome::Busy { retry_ms, reason: BusyReason::Unavailable }
+        } else if !is_accepted {
+            Outcome::Stale
         } else if session.revoked {
             Outcome::Revoked
-        } else if !is_same_generation && !opened.generation.succeeds(session.generation) {
-            Outcome::Superseded
+        } else if opened.generation == session.generation {
+            session.save(opened.body)
+        } else if opened.generation.succeeds(session.generation) {
+            (session.generation, session.opened_at) = (opened.generation, session.position.next);
+            session.save(opened.body)
         } else {
-            (session.generation, session.epoch) = (opened.generation, epoch);
-            session.save(body.first, body.reports)
+            Outcome::Superseded
         };
-        if matches!(outcome, Outcome::Gap { .. }) && now < hold_until && self.held.len() < MOST_HELD {
+        if outcome == Outcome::Gap && now < hold_until && self.held.len() < MOST_HELD {
             self.held.push((hold_until, datagram.to_vec()));
             return None;
         }
 
-        let current = self.epoch_at(now);
-        let offered =
-            if epoch < current { current } else { Epoch { period: epoch.period + 1, step: 0, ..epoch } };
-        let grants = body.wants_grant && matches!(outcome, Outcome::Saved { .. });
-        let grant = grants.then(|| self.grant(opened.generation, offered, now)).flatten();
-        let ack = Ack {
-            packet_number: packet.header.packet_number,
-            outcome,
-            collect: epoch < current && grant.is_none(),
-            grant,
-        };
-        self.sealer.seal(&opened.ack_key, &ack).ok()
-    }
-
-    fn grant(&mut self, generation: Generation, epoch: Epoch, now: Duration) -> Option<Grant> {
-        self.keyring.grant(SESSION, generation, epoch, &self.schedule, time(now))
-    }
-
-    fn scheduled_at(&self, at: Duration) -> Epoch {
-        Epoch { series: self.seeds.series(), period: self.schedule.period_at(time(at)), step: 0 }
-    }
-
-    fn epoch_at(&self, at: Duration) -> Epoch {
-        self.scheduled_at(at).max(self.forced.0)
+        let clock = self.schedule.clock(self.step, time);
+        let is_in_force = steps_behind(epoch, self.step) == 0 && epoch.period == clock.period;
+        let is_short = matches!(outcome, Outcome::Saved { saved_now: count @ 1.., .. } if count == reports);
+        let clock = (outcome == Outcome::Stale || is_short && !is_in_force).then_some(clock);
+        self.sealer
+            .seal(&opened.key, &Ack { packet_number: packet.packet_number, outcome, clock }, reports)
+            .ok()
     }
 
     fn accepts(&self, epoch: Epoch, now: Duration) -> bool {
-        let (floor, grace_ends) = self.forced;
-        let on_schedule = self.scheduled_at(now.saturating_sub(GRACE))..=self.epoch_at(now + EARLY);
-        on_schedule.contains(&epoch) && (epoch >= floor || now < grace_ends)
+        let periods =
+            [self.time(now) - GRACE, self.time(now) + EARLY].map(|time| self.schedule.period_at(time));
+        (periods[0]..=periods[1]).contains(&epoch.period)
+            && steps_behind(epoch, self.step) <= u16::from(now < self.grace_ends)
     }
 }

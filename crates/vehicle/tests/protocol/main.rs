@@ -4,5 +4,6 @@ mod attacks;
 mod client;
 mod delivery;
 mod group;
+mod narrow_paths;
 mod rekeys;
 mod world;

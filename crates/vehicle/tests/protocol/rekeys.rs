@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wire::{ACK_BYTES, Epoch};
+use wire::Epoch;
 use wrenfield_vehicle::{Event, Outbox};
 
 use crate::world::{HOUR, Link, World, ms, secs};
@@ -23,82 +23,71 @@ fn scheduled_rekeys_cost_an_active_vehicle_no_handshake_and_no_extra_packet() {
 }
 
 #[test]
-fn a_grant_is_collected_once_a_period_at_a_moment_that_differs_between_vehicles() {
-    let minutes: BTreeSet<_> = (0..20)
-        .map(|seed| {
-            let mut world = World::connected(seed, HOUR);
-            world.received.clear();
-            world.report_every(secs(60), 59);
-            let grants: Vec<_> = (0..59).filter(|&minute| world.received[minute].len() > ACK_BYTES).collect();
-            assert_eq!(grants.len(), 1, "seed {seed}");
-            grants[0]
-        })
-        .collect();
+fn a_vehicle_that_slept_through_many_periods_needs_one_round_trip() {
+    for (period, sleep) in [(secs(15), secs(45)), (secs(15), HOUR), (HOUR, 20 * HOUR)] {
+        let mut world = World::connected(1, period);
+        world.report_every(sleep, 2);
 
-    assert!(minutes.last().unwrap() - minutes.first().unwrap() > 30, "{minutes:?}");
-}
-
-#[test]
-fn a_forced_rekey_is_collected_within_the_grace_and_spares_the_next_periods_grant() {
-    for seed in 0..20 {
-        let mut world = World::connected(seed, secs(60));
-        world.report_every(secs(5), 2);
-        world.group.rekey(world.now);
-        world.run_for(secs(4));
-        world.report_every(secs(5), 1);
-        world.run_for(secs(10));
-        world.report_every(secs(45), 2);
-
-        assert_eq!((world.hellos(), world.longest_wait()), (0, ms(100)), "seed {seed}");
-        let used: Vec<_> = epochs_used(&world).iter().map(|epoch| (epoch.period, epoch.step)).collect();
-        assert_eq!(used, [(0, 0), (0, 1), (1, 0)]);
+        assert_eq!((world.sent.len(), world.longest_wait()), (2, ms(100)), "{sleep:?}");
     }
 }
 
 #[test]
-fn a_report_that_crosses_the_end_of_a_period_draws_no_needless_request() {
-    let mut world = World::connected(1, secs(10));
-    world.run_for(ms(8_970));
-    world.report_every(secs(3), 1);
-
-    assert_eq!(world.sent.len(), 1);
-}
-
-#[test]
-fn a_forced_rekey_in_a_periods_last_second_replaces_the_grant_held_for_the_next() {
-    let mut world = World::connected(1, secs(60));
-    world.run_for(ms(58_010));
-    world.group.rekey(world.now);
-    world.report_every(secs(20), 2);
-
-    assert_eq!((world.hellos(), world.longest_wait()), (0, ms(100)));
-}
-
-#[test]
-fn a_vehicle_that_missed_a_forced_rekey_or_slept_through_many_periods_handshakes_once() {
-    for sleep in [secs(20), 5 * HOUR, 24 * 400 * HOUR] {
+fn a_forced_rekey_costs_nothing_within_the_grace_and_one_round_trip_after_it() {
+    for (sleep, rekeys, wait) in [(secs(6), 1, ms(100)), (secs(8), 1, ms(200)), (5 * HOUR, 6, ms(200))] {
         let mut world = World::connected(1, HOUR);
-        world.group.rekey(world.now);
+        (0..rekeys).for_each(|_| world.group.rekey(world.now));
+        world.run_for(sleep);
+        world.report_every(secs(30), 2);
+
+        assert_eq!((world.hellos(), &world.waits[..]), (0, &[wait, ms(100)][..]));
+        assert_eq!(epochs_used(&world).last().unwrap().step, rekeys);
+    }
+}
+
+#[test]
+fn many_forced_rekeys_renew_the_ticket_before_it_is_outrun_and_not_all_at_once() {
+    let first_renewals = BTreeSet::from_iter((0..20).map(|seed| {
+        let (mut world, mut first) = (World::connected(seed, HOUR), None);
+        for rekeys in 0..40 {
+            world.group.rekey(world.now);
+            world.report_every(secs(5), 2);
+            first = first.or((world.hellos() > 0).then_some(rekeys));
+        }
+        assert!(world.longest_wait() <= ms(200) && world.hellos() <= 6, "seed {seed}");
+        first
+    }));
+
+    assert!(first_renewals.len() > 4, "{first_renewals:?}");
+}
+
+#[test]
+fn a_vehicle_that_outslept_its_ticket_or_met_a_blackout_handshakes_once() {
+    for (sleep, has_blackout) in [(29 * HOUR, false), (24 * 400 * HOUR, false), (secs(1), true)] {
+        let mut world = World::connected(1, HOUR);
+        has_blackout.then(|| world.group.black_out());
         world.run_for(sleep);
         world.push(100);
 
-        assert!(world.drain() < secs(1));
+        assert!(world.drain() <= if has_blackout { ms(550) } else { ms(200) });
         assert_eq!(world.hellos(), 1);
     }
 }
 
 #[test]
-fn a_packet_overtaken_by_the_next_epoch_is_sent_again_at_once() {
-    let mut world = World::connected(1, secs(10));
-    world.run_for(ms(9_045));
-    world.link.extra = ms(20);
-    world.report_every(ms(10), 1);
-    world.link.extra = ms(0);
-    world.report_every(ms(111), 1);
-    assert_eq!((&world.events[..], world.sent.len()), (&[Event::Hinted][..], 3));
+fn a_vehicle_whose_clock_stopped_or_raced_is_put_right() {
+    for (periods_behind, hellos) in
+        [(1, 0), (11, 0), (12, 1), (16, 1), (40, 1), (-1, 0), (-4, 0), (-5, 1), (-16, 1)]
+    {
+        let mut world = World::new(1, HOUR);
+        world.group.time_offset_ms = 3_600_000 * 20 + 60_000;
+        world.report_every(secs(5), 1);
+        world.group.time_offset_ms += 3_600_000 * periods_behind;
+        world.report_every(secs(5), 2);
 
-    world.assert_all_saved_once();
-    assert_eq!(world.hellos(), 0);
+        world.assert_all_saved_once();
+        assert_eq!((world.hellos() - 1, world.waits[2]), (hellos, ms(100)), "{periods_behind}");
+    }
 }
 
 #[test]

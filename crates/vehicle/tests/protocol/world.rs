@@ -32,6 +32,8 @@ pub struct Link {
     /// The chance of being held for a further 200 ms.
     pub reorder: f64,
     pub loses_all_replies: bool,
+    /// Longer datagrams are dropped.
+    pub mtu: Option<usize>,
 }
 
 impl Link {
@@ -42,6 +44,7 @@ impl Link {
         duplicate: 0.1,
         reorder: 0.1,
         loses_all_replies: false,
+        mtu: None,
     };
     pub const DOWN: Self = Self { loss: 1.0, ..Self::AWFUL };
 }
@@ -73,7 +76,7 @@ pub struct World {
     seed: u64,
     waiting: VecDeque<(Duration, Vec<u8>)>,
     travelling: BTreeMap<(Duration, u64), (Towards, Vec<u8>)>,
-    nonces: HashSet<(Ticket, u32)>,
+    nonces: HashSet<(Ticket, u16)>,
 }
 
 impl World {
@@ -182,7 +185,7 @@ impl World {
                 assert!(is_saved, "seed {}: report {seq} was erased, but is not saved", self.seed);
                 self.waits.push(self.now - pushed_at);
             }
-            assert!(released.is_empty() || matches!(outcome, Outcome::Saved { .. } | Outcome::Gap { .. }));
+            assert!(released.is_empty() || matches!(outcome, Outcome::Saved { .. }));
         }
         self.received.push(datagram.to_vec());
         self.events.push(event.clone());
@@ -231,8 +234,8 @@ impl World {
     }
 
     fn carry(&mut self, towards: Towards, bytes: &[u8]) {
-        let Link { extra, jitter, loss, duplicate, reorder, .. } = self.link;
-        if self.rng.random_bool(loss) {
+        let Link { extra, jitter, loss, duplicate, reorder, mtu, .. } = self.link;
+        if self.rng.random_bool(loss) || mtu.is_some_and(|mtu| bytes.len() > mtu) {
             return;
         }
         for _ in 0..1 + u8::from(self.rng.random_bool(duplicate)) {

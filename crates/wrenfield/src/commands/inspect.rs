@@ -43,7 +43,7 @@ impl Inspect {
         }
         let mut out = BufWriter::new(io::stdout().lock());
         for (session, position) in &disk.sessions {
-            let (shard, next, hash) = (session.shard(), position.next, position.hash);
+            let (shard, next, hash) = (session.shard(), position.next, hex::encode(position.hash));
             if self.json {
                 writeln!(
                     out,
@@ -51,11 +51,7 @@ impl Inspect {
                     json!({"shard": shard, "session": session.to_string(), "next": next, "hash": hash})
                 )?;
             } else {
-                writeln!(
-                    out,
-                    "{session}  shard {shard:<3}  running hash {hash:016x}  {}",
-                    count(next, "report")
-                )?;
+                writeln!(out, "{session}  shard {shard:<3}  running hash {hash}  {}", count(next, "report"))?;
             }
         }
         if !self.json {

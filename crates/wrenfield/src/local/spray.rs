@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use vehicle::{Credentials, MemoryOutbox, Sent, Vehicle};
-use wire::{Datagram, MAX_DATAGRAM_BYTES, Outcome, Secret, ShardId};
+use wire::{Datagram, Expected, MAX_DATAGRAM_BYTES, Outcome, Secret, ShardId};
 
 pub const VICTIM: &str = "demo-victim";
 /// Each comes from an address of its own, so the router spreads them as it would that many vehicles.
@@ -30,7 +30,7 @@ pub fn run(router: SocketAddr, victim: Credentials) -> anyhow::Result<Answers> {
     let sources =
         (0..COPIES).map(|copy| UdpSocket::bind((Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + copy), 0)));
     let sockets = sources.collect::<Result<Vec<_>, _>>()?;
-    let (packet, ack_key) = capture(&sockets[0], router, victim)?;
+    let (packet, key, expected) = capture(&sockets[0], router, victim)?;
     for socket in &sockets {
         socket.send_to(&packet, router)?;
     }
@@ -43,10 +43,10 @@ pub fn run(router: SocketAddr, victim: Credentials) -> anyhow::Result<Answers> {
         while let Ok(len) = socket.recv(&mut buffer) {
             // The first socket may also hear a late reply to the handshake.
             if let Ok(Datagram::Ack(sealed)) = Datagram::parse(&buffer[..len])
-                && let Ok(ack) = sealed.open(&ack_key)
+                && let Ok(ack) = sealed.open(&key, &expected)
                 && let Outcome::Saved { saved_now, .. } = ack.outcome
             {
-                *(if saved_now.count > 0 { &mut answers.saved_now } else { &mut answers.already_saved }) += 1;
+                *(if saved_now > 0 { &mut answers.saved_now } else { &mut answers.already_saved }) += 1;
                 answers.servers.insert((sealed.nonce.shard, sealed.nonce.grant));
                 break;
             }
@@ -55,8 +55,12 @@ pub fn run(router: SocketAddr, victim: Credentials) -> anyhow::Result<Answers> {
     Ok(answers)
 }
 
-/// Connects a vehicle, and keeps its first report's packet from the network. Also returns the key to its acks.
-fn capture(socket: &UdpSocket, router: SocketAddr, victim: Credentials) -> anyhow::Result<(Vec<u8>, Secret)> {
+/// Connects a vehicle, and keeps its first report's packet from the network. Also returns what opens its acks.
+fn capture(
+    socket: &UdpSocket,
+    router: SocketAddr,
+    victim: Credentials,
+) -> anyhow::Result<(Vec<u8>, Secret, Expected)> {
     let mut vehicle = Vehicle::new(victim, MemoryOutbox::new(1));
     vehicle.push(format!("sprayed {COPIES} times").as_bytes())?;
     socket.set_read_timeout(Some(Duration::from_millis(50)))?;
@@ -64,10 +68,10 @@ fn capture(socket: &UdpSocket, router: SocketAddr, victim: Credentials) -> anyho
     loop {
         while let Some(transmit) = vehicle.poll_transmit(began.elapsed(), rng, &mut buffer) {
             let datagram = &buffer[..transmit.len];
-            if let Sent::Packet { header, reports } = transmit.sent
-                && reports.count > 0
+            if let Sent::Packet { header, expected } = transmit.sent
+                && expected.reports > 0
             {
-                return Ok((datagram.into(), vehicle.ack_key(&header).context("it has no key")?.clone()));
+                return Ok((datagram.into(), vehicle.key(&header).context("it has no key")?, expected));
             }
             socket.send_to(datagram, router)?;
         }

@@ -92,7 +92,7 @@ impl Stage {
             Button::Rekey => {
                 let id = rand::random();
                 group.finish(|server| server.rekey(id))?;
-                Ok("Every shard is on a new key. Vehicles collect it with their next ack, and none handshakes.".into())
+                Ok("Every shard is on a new key. Vehicles hear of it with their next ack, and none handshakes.".into())
             }
         }
     }

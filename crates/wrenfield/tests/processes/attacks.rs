@@ -11,7 +11,7 @@ use std::{
 use api::Credentials;
 use aws_lc_rs::cipher::{AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey};
 use directory::ServerId;
-use wire::{Answer, Datagram, Grant, Header, Initiator, Kind, PacketWriter, Secret, Tag, Welcome};
+use wire::{Datagram, Epoch, Grant, Header, Initiator, Kind, PacketWriter, Secret, Tag, Welcome};
 
 use crate::rig::{DEADLINE, Group, Van, assert_mentions, wait_for, wait_until};
 
@@ -64,44 +64,52 @@ fn a_short_packet_with_a_long_ones_tag_does_not_draw_the_long_ones_reply() {
         let len = initiator.hello.write(&mut hello);
         let reply = van.exchange(group.server(1), &hello[..len]);
         let Ok(Datagram::Welcome(welcome)) = Datagram::parse(&reply) else { return None };
-        match Box::new(initiator).open(&welcome) {
-            Answer::Welcome(Welcome::Granted(grant)) => Some(grant),
+        match initiator.open(&welcome) {
+            Ok(Welcome::Granted(grant)) => Some(grant),
             _ => None,
         }
     });
-    let (long, tag) = seal(&grant, b"asks for a grant", true);
-    let short = twin(&grant, tag);
+    // The first saves a report, so the long one is a retry, whose answer spells out a position.
+    van.exchange(group.server(1), &seal(&grant, 1, b"first").0);
+    let (short, tag) = seal(&grant, 0, b"x");
+    let long = twin(&grant, tag);
 
     van.send(group.server(1), &long);
     van.send(group.server(1), &short);
 
-    let drawn: usize = (0..2).map(|_| wait_for("a reply", || van.receive()).len()).sum();
-    assert!(drawn <= long.len() + short.len(), "{} and {} bytes drew {drawn}", long.len(), short.len());
+    wait_for("the long one's reply", || van.receive());
+    wait_until("the short one to be judged", || group.api(1).counters().unwrap().server.acks == 3);
+    assert!(van.receive().is_none_or(|reply| reply.len() <= short.len()));
 }
 
-/// Packet 0, whose nonce is zeros.
-fn seal(grant: &Grant, report: &[u8], wants_grant: bool) -> (Vec<u8>, Tag) {
+fn epoch(grant: &Grant) -> Epoch {
+    Epoch { series: 0, step: grant.clock.step, period: grant.clock.period }
+}
+
+/// Packet 0's nonce is zeros.
+fn seal(grant: &Grant, packet_number: u16, report: &[u8]) -> (Vec<u8>, Tag) {
     let mut buffer = [0; _];
     let mut packet = PacketWriter::new(&mut buffer, 0);
     assert!(packet.push(report));
-    let header = Header { epoch: grant.epoch, ticket: grant.ticket, packet_number: 0 };
-    let (len, tag) = packet.seal(header, wants_grant, &grant.packet_key);
+    let header = Header { epoch: epoch(grant), ticket: grant.ticket, packet_number };
+    let (len, tag) = packet.seal(header, false, &header.epoch.key(&grant.secret));
     (buffer[..len].into(), tag)
 }
 
-/// A short packet that ends in `tag`. An AES-GCM-SIV tag is one AES block over a linear function of
+/// A packet that ends in `tag`. An AES-GCM-SIV tag is one AES block over a linear function of
 /// the text (RFC 8452, section 4), so the holder of the key can solve for any tag.
 fn twin(grant: &Grant, tag: Tag) -> Vec<u8> {
     let aes = |key: &[u8]| UnboundCipherKey::new(&AES_256, key).unwrap();
+    let key = epoch(grant).key(&grant.secret);
     let mut blocks = [2, 3, 4, 5].map(u128::to_le_bytes);
-    EncryptingKey::ecb(aes(grant.packet_key.expose())).unwrap().encrypt(blocks.as_flattened_mut()).unwrap();
+    EncryptingKey::ecb(aes(key.expose())).unwrap().encrypt(blocks.as_flattened_mut()).unwrap();
     let tag_key = DecryptingKey::ecb(aes(&blocks.map(|block| block[..8].to_vec()).concat())).unwrap();
     let linear = |Tag(mut tag)| {
         tag_key.decrypt(&mut tag, DecryptionContext::None).unwrap();
         u128::from_le_bytes(tag)
     };
-    // The filler puts the 128 free bits in a block of their own, after the flags and sequence number.
-    let packet = |bits: u128| seal(grant, &[&[0; 10][..], &bits.to_le_bytes()].concat(), false);
+    // The filler puts the 128 free bits in a block of their own, after the sequence number.
+    let packet = |bits: u128| seal(grant, 0, &[&[0; 14][..], &bits.to_le_bytes()].concat());
     let origin = linear(packet(0).1);
 
     // Gaussian elimination over pairs of an effect on the tag, and the bits that have it.

@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, fs};
 use api::Dropped;
 use authority::Authority;
 use directory::SiteId;
+use wire::Kind;
 
-use crate::rig::{Group, Van, assert_mentions, wait_until};
+use crate::rig::{Group, Van, assert_mentions, wait_for, wait_until};
 
 /// Another group, with the same shape and its own root.
 fn found_a_stranger(group: &Group) -> Authority {
@@ -50,6 +51,10 @@ fn bad_datagrams_are_counted_by_reason_and_change_nothing() {
         assert_eq!(dropped(), expected);
     }
 
+    // A forgery looks like a ticket from before a fresh rekey, so each draws the hint, and nothing else does.
+    for _ in 0..3 {
+        assert_eq!(Kind::of(&wait_for("a hint", || stranger.receive())), Ok(Kind::Expired));
+    }
     assert_eq!(stranger.receive(), None);
     assert_eq!(group.of_each_server("/counters/server/entries_proposed"), entries);
     assert_eq!(group.query("van"), van.acknowledged());

@@ -1,8 +1,11 @@
 //! Keys change without handshakes, and old ones die.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
-use wire::{Kind, Outcome};
+use context::{GroupSecret, Keyring};
+use directory::ServerId;
+use hex::FromHex;
+use wire::{Datagram, Outcome, Secret};
 
 use crate::rig::{Group, assert_mentions, wait_until};
 
@@ -46,11 +49,13 @@ fn a_forced_rekey_needs_no_handshake_and_ends_the_old_key_within_ten_seconds() {
 
     assert_eq!(active.hellos_answered, 1);
     for server in 1..=6 {
-        assert_eq!(Kind::of(&parked.exchange(group.server(server), &held_back.bytes)), Ok(Kind::Expired));
+        let reply = parked.exchange(group.server(server), &held_back.bytes);
+        assert_eq!(held_back.open(&reply).unwrap().outcome, Outcome::Stale);
     }
     assert_eq!(group.query("parked"), parked.acknowledged());
     parked.flush(group.router());
     assert_eq!(group.query("parked"), parked.reports);
+    assert_eq!(parked.hellos_answered, 1, "missing the grace costs no handshake");
 }
 
 #[test]
@@ -67,11 +72,23 @@ fn a_revoked_vehicle_saves_nothing_more_with_its_key_or_a_new_one() {
     assert_eq!(group.query("van"), van.acknowledged());
 }
 
+/// Whether the files in a server's folder open a packet.
+fn stolen_files_open(group: &Group, server: ServerId, packet: &[u8]) -> bool {
+    let folder = group.paths.server_folder(server);
+    let founding = daemon::read_founding_file(&folder.join("founding.json")).unwrap();
+    let secret = fs::read_to_string(folder.join(api::credentials::GROUP_SECRET_FILE)).unwrap();
+    let secret = GroupSecret(Secret::new(FromHex::from_hex(secret.trim()).unwrap()));
+    let Ok(Datagram::Packet(packet)) = Datagram::parse(packet) else { panic!("not a packet") };
+    let mut keyring = Keyring::new(&secret, &founding.seeds, founding.schedule);
+    keyring.open(&packet, founding.schedule.founded, &mut [0; _]).is_ok()
+}
+
 #[test]
 fn a_fresh_rekey_locks_out_a_removed_server_that_kept_all_it_knew() {
     let group = Group::new();
     let mut van = group.enroll("van");
     van.report(group.server(6));
+    assert!(stolen_files_open(&group, ServerId(6), &van.capture().bytes));
     let stolen = group.api(6);
     group.kill(6);
 
@@ -84,11 +101,7 @@ fn a_fresh_rekey_locks_out_a_removed_server_that_kept_all_it_knew() {
         van.epoch().series == 1
     });
 
-    let packet = van.capture();
-    van.send(group.server(6), &packet.bytes);
-    wait_until("it to be dropped", || {
-        stolen.counters().unwrap().server.dropped.contains_key(&api::Dropped::UnknownKey)
-    });
+    assert!(!stolen_files_open(&group, ServerId(6), &van.capture().bytes));
     assert_eq!(stolen.directory().unwrap().series, 0);
     van.flush(group.router());
     assert_eq!(group.query("van"), van.reports);

@@ -1,17 +1,17 @@
 //! A report is saved and acknowledged by whichever server it reaches, once, and stays saved.
 
-use std::{collections::BTreeSet, thread};
+use std::{collections::BTreeSet, ops::Range, thread};
 
 use directory::ServerId;
 use rustix::process::Signal;
 use serde_json::Value;
-use wire::{Outcome, Span};
+use wire::Outcome;
 
 use crate::rig::{Group, is_running, signal, wait_for, wait_until};
 
-fn saved_now(outcome: Outcome) -> Span {
+fn saved_now(outcome: Outcome) -> Range<u64> {
     match outcome {
-        Outcome::Saved { saved_now, .. } => saved_now,
+        Outcome::Saved { position, saved_now } => position.next - u64::from(saved_now)..position.next,
         other => panic!("expected a report to be saved, not {other:?}"),
     }
 }
@@ -48,7 +48,7 @@ fn a_packet_delivered_to_every_server_at_once_is_accepted_once() {
             packet.open(&van.receive()?).filter(|ack| ack.outcome.position().is_some_and(|at| at.next > seq))
         };
         let acks = servers.iter().map(|_| wait_for("an ack from every server", answer));
-        let accepted: Vec<_> = acks.flat_map(|ack| saved_now(ack.outcome).range()).collect();
+        let accepted: Vec<_> = acks.flat_map(|ack| saved_now(ack.outcome)).collect();
         assert_eq!(accepted, [seq]);
         van.flush(group.router());
     }
@@ -63,11 +63,11 @@ fn the_retry_after_a_lost_ack_is_acknowledged_again_and_stored_once() {
 
     let packet = van.capture();
     let lost = packet.open(&van.exchange(group.server(2), &packet.bytes)).unwrap();
-    assert_eq!(saved_now(lost.outcome).range(), 1..2);
+    assert_eq!(saved_now(lost.outcome), 1..2);
     van.flush(group.server(5));
 
     let again = van.acks.last().unwrap();
-    assert_eq!((again.released.clone(), saved_now(again.outcome).count), (1..2, 0));
+    assert_eq!((again.released.clone(), saved_now(again.outcome).count()), (1..2, 0));
     assert_eq!(group.query("van"), van.reports);
 }
 

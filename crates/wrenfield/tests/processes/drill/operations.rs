@@ -14,7 +14,7 @@ fn a_rekey_moves_every_shard_on_once_however_often_it_is_retried() {
     let steps = || {
         let logs = api.status().ok()?.logs.into_iter();
         let steps = Vec::from_iter(logs.filter_map(|(_, status)| Some(status?.epoch?.step)));
-        <[u8; 6]>::try_from(steps).ok()
+        <[u16; 6]>::try_from(steps).ok()
     };
     let before = wait_for("every shard's epoch", steps);
 

@@ -7,7 +7,7 @@ use std::{
 
 use udp::proxy;
 use vehicle::{Acked, Credentials, Event, MemoryOutbox, Outbox, Sent, Vehicle};
-use wire::{Ack, Datagram, Epoch, MAX_DATAGRAM_BYTES, Secret};
+use wire::{Ack, Datagram, Epoch, Expected, MAX_DATAGRAM_BYTES, Secret};
 
 use super::{DEADLINE, wait_for};
 
@@ -29,10 +29,11 @@ pub struct Van {
     started: Instant,
 }
 
-/// A packet taken off the wire, and the key that opens the acks to it.
+/// A packet taken off the wire, and what opens the acks to it.
 pub struct Captured {
     pub bytes: Vec<u8>,
-    ack_key: Secret,
+    key: Secret,
+    expected: Expected,
 }
 
 impl Van {
@@ -61,8 +62,12 @@ impl Van {
     }
 
     pub fn queue(&mut self) {
-        self.reports.push(format!("report {}", self.reports.len()));
-        self.vehicle.push(self.reports.last().unwrap().as_bytes()).unwrap();
+        self.push(format!("report {}", self.reports.len()));
+    }
+
+    fn push(&mut self, report: String) {
+        self.vehicle.push(report.as_bytes()).unwrap();
+        self.reports.push(report);
     }
 
     #[track_caller]
@@ -102,10 +107,11 @@ impl Van {
 
     /// Makes a report, and keeps the packet that carries it from the network.
     pub fn capture(&mut self) -> Captured {
-        self.queue();
+        // Long enough for a copy of the packet to be answered.
+        self.push(format!("captured report {}", self.reports.len()));
         wait_for("a packet with the report", || match self.transmit()? {
-            (bytes, Sent::Packet { header, reports }) if reports.count > 0 => {
-                Some(Captured { bytes, ack_key: self.vehicle.ack_key(&header).unwrap().clone() })
+            (bytes, Sent::Packet { header, expected }) if expected.reports > 0 => {
+                Some(Captured { bytes, key: self.vehicle.key(&header).unwrap(), expected })
             }
             _ => None,
         })
@@ -150,7 +156,7 @@ impl Captured {
     /// `None` if `reply` is not an ack under this packet's key.
     pub fn open(&self, reply: &[u8]) -> Option<Ack> {
         match Datagram::parse(reply) {
-            Ok(Datagram::Ack(ack)) => ack.open(&self.ack_key).ok(),
+            Ok(Datagram::Ack(ack)) => ack.open(&self.key, &self.expected).ok(),
             _ => None,
         }
     }

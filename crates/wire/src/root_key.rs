@@ -1,0 +1,53 @@
+//! The signing side of [`identity`](crate::identity), which no vehicle or server needs.
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+
+use crate::{
+    Credentials, CredentialsVersion, PublicKey, RootPublic, Secret, SessionId, SignedHandshakeKey,
+    VehicleCertificate,
+    identity::{handshake_claim, vehicle_claim},
+};
+
+/// The group's Ed25519 root. No server holds it.
+pub struct RootKey(Ed25519KeyPair);
+
+impl RootKey {
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed"))
+    }
+
+    pub fn public(&self) -> RootPublic {
+        RootPublic(self.0.public_key().as_ref().try_into().expect("an Ed25519 key is 32 bytes"))
+    }
+
+    /// Needs only the public key, so the private one need never leave the vehicle.
+    pub fn certify_vehicle(&self, session: SessionId, public: PublicKey) -> VehicleCertificate {
+        let signature = self.sign(&vehicle_claim(session, public));
+        VehicleCertificate { session, public, issuer: self.public().issuer(), signature }
+    }
+
+    pub fn sign_handshake_key(&self, series: u8, public: PublicKey) -> SignedHandshakeKey {
+        SignedHandshakeKey { series, public, signature: self.sign(&handshake_claim(series, public)) }
+    }
+
+    /// Certifies `private_key`, and bundles it with all else that its vehicle needs.
+    pub fn enroll(
+        &self,
+        session: SessionId,
+        private_key: Secret,
+        handshake_key: SignedHandshakeKey,
+    ) -> Credentials {
+        let certificate = self.certify_vehicle(session, PublicKey::of(&private_key));
+        Credentials {
+            version: CredentialsVersion,
+            private_key,
+            certificate,
+            root: self.public(),
+            handshake_key,
+        }
+    }
+
+    fn sign(&self, claim: &[u8]) -> [u8; 64] {
+        self.0.sign(claim).as_ref().try_into().expect("an Ed25519 signature is 64 bytes")
+    }
+}

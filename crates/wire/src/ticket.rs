@@ -1,0 +1,57 @@
+//! What a handshake gives a vehicle: all that it needs to send for about a day.
+
+use crate::{Clock, Malformed, Position, Reply, Secret, reader::Reader};
+
+/// Every packet carries it, and any server can work out the session and its keys from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket {
+    /// The number of the group's seed that it is sealed under, modulo [`Ticket::SEED_NUMBERS`].
+    pub seed: u8,
+    pub sealed: [u8; 16],
+}
+
+impl Ticket {
+    pub const SEED_NUMBERS: u8 = 32;
+}
+
+/// The body of a welcome. Times count from its arrival.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Grant {
+    pub ticket: Ticket,
+    /// Each epoch's key is derived from this, by [`Epoch::key`](crate::Epoch::key).
+    pub secret: Secret,
+    /// No server opens the ticket after this.
+    pub expires_in_ms: u32,
+    /// The length of every period. Never zero.
+    pub period_ms: u32,
+    pub clock: Clock,
+    /// Committed, but packets under the previous ticket may yet move it on.
+    pub position: Position,
+}
+
+impl Grant {
+    pub(crate) const BYTES: usize = 1 + 16 + 32 + 4 + 4 + Clock::BYTES + Position::BYTES;
+
+    pub(crate) fn write(&self, out: &mut Reply) {
+        out.put(&[self.ticket.seed]);
+        out.put(&self.ticket.sealed);
+        out.put(self.secret.expose());
+        out.put(&self.expires_in_ms.to_be_bytes());
+        out.put(&self.period_ms.to_be_bytes());
+        self.clock.write(out);
+        out.put(&self.position.to_bytes());
+    }
+
+    pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let grant = Self {
+            ticket: Ticket { seed: fields.u8()?, sealed: fields.array()? },
+            secret: Secret::new(fields.array()?),
+            expires_in_ms: fields.u32()?,
+            period_ms: fields.u32()?,
+            clock: Clock::read(fields)?,
+            position: Position::read(fields)?,
+        };
+        let is_sound = grant.ticket.seed < Ticket::SEED_NUMBERS && grant.period_ms > 0;
+        is_sound.then_some(grant).ok_or(Malformed::UnknownField)
+    }
+}
