@@ -23,6 +23,7 @@
 mod checkpoint;
 mod command;
 mod disk;
+pub mod lineage;
 mod membership;
 mod memory_log;
 mod message;
@@ -48,5 +49,5 @@ pub type Index = u64;
 
 /// Names one life of one [`Replica`]. Random, and never read back from a disk or used again: a
 /// replica that is deleted and made anew within one process needs a new one too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);

@@ -1,0 +1,110 @@
+//! What can happen to a server, and the limit within which nothing may be lost.
+
+use replication::Incarnation;
+
+use crate::{
+    Flaw, Scenario,
+    state::{Disk, EntryId, FormerMachine, Loss, Server, State},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// On its own disk, with no proof.
+    Reboot(usize),
+    Wipe(usize),
+    /// From a copy whose log ends at this entry.
+    Restore(usize, EntryId),
+    /// It may go on running.
+    Remove(usize),
+    /// The process restarts, with its proof.
+    Crash(usize),
+    /// It starts on another machine, from a copy of its disk.
+    Migrate(usize),
+    /// It starts on the machine that it left, where the disk still matches the proof.
+    GoBack(usize),
+}
+
+impl Scenario {
+    pub fn faults(&self, state: &State, mut offer: impl FnMut(Fault)) {
+        if Some(state.faults) == self.bounds.faults {
+            return;
+        }
+        for (id, server) in state.servers.iter().enumerate() {
+            // A reboot only lowers a server's weight, so the larger scenarios lose nothing by leaving it out.
+            if self.fives.len() == 1 {
+                offer(Fault::Reboot(id));
+            }
+            [Fault::Wipe(id), Fault::Remove(id)].into_iter().for_each(&mut offer);
+            let copies = state.log(server.disk.last).filter(|_| server.disk.joined);
+            copies.for_each(|last| offer(Fault::Restore(id, last)));
+            if server.lineage.is_some() {
+                [Fault::Crash(id), Fault::Migrate(id)].into_iter().for_each(&mut offer);
+            }
+            if server.former_machine.is_some() {
+                offer(Fault::GoBack(id));
+            }
+        }
+    }
+
+    pub fn inflict(&self, state: &mut State, fault: Fault) {
+        state.faults += u8::from(self.bounds.faults.is_some());
+        match fault {
+            Fault::Reboot(id) => self.restart(state, id),
+            Fault::Wipe(id) => {
+                (state.servers[id].disk, state.servers[id].loss) = (Disk::default(), Some(Loss::Emptied));
+                self.restart(state, id);
+            }
+            Fault::Restore(id, last) => {
+                self.restore(state, id, Disk { term: state.entry(last).term, last, joined: true })
+            }
+            Fault::Remove(id) => state.servers[id].is_removed = true,
+            Fault::Crash(id) => {
+                let lineage = state.servers[id].lineage;
+                self.restart(state, id);
+                let server = &mut state.servers[id];
+                server.lineage = lineage.map(|it| it.continued_by(Incarnation(server.incarnation.into())));
+            }
+            Fault::Migrate(id) => {
+                let Server { disk, incarnation, lineage, .. } = state.servers[id];
+                state.servers[id].former_machine =
+                    lineage.map(|lineage| FormerMachine { disk, incarnation, lineage });
+                self.restart(state, id);
+            }
+            Fault::GoBack(id) => {
+                let FormerMachine { disk, lineage, .. } =
+                    state.servers[id].former_machine.take().expect("it was offered");
+                self.restore(state, id, disk);
+                let server = &mut state.servers[id];
+                server.lineage = Some(lineage.continued_by(Incarnation(server.incarnation.into())));
+            }
+        }
+    }
+
+    fn restore(&self, state: &mut State, id: usize, disk: Disk) {
+        state.servers[id].loss = Some(Loss::Restored(state.entry(disk.last).stage));
+        state.servers[id].disk = disk;
+        self.restart(state, id);
+    }
+
+    fn restart(&self, state: &mut State, id: usize) {
+        let server = &mut state.servers[id];
+        (server.leads, server.lineage, server.is_trusted, server.is_named) = (None, None, false, false);
+        server.incarnation += u8::from(self.has_proofs());
+    }
+
+    /// The limit, as `docs/architecture.md` states it. At most two of the log's voters are lost or removed.
+    /// A five that the log has left does not count, unless one of them runs on a copy from before it left.
+    pub fn is_within_the_limit(&self, state: &State) -> bool {
+        let newest = state.entries.iter().map(|entry| entry.stage).max().unwrap_or(0);
+        (0..=newest.div_ceil(2)).all(|five| {
+            let (voters, left_at) = (state.servers.iter().filter(|it| it.is_among(five)), 2 * five + 2);
+            let is_from_before =
+                |it: &Server| matches!(it.loss, Some(Loss::Restored(stage)) if stage < left_at);
+            let is_revived =
+                voters.clone().any(is_from_before) && self.flaw != Some(Flaw::AnyCopyMayBeRestored);
+            let counts = state.entry(state.committed).stage < left_at || is_revived;
+            let most = if self.flaw == Some(Flaw::ThreeMayBeLost) { 3 } else { 2 };
+            !counts || voters.filter(|it| it.is_removed || it.loss.is_some()).count() <= most
+        })
+    }
+}

@@ -1,0 +1,248 @@
+//! Checks the quorum rule in every order of events, at small sizes: founding, elections, moves, removals,
+//! empty and old disks, and restarts with and without a proof. No committed entry may be lost.
+//!
+//! ```text
+//! cargo run --release -p wrenfield-model
+//! ```
+//!
+//! It then takes out each safeguard in turn, and must find the loss that this allows.
+//!
+//! An election is one step here, and a leader sees its followers as they now are. Messages in flight and
+//! unsynced writes are left to the simulations. Nobody ever hears where a log has moved (`settled_at`), so
+//! the rule is shown to hold without that.
+
+mod faults;
+mod protocol;
+mod state;
+
+use std::{collections::BTreeSet, process::ExitCode, thread, time::Instant};
+
+use clap::Parser;
+use directory::ServerId;
+use stateright::{Checker, Model, Property};
+
+use crate::{
+    faults::Fault,
+    protocol::{Proposal, Step},
+    state::{Disk, Entry, Server, State},
+};
+
+const NOTHING_IS_LOST: &str = "no committed entry is lost";
+const EVERY_MOVE_IS_MADE: &str = "the log commits on its last five voters, and a disk is lost";
+
+#[derive(Parser)]
+struct Options {
+    /// Check only the scenarios whose names contain this.
+    #[arg(default_value = "")]
+    only: String,
+    /// Allow this many more entries in each. Every one multiplies the states by about twenty.
+    #[arg(long, default_value_t = 0)]
+    more_entries: usize,
+    /// Print the steps that lead to each loss.
+    #[arg(long)]
+    trace: bool,
+    #[arg(long, default_value_t = thread::available_parallelism().map_or(1, usize::from))]
+    threads: usize,
+}
+
+#[derive(Clone)]
+struct Scenario {
+    name: &'static str,
+    start: Start,
+    /// The voters that the log has in turn.
+    fives: Vec<BTreeSet<ServerId>>,
+    bounds: Bounds,
+    flaw: Option<Flaw>,
+}
+
+/// The most of each that one run may have.
+#[derive(Clone, Copy)]
+struct Bounds {
+    entries: usize,
+    /// Entries that reach no quorum when they are made.
+    failed_rounds: u8,
+    /// One more is always looked ahead to.
+    elections: u8,
+    /// `None` allows any number, within the limit.
+    faults: Option<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Start {
+    /// `bootstrap` has named the founders, and told none of them.
+    Named,
+    /// A leader has committed one entry everywhere, and every server is trusted.
+    Running,
+    /// The same, and each keeps a proof of its disk.
+    RunningWithProofs,
+}
+
+/// A safeguard taken out, or the limit overstepped.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    /// "All five" is a quorum whatever their disks.
+    BlankDisksCount,
+    /// A proof is not checked against the log.
+    ProofsAreBelieved,
+    /// A proof is believed once the log vouches for its incarnation, even if that is not committed.
+    AnyVouchConfirmsAProof,
+    AnyCopyMayBeRestored,
+    ThreeMayBeLost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Step(Step),
+    Fault(Fault),
+}
+
+/// Each with the flaws that it must be able to show.
+fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
+    use {Flaw::*, Start::*};
+    let scenario = |name, start, fives: &[[u16; 5]], bounds| {
+        let fives = fives.iter().map(|five| five.map(ServerId).into()).collect();
+        Scenario { name, start, fives, bounds, flaw: None }
+    };
+    let bounds =
+        |entries, failed_rounds, elections, faults| Bounds { entries, failed_rounds, elections, faults };
+    let (first, second, far) = ([0, 1, 2, 3, 4], [0, 1, 2, 3, 5], [0, 1, 5, 6, 7]);
+    vec![
+        (scenario("founding", Named, &[first], bounds(2, 2, 1, None)), vec![ThreeMayBeLost]),
+        (
+            scenario("a move", Running, &[first, second], bounds(3, 2, 0, None)),
+            vec![BlankDisksCount, AnyCopyMayBeRestored],
+        ),
+        (
+            scenario("a move by a new leader", Running, &[first, second], bounds(4, 0, 1, Some(3))),
+            vec![BlankDisksCount],
+        ),
+        (scenario("there and back", Running, &[first, second, first], bounds(5, 0, 0, Some(2))), vec![]),
+        (
+            scenario("three voters move", Running, &[first, far], bounds(3, 0, 0, Some(4))),
+            vec![BlankDisksCount],
+        ),
+        (
+            scenario("proofs", RunningWithProofs, &[first], bounds(4, 0, 1, Some(3))),
+            vec![ProofsAreBelieved, AnyVouchConfirmsAProof],
+        ),
+        (
+            scenario("more proofs", RunningWithProofs, &[first], bounds(3, 0, 0, Some(4))),
+            vec![ProofsAreBelieved],
+        ),
+    ]
+}
+
+impl Scenario {
+    fn has_proofs(&self) -> bool {
+        self.start == Start::RunningWithProofs
+    }
+}
+
+impl Model for Scenario {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let server = |id: &ServerId| {
+            let fives =
+                (0..).zip(&self.fives).fold(0, |set, (nth, five)| set | u8::from(five.contains(id)) << nth);
+            Server { fives, disk: Disk::default(), is_named: fives & 1 == 1, ..Server::default() }
+        };
+        let servers = BTreeSet::from_iter(self.fives.iter().flatten()).into_iter().map(server).collect();
+        let named = State {
+            entries: vec![Entry::default()],
+            servers,
+            committed: 0,
+            elections: 0,
+            failed_rounds: 0,
+            faults: 0,
+            term: 0,
+            has_forked: false,
+        };
+        if self.start == Start::Named {
+            return vec![named];
+        }
+        let running = |leader| {
+            let (mut state, followers) = (named.clone(), u8::MAX >> (8 - named.servers.len()));
+            let lead = [
+                Step::Elect { candidate: leader, applied: 0, voters: 0b11111 },
+                Step::Replicate { leader, what: Proposal::Vouch, followers },
+            ];
+            (0..5).map(Step::Found).chain(lead).for_each(|step| self.take(&mut state, step));
+            State { elections: 0, ..state }
+        };
+        (0..5).map(running).collect()
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        self.steps(state, |step| actions.push(Action::Step(step)));
+        self.faults(state, |fault| actions.push(Action::Fault(fault)));
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = before.clone();
+        match action {
+            Action::Step(step) => self.take(&mut state, step),
+            Action::Fault(fault) => self.inflict(&mut state, fault),
+        }
+        (state.servers != before.servers && state.failed_rounds <= self.bounds.failed_rounds).then_some(state)
+    }
+
+    fn within_boundary(&self, state: &State) -> bool {
+        self.is_within_the_limit(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOTHING_IS_LOST, |scenario: &Self, state: &State| {
+                !state.has_forked && !scenario.could_follow_a_stale_log(state)
+            }),
+            // So that a model in which nothing can happen does not pass.
+            Property::sometimes(EVERY_MOVE_IS_MADE, |scenario: &Self, state: &State| {
+                let stage = usize::from(state.entry(state.committed).stage);
+                state.committed > 1
+                    && state.servers.iter().any(|it| it.loss.is_some())
+                    && stage == 2 * (scenario.fives.len() - 1)
+            }),
+        ]
+    }
+}
+
+/// Whether it loses entries exactly if it has a flaw.
+fn check(scenario: Scenario, options: &Options) -> bool {
+    let (name, flaw, began) = (scenario.name, scenario.flaw, Instant::now());
+    let checker = scenario.checker().threads(options.threads).symmetry().spawn_dfs().join();
+    let (loss, is_idle) =
+        (checker.discovery(NOTHING_IS_LOST), checker.discovery(EVERY_MOVE_IS_MADE).is_none());
+    let is_as_expected = if flaw.is_some() { loss.is_some() } else { loss.is_none() && !is_idle };
+    println!(
+        "{} {name}{}: {} in {} states, {:.1?}",
+        if is_as_expected { "ok    " } else { "FAILED" },
+        flaw.map_or_else(String::new, |flaw| format!(", if {flaw:?}")),
+        if loss.is_some() {
+            "loses entries"
+        } else if is_idle {
+            "gets nowhere"
+        } else {
+            "loses nothing"
+        },
+        checker.unique_state_count(),
+        began.elapsed()
+    );
+    if let Some(path) = loss.filter(|_| options.trace || !is_as_expected) {
+        path.into_actions().iter().for_each(|action| println!("         {action:?}"));
+    }
+    is_as_expected
+}
+
+fn main() -> ExitCode {
+    let (options, mut all_pass) = (Options::parse(), true);
+    for (scenario, flaws) in scenarios().into_iter().filter(|(it, _)| it.name.contains(&options.only)) {
+        for flaw in [None].into_iter().chain(flaws.into_iter().map(Some)) {
+            let bounds =
+                Bounds { entries: scenario.bounds.entries + options.more_entries, ..scenario.bounds };
+            all_pass &= check(Scenario { flaw, bounds, ..scenario.clone() }, &options);
+        }
+    }
+    if all_pass { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,134 @@
+//! One log and its servers, with as little detail as still shows who may lead and commit.
+
+use replication::{
+    Incarnation,
+    lineage::{Lineage, Vouch},
+};
+use stateright::Representative;
+
+pub const MAX_ENTRIES: usize = 8;
+
+/// A place in [`State::entries`]. 0 is the empty log, and an entry comes after its ancestors.
+pub type EntryId = u8;
+
+/// How far the log's voters have changed: `2n` is the n-th five, and `2n + 1` is joint with the next.
+pub type Stage = u8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    /// Every entry that any leader has made, as a tree. A log is the path to its last entry.
+    pub entries: Vec<Entry>,
+    pub servers: Vec<Server>,
+    /// The last entry that anyone has committed.
+    pub committed: EntryId,
+    /// The last that anyone has won.
+    pub term: u8,
+    pub elections: u8,
+    pub failed_rounds: u8,
+    pub faults: u8,
+    /// A term has been won out of order, or an entry committed that does not follow the one before.
+    pub has_forked: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Entry {
+    pub parent: EntryId,
+    pub term: u8,
+    pub stage: Stage,
+    /// The leader's commit index, which is saved along with the entry.
+    pub commit: EntryId,
+}
+
+/// Everything that tells one server from another is in here, so that sorting them is a symmetry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Server {
+    /// A bit for each five that it belongs to.
+    pub fives: u8,
+    pub disk: Disk,
+    /// What it has applied, if it believes that it leads.
+    pub leads: Option<EntryId>,
+    pub is_trusted: bool,
+    /// `bootstrap` has named this incarnation.
+    pub is_named: bool,
+    pub incarnation: u8,
+    /// The incarnation that each entry vouches for.
+    pub vouches: [Option<u8>; MAX_ENTRIES],
+    /// What the proof in its machine's memory says.
+    pub lineage: Option<Lineage>,
+    /// The machine that it ran on before, which still has its disk and its proof.
+    pub former_machine: Option<FormerMachine>,
+    pub is_removed: bool,
+    /// Until it is trusted again. No replica can see this: it is for stating the limit.
+    pub loss: Option<Loss>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Disk {
+    pub term: u8,
+    pub last: EntryId,
+    pub joined: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FormerMachine {
+    pub disk: Disk,
+    pub incarnation: u8,
+    pub lineage: Lineage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Loss {
+    Emptied,
+    /// From a copy that was made at this stage.
+    Restored(Stage),
+}
+
+impl State {
+    pub fn entry(&self, id: EntryId) -> Entry {
+        self.entries[usize::from(id)]
+    }
+
+    /// The log that ends at `last`, newest first.
+    pub fn log(&self, last: EntryId) -> impl Iterator<Item = EntryId> {
+        std::iter::successors(Some(last), |&id| (id > 0).then(|| self.entry(id).parent))
+    }
+
+    pub fn holds(&self, last: EntryId, id: EntryId) -> bool {
+        self.log(last).any(|held| held == id)
+    }
+
+    /// Raft's order of logs. Entries of one term have one author, so their ids rise as indexes do.
+    pub fn recency(&self, server: &Server) -> (u8, EntryId) {
+        (self.entry(server.disk.last).term, server.disk.last)
+    }
+
+    /// The vouches for `server` in the log that ends at `last`, newest first.
+    pub fn vouches(&self, server: &Server, last: EntryId) -> impl Iterator<Item = Vouch> {
+        self.log(last).filter_map(|id| {
+            let incarnation = Incarnation(server.vouches[usize::from(id)]?.into());
+            Some(Vouch { index: id.into(), incarnation })
+        })
+    }
+}
+
+impl Server {
+    pub fn is_among(&self, five: u8) -> bool {
+        self.fives >> five & 1 == 1
+    }
+
+    pub fn votes_at(&self, stage: Stage) -> bool {
+        fives_at(stage).any(|five| self.is_among(five))
+    }
+}
+
+pub fn fives_at(stage: Stage) -> impl Iterator<Item = u8> {
+    stage / 2..=stage.div_ceil(2)
+}
+
+impl Representative for State {
+    fn representative(&self) -> Self {
+        let mut state = self.clone();
+        state.servers.sort_unstable();
+        state
+    }
+}

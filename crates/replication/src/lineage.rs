@@ -1,0 +1,52 @@
+//! Which run of a server a restarted replica claims to continue, and how others check that.
+//!
+//! A replica can prove by itself that its disk is the one that it last wrote. It cannot know whether the
+//! same server has run somewhere else since, from a copy. But that run counted for nothing until it was
+//! vouched for, on three of the other four voters. Every quorum that the restarted replica is part of has
+//! one of those three, and no candidate gets that one's vote without the entry. So the log can tell.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, Index};
+
+/// How many restarts in a row a lineage can outlast without being vouched for.
+const MAX_HEIRS: usize = 2;
+/// How many committed vouches for one server it takes to judge a lineage.
+pub const VOUCHES_KEPT: usize = MAX_HEIRS + 1;
+
+/// An entry that vouches for a replica. The index matters: a late message can make a leader vouch again
+/// for an incarnation that is long dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Vouch {
+    pub index: Index,
+    pub incarnation: Incarnation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The last that the replica applied for itself.
+    root: Vouch,
+    /// The latest incarnations since then, each of which proved that it had the disk of the one before.
+    heirs: [Option<Incarnation>; MAX_HEIRS],
+}
+
+impl Lineage {
+    pub fn of(root: Vouch) -> Self {
+        Self { root, heirs: [None; MAX_HEIRS] }
+    }
+
+    #[must_use]
+    pub fn continued_by(mut self, heir: Incarnation) -> Self {
+        self.heirs.rotate_right(1);
+        self.heirs[0] = Some(heir);
+        self
+    }
+
+    /// Whether a log shows no other run of the server since the root. `vouches` are that log's for the
+    /// server, newest first, committed or not.
+    ///
+    /// A vouch for an heir proves nothing, since a deposed leader vouches for whoever it hears.
+    pub fn is_unbroken(&self, mut vouches: impl Iterator<Item = Vouch>) -> bool {
+        vouches.find(|vouch| !self.heirs.contains(&Some(vouch.incarnation))) == Some(self.root)
+    }
+}
