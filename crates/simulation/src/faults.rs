@@ -50,12 +50,16 @@ pub enum Fault {
     /// Lifts the partitions whose time is up.
     Heal,
     Add(SiteId),
+    /// Moves its replicas elsewhere, and leaves it in the group.
+    Drain(ServerId),
     /// Drains a server, and then removes it.
     Retire(ServerId),
     /// Removes a server whether or not it is still running.
     Remove(ServerId),
     /// Removes servers that have stopped, however many replicas that loses.
     WriteOff(Vec<ServerId>),
+    /// Runs `bootstrap` again, as if it had been interrupted just before it finished.
+    RepeatBootstrap,
     Rekey,
     FreshRekey,
     Revoke(usize),
@@ -137,6 +141,11 @@ impl World {
                 self.machines.insert(id, Machine::new(at));
                 self.start(id);
                 self.command(Request::Add { id, member: member(id, at), site: Some(site(at)) });
+            }
+            Fault::RepeatBootstrap => self.operator.bootstrap.told.clear(),
+            Fault::Drain(id) => {
+                self.drained.insert(id);
+                self.command(Request::Drain { id });
             }
             Fault::Retire(id) => self.command(Request::Drain { id }),
             Fault::Remove(id) => {

@@ -168,7 +168,9 @@ impl World {
                     held, None,
                     "server {through} calls server {id} drained, but its status would not"
                 );
-                self.inflict(Fault::Remove(id));
+                if !self.drained.contains(&id) {
+                    self.inflict(Fault::Remove(id));
+                }
             }
             _ => {}
         }

@@ -1,7 +1,10 @@
 //! One run from one seed: a random group, two spells of overlapping faults, and healing after each.
+//! In one run of four, a long history of membership takes the first spell's place.
 //!
 //! The faults stay within what the promises assume: at most two disks lost before the group is whole
 //! again, and always five members, counting two a site.
+
+mod generations;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,6 +34,8 @@ const WHOLE_WITHIN: Duration = Duration::from_secs(90);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub faults: u64,
+    /// Those that came back.
+    pub former_voters: u64,
     pub reports: u64,
     pub queries: u64,
     pub reports_fed: u64,
@@ -48,6 +53,7 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
         match run {
             Ok(tally) => {
                 total.faults += tally.faults;
+                total.former_voters += tally.former_voters;
                 total.reports += tally.reports;
                 total.queries += tally.queries;
                 total.reports_fed += tally.reports_fed;
@@ -78,7 +84,11 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
     world.run_until_whole(WHOLE_WITHIN);
 
     let mut tally = Tally::default();
-    for _ in 0..SPELLS {
+    let has_generations = seed % 4 == 1;
+    if has_generations {
+        tally.former_voters = generations::run(&mut world, &mut rng);
+    }
+    for _ in usize::from(has_generations)..SPELLS {
         // Each spell has its own few favourite faults, so that rare combinations come up.
         let kinds: Vec<_> =
             (0..rng.random_range(2..10)).map(|_| *KINDS.choose(&mut rng).expect("some")).collect();

@@ -96,6 +96,8 @@ pub struct World {
     pub(crate) machines: BTreeMap<ServerId, Machine>,
     /// Servers that the operator has begun to remove.
     pub(crate) gone: BTreeSet<ServerId>,
+    /// Those that it has begun to drain, and means to keep.
+    pub(crate) drained: BTreeSet<ServerId>,
     pub(crate) network: Network,
     pub(crate) fleet: Vec<Van>,
     /// When each acknowledged report fell due, and how long it waited.
@@ -180,6 +182,7 @@ impl World {
             network: Network::default(),
             operator: Operator::default(),
             gone: BTreeSet::new(),
+            drained: BTreeSet::new(),
             waits: Vec::new(),
             revoked: BTreeSet::new(),
             is_reporting: false,
@@ -216,9 +219,13 @@ impl World {
         self.agenda.now
     }
 
-    /// Those that have not been removed.
+    /// Those that have been neither removed nor drained.
     pub fn servers(&self) -> Vec<ServerId> {
-        self.machines.keys().copied().filter(|id| !self.gone.contains(id)).collect()
+        self.machines
+            .keys()
+            .copied()
+            .filter(|id| !self.gone.contains(id) && !self.drained.contains(id))
+            .collect()
     }
 
     pub fn run_for(&mut self, span: Duration) {
@@ -399,6 +406,12 @@ impl World {
     /// `None` unless it has a process.
     pub fn health_of(&self, server: ServerId) -> Option<Health> {
         Some(self.machines[&server].process.as_ref()?.server.health())
+    }
+
+    /// The epoch that each of a server's shards gives its sessions.
+    pub fn epochs_offered_by(&self, server: ServerId) -> Vec<wire::Epoch> {
+        let logs = self.machines[&server].process.iter().flat_map(|process| process.server.logs());
+        logs.filter_map(|(_, status)| status.epoch).collect()
     }
 
     /// How many logs a server believes that it leads.

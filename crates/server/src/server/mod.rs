@@ -308,7 +308,10 @@ impl Server {
     fn tick(&mut self, out: &mut Outbox) {
         let status = self.status();
         let local = &mut self.local;
-        if local.stamp().is_none() {
+        // Servers that every log has left behind may be most of the timekeepers that they know of. They
+        // can elect nobody, and so begin no era, which would end every key once they were back in touch.
+        let knows_a_leader = || self.hosted.values().any(|hosted| hosted.replica.leader().is_some());
+        if local.stamp().is_none() && knows_a_leader() {
             local.clock.try_to_found(&clock::timekeepers(&local.gossip.directory().layout), local.now);
         }
         self.vitals.tick(status, local);

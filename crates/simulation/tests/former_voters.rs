@@ -1,0 +1,34 @@
+//! Every log has moved off the five founders, and they come back.
+
+use std::time::Duration;
+
+use directory::{ServerId, SiteId};
+use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[test]
+fn founders_that_return_empty_behind_a_partition_save_nothing_and_end_no_keys() {
+    for seed in 0..4 {
+        let mut world = World::new(seed, Shape::calm(5, 1, 8));
+        world.is_reporting = true;
+        world.run_until_whole(MINUTE);
+        let founders = world.servers();
+        (1..=5).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+        world.run_until_whole(MINUTE);
+        founders.iter().for_each(|&id| world.inflict(Fault::Drain(id)));
+        world.run_until_whole(MINUTE);
+        world.run_for(MINUTE);
+        let (epochs, lasts) = (world.epochs_offered_by(ServerId(6)), MINUTE / 4);
+
+        let (from, to) = (founders.clone(), world.servers());
+        world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: false });
+        founders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Empty)));
+        world.inflict(Fault::RepeatBootstrap);
+        world.run_for(MINUTE);
+
+        world.run_until_acked(MINUTE);
+        world.audit();
+        assert_eq!(world.epochs_offered_by(ServerId(6)), epochs, "seed {seed}");
+    }
+}
