@@ -26,8 +26,8 @@ mod implementation {
 
 #[cfg(not(feature = "std"))]
 mod implementation {
-    /// 19 kB a round trip, which is more than a tracker's modem buffers.
-    pub const MAX_IN_FLIGHT: usize = 16;
+    /// 9 kB a round trip, which is about what a tracker's modem buffers.
+    pub const MAX_IN_FLIGHT: usize = 8;
 
     pub type Boxed<T> = T;
     pub type List<T> = arrayvec::ArrayVec<T, { super::MAX_REMEMBERED }>;

@@ -3,7 +3,8 @@
 //! [`Client`] is a blocking UDP client. It is a thin loop around [`Vehicle`], which holds all the
 //! logic and touches no socket or clock, so that it also fits an async runtime or a simulation.
 //! Either keeps reports in an [`Outbox`] until an ack proves that the group has those very bytes.
-//! With the `portable` feature in place of `std`, [`Vehicle`] needs neither an operating system nor a heap.
+//! With the `portable` feature in place of `std`, [`Vehicle`] needs neither an operating system nor a heap,
+//! and nor does [`FlashOutbox`]. The repository's `firmware` folder puts both behind a C header.
 //!
 //! The credentials are the file that `wrenfield enroll van-17` writes. The address is the group's
 //! anycast one, or the router's that `wrenfield up` prints.
@@ -41,6 +42,7 @@ mod collections;
 #[cfg(feature = "std")]
 mod disk;
 mod event;
+mod flash;
 mod flight;
 mod handshake;
 mod keys;
@@ -56,6 +58,7 @@ pub use client::{Client, ClientError};
 #[cfg(feature = "std")]
 pub use disk::{DiskOutbox, OpenError};
 pub use event::{Acked, Event, Ignored, Renumbered, Sent, Transmit};
+pub use flash::{Flash, FlashError, FlashOutbox, Geometry};
 #[cfg(feature = "std")]
 pub use memory::MemoryOutbox;
 pub use outbox::{Outbox, PushError};

@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+"""Turns the JSON that `wrenfield enroll` writes into the bytes of a `wrenfield_credentials`.
+
+Usage: credentials.py < credentials.json > credentials.bin
+
+A vehicle that made its own key pair has no private key in the file. Its place is then zeros, for the firmware to fill.
+"""
+
+import json
+import sys
+
+given = json.load(sys.stdin)
+if given["version"] != 2:
+    sys.exit(f"these credentials are of version {given['version']}, and the library knows only 2")
+certificate, handshake = given["certificate"], given["handshake_key"]
+fields = [
+    given.get("private_key", "00" * 32),
+    f"{certificate['session']:016x}",
+    certificate["issuer"],
+    certificate["signature"],
+    given["root"],
+    f"{handshake['series']:02x}",
+    handshake["public"],
+    handshake["signature"],
+]
+sys.stdout.buffer.write(bytes.fromhex("".join(fields)))

@@ -1,0 +1,21 @@
+/* All that the tracker needs of its board. Porting it means writing board.c again. */
+
+#include <stdbool.h>
+
+#include "wrenfield.h"
+
+enum uart { CONSOLE, MODEM };
+
+extern const wrenfield_credentials *const board_credentials;
+extern const wrenfield_platform board_platform;
+
+uint64_t board_now_ms(void);
+/* Static data, and the deepest that the stack has been. */
+int board_peak_ram_bytes(void);
+_Noreturn void board_reset(void);
+
+/* False if no byte is waiting. */
+bool uart_get(enum uart uart, uint8_t *byte);
+void uart_put(enum uart uart, uint8_t byte);
+/* One line: the word, and the number. */
+void console_say(const char *word, int number);

@@ -1,0 +1,109 @@
+"""Boots the tracker in QEMU, plays its modem, and has a real group save its reports through a flap, a rekey and a reset.
+
+Usage: road_test.py WRENFIELD TRACKER.ELF CREDENTIALS.BIN HOST:PORT, for a running group that has enrolled `tracker`.
+"""
+
+import atexit
+import socket
+import subprocess
+import sys
+import threading
+
+wrenfield, image, credentials, address = sys.argv[1:]
+TIMEOUT_S = 120
+RAM_BYTES = 16 * 1024
+
+
+def command(*arguments):
+    return subprocess.run([wrenfield, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+class Tracker:
+    def __init__(self):
+        self.reports, self.handshakes, self.peak_ram, self.hears = [], 0, 0, True
+        ports = {name: socket.socketpair() for name in ("console", "modem", "monitor")}
+        qemu = ["qemu-system-arm", "-M", "mps2-an386", "-display", "none", "-semihosting", "-kernel", image]
+        qemu += ["-device", f"loader,file={credentials},addr=0x21000000,force-raw=on"]
+        for name, (_, theirs) in ports.items():
+            qemu += ["-chardev", f"socket,id={name},fd={theirs.fileno()}"]
+        qemu += ["-serial", "chardev:console", "-serial", "chardev:modem", "-mon", "monitor"]
+        process = subprocess.Popen(qemu, pass_fds=[theirs.fileno() for _, theirs in ports.values()])
+        atexit.register(process.kill)
+
+        self.console, self.modem, self.monitor = (ours for ours, _ in ports.values())
+        self.console.settimeout(TIMEOUT_S)
+        self.lines = self.console.makefile()
+        host, port = address.rsplit(":", 1)
+        self.radio = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.radio.connect((host, int(port)))
+        for direction in (self.uplink, self.downlink):
+            threading.Thread(target=direction, daemon=True).start()
+
+    def uplink(self):
+        unfinished = b""
+        while more := self.modem.recv(4096):
+            *frames, unfinished = (unfinished + more).split(b"\xc0")
+            for frame in frames:
+                self.radio.send(frame.replace(b"\xdb\xdc", b"\xc0").replace(b"\xdb\xdd", b"\xdb"))
+
+    def downlink(self):
+        while datagram := self.radio.recv(4096):
+            if self.hears:
+                self.modem.sendall(datagram.replace(b"\xdb", b"\xdb\xdd").replace(b"\xc0", b"\xdb\xdc") + b"\xc0")
+
+    def wait_for(self, wanted):
+        """Returns the number that the tracker says with that word."""
+        while True:
+            word, number = self.lines.readline().split()
+            assert word not in ("panic", "warning"), f"the tracker said {word} {number}"
+            self.handshakes += word == "connected"
+            self.peak_ram = max(self.peak_ram, int(number) if word == "ram" else 0)
+            if word == wanted:
+                return int(number)
+
+    def queue(self, count):
+        for _ in range(count):
+            number = len(self.reports)
+            self.reports.append(f"report {number} ".ljust(1024 if number % 10 == 9 else 50, "x"))
+            self.console.sendall(f"{self.reports[-1]}\n".encode())
+            self.wait_for("queued")
+
+    def report(self, count):
+        self.queue(count)
+        while self.wait_for("pending"):
+            pass
+
+
+def receiver():
+    return command("vehicle", "tracker").split("through server ")[1].splitlines()[0]
+
+
+tracker = Tracker()
+assert tracker.wait_for("booted") == 0
+tracker.report(30)
+
+before = receiver()
+command("flap", "--share", "1", "--over", "0")
+tracker.report(30)
+assert receiver() != before, "the flap did not move the tracker"
+
+command("rekey")
+# Enough to go round the outbox's ring.
+for _ in range(8):
+    tracker.report(50)
+assert tracker.handshakes == 1, "a flap or a rekey cost a handshake"
+
+# The group saves some of these, but the tracker cannot know which.
+tracker.hears = False
+tracker.queue(40)
+tracker.monitor.sendall(b"system_reset\n")
+assert tracker.wait_for("booted") == 40
+# It must also learn a new handshake key, which takes the deepest stack: that of checking a signature.
+command("rekey", "--fresh")
+tracker.hears = True
+tracker.report(10)
+
+assert command("query", "tracker").splitlines() == tracker.reports
+assert tracker.peak_ram < RAM_BYTES
+print(f"the group saved the tracker's {len(tracker.reports)} reports, once each and in order")
+print(f"it used {tracker.peak_ram} bytes of RAM, its stack included")

@@ -1,0 +1,76 @@
+/* A tracker for a Cortex-M4 with no operating system. Each line that arrives on its console is a report.
+ * Datagrams go through a modem on a second serial port, framed as in SLIP (RFC 1055). */
+
+#include "board.h"
+#include "wrenfield.h"
+
+enum { SLIP_END = 0xc0, SLIP_ESC = 0xdb, SLIP_ESC_END = 0xdc, SLIP_ESC_ESC = 0xdd };
+
+static wrenfield_vehicle vehicle;
+
+void wrenfield_panic(void) {
+    console_say("panic", 0);
+    board_reset();
+}
+
+static void transmit(void) {
+    uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES];
+    for (size_t length; (length = wrenfield_poll_transmit(&vehicle, board_now_ms(), datagram));) {
+        for (size_t at = 0; at < length; at++) {
+            uint8_t byte = datagram[at];
+            if (byte == SLIP_END || byte == SLIP_ESC) {
+                uart_put(MODEM, SLIP_ESC);
+                byte = byte == SLIP_END ? SLIP_ESC_END : SLIP_ESC_ESC;
+            }
+            uart_put(MODEM, byte);
+        }
+        uart_put(MODEM, SLIP_END);
+    }
+}
+
+static void on_datagram(const uint8_t *datagram, size_t length) {
+    wrenfield_status status = wrenfield_receive(&vehicle, board_now_ms(), datagram, length);
+    if (status == WRENFIELD_CONNECTED) {
+        console_say("connected", 0);
+    } else if (status == WRENFIELD_ACKED) {
+        console_say("ram", board_peak_ram_bytes());
+        console_say("pending", wrenfield_pending(&vehicle));
+    } else if (status != WRENFIELD_OK && status != WRENFIELD_BUSY) {
+        console_say("warning", status);
+    }
+}
+
+static void on_modem_byte(uint8_t byte) {
+    /* The group sends nothing longer. */
+    static uint8_t datagram[256], last;
+    static size_t length;
+    if (byte == SLIP_END) {
+        on_datagram(datagram, length);
+        length = 0;
+    } else if (byte != SLIP_ESC && length < sizeof datagram) {
+        datagram[length++] = last != SLIP_ESC ? byte : byte == SLIP_ESC_END ? SLIP_END : SLIP_ESC;
+    }
+    last = byte;
+}
+
+static void on_console_byte(uint8_t byte) {
+    static uint8_t report[WRENFIELD_MAX_REPORT_BYTES];
+    static size_t length;
+    if (byte == '\n') {
+        wrenfield_status status = wrenfield_push(&vehicle, report, length);
+        console_say(status == WRENFIELD_OK ? "queued" : "warning", status);
+        length = 0;
+    } else if (length < sizeof report) {
+        report[length++] = byte;
+    }
+}
+
+int main(void) {
+    if (wrenfield_init(&vehicle, board_credentials, &board_platform) != WRENFIELD_OK) wrenfield_panic();
+    console_say("booted", wrenfield_pending(&vehicle));
+    for (uint8_t byte;;) {
+        if (board_now_ms() >= wrenfield_next_deadline(&vehicle)) transmit();
+        if (uart_get(MODEM, &byte)) on_modem_byte(byte);
+        if (uart_get(CONSOLE, &byte)) on_console_byte(byte);
+    }
+}

@@ -1,0 +1,106 @@
+/* Sends each line of standard input as a report, and exits once all are acknowledged.
+ * A file stands where a tracker has flash, so what is unacknowledged is sent by the next run.
+ *
+ * Usage: send CREDENTIALS.BIN OUTBOX HOST PORT */
+
+#define _GNU_SOURCE
+#include <err.h>
+#include <fcntl.h>
+#include <netdb.h>
+#include <poll.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/random.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "wrenfield.h"
+
+enum { SECTOR_BYTES = 4096, SECTORS = 64 };
+
+static wrenfield_vehicle vehicle;
+static int outbox, group;
+
+void wrenfield_panic(void) { abort(); }
+
+static void random_bytes(void *context, uint8_t *bytes, size_t length) {
+    if (getrandom(bytes, length, 0) != (ssize_t)length) err(1, "getrandom");
+}
+
+static void flash_read(void *context, uint32_t address, uint8_t *bytes, size_t length) {
+    if (pread(outbox, bytes, length, address) != (ssize_t)length) err(1, "reading the outbox");
+}
+
+static void flash_write(void *context, uint32_t address, const uint8_t *bytes, size_t length) {
+    if (pwrite(outbox, bytes, length, address) != (ssize_t)length) err(1, "writing the outbox");
+}
+
+static void flash_erase(void *context, uint32_t address) {
+    uint8_t erased[SECTOR_BYTES];
+    memset(erased, 0xff, sizeof erased);
+    flash_write(context, address, erased, sizeof erased);
+}
+
+static uint64_t now_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_BOOTTIME, &now);
+    return (uint64_t)now.tv_sec * 1000 + (uint64_t)now.tv_nsec / 1000000;
+}
+
+/* Sends what is due, then waits for one datagram or for the next deadline. */
+static void step(void) {
+    uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES];
+    size_t length;
+    /* A failure to send is what being out of coverage looks like, and is retried like any loss. */
+    while ((length = wrenfield_poll_transmit(&vehicle, now_ms(), datagram))) send(group, datagram, length, 0);
+
+    uint64_t now = now_ms(), deadline = wrenfield_next_deadline(&vehicle);
+    uint64_t wait_ms = deadline > now ? deadline - now : 0;
+    if (poll(&(struct pollfd){.fd = group, .events = POLLIN}, 1, wait_ms < 1000 ? (int)wait_ms : 1000) < 1) return;
+    ssize_t received = recv(group, datagram, sizeof datagram, MSG_DONTWAIT);
+    if (received < 0) return;
+
+    switch (wrenfield_receive(&vehicle, now_ms(), datagram, (size_t)received)) {
+    case WRENFIELD_RENUMBERED: warnx("the session was renumbered: is another device using these credentials?"); break;
+    case WRENFIELD_REVOKED: errx(1, "this vehicle has been revoked");
+    case WRENFIELD_FLASH_FAILED: errx(1, "the outbox failed");
+    }
+    if (wrenfield_too_long_for_path(&vehicle)) errx(1, "the path is too narrow for the oldest report");
+}
+
+int main(int argc, char **argv) {
+    if (argc != 5) errx(2, "usage: send CREDENTIALS.BIN OUTBOX HOST PORT");
+    wrenfield_credentials credentials;
+    FILE *file = fopen(argv[1], "rb");
+    if (!file || fread(&credentials, sizeof credentials, 1, file) != 1) errx(1, "cannot read %s", argv[1]);
+    fclose(file);
+
+    outbox = open(argv[2], O_RDWR | O_CREAT | O_DSYNC, 0600);
+    if (outbox < 0 || ftruncate(outbox, SECTORS * SECTOR_BYTES)) err(1, "%s", argv[2]);
+    struct addrinfo *address;
+    if (getaddrinfo(argv[3], argv[4], &(struct addrinfo){.ai_socktype = SOCK_DGRAM}, &address)) errx(1, "no such address");
+    group = socket(address->ai_family, SOCK_DGRAM, 0);
+    if (connect(group, address->ai_addr, address->ai_addrlen)) err(1, "%s", argv[3]);
+    freeaddrinfo(address);
+
+    wrenfield_platform platform = {
+        .random = random_bytes,
+        .flash_read = flash_read,
+        .flash_write = flash_write,
+        .flash_erase = flash_erase,
+        .sector_bytes = SECTOR_BYTES,
+        .sectors = SECTORS,
+        .write_bytes = 1,
+    };
+    if (wrenfield_init(&vehicle, &credentials, &platform) != WRENFIELD_OK) errx(1, "the outbox cannot be used");
+
+    char *line = NULL;
+    for (size_t capacity = 0; getline(&line, &capacity, stdin) > 0;) {
+        wrenfield_status status;
+        while ((status = wrenfield_push(&vehicle, (uint8_t *)line, strcspn(line, "\n"))) == WRENFIELD_FULL) step();
+        if (status != WRENFIELD_OK) errx(1, "a report was not taken: status %d", status);
+    }
+    free(line);
+    while (wrenfield_pending(&vehicle)) step();
+}

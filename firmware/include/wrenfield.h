@@ -1,0 +1,108 @@
+/* Wrenfield Ingest's vehicle library: gets each report saved and acknowledged.
+ *
+ * It has no heap, thread, clock or socket. You supply time, randomness, datagrams and flash. After each
+ * wrenfield_push or wrenfield_receive, and at wrenfield_next_deadline, call wrenfield_poll_transmit until
+ * it returns 0. Calls on one vehicle must not overlap. firmware/README.md has the sizes and an outline. */
+
+#ifndef WRENFIELD_H
+#define WRENFIELD_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define WRENFIELD_MAX_REPORT_BYTES 1024
+#define WRENFIELD_MAX_DATAGRAM_BYTES 1200
+#define WRENFIELD_NEVER UINT64_MAX
+
+/* All of one vehicle's memory. It holds keys, and must not be copied. */
+typedef struct {
+    uint64_t opaque[360];
+} wrenfield_vehicle;
+
+/* The fields of the file that `wrenfield enroll` writes. firmware/credentials.py converts it. */
+typedef struct {
+    uint8_t private_key[32];
+    uint8_t session[8]; /* big-endian */
+    uint8_t issuer[4];
+    uint8_t signature[64];
+    uint8_t root[32];
+    uint8_t handshake_series;
+    uint8_t handshake_public[32];
+    uint8_t handshake_signature[64];
+} wrenfield_credentials;
+
+/* No function may be null. Each is given `context`. */
+typedef struct {
+    void *context;
+    /* Must be fit for keys: a hardware generator, or a DRBG that it seeds. */
+    void (*random)(void *context, uint8_t *bytes, size_t length);
+
+    /* NOR flash for the outbox alone, addressed from 0. Nothing is written twice between erasures, and
+     * every write is read back, so failures need not be reported. `bytes` may have any alignment. Give
+     * any bytes for what cannot be read. Erase it all before giving a device other credentials. */
+    void (*flash_read)(void *context, uint32_t address, uint8_t *bytes, size_t length);
+    void (*flash_write)(void *context, uint32_t address, const uint8_t *bytes, size_t length);
+    void (*flash_erase)(void *context, uint32_t sector_address);
+    uint32_t sector_bytes; /* a power of two, from 2,048 */
+    uint32_t sectors;      /* at least 4; all but two hold reports */
+    uint32_t write_bytes;  /* the least that can be written: a power of two, up to 32 */
+} wrenfield_platform;
+
+/* An integer, since compilers for small machines disagree about the size of an enum. */
+typedef int32_t wrenfield_status;
+enum {
+    WRENFIELD_OK = 0,
+
+    /* What a datagram meant. The library has already acted on it. */
+    WRENFIELD_ACKED = 1,      /* some reports are saved, and have left the outbox */
+    WRENFIELD_CONNECTED = 2,  /* a handshake succeeded */
+    WRENFIELD_BUSY = 3,       /* the group asked for a pause, and the library will retry */
+    WRENFIELD_OVER_QUOTA = 4, /* likewise, because this vehicle sends more than it may */
+    WRENFIELD_REVOKED = 5,    /* revoked, or its key was replaced; it asks again every hour */
+    /* The flash was rolled back, or another device has these credentials. Nothing is lost, but held
+     * reports may be saved twice. This is the only sign of a clone, so report it. */
+    WRENFIELD_RENUMBERED = 6,
+
+    WRENFIELD_BAD_GEOMETRY = -1,
+    WRENFIELD_BAD_LENGTH = -2, /* a report is 1 to WRENFIELD_MAX_REPORT_BYTES */
+    WRENFIELD_FULL = -3,       /* push it again once some have been acknowledged */
+    WRENFIELD_FLASH_FAILED = -4,
+};
+
+/* Takes up whatever the flash holds. Both arguments are copied. If it fails, make no other call. */
+wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_credentials *credentials,
+                                const wrenfield_platform *platform);
+
+/* On WRENFIELD_OK the report is in flash, and stays there until the group has proved that it has it. */
+wrenfield_status wrenfield_push(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
+
+/* Writes the next datagram for the group's UDP address, and returns its length, or 0 if none is due.
+ * `now_ms` is any clock that never goes back. It should run on during sleep. */
+size_t wrenfield_poll_transmit(wrenfield_vehicle *vehicle, uint64_t now_ms,
+                               uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES]);
+
+/* Takes any datagram that arrived. One that means nothing gives WRENFIELD_OK. */
+wrenfield_status wrenfield_receive(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *datagram,
+                                   size_t length);
+
+/* When wrenfield_poll_transmit may next have something, or WRENFIELD_NEVER. The device may sleep until then. */
+uint64_t wrenfield_next_deadline(const wrenfield_vehicle *vehicle);
+
+/* How many reports are not yet acknowledged. */
+size_t wrenfield_pending(const wrenfield_vehicle *vehicle);
+
+/* 0, or the length of datagram that the oldest report needs, if the path drops those and passes short ones. */
+size_t wrenfield_too_long_for_path(const wrenfield_vehicle *vehicle);
+
+/* You define this. It is called if the flash loses a report while running, or on a bug in the library.
+ * It must not return: reset the device, and nothing that the flash still holds is lost. */
+void wrenfield_panic(void);
+
+#ifdef __cplusplus
+}
+#endif
+#endif

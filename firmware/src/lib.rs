@@ -1,0 +1,129 @@
+//! The functions of `include/wrenfield.h`, which documents them. All the logic is the `vehicle` crate's.
+
+#![no_std]
+
+mod credentials;
+mod platform;
+
+use core::{mem::MaybeUninit, panic::PanicInfo, slice, time::Duration};
+
+use credentials::Credentials;
+use platform::Platform;
+use vehicle::{Acked, BusyReason, Event, FlashOutbox, Outbox, Outcome, PushError};
+
+/// What a `wrenfield_vehicle` really is.
+pub struct Vehicle {
+    logic: vehicle::Vehicle<FlashOutbox<Platform>>,
+    rng: Platform,
+}
+
+const _: () =
+    assert!(size_of::<Vehicle>() <= size_of::<[u64; 360]>() && align_of::<Vehicle>() <= align_of::<u64>());
+
+#[repr(i32)]
+pub enum Status {
+    Ok = 0,
+    Acked = 1,
+    Connected = 2,
+    Busy = 3,
+    OverQuota = 4,
+    Revoked = 5,
+    Renumbered = 6,
+    BadGeometry = -1,
+    BadLength = -2,
+    Full = -3,
+    FlashFailed = -4,
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_init(
+    vehicle: &mut MaybeUninit<Vehicle>,
+    credentials: &Credentials,
+    platform: &Platform,
+) -> Status {
+    let Ok(outbox) = FlashOutbox::open(*platform) else { return Status::BadGeometry };
+    vehicle.write(Vehicle { logic: vehicle::Vehicle::new(credentials.into(), outbox), rng: *platform });
+    Status::Ok
+}
+
+/// # Safety
+/// `report` must point to `length` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn wrenfield_push(vehicle: &mut Vehicle, report: *const u8, length: usize) -> Status {
+    // SAFETY: the caller has promised it.
+    match vehicle.logic.push(unsafe { bytes(report, length) }) {
+        Ok(()) => Status::Ok,
+        Err(PushError::Length(_)) => Status::BadLength,
+        Err(PushError::Full) => Status::Full,
+        Err(PushError::Storage(_)) => Status::FlashFailed,
+    }
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_poll_transmit(
+    vehicle: &mut Vehicle,
+    now_ms: u64,
+    datagram: &mut MaybeUninit<wire::Buffer>,
+) -> usize {
+    let transmit =
+        vehicle.logic.poll_transmit(Duration::from_millis(now_ms), &mut vehicle.rng, datagram.write([0; _]));
+    transmit.map_or(0, |transmit| transmit.len)
+}
+
+/// # Safety
+/// `datagram` must point to `length` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn wrenfield_receive(
+    vehicle: &mut Vehicle,
+    now_ms: u64,
+    datagram: *const u8,
+    length: usize,
+) -> Status {
+    // SAFETY: the caller has promised it.
+    let datagram = unsafe { bytes(datagram, length) };
+    match vehicle.logic.handle_datagram(Duration::from_millis(now_ms), &mut vehicle.rng, datagram) {
+        Err(_) => Status::FlashFailed,
+        Ok(Event::Acked(Acked { renumbered: Some(_), .. })) => Status::Renumbered,
+        Ok(Event::Acked(Acked { released, .. })) if !released.is_empty() => Status::Acked,
+        Ok(Event::Acked(Acked { outcome: Outcome::Busy { reason: BusyReason::OverQuota, .. }, .. })) => {
+            Status::OverQuota
+        }
+        Ok(Event::Acked(Acked { outcome: Outcome::Busy { .. }, .. }) | Event::Deferred) => Status::Busy,
+        Ok(Event::Acked(Acked { outcome: Outcome::Revoked, .. }) | Event::Revoked) => Status::Revoked,
+        Ok(Event::Welcomed { .. }) => Status::Connected,
+        Ok(_) => Status::Ok,
+    }
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_next_deadline(vehicle: &Vehicle) -> u64 {
+    // Rounded up, or the caller would wake too soon and spin.
+    let in_ms = |at: Duration| at.as_secs() * 1000 + u64::from(at.subsec_nanos().div_ceil(1_000_000));
+    vehicle.logic.next_deadline().map_or(u64::MAX, in_ms)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_pending(vehicle: &Vehicle) -> usize {
+    vehicle.logic.outbox().len()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_too_long_for_path(vehicle: &Vehicle) -> usize {
+    vehicle.logic.too_long_for_path().unwrap_or(0)
+}
+
+/// C may give a null pointer for no bytes, which a slice may not have.
+unsafe fn bytes<'a>(start: *const u8, length: usize) -> &'a [u8] {
+    // SAFETY: our own callers have promised that `start` points to `length` bytes.
+    if length == 0 { &[] } else { unsafe { slice::from_raw_parts(start, length) } }
+}
+
+#[panic_handler]
+fn panic(_: &PanicInfo<'_>) -> ! {
+    unsafe extern "C" {
+        safe fn wrenfield_panic();
+    }
+    loop {
+        wrenfield_panic();
+    }
+}
