@@ -64,11 +64,16 @@ fn a_group_that_fills_up_refuses_reports_answers_reads_and_resumes_once_reports_
 
 #[test]
 fn a_group_that_fills_up_resumes_once_servers_are_added() {
-    let mut world = with_small_disks(2, 5, 1..=5);
-    fill(&mut world);
+    for seed in 1..=6 {
+        let mut world = with_small_disks(seed, 5, 1..=5);
+        fill(&mut world);
 
-    (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
-    finish(world);
+        // Three servers with room are a quorum, but five copies need five.
+        (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+        world.run_until_acked(seconds(120));
+        (4..=5).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+        finish(world);
+    }
 }
 
 #[test]
