@@ -119,8 +119,11 @@ class Group:
 
     def count_cuts(self):
         """The most cuts that a replica has made, and how many segments its merges have left of them."""
-        servers = [s for s in wait_until("a status", self.status)["servers"] if s["counters"]]
-        return max((r["cuts"], r["segments"]) for s in servers for r in s["counters"]["storage"]["replicas"])
+        status = wait_until("a status", self.status)
+        replicas = [r for s in status["servers"] if s["counters"] for r in s["counters"]["storage"]["replicas"]]
+        busiest = max(replicas, key=lambda replica: replica["flushes"])
+        shard = next(shard for shard in status["shards"] if shard["id"] == busiest["log"])
+        return busiest["flushes"], shard["history"]["segments"]
 
     def wait_until_repaired(self):
         """Twice over, since a leader takes a moment to notice that a replica has restarted."""

@@ -80,11 +80,11 @@ groups:
           summary: "Shard {{ $labels.log }} refuses reports for want of disk space. Free some, or run `wrenfield retain` or `wrenfield add`."
 
       - alert: WrenfieldHistoryDamaged
-        expr: wrenfield_cuts_missing > 0
+        expr: wrenfield_shard_spare_disks < 2
         for: 1h
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} has not managed to repair its copy of shard {{ $labels.log }}. Read its log."
+          summary: "The history of shard {{ $labels.log }} has been short of copies for an hour. Run `wrenfield status`."
 
       - alert: WrenfieldUnreadableFrames
         expr: rate(wrenfield_dropped_total{reason="bad_frame"}[5m]) > 0

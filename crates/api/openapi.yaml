@@ -308,6 +308,26 @@ paths:
       summary: Move all reports saved so far from the log into segments
       responses: *command
 
+  /v1/compact:
+    post:
+      operationId: compact
+      summary: Put all reports saved so far in their long-term form
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties: { id: { type: integer, minimum: 0, description: Chosen at random. Calls with the same id are one compaction. } }
+      responses: *command
+
+  /v1/write-off/history:
+    post:
+      operationId: writeOffHistory
+      summary: Give up the history that status lists as unreadable
+      responses: *command
+
   /v1/servers/{id}:
     parameters: [{ $ref: "#/components/parameters/server" }]
     put:

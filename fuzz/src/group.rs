@@ -221,11 +221,18 @@ impl Group {
         out.log.iter().for_each(|batch| server.on_done(now, Done::Synced(batch.number)));
         transcript.batches.extend(out.log.filter(|_| id == ServerId(1)));
         for job in out.jobs {
-            if let Job::Cut { log, cut } = job {
-                let Ok(checkpoint) = cut.make(|_| Ok::<_, std::convert::Infallible>(()));
-                server.on_done(now, Done::Cut { log, at: checkpoint.at.clone(), cuts: checkpoint.cuts });
-                transcript.entries.extend(cut.entries);
-                transcript.checkpoints.push(checkpoint);
+            match job {
+                Job::Flush { shard, cut, .. } => {
+                    let Ok(checkpoint) = cut.make(|_| Ok::<_, std::convert::Infallible>(()));
+                    server.on_done(now, Done::Flushed { shard, checkpoint: checkpoint.clone() });
+                    transcript.entries.extend(cut.entries);
+                    transcript.checkpoints.push(checkpoint);
+                }
+                Job::SaveCheckpoint { log, checkpoint } => {
+                    transcript.checkpoints.push(checkpoint.clone());
+                    server.on_done(now, Done::Checkpointed { log, checkpoint });
+                }
+                _ => {}
             }
         }
     }

@@ -141,6 +141,13 @@ impl From<&Directory> for PublicDirectory {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct Compact {
+    /// Chosen by the caller, at random. Calls with the same id are one compaction.
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Rekey {
     /// Chosen by the caller, at random. Calls with the same id are one rekey.
     pub id: u64,

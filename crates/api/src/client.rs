@@ -10,9 +10,9 @@ use serde::de::{DeserializeOwned, Error as _};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Counters, Credentials, Cursor, FeedPage, Founders, GroupStatus, Health, NewServer, Page, Problem,
-    Progress, PublicDirectory, Refusal, Registration, Rekey, Report, ReportsQuery, Retain, RevokeQuery,
-    Start, Summary, Vehicle, WriteOff, any_server::AnyServer, feed,
+    Compact, Counters, Credentials, Cursor, FeedPage, Founders, GroupStatus, Health, NewServer, Page,
+    Problem, Progress, PublicDirectory, Refusal, Registration, Rekey, Report, ReportsQuery, Retain,
+    RevokeQuery, Start, Summary, Vehicle, WriteOff, any_server::AnyServer, feed,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -205,6 +205,16 @@ impl Client {
     /// Moves all reports saved so far from the log into segments.
     pub fn cut(&self) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, "cut"))
+    }
+
+    /// Puts all reports saved so far in their long-term form. Repeat it with the same `id` until it is done.
+    pub fn compact(&self, id: u64) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "compact").json(&Compact { id }))
+    }
+
+    /// Gives up the history that no server has any longer.
+    pub fn write_off_history(&self) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "write-off/history"))
     }
 
     /// Lets reports go once they are this old, or with `None` keeps them for ever.

@@ -15,8 +15,8 @@ pub mod feed;
 mod identity;
 
 pub use bodies::{
-    Founders, NewServer, Page, Problem, Progress, PublicDirectory, Registration, Rekey, Report, ReportsQuery,
-    Retain, RevokeQuery, Vehicle, WriteOff,
+    Compact, Founders, NewServer, Page, Problem, Progress, PublicDirectory, Registration, Rekey, Report,
+    ReportsQuery, Retain, RevokeQuery, Vehicle, WriteOff,
 };
 pub use client::{Client, Error};
 pub use context::{GroupTime, WallTime};
@@ -24,8 +24,8 @@ pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError, Revoked};
 pub use identity::Identity;
 pub use server::{
-    BatchedReport, Cursor, Dropped, FeedPage, GroupStatus, Health, LogStatus, Refusal, ServerStatus, Start,
-    Summary,
+    BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health, HistoryStatus, LogStatus, Refusal,
+    ServerStatus, Start, Summary,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

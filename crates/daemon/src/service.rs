@@ -51,7 +51,7 @@ impl<'p> Service<'p> {
         let tuning = process.config.tuning;
         let (dialler, inbox) = (copies::Dialler::new(process.endpoint.clone()), process.inbox.sender());
         let for_storage = dialler.clone();
-        let dial: storage::Dial = Arc::new(move |to| Ok(Box::new(for_storage.dial(to)?)));
+        let dial: storage::Dial = Arc::new(move |to, timeout| Ok(Box::new(for_storage.dial(to, timeout)?)));
         let notify = move |event| inbox.send(Input::Storage(event));
         let repair_bytes_per_s = tuning.repair_mib_per_s.saturating_mul(1 << 20);
         let (storage, saved) = Storage::open(&process.data_dir, repair_bytes_per_s, dial, notify)?;

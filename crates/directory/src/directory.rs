@@ -6,11 +6,6 @@ use wire::RootPublic;
 
 use crate::{Layout, Quota, Retention};
 
-/// Cuts are merged in aligned blocks of these sizes, largest first. With cuts of 32 MiB a report is
-/// written three times at most, and a segment is 4 GiB at most: half a minute's copying when a bit in
-/// it flips.
-pub const CUTS_IN_A_SEGMENT: [u64; 3] = [128, 16, 1];
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
     /// [`Directory::FORMAT`]. It comes first, so that any reader can find it.

@@ -4,6 +4,7 @@
 //! peer that has an older one, so no report ever waits on the control group.
 
 mod directory;
+mod history;
 mod layout;
 mod member;
 mod placement;
@@ -12,7 +13,11 @@ mod quota;
 mod retention;
 mod space;
 
-pub use directory::{CUTS_IN_A_SEGMENT, Directory};
+pub use directory::Directory;
+pub use history::{
+    Description, FLUSHES_IN_A_SEGMENT, Holders, Manifest, ManifestChange, PARTS, Piece, PieceId, Pieces,
+    Seal, Segment, SegmentId,
+};
 pub use layout::{Layout, LayoutError, SPARE_REPLICAS, WriteOffs};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, MOST_IN_A_SITE, Milestone, Placement, REPLICAS};

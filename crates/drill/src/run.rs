@@ -22,7 +22,7 @@ use crate::{
     host::{PrivateMounts, Scratch, disk_totals},
     logbook::Logbook,
     needs::Needs,
-    survey::{Surveys, cut_history},
+    survey::{Surveys, compact_history},
 };
 
 /// The exit code for a run that says nothing about the servers, either way.
@@ -121,7 +121,7 @@ impl Drill {
 
         eprintln!("reading sessions back, and then the disks");
         with_progress(&remote, clock.zero, || drained.audit())?;
-        cut_history(group);
+        compact_history(group);
         // Work that was put off beyond the drain is no saving, so what is written counts until now.
         let at_rest = group.spent();
         let histories = surveys.finish(group, &logbook)?;

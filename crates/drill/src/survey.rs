@@ -29,9 +29,9 @@ const MOST_UNREAD: usize = 2;
 /// Each costs a copy of every disk.
 const MOST_SURVEYS: usize = 8;
 
-/// How long the last cut may take. The size of history is a ratio, which holds on fewer reports too.
-const CUT_PATIENCE: Duration = Duration::from_secs(30);
-const CUT_POLL: Duration = Duration::from_millis(400);
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(600);
+const COMPACTION_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const COMPACTION_POLL: Duration = Duration::from_millis(100);
 
 /// For each run whose disks are worth a look, the time just before its first server stopped.
 pub struct Surveys(BTreeMap<usize, OnceLock<Time>>);
@@ -91,30 +91,28 @@ impl Surveys {
     }
 }
 
-/// Moves every report from the logs into history, so that its size can be measured.
-pub fn cut_history(group: &Group) {
-    let (servers, deadline) = (group.running(), Instant::now() + CUT_PATIENCE);
-    let mut in_turn = servers.iter().cycle().take_while(|_| Instant::now() < deadline);
-    let is_decided = in_turn.any(|server| {
-        thread::sleep(CUT_POLL);
-        server.api.cut().is_ok_and(|progress| progress.is_done())
-    });
-    if !is_decided {
-        eprintln!("not every shard cut its log, so bytes on disk are measured on fewer reports");
-    }
-    // Each replica writes its segment some time after the cut is decided, and tells nobody.
-    let written = || -> u64 {
-        let disks = servers.par_iter().filter_map(|server| server.api.counters().ok());
-        disks.flat_map_iter(|counters| counters.storage.replicas).map(|replica| replica.cuts).sum()
-    };
-    let mut before = None;
-    while Instant::now() < deadline {
-        thread::sleep(CUT_POLL);
-        let now = Some(written());
-        if mem::replace(&mut before, now) == now {
+/// Puts every report in its long-term form, so that all that it costs can be measured.
+pub fn compact_history(group: &Group) {
+    let (servers, id, began) = (group.running(), rand::random(), Instant::now());
+    // With a server down it cannot finish, so it is given up once no disk has changed for a while.
+    let (mut disks, mut changed_at) = (Vec::new(), began);
+    for server in servers.iter().cycle() {
+        if server.api.compact(id).is_ok_and(|progress| progress.is_done()) {
+            return eprintln!("history was compacted in {:.0?}", began.elapsed());
+        }
+        let counters = servers.par_iter().filter_map(|server| server.api.counters().ok());
+        let now: Vec<_> = counters.flat_map_iter(|counters| counters.storage.replicas).collect();
+        if now.iter().any(|replica| replica.tasks > 0) || mem::replace(&mut disks, now) != disks {
+            changed_at = Instant::now();
+        } else if changed_at.elapsed() > COMPACTION_STALL_TIMEOUT {
             break;
         }
+        if began.elapsed() > COMPACTION_TIMEOUT {
+            break;
+        }
+        thread::sleep(COMPACTION_POLL);
     }
+    eprintln!("not every shard finished compacting, so bytes written and stored may be understated");
 }
 
 fn label(run: usize) -> String {

@@ -5,32 +5,33 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use wire::SessionId;
-
-use crate::CutRange;
+use directory::PieceId;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Copy the cuts from a peer.
-    #[error("the segment of cuts {cuts} is damaged: {why}")]
-    Damaged { cuts: CutRange, why: String },
-    /// Try again after repair.
-    #[error("the segments here lack some of the reports asked of session {0}")]
-    Incomplete(SessionId),
-    /// Likewise.
-    #[error("no segment here holds cut {0}")]
-    Missing(u64),
+    /// Set the file aside, and use another copy.
+    #[error("{id} is damaged: {why}")]
+    Damaged { id: PieceId, why: String },
+    /// Try again later.
+    #[error("no server that answers can give {0}")]
+    Unavailable(PieceId),
     /// Try again: the fault is not the file's, as when the process is out of descriptors.
     #[error("cannot read {path}: {source}")]
     Read { path: PathBuf, source: io::Error },
-    #[error(
-        "{path} is in segment format {version}, which this wrenfield does not read; upgrade to one that does"
-    )]
-    UnknownVersion { path: PathBuf, version: u32 },
+    #[error("{id} is in format {version}, which this wrenfield does not read; upgrade to one that does")]
+    UnknownVersion { id: PieceId, version: u32 },
     #[error(transparent)]
     Write(#[from] WriteError),
+    #[error("the disk here has no room for {0} more bytes; free some space")]
+    NoRoom(u64),
     #[error("the work was stopped before it finished")]
     Stopped,
+}
+
+impl Error {
+    pub(crate) fn damaged(id: PieceId, why: impl ToString) -> Self {
+        Self::Damaged { id, why: why.to_string() }
+    }
 }
 
 /// A failed write or sync. What the disk now holds is unknown, and a second sync may report success

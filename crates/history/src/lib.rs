@@ -1,31 +1,30 @@
-//! A shard's saved reports, as immutable Parquet segments.
+//! A shard's saved reports, as immutable files.
 //!
-//! The shard's log decides on *cuts*, numbered from 0. Each cut becomes one segment, and aligned runs
-//! of segments are later merged. A segment is named by the cuts it holds, so the same name means the
-//! same reports on every replica, and any replica can mend any other without coordination.
+//! The shard's [manifest](directory::Manifest) lists its segments. Each has three [`Part`]s, which are
+//! Parquet files sorted by session. A server's [`Folder`] holds its share of them, named by their first
+//! and last flush, the term of the last, and the number of the piece.
 //!
 //! ```text
-//! 0000000000-0000000127.parquet   0000000128-0000000143.parquet   0000000144-0000000144.parquet
+//! 0000000000-0000000031-2-0.parquet   0000000032-0000000032-2-0.parquet
 //! ```
-//!
-//! [`History`] is one such folder. `SELECT * FROM 'folder/*.parquet'` reads it in DuckDB.
 
-mod cuts;
 mod error;
 mod export;
 mod folder;
-mod incoming;
 mod merge;
 mod new_file;
+mod piece;
 mod segment;
+mod source;
 
-pub use cuts::CutRange;
 pub use error::{Error, WriteError};
 pub use export::Export;
-pub use folder::{History, NewCut, scan};
-pub use incoming::Incoming;
+pub use folder::{Folder, OnChange, file_name, pieces_in, source_in};
+pub use merge::interleave;
 pub use new_file::{NewFile, create_folder, sync_folder};
-pub use segment::{Description, Segment};
+pub use piece::CheckedPiece;
+pub use segment::{Part, Sink, Whereabouts, Writer};
+pub use source::{ReadAt, Source};
 use wire::SessionId;
 
 /// What segments are sorted by: a session, and a sequence number.

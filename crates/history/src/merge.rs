@@ -1,4 +1,4 @@
-//! Reads consecutive segments as if they were one, holding a page of each.
+//! Reads the same part of consecutive segments as if they were one, holding a page of each.
 
 use std::{
     cmp::Reverse,
@@ -7,20 +7,20 @@ use std::{
 };
 
 use crate::{
-    Error, Key, Report, Segment,
+    Error, Key, Part, Report,
     segment::{Page, Pages},
 };
 
 /// Shows `visit` the reports of `inputs`, which are oldest first, in order of key from `from` on.
 pub fn interleave<T>(
-    inputs: Vec<Segment>,
+    inputs: &[Part<'_>],
     from: Key,
     mut visit: impl FnMut(Report<&[u8]>) -> Result<ControlFlow<T>, Error>,
 ) -> Result<ControlFlow<T>, Error> {
     let mut cursors = Vec::new();
     let mut heads = BinaryHeap::new();
     for input in inputs {
-        let mut pages = input.into_pages(from)?;
+        let mut pages = input.pages(from)?;
         let mut cursor = Cursor { page: pages.next_page()?.unwrap_or_default(), pages, row: 0 };
         while cursor.page.key(cursor.row).is_some_and(|key| key < from) {
             cursor.advance()?;
@@ -47,13 +47,13 @@ pub fn interleave<T>(
     Ok(ControlFlow::Continue(()))
 }
 
-struct Cursor {
-    pages: Pages,
+struct Cursor<'a> {
+    pages: Pages<'a>,
     page: Page,
     row: usize,
 }
 
-impl Cursor {
+impl Cursor<'_> {
     fn advance(&mut self) -> Result<(), Error> {
         self.row += 1;
         if self.page.key(self.row).is_none() {

@@ -63,8 +63,17 @@ impl NewFile {
         sync_folder(parent(path))
     }
 
-    pub(crate) fn discard(mut self) {
+    pub fn discard(mut self) {
         self.delete_on_drop = true;
+    }
+
+    /// Does the slow part of a commit ahead of it.
+    pub(crate) fn sync(&mut self) -> Result<(), WriteError> {
+        self.file.sync_data().map_err(WriteError::at(&self.temporary))
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> Result<(), WriteError> {
+        self.write_all(bytes).map_err(WriteError::at(&self.temporary))
     }
 
     pub(crate) fn file(&self) -> &File {

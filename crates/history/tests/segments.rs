@@ -1,7 +1,7 @@
-//! History's promises, on real files.
+//! The files of history, on a real disk.
 
 use std::{
-    collections::BTreeMap,
+    convert::Infallible,
     fs,
     ops::ControlFlow,
     os::unix::fs::FileExt,
@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use directory::{Piece, PieceId, SegmentId};
 use parquet::{
     basic::Compression,
     file::reader::{FileReader, SerializedFileReader},
@@ -17,105 +18,93 @@ use parquet::{
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use tempfile::TempDir;
 use wire::{SessionId, ShardId};
-use wrenfield_history::{CutRange, Error, FIRST_KEY, History, Report, scan};
+use wrenfield_history::{
+    Error, FIRST_KEY, Folder, Key, Part, ReadAt, Report, Whereabouts, Writer, file_name, interleave,
+};
 
-/// Its sessions have their top bit set, which would break an order that took them as signed.
+/// Its sessions have their top bit set, so they are negative in the file.
 const SHARD: ShardId = ShardId(40_000);
 
-/// A history, and everything that has been put in it.
+/// A folder, and everything that has been put in it.
 struct Shard {
-    folder: TempDir,
-    history: History,
-    sent: BTreeMap<SessionId, Vec<Report<Bytes>>>,
-    cuts: u64,
+    path: TempDir,
+    folder: Folder,
+    next_seqs: Vec<(SessionId, u64)>,
+    /// Each flush's, in order of key.
+    sent: Vec<Vec<Report<Bytes>>>,
     /// Whether the reports to come are like CSV lines, rather than random.
     is_text: bool,
     rng: SmallRng,
 }
 
+fn id(flush: u64) -> PieceId {
+    PieceId { segment: SegmentId { first: flush, last: flush, term: 1 }, piece: Piece::PARTS[0] }
+}
+
+fn owned(Report { session, seq, position_ms, received_ms, payload }: Report<&[u8]>) -> Report<Bytes> {
+    Report { session, seq, position_ms, received_ms, payload: Bytes::copy_from_slice(payload) }
+}
+
 impl Shard {
     fn new(sessions: usize) -> Self {
-        let mut rng = SmallRng::seed_from_u64(1);
-        let folder = TempDir::new().unwrap();
-        let history = History::open(folder.path(), SHARD).unwrap();
-        let sent = (0..sessions).map(|_| (SessionId::new(SHARD, rng.random()), Vec::new())).collect();
-        Self { folder, history, sent, cuts: 0, is_text: false, rng }
+        let (mut rng, path) = (SmallRng::seed_from_u64(1), TempDir::new().unwrap());
+        let folder = Folder::open(path.path(), SHARD, Box::new(drop)).unwrap();
+        let next_seqs = (0..sessions).map(|_| (SessionId::new(SHARD, rng.random()), 0)).collect();
+        Self { path, folder, next_seqs, sent: Vec::new(), is_text: false, rng }
     }
 
-    fn cut(&mut self, reports: usize) {
-        let sessions: Vec<_> = self.sent.keys().copied().collect();
-        let mut log = Vec::new();
-        for at in 0..reports as u64 {
-            let session = sessions[self.rng.random_range(..sessions.len())];
+    fn flush(&mut self, reports: u64) {
+        let (flush, mut log) = (self.sent.len() as u64, Vec::new());
+        for at in 0..reports {
+            let sessions = self.next_seqs.len();
+            let (session, next) = &mut self.next_seqs[self.rng.random_range(..sessions)];
             let mut payload = vec![0; self.rng.random_range(40..=200)];
             self.rng.fill_bytes(&mut payload);
             if self.is_text {
                 payload.iter_mut().for_each(|byte| *byte = b'0' + *byte % 10);
             }
-            let sent = self.sent.get_mut(&session).unwrap();
-            let position_ms = 1_800_000_000_000 + self.cuts * 10_000 + at / 10;
-            // Dates step back, as they do when wall clocks are put right.
-            let received_ms = position_ms + 60_000 - u64::from(self.cuts >= 12) * 120_000;
-            sent.push(Report {
-                session,
-                seq: sent.len() as u64,
+            let position_ms = 1_800_000_000_000 + flush * 10_000 + at / 10;
+            let received_ms = position_ms - flush % 2 * 5000;
+            log.push(Report {
+                session: *session,
+                seq: *next,
                 position_ms,
                 received_ms,
-                payload: payload.into(),
+                payload: Bytes::from(payload),
             });
-            log.push(sent[sent.len() - 1].clone());
+            *next += 1;
         }
         log.sort_by_key(|report| (report.session, report.seq));
-        let mut segment = self.history.begin_cut(self.cuts).unwrap();
-        for Report { session, seq, position_ms, received_ms, payload } in log {
-            segment.push(Report { session, seq, position_ms, received_ms, payload: &payload }).unwrap();
+        let mut writer = Writer::create(self.path.path()).unwrap();
+        for &Report { session, seq, position_ms, received_ms, ref payload } in &log {
+            writer.push(Report { session, seq, position_ms, received_ms, payload }).unwrap();
         }
-        segment.commit().unwrap();
-        self.cuts += 1;
-    }
-
-    fn merge(&self) -> Result<(), Error> {
-        self.history.merges_due().into_iter().try_for_each(|block| self.history.merge(block, &mut |_| Ok(())))
+        let (file, description) = writer.finish_file(SHARD, id(flush)).unwrap();
+        self.folder.add(id(flush), description, file).unwrap();
+        self.sent.push(log);
     }
 
     fn reopen(&mut self) {
-        self.history = History::open(self.folder.path(), SHARD).unwrap();
+        self.folder = Folder::open(self.path.path(), SHARD, Box::new(drop)).unwrap();
     }
 
-    fn names(&self) -> Vec<String> {
-        self.history.list().iter().map(|(cuts, _)| cuts.to_string()).collect()
+    fn file(&self, flush: u64) -> PathBuf {
+        self.path.path().join(file_name(id(flush)))
     }
 
-    fn file(&self, first: u64, last: u64) -> PathBuf {
-        self.folder.path().join(format!("{first:010}-{last:010}.parquet"))
+    fn part(&self, flush: u64) -> Result<Part<'static>, Error> {
+        Part::open(self.folder.source(id(flush))?, SHARD, id(flush))
     }
 
-    fn missing(&self) -> Vec<u64> {
-        self.history.missing(0..self.cuts).into_iter().flatten().collect()
-    }
-
-    fn assert_an_ordinary_reader_sees_all_in(&self, file: &Path) {
-        let reader = SerializedFileReader::new(fs::File::open(file).unwrap()).unwrap();
-        let rows = reader.get_row_iter(None).unwrap().map(Result::unwrap).map(|row| Report {
-            session: SessionId(row.get_ulong(0).unwrap()),
-            seq: row.get_long(1).unwrap() as u64,
-            position_ms: (row.get_long(2).unwrap() - row.get_long(3).unwrap()) as u64,
-            received_ms: row.get_long(2).unwrap() as u64,
-            payload: Bytes::copy_from_slice(row.get_bytes(4).unwrap().data()),
-        });
-        assert!(rows.eq(self.sent.values().flatten().cloned()));
-    }
-
-    fn assert_all_readable(&mut self) {
-        for (session, sent) in &self.sent {
-            assert_eq!(&self.history.read(*session, 0..sent.len() as u64, self.cuts).unwrap(), sent);
-            let start = self.rng.random_range(0..=sent.len());
-            let end = self.rng.random_range(start..=sent.len());
-            assert_eq!(
-                self.history.read(*session, start as u64..end as u64, self.cuts).unwrap(),
-                sent[start..end]
-            );
-        }
+    fn read_all(&self) -> Result<Vec<Report<Bytes>>, Error> {
+        let parts =
+            (0..self.sent.len() as u64).map(|flush| self.part(flush)).collect::<Result<Vec<_>, _>>()?;
+        let mut read = Vec::new();
+        let ControlFlow::Continue(()) = interleave(&parts, FIRST_KEY, |report| {
+            read.push(owned(report));
+            Ok(ControlFlow::<Infallible>::Continue(()))
+        })?;
+        Ok(read)
     }
 }
 
@@ -127,215 +116,138 @@ fn flip(path: &Path, bit: u64) {
 }
 
 #[test]
-fn any_range_reads_back_the_same_before_and_after_merging() {
+fn several_parts_read_as_one_and_resume_at_any_key() {
     let mut shard = Shard::new(40);
-    for cut in 0..18 {
-        shard.cut([0, 1, 513, 514, 17_000][cut % 5]);
-    }
-    shard.assert_all_readable();
-    shard.merge().unwrap();
-    assert_eq!(shard.names(), ["0-15", "16-16", "17-17"]);
+    (0..10).for_each(|flush| shard.flush([0, 1, 513, 514, 9000][flush % 5]));
     shard.reopen();
-    shard.assert_all_readable();
-}
+    let mut all = shard.sent.concat();
+    all.sort_by_key(|report| (report.session, report.seq));
+    let parts = Vec::from_iter((0..10).map(|flush| shard.part(flush).unwrap()));
 
-#[test]
-fn replicas_end_with_the_same_bytes_whenever_they_merge() {
-    let (mut eager, mut late) = (Shard::new(5), Shard::new(5));
-    for _ in 0..145 {
-        eager.cut(3);
-        eager.merge().unwrap();
-        late.cut(3);
+    let (mut seen, mut from) = (Vec::new(), Some(FIRST_KEY));
+    while let Some(key) = from {
+        let stop_at = seen.len() + shard.rng.random_range(1..1200);
+        let visit = |report: Report<&[u8]>| {
+            seen.push(owned(report));
+            let next: Key = (report.session, report.seq + 1);
+            Ok(if seen.len() == stop_at { ControlFlow::Break(next) } else { ControlFlow::Continue(()) })
+        };
+        from = interleave(&parts, key, visit).unwrap().break_value();
     }
-    late.merge().unwrap();
-    assert_eq!(eager.names(), ["0-127", "128-143", "144-144"]);
-    assert_eq!(late.names(), eager.names());
-    assert_eq!(fs::read(eager.file(0, 127)).unwrap(), fs::read(late.file(0, 127)).unwrap());
-    assert_eq!(fs::read_dir(eager.folder.path()).unwrap().count(), 3);
-    eager.assert_all_readable();
+    assert!(seen == all);
 }
 
 #[test]
-fn an_ordinary_parquet_reader_sees_every_report_in_order() {
-    let mut shard = Shard::new(1000);
-    shard.cut(20_000);
-    shard.assert_an_ordinary_reader_sees_all_in(&shard.file(0, 0));
+fn a_part_knows_which_way_to_look_for_a_report_that_it_lacks() {
+    let mut shard = Shard::new(300);
+    (0..3).for_each(|_| shard.flush(1500));
+    let (part, held) = (shard.part(1).unwrap(), &shard.sent[1]);
+    for &(session, next) in &shard.next_seqs {
+        let seqs = Vec::from_iter(held.iter().filter(|it| it.session == session).map(|it| it.seq));
+        for seq in 0..=next {
+            let expected = match seqs.first() {
+                None => Whereabouts::Unknown,
+                Some(_) if seqs.contains(&seq) => Whereabouts::Here,
+                Some(first) if seq < *first => Whereabouts::Earlier,
+                Some(_) => Whereabouts::Later,
+            };
+            assert_eq!(part.whereabouts((session, seq)).unwrap(), expected);
+        }
+    }
 }
 
 #[test]
-fn a_merge_compresses_just_the_row_groups_that_gain() {
+fn an_ordinary_parquet_reader_sees_every_report_and_only_what_gains_is_compressed() {
     for is_text in [false, true] {
-        let mut shard = Shard { is_text, ..Shard::new(100) };
-        (0..16).for_each(|_| shard.cut(1000));
-        shard.merge().unwrap();
+        let mut shard = Shard { is_text, ..Shard::new(1000) };
+        shard.flush(20_000);
 
-        let reader = SerializedFileReader::new(fs::File::open(shard.file(0, 15)).unwrap()).unwrap();
+        let reader = SerializedFileReader::new(fs::File::open(shard.file(0)).unwrap()).unwrap();
+        let rows = reader.get_row_iter(None).unwrap().map(Result::unwrap).map(|row| Report {
+            session: SessionId(row.get_long(0).unwrap() as u64),
+            seq: row.get_long(1).unwrap() as u64,
+            position_ms: (row.get_long(2).unwrap() - row.get_long(3).unwrap()) as u64,
+            received_ms: row.get_long(2).unwrap() as u64,
+            payload: Bytes::copy_from_slice(row.get_bytes(4).unwrap().data()),
+        });
+        assert!(rows.eq(shard.sent[0].iter().cloned()));
+        let fields = reader.metadata().file_metadata().schema().get_fields().iter();
+        assert!(fields.map(|field| field.get_basic_info().id()).eq(1..=5));
         let mut chunks = reader.metadata().row_groups().iter().flat_map(|row_group| row_group.columns());
         assert!(chunks.all(|chunk| matches!(chunk.compression(), Compression::ZSTD(_)) == is_text));
-        assert_eq!(shard.history.list()[0].1 < 16_000 * 60, is_text);
-        shard.assert_all_readable();
-        shard.assert_an_ordinary_reader_sees_all_in(&shard.file(0, 15));
-        shard.history.scrub(CutRange::single(0), &mut |_| Ok(())).unwrap();
+        assert_eq!(shard.folder.bytes() < 20_000 * 64, is_text);
+        assert!(shard.read_all().unwrap() == shard.sent[0]);
     }
-}
-
-#[test]
-fn a_read_opens_no_segment_after_the_cuts_that_it_names() {
-    let mut shard = Shard::new(1);
-    (0..18).for_each(|_| shard.cut(10));
-    shard.merge().unwrap();
-    let (session, sent) = shard.sent.first_key_value().unwrap();
-    fs::remove_file(shard.file(16, 16)).unwrap();
-
-    assert_eq!(shard.history.read(*session, 5..10, 1).unwrap(), sent[5..10]);
-    assert_eq!(shard.missing(), [], "the loss would have been noticed");
 }
 
 #[test]
 fn a_report_costs_at_most_twelve_bytes_beyond_its_payload() {
     let mut shard = Shard::new(30_000);
-    shard.cut(60_000);
-    let payloads: usize = shard.sent.values().flatten().map(|report| report.payload.len()).sum();
-    assert!(shard.history.list()[0].1 <= payloads as u64 + 12 * 60_000);
+    shard.flush(60_000);
+    let payloads: usize = shard.sent[0].iter().map(|report| report.payload.len()).sum();
+    assert!(shard.folder.bytes() <= payloads as u64 + 12 * 60_000);
 }
 
 #[test]
 fn a_flipped_bit_in_any_byte_is_found_and_never_served() {
     let mut shard = Shard::new(2);
-    shard.cut(4);
-    let (path, cuts) = (shard.file(0, 0), CutRange::single(0));
-    let intact = fs::read(&path).unwrap();
+    shard.flush(4);
+    let (path, intact) = (shard.file(0), fs::read(shard.file(0)).unwrap());
     for byte in 0..intact.len() as u64 {
         flip(&path, byte * 8 + byte % 8);
-        for (session, sent) in &shard.sent {
-            let read = shard.history.read(*session, 0..sent.len() as u64, shard.cuts);
-            assert!(read.ok().is_none_or(|read| read == *sent), "byte {byte}");
-        }
-        let _ = shard.history.scrub(cuts, &mut |_| Ok(()));
-        assert_eq!(shard.missing(), [0], "byte {byte}");
-        assert!(path.with_extension("damaged").exists());
+        assert!(shard.read_all().ok().is_none_or(|read| read == shard.sent[0]), "byte {byte}");
+        let error = shard.folder.checked(id(0)).and_then(|piece| piece.verify(&mut |_| Ok(()))).unwrap_err();
+        assert!(shard.folder.note(&error).unwrap(), "byte {byte}");
+        assert!(shard.folder.list().is_empty() && path.with_extension("damaged").exists());
         fs::write(&path, &intact).unwrap();
         shard.reopen();
     }
 }
 
 #[test]
-fn a_missing_segment_gives_an_error_and_never_a_gap() {
-    let mut shard = Shard::new(1);
-    (0..3).for_each(|_| shard.cut(10));
-    let (session, sent) = shard.sent.first_key_value().unwrap();
-    fs::remove_file(shard.file(1, 1)).unwrap();
-    assert!(matches!(shard.history.read(*session, 0..30, shard.cuts), Err(Error::Incomplete(_))));
-    assert!(matches!(shard.history.read(*session, 5..15, shard.cuts), Err(Error::Incomplete(_))));
-    assert_eq!(shard.history.read(*session, 0..10, shard.cuts).unwrap(), sent[..10]);
-    assert_eq!(shard.missing(), [1]);
-}
-
-#[test]
-fn a_merge_sets_a_damaged_input_aside_instead_of_spreading_it() {
-    let mut shard = Shard::new(3);
-    (0..16).for_each(|_| shard.cut(50));
-    flip(&shard.file(7, 7), 8 * 2000);
-    assert!(matches!(shard.merge(), Err(Error::Damaged { .. })));
-    assert_eq!(shard.missing(), [7]);
-    assert_eq!(shard.history.merges_due(), []);
-}
-
-#[test]
 fn short_and_misplaced_files_are_found_at_start() {
     let mut shard = Shard::new(3);
-    (0..4).for_each(|_| shard.cut(50));
-    fs::File::options().write(true).open(shard.file(0, 0)).unwrap().set_len(1000).unwrap();
-    fs::copy(shard.file(1, 1), shard.file(2, 2)).unwrap();
+    (0..4).for_each(|_| shard.flush(50));
+    fs::File::options().write(true).open(shard.file(0)).unwrap().set_len(1000).unwrap();
+    fs::copy(shard.file(1), shard.file(2)).unwrap();
     shard.reopen();
-    assert_eq!(shard.missing(), [0, 2]);
+    assert!(shard.folder.list().into_iter().map(|(id, _)| id).eq([id(1), id(3)]));
 }
 
 #[test]
-fn a_crash_between_a_merge_and_its_deletions_repeats_nothing() {
-    let mut shard = Shard::new(3);
-    (0..16).for_each(|_| shard.cut(10));
-    let input = fs::read(shard.file(0, 0)).unwrap();
-    shard.merge().unwrap();
-    fs::write(shard.file(0, 0), input).unwrap();
-    let mut reports = 0;
-    scan(shard.folder.path(), SHARD, |_| reports += 1).unwrap();
-    assert_eq!(reports, 160);
-    shard.reopen();
-    assert_eq!(shard.names(), ["0-15"]);
-    assert!(!shard.file(0, 0).exists());
-}
-
-#[test]
-fn a_copy_resumes_from_any_byte_even_after_the_source_has_merged() {
+fn a_copy_resumes_from_any_byte_even_after_the_source_has_been_deleted() {
     let mut source = Shard::new(20);
-    source.cut(17_000);
-    let segment = source.history.pin(CutRange::single(0)).unwrap().unwrap();
-    let whole = fs::read(source.file(0, 0)).unwrap();
-    (1..16).for_each(|_| source.cut(0));
-    source.merge().unwrap();
+    source.flush(17_000);
+    let (piece, whole) = (source.folder.checked(id(0)).unwrap(), fs::read(source.file(0)).unwrap());
+    source.folder.delete(id(0)).unwrap();
 
     for arrived in [0, 7, 160, 1_000_000, whole.len() - 1, whole.len()] {
         let mut copy = Shard::new(0);
-        copy.history.receive(segment.description()).unwrap().append(&whole[..arrived]).unwrap();
+        copy.folder
+            .begin_copy(piece.description())
+            .unwrap()
+            .0
+            .append(&piece.read_at(0, arrived).unwrap())
+            .unwrap();
         copy.reopen();
-        let mut incoming = copy.history.receive(segment.description()).unwrap();
-        assert_eq!(incoming.received_bytes(), arrived as u64);
-        segment.stream(arrived as u64, |piece| incoming.append(piece).map_err(Error::from)).unwrap();
-        incoming.finish(&mut |_| Ok(())).unwrap();
-        assert!(fs::read(copy.file(0, 0)).unwrap() == whole);
+        let (mut file, offset) = copy.folder.begin_copy(piece.description()).unwrap();
+        assert_eq!(offset, arrived as u64);
+        file.append(&piece.read_at(offset, whole.len() - arrived).unwrap()).unwrap();
+        copy.folder.finish_copy(id(0), piece.description(), file, &mut |_| Ok(())).unwrap();
+        assert!(fs::read(copy.file(0)).unwrap() == whole);
     }
 }
 
 #[test]
 fn a_copy_damaged_on_the_way_is_refused_and_starts_again() {
-    let mut source = Shard::new(2);
-    source.cut(100);
-    let description = source.history.pin(CutRange::single(0)).unwrap().unwrap().description();
-    let mut bytes = fs::read(source.file(0, 0)).unwrap();
+    let (mut source, copy) = (Shard::new(2), Shard::new(0));
+    source.flush(100);
+    let (description, mut bytes) =
+        (source.folder.description(id(0)).unwrap(), fs::read(source.file(0)).unwrap());
     bytes[5000] ^= 1;
-    let copy = Shard::new(0);
-    let mut incoming = copy.history.receive(description).unwrap();
-    incoming.append(&bytes).unwrap();
-    assert!(matches!(incoming.finish(&mut |_| Ok(())), Err(Error::Damaged { .. })));
-    assert_eq!(copy.history.list(), []);
-    assert_eq!(copy.history.receive(description).unwrap().received_bytes(), 0);
-}
+    let (mut file, _) = copy.folder.begin_copy(description).unwrap();
+    file.append(&bytes).unwrap();
 
-#[test]
-fn a_visit_resumes_at_any_key_whether_or_not_its_cuts_were_merged_meanwhile() {
-    let mut shard = Shard::new(40);
-    (0..16).for_each(|cut| shard.cut([0, 1, 513, 5000][cut % 4]));
-    let all: Vec<_> = shard.sent.values().flatten().map(|report| (report.session, report.seq)).collect();
-
-    let (mut seen, mut from) = (Vec::new(), Some(FIRST_KEY));
-    while let Some(key) = from {
-        let mut left = shard.rng.random_range(1..1200);
-        let visit = |report: Report<&[u8]>| {
-            seen.push((report.session, report.seq));
-            left -= 1;
-            if left == 0 {
-                ControlFlow::Break((report.session, report.seq + 1))
-            } else {
-                ControlFlow::Continue(())
-            }
-        };
-        from = shard.history.visit(0..16, key, visit).unwrap();
-        if seen.len() > all.len() / 2 {
-            shard.merge().unwrap();
-        }
-    }
-
-    assert_eq!(shard.names(), ["0-15"]);
-    assert!(seen == all);
-}
-
-#[test]
-fn a_visit_is_an_error_rather_than_short_when_a_cut_is_missing() {
-    let mut shard = Shard::new(4);
-    (0..3).for_each(|_| shard.cut(10));
-    fs::remove_file(shard.file(1, 1)).unwrap();
-
-    let visit = || shard.history.visit(0..3, FIRST_KEY, |_| ControlFlow::<()>::Continue(()));
-    assert!(matches!((visit(), visit()), (Err(Error::Damaged { .. }), Err(Error::Missing(1)))));
+    assert!(copy.folder.finish_copy(id(0), description, file, &mut |_| Ok(())).is_err());
+    assert_eq!((copy.folder.list(), copy.folder.begin_copy(description).unwrap().1), (vec![], 0));
 }

@@ -69,14 +69,9 @@ impl Control {
     /// Each entry is checkpointed at once, so that the log lets go of seeds that have been erased.
     pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local, out: &mut Outbox) {
         self.learn(entry.clone(), local);
-        let checkpoint = Checkpoint {
-            at: replica.checkpoint(),
-            expired_cuts: 0,
-            cuts: 0,
-            state: entry.clone(),
-            roll: Bytes::new(),
-        };
-        out.jobs.push(Job::Cut { log: LogId::Control, cut: crate::Cut::new(Vec::new(), checkpoint) });
+        let checkpoint =
+            Checkpoint { at: replica.checkpoint(), cuts: 0, state: entry.clone(), roll: Bytes::new() };
+        out.jobs.push(Job::SaveCheckpoint { log: LogId::Control, checkpoint });
     }
 
     pub fn follow_role(&mut self, replica: &Replica, local: &Local) {

@@ -3,18 +3,18 @@
 //! Shards and the control group differ in what they decide. They are elected, checkpointed, copied
 //! and moved in the same way, and that part is here.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use directory::{DiskLevel, Layout, LogId, Placement, ServerId};
 use rand::Rng;
-use replication::{Checkpointed, Event, Incarnation, Output, Replica, Roster, Setup};
+use replication::{Event, Incarnation, Index, Output, Replica, Roster, Setup};
 
 use crate::{
-    Checkpoint, Found, Job, LogChange, LogStatus, Outbox, SavedReplica,
+    Checkpoint, Done, Job, LogChange, LogStatus, Outbox, SavedReplica,
     control::Control,
     local::Local,
     peers::{Asked, Asker, Call, Reply, Told},
-    shard::Shard,
+    shard::{Orders, Shard},
 };
 
 /// A leader waits this long before it hands back to the preferred one, which may be on its way out.
@@ -29,14 +29,22 @@ pub(crate) struct Hosted {
     pub replica: Replica,
     machine: Machine,
     replace_after: Duration,
-    pub fetching: bool,
-    /// Any that were made from a state since replaced by a fetch count too: they hold memory all the same.
-    pub cuts_unwritten: usize,
+    fetch: Fetch,
+    /// The flushes and checkpoints that the disk has been given, and has yet to finish.
+    writes_in_flight: usize,
     known_leader: Option<ServerId>,
     hand_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
     steady_since: Duration,
     next_expiry_poll: Duration,
+}
+
+/// How far a replica that is behind has got with a peer's checkpoint.
+enum Fetch {
+    Idle,
+    Asking,
+    Arrived(Box<Checkpoint>),
+    Saving(Index),
 }
 
 enum Machine {
@@ -74,13 +82,16 @@ impl Hosted {
             replica: Replica::new(setup, checkpoint.map(|checkpoint| &checkpoint.at), saved.log),
             machine: Machine::new(log, checkpoint, replace_after, local),
             replace_after,
-            fetching: false,
-            cuts_unwritten: 0,
+            fetch: Fetch::Idle,
+            writes_in_flight: 0,
             known_leader: None,
             hand_back_after: HAND_BACK_AFTER,
             steady_since: local.now,
             next_expiry_poll: local.now,
         };
+        if let Machine::Shard(shard) = &mut hosted.machine {
+            shard.holding.change(saved.pieces.into_iter().map(|(id, description)| (id, Some(description))));
+        }
         hosted.follow_layout(local.layout());
         hosted
     }
@@ -105,14 +116,15 @@ impl Hosted {
 
     /// Applies all that has committed, and takes up or lays down leadership.
     fn catch_up(&mut self, local: &mut Local, out: &mut Outbox) {
-        let jobs = out.jobs.len();
         while let Some((_, entry)) = self.replica.next_committed() {
             match &mut self.machine {
-                Machine::Shard(shard) => shard.apply(&entry, &self.replica, local, out),
-                Machine::Control(control) => control.apply(&entry, &self.replica, local, out),
+                Machine::Shard(shard) => shard.apply(&entry, &self.replica, local),
+                Machine::Control(control) => {
+                    control.apply(&entry, &self.replica, local, out);
+                    self.writes_in_flight += 1;
+                }
             }
         }
-        self.cuts_unwritten += out.jobs.len() - jobs;
         match &mut self.machine {
             Machine::Shard(shard) => shard.follow_role(&self.replica, local),
             Machine::Control(control) => control.follow_role(&self.replica, local),
@@ -157,6 +169,7 @@ impl Hosted {
             reports: 0,
             last_rekey: None,
             out_of_space: false,
+            history: Default::default(),
         };
         if let Machine::Shard(shard) = &self.machine {
             shard.describe(&mut log, local);
@@ -212,10 +225,10 @@ impl Hosted {
             && local.directory().retention.is_some()
             && matches!(self.machine, Machine::Shard(_))
             && local.now >= self.next_expiry_poll
-            && let Some(from) = self.other_leader(local).filter(|_| !self.fetching)
+            && let Some(from) = self.other_leader(local).filter(|_| !self.is_fetching())
         {
-            (self.fetching, self.next_expiry_poll) = (true, local.now + EXPIRY_POLL_INTERVAL);
-            out.jobs.push(Job::Fetch { log: self.log, from });
+            (self.fetch, self.next_expiry_poll) = (Fetch::Asking, local.now + EXPIRY_POLL_INTERVAL);
+            out.jobs.push(Job::Fetch { log: self.log, from, after: self.replica.applied() });
         }
     }
 
@@ -259,6 +272,7 @@ impl Hosted {
         local: &mut Local,
         out: &mut Outbox,
     ) -> Option<LogChange> {
+        self.save_any_fetched(local, out);
         self.replica.drain(local.now, batch, output);
         for (to, message) in output.messages.drain(..) {
             if !(message.has_entries() && self.is_left_behind(to)) {
@@ -270,46 +284,105 @@ impl Hosted {
                 (Event::Confirmed { token, index }, Machine::Shard(shard)) => {
                     shard.reads.confirmed(token, index)
                 }
-                (Event::NeedsCheckpoint { from }, _) if !self.fetching => {
-                    self.fetching = true;
-                    out.jobs.push(Job::Fetch { log: self.log, from });
+                (Event::NeedsCheckpoint { from }, _) if matches!(self.fetch, Fetch::Idle) => {
+                    self.fetch = Fetch::Asking;
+                    out.jobs.push(Job::Fetch { log: self.log, from, after: self.replica.applied() });
                 }
                 _ => {}
             }
         }
         self.catch_up(local, out);
         if let Machine::Shard(shard) = &mut self.machine {
+            let jobs = out.jobs.len();
+            shard.keep_history(&self.replica, local, out);
             shard.release(&self.replica, local, out);
+            self.writes_in_flight += count_writes(&out.jobs[jobs..]);
         }
         output.write.take().map(LogChange::Write)
     }
 
-    pub fn cut_written(&mut self, at: &Checkpointed, cuts: u64) {
-        self.cuts_unwritten -= 1;
+    /// Our log may be one of only three copies of a flush that the fetched checkpoint lists, and goes once
+    /// that checkpoint is saved. So any such flush is first applied and written here in full.
+    fn save_any_fetched(&mut self, local: &mut Local, out: &mut Outbox) {
+        let Fetch::Arrived(checkpoint) = &self.fetch else { return };
+        let checkpoint = Checkpoint::clone(checkpoint);
+        if let Machine::Shard(_) = self.machine {
+            Shard::unsealed_in(&checkpoint).into_iter().for_each(|end| self.replica.commit_if_held(end));
+        }
+        self.catch_up(local, out);
+        self.fetch = Fetch::Idle;
+        if checkpoint.at.index > self.replica.applied() {
+            let jobs = out.jobs.len();
+            if let Machine::Shard(shard) = &mut self.machine {
+                shard.spill_before(&checkpoint, out);
+            }
+            self.fetch = Fetch::Saving(checkpoint.at.index);
+            out.jobs.push(Job::SaveCheckpoint { log: self.log, checkpoint });
+            self.writes_in_flight += count_writes(&out.jobs[jobs..]);
+        }
+    }
+
+    pub fn on_done(&mut self, done: Done, local: &mut Local) {
+        self.writes_in_flight -=
+            usize::from(matches!(done, Done::Flushed { .. } | Done::Checkpointed { .. }));
+        match (done, &mut self.machine) {
+            (Done::Fetched { checkpoint, .. }, _) if matches!(self.fetch, Fetch::Asking) => {
+                self.fetch =
+                    checkpoint.map_or(Fetch::Idle, |checkpoint| Fetch::Arrived(Box::new(checkpoint)));
+            }
+            (Done::Checkpointed { checkpoint, .. }, _) => self.checkpointed(&checkpoint, local),
+            (Done::Flushed { checkpoint, .. }, Machine::Shard(shard)) => {
+                shard.flushes.written(checkpoint, local.now)
+            }
+            (Done::Pieces { changes, .. }, Machine::Shard(shard)) => shard.holding.change(changes),
+            (Done::Read { id, found }, Machine::Shard(shard)) => shard.read_from_disk(id, found, local),
+            _ => {}
+        }
+    }
+
+    fn checkpointed(&mut self, checkpoint: &Checkpoint, local: &mut Local) {
+        if matches!(self.fetch, Fetch::Saving(index) if index == checkpoint.at.index) {
+            self.fetch = Fetch::Idle;
+            if self.replica.install(&checkpoint.at) {
+                let new = Machine::new(self.log, Some(checkpoint), self.replace_after, local);
+                if let (Machine::Shard(old), Machine::Shard(new)) =
+                    (mem::replace(&mut self.machine, new), &mut self.machine)
+                {
+                    new.holding = old.holding;
+                }
+            }
+            return;
+        }
         let is_current = match &mut self.machine {
-            Machine::Shard(shard) => shard.cut_written(cuts),
+            Machine::Shard(shard) => shard.cut_written(checkpoint.cuts),
             Machine::Control(_) => true,
         };
         if is_current {
-            self.replica.compact(at);
+            self.replica.compact(&checkpoint.at);
         }
     }
 
-    pub fn fetched(&mut self, checkpoint: Option<Checkpoint>, local: &mut Local) {
-        self.fetching = false;
-        if let Some(checkpoint) = checkpoint.filter(|checkpoint| self.replica.install(&checkpoint.at)) {
-            self.machine = Machine::new(self.log, Some(&checkpoint), self.replace_after, local);
-        }
-    }
-
-    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
+    pub fn follow_orders(&mut self, orders: Orders, local: &Local, out: &mut Outbox) {
         if let Machine::Shard(shard) = &mut self.machine {
-            shard.reads.read_from_disk(id, found, local);
+            shard.follow_orders(orders, &self.replica, local, out);
         }
     }
 
-    /// The disk owes it no answer that a successor in this process could take for its own.
-    pub fn is_at_rest(&self) -> bool {
-        !self.fetching && self.cuts_unwritten == 0
+    pub fn is_fetching(&self) -> bool {
+        !matches!(self.fetch, Fetch::Idle)
     }
+
+    pub fn memtables_flushing(&self) -> usize {
+        if let Machine::Shard(shard) = &self.machine { shard.memtables_flushing() } else { 0 }
+    }
+
+    /// The disk owes it no answer that a successor in this process could take for its own. A fetch's could
+    /// do no harm, since any checkpoint is good for any replica of the log.
+    pub fn is_at_rest(&self) -> bool {
+        self.writes_in_flight == 0
+    }
+}
+
+fn count_writes(jobs: &[Job]) -> usize {
+    jobs.iter().filter(|job| matches!(job, Job::Flush { .. } | Job::SaveCheckpoint { .. })).count()
 }

@@ -130,6 +130,8 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Status => Ok((Call::Status, layout.placements().map(|(log, _)| log).collect())),
         Request::Rekey { id } => to_all_shards(Call::Rekey { id }),
         Request::Cut => to_all_shards(Call::Cut),
+        Request::Compact { id } => to_all_shards(Call::Compact { id }),
+        Request::WriteOffHistory => to_all_shards(Call::WriteOffHistory),
         Request::FreshRekey { handshake }
             if local.directory().seeds.handshake_key() == handshake.handshake_key() =>
         {

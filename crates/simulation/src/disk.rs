@@ -2,21 +2,15 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
     sync::Arc,
 };
 
-use bytes::Bytes;
-use directory::{Directory, LogId};
+use directory::{Directory, LogId, Manifest, PieceId};
 use replication::SavedLog;
-use server::{
-    Batch, Checkpoint, Cut, Done, Found, Job, Kept, LogBatch, LogChange, LoggedReport, Report, ReportKey,
-    Saved, SavedReplica, Scan,
-};
+use server::{Checkpoint, Job, LogBatch, LogChange, Saved, SavedReplica};
 use wire::{SessionId, ShardId};
 
-/// How many cuts a simulated segment stands for, where that makes a difference.
-const MERGED: u64 = 4;
+use crate::history::File;
 
 /// What takes a while.
 pub(crate) enum DiskWork {
@@ -30,21 +24,20 @@ pub(crate) enum DiskWork {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Queue {
     Log(LogId),
+    Fetch(LogId),
+    Tasks(ShardId),
+    Deletions,
     Reads,
     Directory,
 }
 
-type Segment = Arc<BTreeMap<ReportKey, Report>>;
-/// By cut.
-type Segments = BTreeMap<u64, Segment>;
-
 /// What a power cut leaves.
 #[derive(Clone, Default)]
 pub(crate) struct Platter {
-    directory: Option<Arc<Directory>>,
+    pub directory: Option<Arc<Directory>>,
     logs: BTreeMap<LogId, SavedLog>,
-    /// Each checkpoint with the segments under it.
-    cuts: BTreeMap<LogId, (Checkpoint, Segments)>,
+    pub checkpoints: BTreeMap<LogId, Checkpoint>,
+    pub pieces: BTreeMap<(ShardId, PieceId), File>,
 }
 
 #[derive(Default)]
@@ -53,6 +46,7 @@ pub(crate) struct Disk {
     /// Written but not synced: a killed process leaves them, and a power cut may not.
     pub written: VecDeque<LogBatch>,
     pub jobs: BTreeMap<Queue, VecDeque<Job>>,
+    pub manifests: BTreeMap<ShardId, Arc<Manifest>>,
 }
 
 impl Platter {
@@ -66,118 +60,28 @@ impl Platter {
     }
 
     pub fn cuts_of(&self, log: LogId) -> u64 {
-        self.cuts.get(&log).map_or(0, |(checkpoint, _)| checkpoint.cuts)
+        self.checkpoints.get(&log).map_or(0, |checkpoint| checkpoint.cuts)
     }
 
     /// Every report that it holds, in segments or in a log.
     pub fn reports(&self) -> impl Iterator<Item = (SessionId, u64, &[u8])> {
-        let segments =
-            self.cuts.values().flat_map(|(_, segments)| segments.values()).flat_map(|segment| segment.iter());
+        let segments = self.pieces.values().flat_map(|file| &file.part.reports);
         let logs = self.logs.iter().flat_map(|(log, saved)| logged(*log, &saved.entries));
         segments.map(|(&(session, seq), report)| (session, seq, &report.payload[..])).chain(logs)
     }
 
-    fn adopt(&mut self, log: LogId, checkpoint: &Checkpoint, mut segments: Segments) {
-        let held = self.cuts.get(&log);
-        for (ours, theirs) in held
-            .iter()
-            .flat_map(|(_, ours)| ours.iter().filter_map(|(cut, ours)| Some((ours, segments.get(cut)?))))
-        {
-            assert!(
-                Arc::ptr_eq(ours, theirs) || ours == theirs,
-                "two replicas of {log} cut different segments"
-            );
+    /// The reports in a shard's log that a restart would find. Those under its checkpoint may yet be here.
+    pub fn logged_in(&self, shard: ShardId) -> impl Iterator<Item = (SessionId, u64, &[u8])> {
+        let log = LogId::Shard(shard);
+        let base = self.checkpoints.get(&log).map_or(0, |checkpoint| checkpoint.at.index);
+        let entries = self.logs.get(&log).map_or(&[][..], |saved| &saved.entries);
+        logged(log, &entries[entries.partition_point(|entry| entry.index <= base)..])
+    }
+
+    pub fn save_checkpoint(&mut self, log: LogId, checkpoint: &Checkpoint) {
+        if self.checkpoints.get(&log).is_none_or(|held| held.at.index < checkpoint.at.index) {
+            self.checkpoints.insert(log, checkpoint.clone());
         }
-        if held.is_none_or(|(held, _)| held.at.index < checkpoint.at.index) {
-            // Expired reports stay for as long as they would in a merged segment, where reads must hide them.
-            segments.retain(|cut, _| cut / MERGED >= checkpoint.expired_cuts / MERGED);
-            self.cuts.insert(log, (checkpoint.clone(), segments));
-        }
-    }
-
-    /// Copies `source`'s checkpoint and segments.
-    pub fn fetch(&mut self, log: LogId, source: Option<&Platter>) -> Done {
-        let copy = source.and_then(|source| source.cuts.get(&log));
-        if let Some((checkpoint, segments)) = copy {
-            self.adopt(log, checkpoint, segments.clone());
-        }
-        Done::Fetched { log, checkpoint: copy.map(|(checkpoint, _)| checkpoint.clone()) }
-    }
-
-    /// Does any job that needs no peer.
-    pub fn work(&mut self, job: Job) -> Option<Done> {
-        match job {
-            Job::Cut { log, cut } => {
-                let (segment, checkpoint) = make(&cut);
-                let mut segments =
-                    self.cuts.get(&log).map_or_else(Segments::new, |(_, segments)| segments.clone());
-                if log != LogId::Control {
-                    let held = self.cuts.get(&log).map_or(0, |(held, _)| held.cuts);
-                    assert!(held + 1 >= checkpoint.cuts, "{log} skipped a cut");
-                    segments.insert(checkpoint.cuts - 1, segment);
-                }
-                self.adopt(log, &checkpoint, segments);
-                Some(Done::Cut { log, at: checkpoint.at, cuts: checkpoint.cuts })
-            }
-            // A real read or scan stops early only after very many reports. These do so often, to test paging.
-            Job::Read { id, shard, session, seqs, kept, .. } => {
-                Some(Done::Read { id, found: self.read(shard, session, seqs, kept, 1 + id as usize % 200) })
-            }
-            Job::Scan { id, shard, scan } => {
-                Some(Done::Read { id, found: self.scan(shard, scan, 1 + id as usize % 500) })
-            }
-            Job::Discard { log } => {
-                self.cuts.remove(&log);
-                None
-            }
-            Job::SaveDirectory(directory) => {
-                self.directory = Some(directory);
-                None
-            }
-            Job::Fetch { .. } => unreachable!("a fetch needs a peer"),
-        }
-    }
-
-    /// The segments of `cuts` and of those merged with them, or `None` if one has gone.
-    fn segments(&self, shard: ShardId, cuts: Range<u64>) -> Option<impl Iterator<Item = &Segment>> {
-        let (_, segments) = self.cuts.get(&LogId::Shard(shard))?;
-        let merged =
-            segments.range(cuts.start / MERGED * MERGED..cuts.end.max(cuts.start).next_multiple_of(MERGED));
-        cuts.clone().all(|cut| segments.contains_key(&cut)).then(|| merged.map(|(_, segment)| segment))
-    }
-
-    fn read(
-        &self,
-        shard: ShardId,
-        session: SessionId,
-        seqs: Range<u64>,
-        kept: Kept,
-        most: usize,
-    ) -> Option<Found> {
-        let held = self
-            .segments(shard, kept.cuts)?
-            .flat_map(|segment| segment.range((session, seqs.start)..(session, u64::MAX)));
-        let mut reports =
-            held.map(|(_, report)| report).filter(|report| report.position >= kept.since).peekable();
-        Some(match reports.peek().map(|first| first.seq) {
-            first_kept if first_kept != Some(seqs.start) => Found::Expired { first_kept },
-            _ => Found::Reports(reports.take(most.min((seqs.end - seqs.start) as usize)).cloned().collect()),
-        })
-    }
-
-    fn scan(&self, shard: ShardId, scan: Scan, most: usize) -> Option<Found> {
-        let held = self.segments(shard, scan.cuts)?.flat_map(|segment| segment.iter());
-        let unread: BTreeMap<_, _> = held.filter(|(key, _)| Some(**key) > scan.after).collect();
-        let mut reports = Vec::new();
-        let stopped_after = (1..).zip(unread).find_map(
-            |(scanned, (&(session, seq), &Report { position, received, ref payload, .. }))| {
-                if scan.positions.contains(&position) {
-                    Batch::put(&LoggedReport { session, seq, position, received, payload }, &mut reports);
-                }
-                (reports.len() >= scan.most_bytes || scanned == most).then_some((session, seq))
-            },
-        );
-        Some(Found::Scanned { reports: Batch(reports.into()), stopped_after })
     }
 }
 
@@ -188,7 +92,10 @@ impl Disk {
         self.written.iter().for_each(|batch| seen.write(batch));
         let mut replicas = BTreeMap::<_, SavedReplica>::new();
         seen.logs.into_iter().for_each(|(log, saved)| replicas.entry(log).or_default().log = saved);
-        for (log, (checkpoint, _)) in seen.cuts {
+        for ((shard, id), file) in seen.pieces {
+            replicas.entry(LogId::Shard(shard)).or_default().pieces.push((id, file.description));
+        }
+        for (log, checkpoint) in seen.checkpoints {
             replicas.entry(log).or_default().checkpoint = Some(checkpoint);
         }
         Saved { directory: seen.directory.map(Arc::unwrap_or_clone), replicas }
@@ -210,9 +117,31 @@ impl Disk {
     /// Returns the job's queue if that was idle.
     pub fn submit(&mut self, job: Job) -> Option<Queue> {
         let queue = match job {
-            Job::Cut { log, .. } | Job::Fetch { log, .. } | Job::Discard { log } => Queue::Log(log),
-            Job::Read { .. } | Job::Scan { .. } => Queue::Reads,
+            Job::Flush { shard, .. } => Queue::Log(LogId::Shard(shard)),
+            Job::SaveCheckpoint { log, .. } => Queue::Log(log),
+            Job::Discard { log } => {
+                self.manifests.retain(|shard, _| LogId::Shard(*shard) != log);
+                Queue::Log(log)
+            }
+            Job::Fetch { log, .. } => Queue::Fetch(log),
+            Job::Delete { .. } => Queue::Deletions,
+            Job::Read { .. } => Queue::Reads,
             Job::SaveDirectory(_) => Queue::Directory,
+            Job::Manifest { shard, manifest } => {
+                self.manifests.insert(shard, manifest);
+                return None;
+            }
+            Job::Make { shard, tasks, silent } => {
+                let jobs = self.jobs.entry(Queue::Tasks(shard)).or_default();
+                let was_idle = jobs.is_empty();
+                jobs.truncate(1);
+                jobs.extend(tasks.into_iter().map(|task| Job::Make {
+                    shard,
+                    tasks: vec![task],
+                    silent: silent.clone(),
+                }));
+                return (was_idle && !jobs.is_empty()).then_some(Queue::Tasks(shard));
+            }
         };
         let jobs = self.jobs.entry(queue).or_default();
         jobs.push_back(job);
@@ -223,21 +152,4 @@ impl Disk {
 fn logged(log: LogId, entries: &[replication::Entry]) -> impl Iterator<Item = (SessionId, u64, &[u8])> {
     let data = entries.iter().filter(move |_| log != LogId::Control).filter_map(replication::proposal_in);
     data.flat_map(server::reports_in).map(|report| (report.session, report.seq, report.payload))
-}
-
-fn make(cut: &Cut) -> (Segment, Checkpoint) {
-    let mut reports = BTreeMap::new();
-    let Ok(checkpoint) = cut.make(|logged| {
-        let LoggedReport { seq, position, received, payload, .. } = logged;
-        assert!(
-            reports.last_key_value().is_none_or(|(last, _)| *last < logged.key()),
-            "a cut is out of order"
-        );
-        reports.insert(
-            logged.key(),
-            Report { seq, position, received, payload: Bytes::copy_from_slice(payload) },
-        );
-        Ok::<_, std::convert::Infallible>(())
-    });
-    (Arc::new(reports), checkpoint)
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use context::HandshakeSeed;
-use directory::{DiskSpace, ServerId, SiteId};
+use directory::{DiskSpace, PieceId, ServerId, SiteId};
 use rand::Rng;
 use server::Request;
 use vehicle::Vehicle;
+use wire::ShardId;
 
 use crate::{
     SlowNet, World,
@@ -32,6 +33,10 @@ pub enum Fault {
     Pause(ServerId),
     Resume(ServerId),
     SlowDisk(ServerId, Duration),
+    /// A file of history is found damaged, and set aside.
+    Damage(ServerId, ShardId, PieceId),
+    /// From now on the server encodes history as this build does.
+    Upgrade(ServerId, u64),
     /// Gives the space that the disk would have without the server's data. `None` is unlimited.
     ResizeDisk(ServerId, Option<DiskSpace>),
     SlowNet(ServerId, SlowNet),
@@ -95,6 +100,7 @@ impl World {
                 self.machine(id).process.iter_mut().for_each(|process| process.server.stop())
             }
             Fault::Restart(id, on) => {
+                self.disks_lost += usize::from(on != OnDisk::Kept);
                 let machine = self.machine(id);
                 machine.kill();
                 match on {
@@ -114,6 +120,11 @@ impl World {
                     .for_each(|process| _ = process.paused.get_or_insert_default());
             }
             Fault::Resume(id) => self.resume(id),
+            Fault::Damage(id, shard, piece) => {
+                self.disks_lost += 1;
+                self.change_piece(id, shard, piece, None);
+            }
+            Fault::Upgrade(id, build) => self.machine(id).build = build,
             Fault::SlowDisk(id, delay) => self.machine(id).disk_delay = delay,
             Fault::ResizeDisk(id, space) => self.resize_disk(id, space),
             Fault::SlowNet(id, slow) => self.machine(id).uplink.slow = slow,
@@ -149,10 +160,13 @@ impl World {
             }
             Fault::Retire(id) => self.command(Request::Drain { id }),
             Fault::Remove(id) => {
+                let holds_any = self.directory().layout.logs_held_by(id).next().is_some();
+                self.disks_lost += usize::from(holds_any);
                 self.gone.insert(id);
                 self.command(Request::Remove { id });
             }
             Fault::WriteOff(servers) => {
+                self.disks_lost += servers.len();
                 self.gone.extend(&servers);
                 let handshake = self.fresh_handshake_key();
                 self.command(Request::WriteOff { servers: servers.into_iter().collect(), handshake });

@@ -14,6 +14,7 @@ mod bootstrap;
 mod disk;
 mod faults;
 mod fleet;
+mod history;
 mod machine;
 mod network;
 mod operator;

@@ -3,7 +3,7 @@
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
-use directory::{ServerId, SiteId};
+use directory::{LogId, ServerId, SiteId};
 use rand::Rng;
 use server::{
     Done, Health, Job, LogChange, Outbox, Request, RequestId, ReturnPath, Server, Setup, WorkedHandshake,
@@ -13,6 +13,7 @@ use crate::{
     World,
     agenda::{Event, ms},
     disk::{Disk, DiskWork, Platter, Queue},
+    history,
     space::SmallDisk,
     uplink::Uplink,
     world::FOUNDED,
@@ -40,6 +41,8 @@ pub(crate) struct Machine {
     /// After each turn, the process gets no CPU for this long.
     pub cpu_stall: Duration,
     pub wall_offset_s: i64,
+    /// Two builds of the server write different files for the same reports.
+    pub build: u64,
     pub healthy_at: Option<Duration>,
 }
 
@@ -73,6 +76,7 @@ impl Machine {
             uplink: Uplink::default(),
             cpu_stall: Duration::ZERO,
             wall_offset_s: 0,
+            build: 0,
             healthy_at: None,
         }
     }
@@ -90,6 +94,7 @@ impl Machine {
         self.process = None;
         self.life += 1;
         self.disk.jobs.clear();
+        self.disk.manifests.clear();
     }
 }
 
@@ -221,7 +226,8 @@ impl World {
         let machine = &self.machines[&server];
         let (most_ms, syncs) = match machine.disk.jobs[&queue].front() {
             Some(Job::Fetch { .. }) => (1500, 2),
-            Some(Job::Read { .. } | Job::Scan { .. }) => (5, 0),
+            Some(Job::Read { .. }) => (5, 0),
+            Some(Job::Make { .. }) => (40, 1),
             Some(_) => (200, 1),
             None => return,
         };
@@ -240,18 +246,60 @@ impl World {
             DiskWork::Job(queue) => {
                 let job = self.machine(id).disk.jobs.get_mut(&queue).and_then(|jobs| jobs.pop_front());
                 self.start_job(id, queue);
-                match job.expect("a job was started") {
-                    Job::Fetch { log, from } => {
-                        let reachable =
-                            self.machines[&from].running().is_some() && self.network.joins(id, from);
-                        let source = reachable.then(|| self.machines[&from].disk.platter.clone());
-                        Some(self.machine(id).disk.platter.fetch(log, source.as_ref()))
-                    }
-                    job => self.machine(id).disk.platter.work(job),
-                }
+                self.do_job(id, job.expect("a job was started"))
             }
         };
         done.into_iter().for_each(|done| self.feed(id, Input::Done(done)));
+    }
+
+    fn do_job(&mut self, me: ServerId, job: Job) -> Option<Done> {
+        let (shrunk, done) = match job {
+            Job::Flush { shard, cut, segment, pieces } => {
+                let (checkpoint, files) = history::flush(&cut, segment, pieces, self.machines[&me].build);
+                files.into_iter().for_each(|(id, file)| self.change_piece(me, shard, id, Some(file)));
+                return Some(Done::Flushed { shard, checkpoint });
+            }
+            Job::Fetch { log, from, after } => {
+                let source = Some(&self.machines[&from])
+                    .filter(|it| it.running().is_some() && self.network.joins(me, from));
+                let checkpoint = source.and_then(|source| source.disk.platter.checkpoints.get(&log));
+                return Some(Done::Fetched {
+                    log,
+                    checkpoint: checkpoint.filter(|it| it.at.index > after).cloned(),
+                });
+            }
+            Job::Read { id, shard, lookup, silent } => {
+                return Some(self.look_up(me, shard, lookup, &silent, id));
+            }
+            Job::Make { shard, tasks, silent } => {
+                tasks.into_iter().for_each(|task| self.carry_out(me, shard, task, &silent));
+                return None;
+            }
+            Job::SaveDirectory(directory) => {
+                self.machine(me).disk.platter.directory = Some(directory);
+                return None;
+            }
+            Job::Manifest { .. } => unreachable!("it is done when it is submitted"),
+
+            Job::SaveCheckpoint { log, checkpoint } => {
+                self.machine(me).disk.platter.save_checkpoint(log, &checkpoint);
+                (log, Some(Done::Checkpointed { log, checkpoint }))
+            }
+            Job::Delete { shard, pieces } => {
+                pieces.into_iter().for_each(|id| self.change_piece(me, shard, id, None));
+                (LogId::Shard(shard), None)
+            }
+            Job::Discard { log } => {
+                self.machine(me).disk.platter.checkpoints.remove(&log);
+                let pieces = self.pieces_on(me).into_iter().filter(|(shard, _)| LogId::Shard(*shard) == log);
+                pieces.for_each(|(shard, id)| self.change_piece(me, shard, id, None));
+                (log, None)
+            }
+        };
+        if let LogId::Shard(shard) = shrunk {
+            self.check_copies(shard);
+        }
+        done
     }
 
     pub(crate) fn sync(&mut self, id: ServerId, batches: usize) {

@@ -299,6 +299,12 @@ impl Promises {
         self.retention.is_some_and(|age| is_excused || now + GROUP_TIME_ERROR >= due + age)
     }
 
+    /// The first of a session's acknowledged reports that retention cannot have taken yet.
+    pub fn first_unexpirable(&self, session: SessionId, now: Duration) -> u64 {
+        let is_old = |seq: &u64| self.may_have_expired(session, *seq, now);
+        (0..self.acked(session)).rev().find(is_old).map_or(0, |last| last + 1)
+    }
+
     /// A server has said that the session's first `reports` have expired.
     pub fn has_expired(&mut self, session: SessionId, reports: u64, now: Duration) {
         if let Some(last) = reports.checked_sub(1) {
@@ -310,7 +316,7 @@ impl Promises {
     }
 }
 
-pub(crate) fn is_saved(copies: &BTreeMap<ServerId, SiteId>) -> bool {
+fn is_saved(copies: &BTreeMap<ServerId, SiteId>) -> bool {
     copies.len() >= 3 && BTreeSet::from_iter(copies.values()).len() >= 2
 }
 

@@ -20,6 +20,7 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use server::Request;
 
 use crate::{Fault, OnDisk, Shape, SlowNet, Trace, World, agenda::ms};
 
@@ -134,7 +135,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         vehicles: rng.random_range(4..=12),
         rekey_period: Duration::from_secs(pick(rng, &[5, 12, 30, 3600])),
         seed_period: Duration::from_secs(pick(rng, &[2, 30, 3600])),
-        cut_bytes: pick(rng, &[16 << 10, 64 << 10, 32 << 20]),
+        cut_bytes: pick(rng, &[4 << 10, 16 << 10, 64 << 10, 32 << 20]),
         retention: None,
         replace_after: Duration::from_secs(pick(rng, &[6, 60])),
         turn: ms(pick(rng, &[1, 2, 10])),
@@ -175,6 +176,9 @@ const KINDS: &[Kind] = &[
     |spell| spell.fill_disks(),
     |spell| spell.slow_networks(),
     |spell| spell.slow_cpus(),
+    |spell| spell.damage_history(),
+    |spell| spell.upgrade(),
+    |spell| spell.compact(),
     |spell| spell.step_clocks(),
     |spell| spell.add(),
     |spell| spell.lose_server(),
@@ -256,6 +260,31 @@ impl<'a> Spell<'a> {
         let (from, to) = if self.rng.random() { (from, to) } else { (to, from) };
         self.world.inflict(Fault::Partition { from, to, lasts, one_way, stalls });
         self.later(lasts, Fault::Heal);
+    }
+
+    fn damage_history(&mut self) {
+        let Some(id) = self.some_up(1..2).pop() else { return };
+        if let Some((shard, piece)) =
+            self.world.pieces_on(id).into_iter().choose(self.rng).filter(|_| self.lose_disk())
+        {
+            self.world.inflict(Fault::Damage(id, shard, piece));
+        }
+    }
+
+    /// For a while the servers run two builds, as in a rolling upgrade.
+    fn upgrade(&mut self) {
+        let lasts = self.up_to(25_000);
+        for id in self.some_up(1..4) {
+            self.world.inflict(Fault::Upgrade(id, 1));
+            self.later(lasts, Fault::Upgrade(id, 0));
+        }
+    }
+
+    /// A shard remembers only so many operators' calls.
+    fn compact(&mut self) {
+        if self.world.operator.commands.len() < 4 {
+            self.world.command(Request::Compact { id: self.rng.random() });
+        }
     }
 
     fn slow_disks(&mut self) {

@@ -20,7 +20,7 @@ use crate::{
     machine::{Input, Machine},
     network::Network,
     operator::Operator,
-    promises::{Promises, is_saved, report},
+    promises::{Promises, report},
     readers::Reader,
 };
 
@@ -98,6 +98,8 @@ pub struct World {
     pub(crate) gone: BTreeSet<ServerId>,
     /// Those that it has begun to drain, and means to keep.
     pub(crate) drained: BTreeSet<ServerId>,
+    /// Since the group was last whole. A damaged file counts as one.
+    pub(crate) disks_lost: usize,
     pub(crate) network: Network,
     pub(crate) fleet: Vec<Van>,
     /// When each acknowledged report fell due, and how long it waited.
@@ -144,8 +146,10 @@ impl World {
             &mut rng,
         );
         let enroll = |nth: usize| {
+            // Its top bits spread the vehicles over the parts of a segment.
+            let within_shard = (nth as u64 % 8 * 3 % 8) << 45 | nth as u64;
             let session =
-                SessionId::new(layout.shard_ids().choose(&mut rng).expect("there are shards"), nth as u64);
+                SessionId::new(layout.shard_ids().choose(&mut rng).expect("there are shards"), within_shard);
             let credentials = root.enroll(session, Secret::random(&mut rng), *seeds.handshake_key());
             let vehicle = Vehicle::new(credentials, MemoryOutbox::new(usize::MAX));
             let period = ms([5000, 1000, 100, 1000, 5000, 300, 30_000, 2000][nth % 8]);
@@ -183,6 +187,7 @@ impl World {
             operator: Operator::default(),
             gone: BTreeSet::new(),
             drained: BTreeSet::new(),
+            disks_lost: 0,
             waits: Vec::new(),
             revoked: BTreeSet::new(),
             is_reporting: false,
@@ -281,55 +286,51 @@ impl World {
     /// Runs until every command is done, every server healthy, and every log whole and trusted again.
     pub fn run_until_whole(&mut self, limit: Duration) -> Duration {
         self.operator.status = None;
-        self.run_until(limit, |world| {
-            if let Some(command) = world.operator.commands.values().next() {
-                return Some(format!("{command:?} is unfinished"));
-            }
-            if let Some(id) = world.servers().into_iter().find(|id| !world.machines[id].is_healthy()) {
-                return Some(format!(
-                    "server {id} is {:?}",
-                    world.machines[&id].running().map(|it| it.server.health())
-                ));
-            }
-            world.ask_status();
-            let Some(status) = &world.operator.status else { return Some("status has no answer".into()) };
-            status.logs.iter().find_map(|(log, seen)| {
-                let placement = status.layout.placement(*log).expect("it is in the layout");
-                let is_whole = seen.as_ref().is_some_and(|seen| {
-                    let followers =
-                        seen.replica.followers.iter().filter(|it| it.live && it.trusted && it.caught_up);
-                    seen.replica.trusted
-                        && followers.count() == 4
-                        && placement.holders.is_disjoint(&world.gone)
-                });
-                (!is_whole || placement.is_moving()).then(|| format!("{log} is {placement:?}, {seen:?}"))
-            })
-        })
+        let (lost, took) = (
+            self.disks_lost,
+            self.run_until(limit, |world| {
+                if let Some(command) = world.operator.commands.values().next() {
+                    return Some(format!("{command:?} is unfinished"));
+                }
+                if let Some(id) = world.servers().into_iter().find(|id| !world.machines[id].is_healthy()) {
+                    return Some(format!(
+                        "server {id} is {:?}",
+                        world.machines[&id].running().map(|it| it.server.health())
+                    ));
+                }
+                world.ask_status();
+                let Some(status) = &world.operator.status else { return Some("status has no answer".into()) };
+                status.logs.iter().find_map(|(log, seen)| {
+                    let placement = status.layout.placement(*log).expect("it is in the layout");
+                    let is_whole = seen.as_ref().is_some_and(|seen| {
+                        let followers =
+                            seen.replica.followers.iter().filter(|it| it.live && it.trusted && it.caught_up);
+                        seen.replica.trusted
+                            && followers.count() == 4
+                            && seen.history.segments_to_repair == 0
+                            && placement.holders.is_disjoint(&world.gone)
+                    });
+                    (!is_whole || placement.is_moving()).then(|| format!("{log} is {placement:?}, {seen:?}"))
+                })
+            }),
+        );
+        self.disks_lost -= lost;
+        took
     }
 
     /// Reads every session and the whole feed, and looks for every acknowledged report on the disks.
     pub fn audit(&mut self) {
         let sessions = self.fleet.iter().map(|van| van.vehicle.session());
         let acked: BTreeMap<_, _> = sessions.map(|session| (session, self.promises.acked(session))).collect();
-        let mut copies = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (id, machine) in self.machines.iter().filter(|(id, _)| !self.gone.contains(id)) {
             for (session, seq, payload) in machine.disk.platter.reports() {
                 assert!(
                     payload == report(session, seq),
                     "server {id} holds wrong bytes as report {seq} of {session}"
                 );
-                copies.entry((session, seq)).or_default().insert(*id, machine.site);
             }
         }
-        for (session, seq) in
-            acked.iter().flat_map(|(&session, &acked)| (0..acked).map(move |seq| (session, seq)))
-        {
-            let copies = copies.remove(&(session, seq)).unwrap_or_default();
-            assert!(
-                is_saved(&copies) || self.promises.may_have_expired(session, seq, self.now()),
-                "report {seq} of {session} is now only on {copies:?}"
-            );
-        }
+        self.founding.layout.shard_ids().for_each(|shard| self.check_copies(shard));
 
         self.operator.audited = acked.keys().map(|&session| (session, 0)).collect();
         self.run_until(Duration::from_secs(60), |world| {

@@ -1,13 +1,13 @@
 //! What a stopped server's disk really holds, worked out from the reports' own bytes.
 
-use std::{collections::HashMap, path::Path};
+use std::{cmp::Reverse, collections::HashMap, convert::Infallible, ops::ControlFlow, path::Path};
 
 use directory::LogId;
-use history::Report;
+use history::{FIRST_KEY, Part, Report};
 use server::Checkpoint;
-use wire::{Position, SessionId};
+use wire::{Position, SessionId, ShardId};
 
-use crate::{Failure, OpenError, cut::for_history, data_dir, log::Log, replica::CHECKPOINT, sealed};
+use crate::{Failure, OpenError, data_dir, flush::for_history, log::Log, replica::CHECKPOINT, sealed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inspection {
@@ -28,7 +28,9 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
     let mut positions = HashMap::<SessionId, Position>::new();
     for log in data_dir::replica_folders(path)? {
         let checkpoint = sealed::peek::<Checkpoint>(&data_dir::replica_folder(path, log).join(CHECKPOINT));
-        let past_expiry = checkpoint.filter(|checkpoint| checkpoint.expired_cuts > 0);
+        let past_expiry = checkpoint.filter(|checkpoint| {
+            server::manifest_at(checkpoint).is_some_and(|it| it.covering(0..checkpoint.cuts).is_none())
+        });
         positions.extend(past_expiry.iter().flat_map(server::positions_at));
     }
     let mut follow = |report: Report<&[u8]>| {
@@ -41,7 +43,7 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
     };
     for log in data_dir::replica_folders(path)? {
         let LogId::Shard(shard) = log else { continue };
-        let scanned = history::scan(&data_dir::replica_folder(path, log), shard, |report| {
+        let scanned = scan(&data_dir::replica_folder(path, log), shard, |report| {
             inspection.history_reports += 1;
             follow(report);
         });
@@ -64,6 +66,24 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
     inspection.sessions = positions.into_iter().collect();
     inspection.sessions.sort_unstable_by_key(|(session, _)| *session);
     Ok(inspection)
+}
+
+/// Shows `visit` every report in a shard's folder, each session's in order. Returns the length of the files.
+fn scan(folder: &Path, shard: ShardId, mut visit: impl FnMut(Report<&[u8]>)) -> Result<u64, history::Error> {
+    let mut pieces = history::pieces_in(folder)?;
+    pieces.sort_by_key(|id| (id.piece, id.segment.first, Reverse(id.segment.last)));
+    // A compaction's inputs may not have been deleted yet.
+    pieces.dedup_by(|next, kept| next.piece == kept.piece && next.segment.last <= kept.segment.last);
+    let mut bytes = 0;
+    for id in pieces {
+        let part = Part::open(history::source_in(folder, id)?, shard, id)?;
+        bytes += part.description().bytes;
+        let ControlFlow::Continue(()) = history::interleave(&[part], FIRST_KEY, |report| {
+            visit(report);
+            Ok(ControlFlow::<Infallible>::Continue(()))
+        })?;
+    }
+    Ok(bytes)
 }
 
 fn bytes_in(folder: &Path) -> u64 {

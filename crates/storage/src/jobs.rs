@@ -1,42 +1,46 @@
 //! Carries out the server's jobs.
 //!
-//! Jobs that must keep their order share a *lane*, which has a thread only while it has work. So a
-//! long copy of one shard delays no other's cut, and an idle server has few threads. Reads are many
-//! and short, and have threads of their own.
+//! Jobs that must keep their order share a *lane*, which has a thread only while it has work. So a slow
+//! fetch delays no flush, and an idle server has few threads. Reads are many and short, and have threads
+//! of their own.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex, atomic::Ordering, mpsc},
+    sync::{Arc, Mutex, mpsc},
 };
 
-use directory::LogId;
-use history::History;
-use server::{Done, Found, Job};
+use directory::{LogId, PieceId};
+use server::{Done, Job};
 use wire::ShardId;
 
 use crate::{
-    Failure, Threads, copy,
-    cut::{self, Haste},
-    lock, reads,
-    replica::Replica,
-    sealed,
+    Failure, Threads,
+    fetch::fetch,
+    flush::{self, Haste},
+    lock, reads, sealed,
     shared::Shared,
+    throttle::Throttle,
 };
 
 /// With these and the jobs in hand, the server is close to refusing reports for want of memory.
 const URGENT_JOBS_WAITING: usize = 7;
-const READ_THREADS: usize = 2;
+/// They spend most of their time waiting for peers.
+const READ_THREADS: usize = 8;
 /// Over a second's work. Further reads fail at once, and their callers ask again.
-const MOST_READS_WAITING: usize = 1024;
+const MAX_READS_WAITING: usize = 1024;
+/// A disk that is told of freed blocks takes time over them, during which the log's syncs wait.
+const DELETE_BYTES_PER_S: u64 = 512 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Lane {
     Log(LogId),
+    Fetch(LogId),
+    Delete(ShardId),
     Directory,
 }
 
 /// The lanes that have a thread. Only the newest directory waits and a log has one fetch at a time. A
-/// waiting cut shares its entries with the replica, which keeps them until the cut is done anyway.
+/// waiting flush shares its entries with the replica, which keeps them until the flush is done anyway.
 type Lanes = Mutex<BTreeMap<Lane, VecDeque<Job>>>;
 
 pub struct Jobs {
@@ -49,7 +53,7 @@ pub struct Jobs {
 
 impl Jobs {
     pub fn start(shared: &Arc<Shared>) -> Self {
-        let (reads, waiting) = mpsc::sync_channel(MOST_READS_WAITING);
+        let (reads, waiting) = mpsc::sync_channel(MAX_READS_WAITING);
         let waiting = Arc::new(Mutex::new(waiting));
         let mut threads = Threads::default();
         for _ in 0..READ_THREADS {
@@ -60,17 +64,29 @@ impl Jobs {
     }
 
     pub fn submit(&self, job: Job) {
+        let shared = &self.shared;
         match job {
-            Job::Read { id, .. } | Job::Scan { id, .. } => {
+            Job::Read { id, .. } => {
                 if self.reads.try_send(job).is_err() {
-                    self.shared.done(Done::Read { id, found: None });
+                    shared.done(Done::Read { id, found: None });
                 }
             }
-            Job::Cut { log, .. } | Job::Fetch { log, .. } => self.queue(Lane::Log(log), job),
+            Job::Flush { shard, .. } => self.queue(Lane::Log(LogId::Shard(shard)), job),
+            Job::SaveCheckpoint { log, .. } => self.queue(Lane::Log(log), job),
+            Job::Fetch { log, .. } => self.queue(Lane::Fetch(log), job),
+            Job::Delete { shard, .. } => self.queue(Lane::Delete(shard), job),
             Job::Discard { log } => {
-                // A fetch ahead of it in the lane might otherwise run for hours, to no purpose.
-                self.shared.replica(log).inspect(|replica| replica.retire());
+                // A fetch or a task might otherwise run on for a long time, to no purpose.
+                shared.replica(log).inspect(|replica| replica.retire());
+                if let LogId::Shard(shard) = log {
+                    shared.set_manifest(shard, None);
+                }
                 self.queue(Lane::Log(log), job);
+            }
+            Job::Manifest { shard, manifest } => shared.set_manifest(shard, Some(manifest)),
+            Job::Make { shard, tasks, silent } => {
+                lock(&shared.tasks).replace(shard, tasks, silent);
+                shared.wake_upkeep();
             }
             Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
         }
@@ -96,7 +112,8 @@ impl Jobs {
 /// How much the job in hand in `lane` is holding up.
 fn haste(lanes: &Lanes, lane: Lane) -> Haste {
     let lanes = lock(lanes);
-    if lanes.values().map(VecDeque::len).sum::<usize>() >= URGENT_JOBS_WAITING {
+    let flushes = |jobs: &VecDeque<Job>| jobs.iter().filter(|job| matches!(job, Job::Flush { .. })).count();
+    if lanes.values().map(flushes).sum::<usize>() >= URGENT_JOBS_WAITING {
         Haste::Urgent
     } else if lanes[&lane].is_empty() {
         Haste::None
@@ -114,14 +131,14 @@ fn next_in_lane(lanes: &Lanes, lane: Lane) -> Option<Job> {
     job
 }
 
-fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>, haste: impl Fn() -> Haste) {
+fn work(shared: &Arc<Shared>, mut next: impl FnMut() -> Option<Job>, haste: impl Fn() -> Haste) {
     while let Some(job) = next() {
-        // The next start redoes a cut, but may need this directory's keys while no peer is there to ask.
-        // Nor could a cut be made after one that failed, since it needs that one's roll.
+        // The next start redoes a flush, but may need this directory's keys while no peer is there to ask.
+        // Nor could a flush be made after one that failed, since it needs that one's sessions.
         if shared.is_stopped() && (shared.has_failed() || !matches!(job, Job::SaveDirectory(_))) {
             continue;
         }
-        match carry_out(shared, job, &haste) {
+        match carry_out(shared, job, || if shared.is_stopped() { Haste::Urgent } else { haste() }) {
             Ok(Some(done)) => shared.done(done),
             Ok(None) => {}
             Err(failure) => shared.fail(failure),
@@ -129,48 +146,41 @@ fn work(shared: &Shared, mut next: impl FnMut() -> Option<Job>, haste: impl Fn()
     }
 }
 
-fn carry_out(shared: &Shared, job: Job, haste: impl Fn() -> Haste) -> Result<Option<Done>, Failure> {
-    let replica = |log| match shared.replica(log) {
-        Some(replica) => Ok(replica),
-        None => Replica::open(shared.data_dir.path(), log).map(|replica| shared.add_replica(replica)),
-    };
+fn carry_out(shared: &Arc<Shared>, job: Job, haste: impl Fn() -> Haste) -> Result<Option<Done>, Failure> {
     Ok(match job {
-        Job::Cut { log, cut } => {
-            let done = Done::Cut { log, at: cut.checkpoint.at.clone(), cuts: cut.checkpoint.cuts };
-            let haste = || if shared.is_stopped() { Haste::Urgent } else { haste() };
-            cut::write(&*replica(log)?, &cut, &shared.strain, haste)?;
-            shared.wake_upkeep();
-            Some(done)
+        Job::Flush { shard, cut, segment, pieces } => {
+            let replica = shared.open_replica(LogId::Shard(shard))?;
+            let folder = replica.folder.as_ref().expect("a shard has history");
+            let pace = flush::pace(flush::bytes_per_s(&cut.entries), &shared.strain, haste);
+            Some(Done::Flushed { shard, checkpoint: flush::write(folder, &cut, segment, pieces, pace)? })
         }
-        Job::Fetch { log, from } => {
-            let replica = replica(log)?;
-            replica.is_fetching.store(true, Ordering::SeqCst);
-            let fetched = copy::fetch(shared, &replica, from);
-            replica.is_fetching.store(false, Ordering::SeqCst);
-            Some(Done::Fetched { log, checkpoint: fetched? })
+        Job::SaveCheckpoint { log, checkpoint } => {
+            // It frees a memtable, so it waits for nothing but slow syncs.
+            let pace = flush::pace(u64::MAX, &shared.strain, haste);
+            shared.open_replica(log)?.save_checkpoint(checkpoint.clone(), pace)?;
+            Some(Done::Checkpointed { log, checkpoint })
         }
-        Job::Read { id, shard, session, seqs, kept, most_bytes } => {
-            Some(read(shared, id, shard, |history| reads::read(history, session, seqs, kept, most_bytes)))
+        Job::Fetch { log, from, after } => {
+            Some(Done::Fetched { log, checkpoint: fetch(shared, &*shared.open_replica(log)?, from, after) })
         }
-        Job::Scan { id, shard, scan } => Some(read(shared, id, shard, |history| reads::scan(history, scan))),
-        Job::Discard { log } => {
-            shared.remove_replica(log).map_or(Ok(()), |replica| replica.delete()).map(|()| None)?
+        Job::Read { id, shard, lookup, silent } => {
+            Some(Done::Read { id, found: reads::look_up(shared, shard, &lookup, &silent) })
         }
+        Job::Delete { shard, pieces } => delete(shared, shard, pieces).map(|()| None)?,
+        Job::Discard { log } => shared.delete_replica(log).map(|()| None)?,
         Job::SaveDirectory(directory) => {
             sealed::save(&shared.data_dir.directory_file(), &directory, drop).map(|()| None)?
         }
+        Job::Manifest { .. } | Job::Make { .. } => unreachable!("they are done when they are submitted"),
     })
 }
 
-fn read(
-    shared: &Shared,
-    id: u64,
-    shard: ShardId,
-    find: impl FnOnce(&History) -> Result<Found, history::Error>,
-) -> Done {
-    let found = shared.replica(LogId::Shard(shard)).and_then(|replica| {
-        let (_held, history) = (replica.hold()?, replica.history.as_ref()?);
-        find(history).map_err(|error| shared.put_up_with(error)).ok()
-    });
-    Done::Read { id, found }
+fn delete(shared: &Shared, shard: ShardId, pieces: Vec<PieceId>) -> Result<(), Failure> {
+    let Some(replica) = shared.replica(LogId::Shard(shard)) else { return Ok(()) };
+    let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else { return Ok(()) };
+    let throttle = Throttle::new(DELETE_BYTES_PER_S);
+    for id in pieces.into_iter().take_while(|_| !shared.is_stopped() && !replica.is_retired()) {
+        throttle.spend(folder.delete(id)?);
+    }
+    Ok(())
 }

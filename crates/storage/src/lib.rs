@@ -3,10 +3,11 @@
 //! ```text
 //! wrenfield-v1.group-….server-7   an empty file, whose name says whose folder this is
 //! directory                       the group's directory, as last heard
+//! scrubbed                        how far the scrubber has got
 //! log/                            the write-ahead log, shared by all replicas
 //! control/checkpoint
 //! shards/12/checkpoint
-//! shards/12/*.parquet             that shard's history
+//! shards/12/*.parquet             this server's pieces of that shard's history
 //! ```
 //!
 //! [`Storage`] takes the server's log batches and jobs and answers with [`Event`]s. It deals with
@@ -14,21 +15,24 @@
 //! it would after a restart on an old disk. A disk that will not write is a [`Failure`].
 
 mod copy;
-mod cut;
 mod data_dir;
 mod error;
+mod fetch;
+mod flush;
 mod inspect;
 mod jobs;
 mod log;
 mod reads;
 mod replica;
+mod scrub;
 mod sealed;
 mod shared;
+mod sources;
 mod space;
 mod status;
 mod strain;
+mod tasks;
 mod throttle;
-mod upkeep;
 
 use std::{
     fs, io,
@@ -50,8 +54,8 @@ pub use status::{CopyProgress, ReplicaStatus, Status};
 use crate::{
     jobs::Jobs,
     log::{Log, LogWriter},
-    replica::Replica,
     shared::Shared,
+    tasks::Crew,
 };
 
 pub enum Event {
@@ -81,26 +85,21 @@ impl Storage {
         NewFile::sweep(data_dir.path())?;
         data_dir.count_used_bytes();
         let space = data_dir.check_room()?;
-        let shared = Arc::new(Shared::new(
-            data_dir.clone(),
-            copy::Limits::new(copy_bytes_per_s),
-            dial,
-            Box::new(notify),
-        ));
+        let shared =
+            Shared::new(data_dir.clone(), copy::Limits::new(copy_bytes_per_s), dial, Box::new(notify));
         let mut saved = Saved { directory: sealed::load(&data_dir.directory_file())?, ..Saved::default() };
         for id in data_dir::replica_folders(data_dir.path())? {
-            let replica = Replica::open(data_dir.path(), id)?;
-            saved
-                .replicas
-                .insert(id, SavedReplica { checkpoint: replica.checkpoint(), ..Default::default() });
-            shared.add_replica(replica);
+            let replica = shared.open_replica(id)?;
+            let (checkpoint, pieces) =
+                (replica.checkpoint(), replica.folder.iter().flat_map(|it| it.list()).collect());
+            saved.replicas.insert(id, SavedReplica { checkpoint, pieces, ..Default::default() });
         }
         let log =
             Log::recover(&data_dir::log_folder(data_dir.path()), space.total_bytes, &mut saved.replicas)?;
         let storage = Self {
             log: LogWriter::start(log, &shared),
             jobs: Jobs::start(&shared),
-            _upkeep: upkeep::start(&shared),
+            _upkeep: start_upkeep(&shared),
             shared,
         };
         Ok((storage, saved))
@@ -131,6 +130,23 @@ impl Storage {
     pub fn status(&self) -> Status {
         Status::of(&self.shared)
     }
+}
+
+fn start_upkeep(shared: &Arc<Shared>) -> Threads {
+    let repair = |shared: &Shared| tasks::keep_working(shared, Crew::Repair);
+    let mut threads = Threads::default();
+    for (name, keep_up) in [
+        // One can write while the other waits for a peer.
+        ("repair", repair as fn(&Shared)),
+        ("repair", repair),
+        ("compact", |shared| tasks::keep_working(shared, Crew::Compaction)),
+        ("scrub", scrub::keep_scrubbing),
+        ("space", space::keep_measuring),
+    ] {
+        let shared = shared.clone();
+        threads.spawn(name, move || keep_up(&shared));
+    }
+    threads
 }
 
 impl Drop for Storage {

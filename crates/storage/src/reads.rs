@@ -1,91 +1,227 @@
-//! The jobs that read reports back: one session's for a query, and a span of time for the feed.
+//! Reads reports back from history: one session's for a query, and a span of time for the feed.
+//!
+//! A lookup concerns one part of each segment. It is sent whole to a server that holds that part, which
+//! takes one round trip. If none answers, it is done here, on whatever [`Sources`] can find.
 
 use std::ops::{ControlFlow, Range};
 
+use bytes::Bytes;
 use context::{GroupTime, WallTime};
-use history::{Error, FIRST_KEY, History};
-use server::{Batch, Found, Kept, LoggedReport, Report, Scan};
-use wire::SessionId;
+use directory::{LogId, Manifest, Piece, PieceId, Segment, ServerId};
+use history::{Error, Key, Part, Whereabouts, interleave};
+use server::{Batch, Found, LoggedReport, Lookup, Report, Scan};
+use wire::{SessionId, ShardId};
 
-/// One pass over the segments: a full page of 64-byte reports, and 4 MiB of the longest.
-const READ_BATCH_REPORTS: u64 = 4096;
+use crate::{
+    copy::{Reply, Request, Urgency},
+    shared::Shared,
+    sources::Sources,
+};
+
 /// A scan may want few of a segment's reports. This many take about 10 ms to pass over.
-const MOST_REPORTS_SCANNED: usize = 100_000;
+const MAX_REPORTS_SCANNED: usize = 100_000;
+/// A file may turn out damaged, or be compacted away, and each try after that finds another.
+const MAX_TRIES: usize = 8;
 
-pub fn read(
-    history: &History,
-    session: SessionId,
-    seqs: Range<u64>,
-    kept: Kept,
-    most_bytes: usize,
-) -> Result<Found, Error> {
-    match read_consecutive(history, session, seqs.clone(), kept.cuts.end, most_bytes) {
-        // A segment is deleted only when all of it has expired, and until then must hide what has.
-        Ok(reports) if reports.first().is_none_or(|first| first.position >= kept.since) => {
-            Ok(Found::Reports(reports))
-        }
-        Ok(_) | Err(Error::Incomplete(_)) => match history.first_since(session, kept.cuts, kept.since.0)? {
-            first_kept if kept.since.0 > 0 && first_kept.is_none_or(|first| first > seqs.start) => {
-                Ok(Found::Expired { first_kept })
+pub fn look_up(shared: &Shared, shard: ShardId, lookup: &Lookup, silent: &[ServerId]) -> Option<Found> {
+    ask_a_holder(shared, shard, lookup, silent).or_else(|| look_up_here(shared, shard, lookup, silent))
+}
+
+/// `None` if the newest part that the lookup may need is here, or if no holder of it gives an answer.
+fn ask_a_holder(shared: &Shared, shard: ShardId, lookup: &Lookup, silent: &[ServerId]) -> Option<Found> {
+    let (replica, manifest) = (shared.replica(LogId::Shard(shard))?, shared.manifest(shard)?);
+    let (piece, flushes) = scope(lookup, shard);
+    let (folder, segment) = (replica.folder.as_ref()?, manifest.overlapping(flushes).last()?);
+    if folder.description(PieceId { segment: segment.id, piece }).is_some() {
+        return None;
+    }
+    let holders = segment.seal.map(|seal| seal.holders).or(manifest.target)?;
+    let sources = Sources::new(shared, folder, silent, Urgency::Query);
+    let request = Request::Lookup { shard, lookup: lookup.clone(), silent: silent.to_vec() };
+    holders.iter().filter(|(_, pieces)| pieces.contains(piece)).find_map(|(holder, _)| {
+        let Reply::Found(found) = sources.ask(holder, &request)? else { return None };
+        Some(found)
+    })
+}
+
+pub fn look_up_here(shared: &Shared, shard: ShardId, lookup: &Lookup, silent: &[ServerId]) -> Option<Found> {
+    let replica = shared.replica(LogId::Shard(shard))?;
+    let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
+    let sources = Sources::new(shared, folder, silent, Urgency::Query);
+    (0..MAX_TRIES).find_map(|_| {
+        let manifest = shared.manifest(shard)?;
+        let reader = Reader::new(&sources, &manifest, shard, lookup)?;
+        let found = match lookup {
+            Lookup::Session { session, seqs, kept, most_bytes } => {
+                reader.session(*session, seqs.clone(), kept.since, *most_bytes)
             }
-            _ => Err(Error::Incomplete(session)),
-        },
-        Err(other) => Err(other),
+            Lookup::Scan(scan) => reader.scan(scan).map(Some),
+        };
+        found.map_err(|error| shared.put_up_with(folder, error)).ok()?
+    })
+}
+
+/// The part that a lookup reads, and the flushes that it may need that part of.
+fn scope(lookup: &Lookup, shard: ShardId) -> (Piece, Range<u64>) {
+    match lookup {
+        Lookup::Session { session, kept, .. } => (Piece::of(*session), kept.cuts.clone()),
+        Lookup::Scan(scan) => (scan.part(shard), scan.cuts.clone()),
     }
 }
 
-fn read_consecutive(
-    history: &History,
-    session: SessionId,
-    mut seqs: Range<u64>,
-    cuts: u64,
-    most_bytes: usize,
-) -> Result<Vec<Report>, Error> {
-    let (mut reports, mut bytes) = (Vec::new(), 0);
-    while !seqs.is_empty() {
-        let batch = seqs.start..seqs.end.min(seqs.start.saturating_add(READ_BATCH_REPORTS));
-        seqs.start = batch.end;
-        for history::Report { seq, position_ms, received_ms, payload, .. } in
-            history.read(session, batch, cuts)?
-        {
-            bytes += payload.len();
-            reports.push(Report {
-                seq,
-                position: GroupTime(position_ms),
-                received: WallTime(received_ms),
-                payload,
-            });
-            if bytes >= most_bytes {
-                return Ok(reports);
-            }
-        }
-    }
-    Ok(reports)
+struct Reader<'a> {
+    sources: &'a Sources<'a>,
+    shard: ShardId,
+    segments: &'a [Segment],
+    piece: Piece,
 }
 
-pub fn scan(history: &History, Scan { cuts, positions, after, most_bytes }: Scan) -> Result<Found, Error> {
-    let from = after.map_or(FIRST_KEY, |(session, seq)| (session, seq.saturating_add(1)));
-    let (mut reports, mut scanned) = (Vec::new(), 0);
-    let stopped_after = history.visit(
-        cuts,
-        from,
-        |history::Report { session, seq, position_ms, received_ms, payload }| {
-            let report = LoggedReport {
-                session,
-                seq,
-                position: GroupTime(position_ms),
-                received: WallTime(received_ms),
-                payload,
+/// Why a segment that might have mattered was passed over.
+enum Obstacle {
+    Lost(Found),
+    Unavailable(PieceId),
+}
+
+impl<'a> Reader<'a> {
+    fn new(
+        sources: &'a Sources<'a>,
+        manifest: &'a Manifest,
+        shard: ShardId,
+        lookup: &Lookup,
+    ) -> Option<Self> {
+        let (piece, flushes) = scope(lookup, shard);
+        Some(Self { sources, shard, segments: manifest.covering(flushes)?, piece })
+    }
+
+    /// A missing segment need not fail a query, whose reports may all be in others.
+    fn open(&self, place: usize) -> Result<Result<Part<'a>, Obstacle>, Error> {
+        let segment = &self.segments[place];
+        if segment.lost.contains(self.piece) {
+            return Ok(Err(Obstacle::Lost(Found::Lost { segment: segment.id, part: self.piece })));
+        }
+        match self.sources.open_part(segment, PieceId { segment: segment.id, piece: self.piece }) {
+            Err(Error::Unavailable(id)) => Ok(Err(Obstacle::Unavailable(id))),
+            opened => opened.map(Ok),
+        }
+    }
+
+    /// The place of the segment that holds `key`, if any that can be read does. It gallops back from the
+    /// newest and then bisects, so a session's latest reports cost one look, and its oldest only a few more
+    /// however long the history is. Otherwise it gives the place after the session's last earlier report.
+    fn search(&self, key: Key) -> Result<usize, Error> {
+        let (mut start, mut end, mut stride, mut after_earlier) = (0, self.segments.len(), 1, 0);
+        'search: while start < end {
+            let probe = end.saturating_sub(stride).max(start.midpoint(end));
+            stride = stride.saturating_mul(2);
+            for place in (start..=probe).rev() {
+                let Ok(part) = self.open(place)? else { continue };
+                match part.whereabouts(key)? {
+                    Whereabouts::Here => return Ok(place),
+                    Whereabouts::Earlier => {
+                        end = place;
+                        continue 'search;
+                    }
+                    Whereabouts::Later => {
+                        after_earlier = place + 1;
+                        break;
+                    }
+                    Whereabouts::Unknown => {}
+                }
+            }
+            start = probe + 1;
+        }
+        Ok(after_earlier)
+    }
+
+    /// Consecutive reports from the first of `seqs`, or why there are none. Those before `since` have
+    /// expired, though their segment stays until all of it has.
+    fn session(
+        &self,
+        session: SessionId,
+        seqs: Range<u64>,
+        since: GroupTime,
+        most_bytes: usize,
+    ) -> Result<Option<Found>, Error> {
+        let (mut reports, mut bytes, mut obstacle) = (Vec::new(), 0, None);
+        let mut stopped_at = None;
+        for place in self.search((session, seqs.start))?..self.segments.len() {
+            let part = match self.open(place)? {
+                Ok(part) => part,
+                Err(why) => {
+                    obstacle.get_or_insert(why);
+                    continue;
+                }
             };
-            if positions.contains(&report.position) {
+            let from = (session, seqs.start + reports.len() as u64);
+            let visited = interleave(&[part], from, |report| {
+                let next = seqs.start + reports.len() as u64;
+                if report.session != session {
+                    return Ok(ControlFlow::Break(None));
+                } else if report.position_ms < since.0 {
+                    return Ok(ControlFlow::Continue(()));
+                } else if report.seq == next {
+                    bytes += report.payload.len();
+                    let LoggedReport { seq, position, received, payload, .. } = as_logged(report);
+                    // Copied, or each report would keep its whole page in memory.
+                    reports.push(Report {
+                        seq,
+                        position,
+                        received,
+                        payload: Bytes::copy_from_slice(payload),
+                    });
+                    if next + 1 < seqs.end && bytes < most_bytes {
+                        return Ok(ControlFlow::Continue(()));
+                    }
+                }
+                Ok(ControlFlow::Break(Some(report.seq)))
+            });
+            stopped_at = visited?.break_value().flatten();
+            if stopped_at.is_some() {
+                break;
+            }
+        }
+        match obstacle {
+            _ if !reports.is_empty() => Ok(Some(Found::Reports(reports))),
+            Some(obstacle) => obstacle.into_outcome().map(Some),
+            None => Ok((since.0 > 0).then_some(Found::Expired { first_kept: stopped_at })),
+        }
+    }
+
+    fn scan(&self, scan: &Scan) -> Result<Found, Error> {
+        let mut parts = Vec::new();
+        for place in 0..self.segments.len() {
+            match self.open(place)? {
+                Ok(part) => parts.push(part),
+                Err(obstacle) => return obstacle.into_outcome(),
+            }
+        }
+        let (mut reports, mut scanned) = (Vec::new(), 0);
+        let visited = interleave(&parts, scan.first_key(), |report| {
+            let report = as_logged(report);
+            if scan.positions.contains(&report.position) {
                 Batch::put(&report, &mut reports);
             }
             scanned += 1;
-            match reports.len() >= most_bytes || scanned == MOST_REPORTS_SCANNED {
+            Ok(match reports.len() >= scan.most_bytes || scanned == MAX_REPORTS_SCANNED {
                 true => ControlFlow::Break(report.key()),
                 false => ControlFlow::Continue(()),
-            }
-        },
-    )?;
-    Ok(Found::Scanned { reports: Batch(reports.into()), stopped_after })
+            })
+        });
+        let stopped_after = visited?.break_value().or(Scan::end_of(self.piece, self.shard));
+        Ok(Found::Scanned { reports: Batch(reports.into()), stopped_after })
+    }
+}
+
+impl Obstacle {
+    fn into_outcome(self) -> Result<Found, Error> {
+        match self {
+            Self::Lost(found) => Ok(found),
+            Self::Unavailable(id) => Err(Error::Unavailable(id)),
+        }
+    }
+}
+
+fn as_logged(report: history::Report<&[u8]>) -> LoggedReport<'_> {
+    let history::Report { session, seq, position_ms, received_ms, payload } = report;
+    LoggedReport { session, seq, position: GroupTime(position_ms), received: WallTime(received_ms), payload }
 }

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::Failure;
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +31,10 @@ pub enum Unreadable {
 }
 
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
+    seal_after(Vec::new(), value)
+}
+
+pub fn seal_after(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     seal_in_pieces(value, |piece| bytes.write_all(piece)).expect("a vector never fills");
     bytes
 }

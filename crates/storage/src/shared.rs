@@ -9,26 +9,37 @@ use std::{
     time::Duration,
 };
 
-use directory::{Directory, LogId, ServerId};
+use directory::{Description, Directory, LogId, Manifest, PieceId, ServerId};
+use history::Folder;
 use server::Done;
+use wire::ShardId;
 
 use crate::{
-    DataDir, Dial, Event, Failure, copy::Limits, lock, replica::Replica, space::Measured, strain::Strain,
-    throttle::Throttle,
+    DataDir, Dial, Event, Failure,
+    copy::{Limits, Peers},
+    lock,
+    replica::Replica,
+    space::Measured,
+    strain::Strain,
+    tasks::Tasks,
 };
 
 pub struct Shared {
     pub data_dir: DataDir,
     pub strain: Strain,
-    pub dial: Dial,
+    pub peers: Peers,
+    pub tasks: Mutex<Tasks>,
     pub copy_limits: Limits,
     pub measured: Mutex<Measured>,
     /// Taken away by the first failure, so that nothing is reported as done after it.
     notify: Mutex<Option<Notify>>,
     replicas: Mutex<BTreeMap<LogId, Arc<Replica>>>,
+    /// Held while a replica's folder is opened, which is too slow to do under `replicas`.
+    opening: Mutex<()>,
+    manifests: Mutex<BTreeMap<ShardId, Arc<Manifest>>>,
     directory: Mutex<Option<Arc<Directory>>>,
     stopped: AtomicBool,
-    /// Counts the happenings that may have made work for the upkeep threads.
+    /// Counts the happenings that may have made work for the threads that do tasks.
     changes: Mutex<u64>,
     changed: Condvar,
 }
@@ -36,20 +47,23 @@ pub struct Shared {
 type Notify = Box<dyn Fn(Event) + Send + Sync>;
 
 impl Shared {
-    pub fn new(data_dir: DataDir, copy_limits: Limits, dial: Dial, notify: Notify) -> Self {
-        Self {
+    pub fn new(data_dir: DataDir, copy_limits: Limits, dial: Dial, notify: Notify) -> Arc<Self> {
+        Arc::new(Self {
             data_dir,
             strain: Strain::default(),
-            dial,
+            peers: Peers::new(dial),
+            tasks: Mutex::default(),
             copy_limits,
             measured: Mutex::default(),
             notify: Mutex::new(Some(notify)),
             replicas: Mutex::default(),
+            opening: Mutex::default(),
+            manifests: Mutex::default(),
             directory: Mutex::default(),
             stopped: AtomicBool::new(false),
             changes: Mutex::new(0),
             changed: Condvar::new(),
-        }
+        })
     }
 
     pub fn done(&self, done: Done) {
@@ -65,22 +79,17 @@ impl Shared {
         self.stop();
     }
 
-    /// Deals with an error from work on a history that can be left undone for now.
-    pub fn put_up_with(&self, error: history::Error) {
+    /// Deals with an error from work on history that can be left undone for now.
+    pub fn put_up_with(&self, folder: &Folder, error: history::Error) {
         match error {
             history::Error::Write(error) => self.fail(error.into()),
-            history::Error::Damaged { .. } | history::Error::Incomplete(_) | history::Error::Missing(_) => {
-                self.wake_upkeep()
+            history::Error::Damaged { .. } => {
+                folder.note(&error).map_or_else(|error| self.fail(error.into()), drop)
             }
             history::Error::Stopped => {}
-            other => tracing::warn!("{other}"),
+            history::Error::Unavailable(_) => tracing::debug!("shard {}: {error}", folder.shard()),
+            _ => tracing::warn!("shard {}: {error}", folder.shard()),
         }
-    }
-
-    /// A [`history::Pace`] that keeps to `throttle`, and stops the work once nobody wants it.
-    pub fn pace(&self, replica: &Replica, throttle: &Throttle, bytes: u64) -> Result<(), history::Error> {
-        throttle.spend(bytes);
-        if self.is_stopped() || replica.is_retired() { Err(history::Error::Stopped) } else { Ok(()) }
     }
 
     pub fn stop(&self) {
@@ -121,14 +130,49 @@ impl Shared {
         lock(&self.replicas).values().cloned().collect()
     }
 
-    pub fn add_replica(&self, replica: Replica) -> Arc<Replica> {
-        let replica = Arc::new(replica);
-        lock(&self.replicas).insert(replica.log, replica.clone());
-        replica
+    /// Creates its folder if there is none.
+    pub fn open_replica(self: &Arc<Self>, log: LogId) -> Result<Arc<Replica>, Failure> {
+        if let Some(replica) = self.replica(log) {
+            return Ok(replica);
+        }
+        let (_opening, shared) = (lock(&self.opening), Arc::downgrade(self));
+        let on_change = move |changes| {
+            if let (Some(shared), LogId::Shard(shard)) = (shared.upgrade(), log) {
+                shared.done(Done::Pieces { shard, changes });
+            }
+        };
+        let opened = || Replica::open(self.data_dir.path(), log, Box::new(on_change)).map(Arc::new);
+        let replica = self.replica(log).map_or_else(opened, Ok)?;
+        lock(&self.replicas).insert(log, replica.clone());
+        Ok(replica)
     }
 
-    pub fn remove_replica(&self, log: LogId) -> Option<Arc<Replica>> {
-        lock(&self.replicas).remove(&log)
+    pub fn delete_replica(&self, log: LogId) -> Result<(), Failure> {
+        let Some(replica) = self.replica(log) else { return Ok(()) };
+        replica.delete()?;
+        lock(&self.replicas).remove(&log);
+        // In case the replica has been made anew, and has been told of a piece that was finished late.
+        if let (LogId::Shard(shard), Some(folder)) = (log, &replica.folder) {
+            let changes = Vec::from_iter(folder.list().into_iter().map(|(id, _)| (id, None)));
+            self.done(Done::Pieces { shard, changes });
+        }
+        Ok(())
+    }
+
+    /// Of a piece that is on this disk.
+    pub fn description(&self, shard: ShardId, id: PieceId) -> Option<Description> {
+        self.replica(LogId::Shard(shard))?.folder.as_ref()?.description(id)
+    }
+
+    pub fn manifest(&self, shard: ShardId) -> Option<Arc<Manifest>> {
+        lock(&self.manifests).get(&shard).cloned()
+    }
+
+    pub fn set_manifest(&self, shard: ShardId, manifest: Option<Arc<Manifest>>) {
+        match manifest {
+            Some(manifest) => lock(&self.manifests).insert(shard, manifest),
+            None => lock(&self.manifests).remove(&shard),
+        };
     }
 
     pub fn set_directory(&self, directory: Arc<Directory>) {
@@ -136,7 +180,7 @@ impl Shared {
     }
 
     /// The other servers that may hold `log`.
-    pub fn peers(&self, log: LogId) -> Vec<ServerId> {
+    pub fn peers_of(&self, log: LogId) -> Vec<ServerId> {
         let Some(directory) = lock(&self.directory).clone() else { return Vec::new() };
         let holders = directory.layout.placement(log).into_iter().flat_map(|placement| &placement.holders);
         let is_peer = |id: &ServerId| *id != self.data_dir.server() && !directory.layout.removed.contains(id);

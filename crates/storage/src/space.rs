@@ -63,9 +63,10 @@ fn measure(shared: &Shared, growth: &mut Growth) -> Result<Duration, Failure> {
         growth.add(now, used_bytes);
     }
     let space = data_dir.check_room()?;
-    let replica_bytes = shared.replicas().into_iter().filter_map(|replica| {
-        Some((replica.log, replica.history.as_ref()?.list().iter().map(|(_, bytes)| bytes).sum()))
-    });
+    let replica_bytes = shared
+        .replicas()
+        .into_iter()
+        .filter_map(|replica| Some((replica.log, replica.folder.as_ref()?.bytes())));
     *lock(&shared.measured) = Measured {
         status: DiskStatus {
             space,

@@ -6,17 +6,17 @@ use std::{
     sync::{Arc, LazyLock, Mutex, mpsc},
 };
 
-use directory::{LogId, ServerId};
-use history::{CutRange, History};
+use directory::{LogId, Manifest, Milestone, ServerId};
+use history::Folder;
 use serde::Serialize;
-use server::{Checkpoint, Done, Job};
+use server::{Checkpoint, Done, Job, Kept, Lookup};
 use storage::{DataDir, Dial, Event, OpenError, Storage};
 use tempfile::TempDir;
 use vehicle::{DiskOutbox, Outbox};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Target, join, scratch, segments, split, write_in};
-use crate::group::{FOUNDING, Group, SHARD};
+use crate::group::{FOUNDING, Group, SESSION, SHARD};
 
 const LOG_FILE: &str = "log/0000000000000001.raftlog";
 
@@ -26,42 +26,44 @@ pub const COPY_REQUEST: Target = Target {
         static SOURCE: LazyLock<Mutex<(Storage, TempDir)>> = LazyLock::new(|| {
             let (folder, data_dir) = data_dir();
             write_in(&folder, "shards/0/checkpoint", &seal(&postcard(&checkpoint())));
-            write_in(&folder, &format!("shards/0/{}", segments::FILE), &segments::VALID);
-            Mutex::new((open(&data_dir, no_peers()).unwrap().0, folder))
+            write_in(&folder, &format!("shards/0/{}", history::file_name(segments::PIECE)), &segments::VALID);
+            let storage = open(&data_dir, no_peers()).unwrap().0;
+            storage.submit(show_manifest());
+            Mutex::new((storage, folder))
         });
         SOURCE.lock().unwrap().0.copy_source().serve(Script::of(split(input).flat_map(message)));
     },
     seeds: || {
-        let request = |kind: u8| postcard(&(kind, LogId::Shard(SHARD), 0u64));
-        vec![join(&[&request(0)]), join(&[&request(1), &postcard(&200u64)])]
+        let range = postcard(&(1u8, SHARD, segments::PIECE, 200u64, 100u32, 0u8));
+        let lookup = postcard(&(2u8, SHARD, lookup(), 0u8));
+        vec![join(&[&postcard(&(0u8, LogId::Shard(SHARD), 0u64))]), join(&[&range, &lookup])]
     },
 };
 
 pub const COPY_REPLY: Target = Target {
     name: "copy-reply",
-    // Each connection gets two pieces of the input: a message, and the file that follows it.
+    // The first piece of the input answers a fetch, and the others a query of history that is not here.
     run: |input| {
-        let (mut pieces, mut scripts) = (split(input), Vec::new());
-        while let Some(reply) = pieces.next() {
-            scripts.insert(0, Script::of([&message(reply), pieces.next().unwrap_or_default()].concat()));
-        }
-        let scripts = Mutex::new(scripts);
+        let mut pieces = split(input).map(message);
+        let fetch = Script::of(pieces.next().unwrap_or_default());
+        let scripts = Mutex::new(vec![Script::of(pieces.flatten()), fetch]);
         let dial: Dial =
-            Arc::new(move |_| Ok(Box::new(scripts.lock().unwrap().pop().ok_or(ErrorKind::NotFound)?)));
+            Arc::new(move |_, _| Ok(Box::new(scripts.lock().unwrap().pop().ok_or(ErrorKind::NotFound)?)));
         let (_folder, data_dir) = data_dir();
         let (storage, events) = open(&data_dir, dial).unwrap();
-        storage.submit(Job::Fetch { log: LogId::Shard(SHARD), from: ServerId(2) });
-        assert!(
-            matches!(events.recv(), Ok(Event::Done(Done::Fetched { .. }))),
-            "a peer took us out of service"
-        );
+        storage.submit(Job::Fetch { log: LogId::Shard(SHARD), from: ServerId(2), after: 0 });
+        assert!(matches!(events.recv(), Ok(Event::Done(Done::Fetched { .. }))), "a peer took us out of service");
+        storage.set_directory(Arc::new(FOUNDING.directory.clone()));
+        storage.submit(show_manifest());
+        storage.submit(Job::Read { id: 1, shard: SHARD, lookup: lookup(), silent: Vec::new() });
+        assert!(matches!(events.recv(), Ok(Event::Done(Done::Read { .. }))), "a peer took us out of service");
     },
     seeds: || {
-        let folder = scratch();
-        write_in(&folder, segments::FILE, &segments::VALID);
-        let segment = History::open(folder.path(), SHARD).unwrap().pin(CutRange::single(0)).unwrap().unwrap();
-        let (checkpoint, segment) = (postcard(&(0u8, checkpoint())), postcard(&(1u8, segment.description())));
-        vec![join(&[&checkpoint, &[], &segment, &segments::VALID, &[2], &[]]), join(&[&[3]])]
+        let path = scratch();
+        write_in(&path, &history::file_name(segments::PIECE), &segments::VALID);
+        let description = Folder::open(path.path(), SHARD, Box::new(drop)).unwrap().list()[0].1;
+        let range = |len: usize| postcard(&(1u8, description, &segments::VALID[..len]));
+        vec![join(&[&postcard(&(0u8, checkpoint())), &range(0), &range(160)]), join(&[&[3], &[3]])]
     },
 };
 
@@ -151,12 +153,24 @@ fn open(data_dir: &DataDir, dial: Dial) -> Result<(Storage, mpsc::Receiver<Event
 }
 
 fn no_peers() -> Dial {
-    Arc::new(|_| Err(ErrorKind::NotFound.into()))
+    Arc::new(|_, _| Err(ErrorKind::NotFound.into()))
 }
 
 /// A shard's, with one cut under it.
 fn checkpoint() -> Checkpoint {
     Group::transcript().checkpoints.into_iter().find(|checkpoint| checkpoint.cuts == 1).unwrap()
+}
+
+/// It lists the segment of [`segments::PIECE`].
+fn show_manifest() -> Job {
+    let mut manifest = Manifest::default();
+    manifest.flush(Milestone { term: 1, index: 1 });
+    Job::Manifest { shard: SHARD, manifest: Arc::new(manifest) }
+}
+
+fn lookup() -> Lookup {
+    let kept = Kept { cuts: 0..1, since: Default::default() };
+    Lookup::Session { session: SESSION, seqs: 0..2, kept, most_bytes: 100 }
 }
 
 fn postcard(value: &impl Serialize) -> Vec<u8> {
@@ -165,7 +179,7 @@ fn postcard(value: &impl Serialize) -> Vec<u8> {
 
 /// Puts storage's version and checksum around `value`.
 fn seal(value: &[u8]) -> Vec<u8> {
-    let checked = [&2u32.to_le_bytes(), value].concat();
+    let checked = [&4u32.to_le_bytes(), value].concat();
     [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()
 }
 

@@ -1,25 +1,24 @@
 //! A segment of history, damaged or with indexes that are wrong under true checksums.
 
-use std::{fs, sync::LazyLock};
+use std::{ops::ControlFlow, sync::LazyLock};
 
-use history::{CutRange, History, Report};
+use directory::{Piece, PieceId, SegmentId};
+use history::{FIRST_KEY, Folder, Part, Report, Writer, interleave};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Target, scratch, write_in};
 use crate::group::{SESSION, SHARD};
 
-pub const FILE: &str = "0000000000-0000000000.parquet";
+pub const PIECE: PieceId = PieceId { segment: SegmentId { first: 0, last: 0, term: 1 }, piece: Piece::PARTS[0] };
 const REPORTS: u64 = 3;
 const HEADER_FIELDS: std::ops::Range<usize> = 8..152;
 
 pub static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let folder = scratch();
-    let history = History::open(folder.path(), SHARD).unwrap();
-    let mut segment = history.begin_cut(0).unwrap();
-    (0..REPORTS).for_each(|seq| _ = segment.push(report(seq)).unwrap());
-    segment.commit().unwrap();
-    fs::read(folder.path().join(FILE)).unwrap()
+    let mut writer = Writer::new(Vec::new(), folder.path()).unwrap();
+    (0..REPORTS).for_each(|seq| _ = writer.push(report(seq)).unwrap());
+    writer.finish(SHARD, PIECE).unwrap().0
 });
 
 fn report(seq: u64) -> Report<&'static [u8]> {
@@ -31,7 +30,7 @@ pub const DAMAGED_SEGMENT: Target = Target {
     // Damage gives an error or the right answer, and a scrub finds any that there is.
     run: |input| {
         let (reports, is_sound) = read(input);
-        assert!(reports.iter().all(|read| read.payload == report(read.seq).payload));
+        assert!(reports.iter().all(|(seq, payload)| payload == report(*seq).payload));
         assert_eq!(is_sound, input == *VALID);
     },
     seeds: || vec![VALID.clone()],
@@ -52,14 +51,19 @@ pub const SEGMENT_INDEX: Target = Target {
 };
 
 /// What can be read of `file`, and whether it passes a scrub.
-fn read(file: &[u8]) -> (Vec<Report<bytes::Bytes>>, bool) {
-    let folder = scratch();
-    write_in(&folder, FILE, file);
-    history::scan(folder.path(), SHARD, |_| {}).ok();
-    let Ok(history) = History::open(folder.path(), SHARD) else { return (Vec::new(), false) };
-    let reports = history.read(SESSION, 0..REPORTS, u64::MAX).unwrap_or_default();
-    history.scrub(CutRange::single(0), &mut |_| Ok(())).ok();
-    (reports, history.missing(0..1).is_empty())
+fn read(file: &[u8]) -> (Vec<(u64, Vec<u8>)>, bool) {
+    let (path, mut reports) = (scratch(), Vec::new());
+    write_in(&path, &history::file_name(PIECE), file);
+    let Ok(folder) = Folder::open(path.path(), SHARD, Box::new(drop)) else { return (reports, false) };
+    if let Ok(part) = folder.source(PIECE).and_then(|source| Part::open(source, SHARD, PIECE)) {
+        part.whereabouts((SESSION, 1)).ok();
+        let visited = interleave(&[part], FIRST_KEY, |report| {
+            reports.push((report.seq, report.payload.to_vec()));
+            Ok(ControlFlow::<()>::Continue(()))
+        });
+        visited.ok();
+    }
+    (reports, folder.checked(PIECE).and_then(|piece| piece.verify(&mut |_| Ok(()))).is_ok())
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -70,7 +74,7 @@ type Key = (u64, u64);
 /// the `parquet` crate to read, and it is only ever shown pages that we wrote.
 fn mend_checksums(file: &mut [u8]) -> Option<()> {
     let header = Extent(HEADER_FIELDS.start as u64, HEADER_FIELDS.len() as u32, [0; 8]);
-    rewrite(file, header, |file, (_, _, root, _): &mut (u16, (u64, u64), Extent, Extent)| {
+    rewrite(file, header, |file, (_, _, root, _): &mut (u16, PieceId, Extent, Extent)| {
         *root = rewrite(file, *root, |file, row_groups: &mut Vec<(Key, Extent)>| {
             for (_, index) in row_groups {
                 *index = rewrite(file, *index, |_, (): &mut ()| Some(()))?;

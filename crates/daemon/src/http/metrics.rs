@@ -115,6 +115,16 @@ impl Page {
             "1 if it refuses reports for want of disk space. Only from a leader.",
             |it| it.epoch.filter(|_| it.is_leading()).map(|_| it.out_of_space.into()),
         );
+        of_each(
+            "shard_segments_to_repair",
+            "Those of which a server lacks its share. Only from a leader.",
+            |it| it.epoch.filter(|_| it.is_leading()).map(|_| it.history.segments_to_repair),
+        );
+        of_each(
+            "shard_spare_disks",
+            "How many more its history could lose, up to 2. Only from a leader.",
+            |it| it.epoch.filter(|_| it.is_leading()).map(|_| it.history.spare_disks.unwrap_or(2).into()),
+        );
         of_each("shard_sessions", "Vehicles that have connected.", |it| it.epoch.map(|_| it.sessions));
         of_each("shard_reports", "Saved, expired ones included.", |it| it.epoch.map(|_| it.reports));
         of_each("shard_key_series", "The series of its epoch.", |it| Some(it.epoch?.series.into()));
@@ -147,8 +157,9 @@ impl Page {
             );
         };
         of_each("history_bytes", "In segments.", |it| it.history_bytes);
-        of_each("cuts_missing", "Damaged or lost, and not yet repaired.", |it| it.missing_cuts);
-        of_each("cuts_to_copy", "Left in a copy from a peer.", |it| it.copy.map_or(0, |copy| copy.cuts_left));
+        of_each("history_tasks", "Pieces of history that it is about to rebuild or compact.", |it| {
+            it.tasks as u64
+        });
     }
 
     fn counter(&self, name: &str, help: &str, value: f64) {

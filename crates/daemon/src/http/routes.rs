@@ -1,7 +1,7 @@
 //! The calls that the `api` crate's `openapi.yaml` describes, and who may make them.
 
 use api::{
-    Founders, Identity, NewServer, Problem, Progress, PublicDirectory, Registration, Rekey, Retain,
+    Compact, Founders, Identity, NewServer, Problem, Progress, PublicDirectory, Registration, Rekey, Retain,
     RevokeQuery, Vehicle, WriteOff,
 };
 use axum::{
@@ -109,6 +109,8 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
         ("/v1/vehicles", post(register).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
         ("/v1/sessions/{session}/revoke", post(revoke)),
         ("/v1/cut", post(async |api| ask(api, Request::Cut).await)),
+        ("/v1/compact", post(async |api, Json(Compact { id })| ask(api, Request::Compact { id }).await)),
+        ("/v1/write-off/history", post(async |api| ask(api, Request::WriteOffHistory).await)),
         ("/v1/servers/{id}", put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await)),
         ("/v1/servers/{id}/drain", post(async |api, Path(id)| ask(api, Request::Drain { id }).await)),
         (
@@ -226,7 +228,7 @@ impl From<Refusal> for Failure {
         let status = match refusal {
             Refusal::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
             Refusal::NoSuchShard(_) | Refusal::UnknownSession(_) => StatusCode::NOT_FOUND,
-            Refusal::Expired { .. } => StatusCode::GONE,
+            Refusal::Expired { .. } | Refusal::Lost(_) => StatusCode::GONE,
             Refusal::ForeignCursor => StatusCode::BAD_REQUEST,
             _ => StatusCode::CONFLICT,
         };

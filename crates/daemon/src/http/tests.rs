@@ -95,6 +95,8 @@ impl Served {
                 client.rekey_fresh(&authority.fresh_handshake_key(0).unwrap()),
                 client.revoke(SESSION),
                 client.cut(),
+                client.compact(7),
+                client.write_off_history(),
                 client.retain(None),
                 client.add(ServerId(6), member, None),
                 client.drain(ServerId(1)),
@@ -117,7 +119,7 @@ fn a_reader_may_read_an_admin_may_do_all_and_nobody_else_anything() {
     let (group, other) = (TestGroup::found(), TestGroup::found());
     let served = Served::by(&group.server(1));
 
-    assert_eq!(served.reached_by(&group.admin(), &group), (8, 8));
+    assert_eq!(served.reached_by(&group.admin(), &group), (8, 10));
     assert_eq!(served.reached_by(&group.reader(), &group), (8, 0));
     assert_eq!(served.reached_by(&group.server(1), &group), (1, 0), "only its own health");
     assert_eq!(served.reached_by(&group.server(2), &group), (0, 0));

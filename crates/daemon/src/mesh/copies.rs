@@ -1,4 +1,4 @@
-//! Connections that carry file copies. They share the peer port, but block on threads of their own,
+//! Connections that carry file copies and reads of history. They share the peer port, but block on threads of their own,
 //! so that rebuilding a replica never holds up a frame.
 
 use std::{
@@ -15,8 +15,9 @@ use socket2::SockRef;
 
 use super::endpoint::{Endpoint, Protocol};
 
-/// One more is turned away, and its dialler tries another holder or tries later.
-const MAX_SERVED: usize = 16;
+/// One more is turned away, and its dialler tries another holder or tries later. Each of a server's
+/// dozen peers may keep one open for each of its threads that read history.
+const MAX_SERVED: usize = 192;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -40,7 +41,11 @@ impl Dialler {
     }
 
     /// Blocks until `to` has proved who it is.
-    pub fn dial(&self, to: ServerId) -> io::Result<StreamOwned<ClientConnection, Dialled>> {
+    pub fn dial(
+        &self,
+        to: ServerId,
+        stall_timeout: Duration,
+    ) -> io::Result<StreamOwned<ClientConnection, Dialled>> {
         let members = self.endpoint.members();
         let mut connected = Err(io::Error::new(ErrorKind::NotFound, format!("server {to} has no address")));
         if let Some(host_port) = members.addresses.get(&to) {
@@ -54,7 +59,7 @@ impl Dialler {
         while tls.is_handshaking() {
             tls.complete_io(&mut socket)?;
         }
-        block_for(&socket.0, STALL_TIMEOUT)?;
+        block_for(&socket.0, stall_timeout)?;
         Ok(StreamOwned::new(tls, socket))
     }
 

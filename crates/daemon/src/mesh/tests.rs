@@ -274,7 +274,7 @@ fn echo(stream: &mut dyn storage::Stream) -> io::Result<[u8; 4]> {
 fn copy(one: &mut Node, two: &mut Node) -> impl storage::Stream + use<> {
     let dialler = one.dialler.clone();
     let copying = thread::spawn(move || {
-        let mut stream = dialler.dial(ServerId(2)).unwrap();
+        let mut stream = dialler.dial(ServerId(2), Duration::from_secs(10)).unwrap();
         assert_eq!(&echo(&mut stream).unwrap(), b"file");
         stream
     });
@@ -308,7 +308,7 @@ fn a_stalled_copy_ends_with_the_mesh_and_not_by_its_timeout() {
 
     assert_eq!(stalled.join().unwrap(), io::ErrorKind::UnexpectedEof);
     assert_eq!(
-        dialler.dial(ServerId(2)).err().map(|error| error.kind()),
+        dialler.dial(ServerId(2), Duration::from_secs(10)).err().map(|error| error.kind()),
         Some(io::ErrorKind::ConnectionAborted)
     );
 }

@@ -18,7 +18,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use api::Start;
-use directory::{CUTS_IN_A_SEGMENT, LogId, SiteId};
+use directory::{FLUSHES_IN_A_SEGMENT, LogId, SiteId};
 use wire::SessionId;
 use workload::Workload;
 
@@ -60,8 +60,6 @@ struct Aged<'a> {
     /// Nearest the shard's home first, so the first leads it. Vehicles and queries go to the last.
     servers: Vec<&'a Server>,
     sessions: Vec<SessionId>,
-    /// How many a replica has once its merges are done.
-    segments: usize,
 }
 
 impl Age {
@@ -83,8 +81,7 @@ impl Age {
         let enroller = group.authority.enroller();
         let vehicles = (0..VEHICLES).map(|number| enroller.derive(&format!("van-{number}"), SiteId(1)));
         let mut fleet = Fleet::new(vehicles, servers[4].for_load().vehicles)?;
-        let aged =
-            Aged { group, servers, sessions: fleet.sessions(), segments: segments_after(self.hours - 1) };
+        let aged = Aged { group, servers, sessions: fleet.sessions() };
 
         aged.fill(&mut fleet, self.hours, self.reports.div_ceil(self.hours * (VEHICLES as u64 - 1)))?;
         let stop = AtomicBool::new(false);
@@ -120,15 +117,17 @@ impl Aged<'_> {
                 eprintln!("day {} after {:.0?}", hour / 24, began.elapsed());
             }
         }
-        let is_merged = |server: &&Server| {
-            self.on_disk(server).is_some_and(|it| (it.cuts, it.segments) == (hours - 1, self.segments))
-        };
-        wait_until("the merges", || self.servers.iter().all(is_merged))?;
+        let is_compacted = |it: storage::ReplicaStatus| it.flushes == hours - 1 && it.tasks == 0;
+        let segments = || self.log_status().map_or(u64::MAX, |seen| seen.history.segments);
+        wait_until("compaction", || {
+            segments() <= segments_after(hours - 1)
+                && self.servers.iter().all(|it| self.on_disk(it).is_some_and(is_compacted))
+        })?;
         println!(
-            "{} reports of 8 B in {} cuts, merged into {} segments, {} MiB a replica",
+            "{} reports of 8 B in {} flushes, compacted into {} segments, {} MiB a replica",
             reports_an_hour * (hours * (VEHICLES as u64 - 1) + 1),
             hours - 1,
-            self.segments,
+            segments(),
             self.on_disk(self.servers[0]).context("server 1 has gone")?.history_bytes >> 20,
         );
         Ok(())
@@ -156,7 +155,7 @@ impl Aged<'_> {
     }
 
     /// From the start of the processes, with nothing in the page cache, until they are healthy and the
-    /// shard has five trusted replicas that are up to date.
+    /// shard has five trusted replicas that are up to date, and its history needs no repair.
     fn restart(&self, servers: &[&Server], on_empty_disk: bool) -> anyhow::Result<Range<Instant>> {
         for server in servers {
             let mut machine = server.machine.locked();
@@ -168,7 +167,7 @@ impl Aged<'_> {
         servers.iter().try_for_each(|server| server.machine.locked().start(self.group.scratch))?;
         let is_back = |server: &&Server| {
             server.api.health().is_ok_and(|health| health == api::Health::Healthy)
-                && self.on_disk(server).is_some_and(|it| it.cuts > 0 && it.missing_cuts == 0)
+                && self.on_disk(server).is_some_and(|it| it.flushes > 0)
         };
         wait_until("the shard to be whole", || servers.iter().all(is_back) && self.is_whole())?;
         let span = began..Instant::now();
@@ -209,21 +208,20 @@ impl Aged<'_> {
         server.api.counters().ok()?.storage.replicas.into_iter().find(|replica| replica.log == self.log())
     }
 
+    fn log_status(&self) -> Option<api::LogStatus> {
+        self.servers[4].api.status().ok()?.logs.into_iter().find(|(log, _)| *log == self.log())?.1
+    }
+
     fn is_whole(&self) -> bool {
-        let logs = self.servers[4].api.status().map(|status| status.logs).unwrap_or_default();
-        logs.iter().filter(|(log, _)| *log == self.log()).flat_map(|(_, seen)| seen).any(|seen| {
-            let followers = seen.replica.followers.iter();
-            seen.replica.trusted && followers.filter(|it| it.live && it.trusted && it.caught_up).count() == 4
+        self.log_status().is_some_and(|seen| {
+            let followers = seen.replica.followers.iter().filter(|it| it.live && it.trusted && it.caught_up);
+            seen.replica.trusted && followers.count() == 4 && seen.history.segments_to_repair == 0
         })
     }
 }
 
-fn segments_after(mut cuts: u64) -> usize {
-    let mut segments = 0;
-    for size in CUTS_IN_A_SEGMENT {
-        (segments, cuts) = (segments + cuts / size, cuts % size);
-    }
-    segments as usize
+fn segments_after(flushes: u64) -> u64 {
+    flushes / FLUSHES_IN_A_SEGMENT + flushes % FLUSHES_IN_A_SEGMENT
 }
 
 fn uncache(path: &Path) -> anyhow::Result<()> {

@@ -43,14 +43,15 @@ const ZSTD_LEVEL: i32 = 1;
 const SAMPLE_BYTES: usize = 4 << 10;
 
 /// A position is `received_ms - clock_offset_ms`. The offset hardly ever changes, so it takes no room.
+/// Table formats need field ids, and have no unsigned integers. All of a shard's sessions have one sign.
 pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
     schema(
         "message report {
-            required int64 session (INTEGER(64, false));
-            required int64 seq;
-            required int64 received_ms;
-            required int64 clock_offset_ms;
-            required binary payload;
+            required int64 session = 1;
+            required int64 seq = 2;
+            required int64 received_ms = 3;
+            required int64 clock_offset_ms = 4;
+            required binary payload = 5;
         }",
     )
 });
@@ -216,10 +217,6 @@ impl Page {
         let received_ms = self.received_ms[row].cast_unsigned();
         let position_ms = received_ms.wrapping_sub_signed(self.clock_offsets_ms[row]);
         Some(Report { session, seq, position_ms, received_ms, payload: self.payloads[row].data() })
-    }
-
-    pub fn reports(&self) -> impl Iterator<Item = Report<&[u8]>> {
-        (0..).map_while(|row| self.report(row))
     }
 }
 

@@ -1,13 +1,14 @@
 //! The header and the two levels of index. The indexes are `postcard` lists of the entries below.
 
+use directory::{Description, PieceId};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::{COLUMNS, Codec};
-use crate::{CutRange, Key};
+use crate::Key;
 
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 pub const MAGIC: &[u8; 4] = b"PAR1";
 
 /// The magic, then the version, the fields padded with zeros, and a checksum of all those. Every
@@ -17,7 +18,7 @@ pub const HEADER_BYTES: usize = 160;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Header {
     pub shard: ShardId,
-    pub cuts: CutRange,
+    pub id: PieceId,
     pub root: Extent,
     pub footer: Extent,
 }
@@ -52,6 +53,10 @@ pub enum BadHeader {
 }
 
 impl Header {
+    pub fn description(&self) -> Description {
+        Description { bytes: self.footer.end(), fingerprint: xxh3_64(&self.encode()) }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let frame = [*MAGIC, VERSION.to_le_bytes()].concat();
         let mut bytes = postcard::to_extend(self, frame).expect("a Vec takes any length");

@@ -1,4 +1,4 @@
-//! One segment: a Parquet file sorted by (session, seq), with a checksummed index of our own.
+//! One part of a segment: a Parquet file sorted by (session, seq), with a checksummed index of our own.
 //!
 //! Parquet's own page index grows with the file and must be parsed whole, and the `parquet` crate
 //! writes no checksums. But Parquet readers go only where the footer points, so the gaps between row
@@ -19,5 +19,5 @@ mod writer;
 
 pub(crate) use columns::Page;
 pub(crate) use reader::Pages;
-pub use reader::{Description, Segment};
-pub(crate) use writer::Writer;
+pub use reader::{Part, Whereabouts};
+pub use writer::{Sink, Writer};

@@ -1,12 +1,13 @@
-//! Writes a segment from reports in order, holding one row group in memory.
+//! Writes one part of a segment from reports in order, holding one row group in memory.
 
 use std::{
-    io::{self, BufWriter},
+    io::{self, BufWriter, Write},
     mem,
     os::unix::fs::FileExt,
     path::Path,
 };
 
+use directory::{Description, PieceId};
 use parquet::{errors::ParquetError, file::writer::SerializedFileWriter};
 use serde::Serialize;
 use wire::{SessionId, ShardId};
@@ -15,7 +16,7 @@ use super::{
     columns::{self, Codec, PAGE_ROWS, PAYLOAD_COLUMN, SCHEMA},
     index::{Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry},
 };
-use crate::{CutRange, Key, NewFile, Report, WriteError};
+use crate::{Key, NewFile, Report, WriteError};
 
 /// Half a megabyte of typical reports, which stays in the processor's cache while it is encoded.
 const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
@@ -23,10 +24,40 @@ const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
 /// The library writes 8 kB at a time, which nearly doubles the kernel's work.
 const WRITE_BYTES: usize = 256 << 10;
 
-pub struct Writer<'a> {
+/// Where a part is written. Its header comes first, but is known last.
+pub trait Sink: Write + Send {
+    fn read_from(&mut self, offset: u64) -> io::Result<Vec<u8>>;
+    fn overwrite_start(&mut self, bytes: &[u8]) -> io::Result<()>;
+}
+
+impl Sink for Vec<u8> {
+    fn read_from(&mut self, offset: u64) -> io::Result<Vec<u8>> {
+        Ok(self[offset as usize..].to_vec())
+    }
+
+    fn overwrite_start(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self[..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    }
+}
+
+impl Sink for BufWriter<NewFile> {
+    fn read_from(&mut self, offset: u64) -> io::Result<Vec<u8>> {
+        self.flush()?;
+        let file = self.get_ref().file();
+        let mut rest = vec![0; (file.metadata()?.len() - offset) as usize];
+        file.read_exact_at(&mut rest, offset).map(|()| rest)
+    }
+
+    fn overwrite_start(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.get_ref().file().write_all_at(bytes, 0)
+    }
+}
+
+pub struct Writer<'a, S: Sink> {
+    /// For errors.
     folder: &'a Path,
-    may_compress: bool,
-    parquet: SerializedFileWriter<BufWriter<NewFile>>,
+    parquet: SerializedFileWriter<S>,
     root: Vec<RowGroupEntry>,
     last: Option<Key>,
     /// The open row group's sessions, sequence numbers, dates and clock offsets.
@@ -35,16 +66,25 @@ pub struct Writer<'a> {
     lengths: Vec<i32>,
 }
 
-impl<'a> Writer<'a> {
+impl<'a> Writer<'a, BufWriter<NewFile>> {
     pub fn create(folder: &'a Path) -> Result<Self, WriteError> {
-        let file = BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?);
+        Self::new(BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?), folder)
+    }
+
+    /// Returns the finished file, for the caller to commit.
+    pub fn finish_file(self, shard: ShardId, id: PieceId) -> Result<(NewFile, Description), WriteError> {
+        self.finish(shard, id).map(|(file, description)| (file.into_parts().0, description))
+    }
+}
+
+impl<'a, S: Sink> Writer<'a, S> {
+    pub fn new(sink: S, folder: &'a Path) -> Result<Self, WriteError> {
         let mut parquet =
-            SerializedFileWriter::new(file, SCHEMA.root_schema_ptr(), Codec::Plain.properties())
+            SerializedFileWriter::new(sink, SCHEMA.root_schema_ptr(), Codec::Plain.properties())
                 .map_err(failed(folder))?;
         parquet.write_all(&[0; HEADER_BYTES][MAGIC.len()..]).map_err(WriteError::at(folder))?;
         Ok(Self {
             folder,
-            may_compress: false,
             parquet,
             root: Vec::new(),
             last: None,
@@ -52,12 +92,6 @@ impl<'a> Writer<'a> {
             payloads: Vec::new(),
             lengths: Vec::new(),
         })
-    }
-
-    /// Compresses each row group for which that pays. It is for merges: a cut holds too few of each
-    /// vehicle's reports to gain as much, is soon rewritten, and keeps its log in memory until it is done.
-    pub fn compressing(self) -> Self {
-        Self { may_compress: true, ..self }
     }
 
     /// Returns how many bytes this sent to the disk, which is usually none.
@@ -81,29 +115,25 @@ impl<'a> Writer<'a> {
         Ok(self.offset() - before)
     }
 
-    /// Returns the finished file, for the caller to commit, and its length.
-    pub fn finish(self, shard: ShardId, cuts: CutRange) -> Result<(NewFile, u64), WriteError> {
+    pub fn finish(self, shard: ShardId, id: PieceId) -> Result<(S, Description), WriteError> {
         let failed = failed(self.folder);
-        self.write_ends(shard, cuts).map_err(failed)
+        self.write_ends(shard, id).map_err(failed)
     }
 
-    fn write_ends(mut self, shard: ShardId, cuts: CutRange) -> Result<(NewFile, u64), ParquetError> {
+    fn write_ends(mut self, shard: ShardId, id: PieceId) -> Result<(S, Description), ParquetError> {
         if !self.lengths.is_empty() {
             self.write_row_group()?;
         }
         let root = mem::take(&mut self.root);
         let root = self.write_index(&root)?;
-        let new = self.parquet.into_inner()?.into_inner().map_err(io::IntoInnerError::into_error)?;
-        let bytes = new.file().metadata()?.len();
-        let mut footer = vec![0; (bytes - root.end()) as usize];
-        new.file().read_exact_at(&mut footer, root.end())?;
-        let header = Header { shard, cuts, root, footer: Extent::of(&footer, root.end()) };
-        new.file().write_all_at(&header.encode(), 0)?;
-        Ok((new, bytes))
+        let mut sink = self.parquet.into_inner()?;
+        let header = Header { shard, id, root, footer: Extent::of(&sink.read_from(root.end())?, root.end()) };
+        sink.overwrite_start(&header.encode())?;
+        Ok((sink, header.description()))
     }
 
     fn write_row_group(&mut self) -> Result<(), ParquetError> {
-        let codec = if self.may_compress { Codec::best_for(&self.payloads)? } else { Codec::Plain };
+        let codec = Codec::best_for(&self.payloads)?;
         let mut chunks = Vec::new();
         for (column, numbers) in self.numbers.iter().enumerate() {
             chunks.push(columns::encode_numbers(column, numbers, codec)?);

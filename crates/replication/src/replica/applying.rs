@@ -1,11 +1,12 @@
 //! Committed entries, in order: the application's are handed out, and ours take effect here.
 
 use bytes::Bytes;
+use directory::{Milestone, ServerId};
 
 use super::Replica;
 use crate::command::Command;
 use crate::membership::Membership;
-use crate::{Checkpointed, Index};
+use crate::{Checkpointed, Incarnation, Index};
 
 impl Replica {
     /// The application's next committed entry. Call it every turn until it gives `None`, because
@@ -35,6 +36,25 @@ impl Replica {
 
     pub fn applied(&self) -> Index {
         self.applied.index
+    }
+
+    /// Takes a peer's word that this entry is committed. That counts only if our log has the same entry.
+    pub fn commit_if_held(&mut self, Milestone { term, index }: Milestone) {
+        if self.leadership.is_none() {
+            self.raft.raft_log.maybe_commit(index, term);
+        }
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.setup.incarnation
+    }
+
+    /// The life of a member that we are in touch with.
+    pub fn incarnation_of(&self, server: ServerId) -> Option<Incarnation> {
+        match self.peers.get(&server) {
+            Some(peer) => self.applied.membership.has_member(server).then_some(peer.incarnation),
+            None => (server == self.setup.me).then_some(self.setup.incarnation),
+        }
     }
 
     /// Our state at [`Self::applied`]. Straight after [`Self::next_committed`], that is the entry

@@ -39,7 +39,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn is_trusted(&self) -> bool {
+    pub fn is_trusted(&self) -> bool {
         self.trust() == Trust::Trusted
     }
 

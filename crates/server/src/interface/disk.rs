@@ -4,8 +4,10 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use context::GroupTime;
-use directory::{Directory, LogId, ServerId};
-use replication::{Checkpointed, LogWrite, SavedLog};
+use directory::{
+    Description, Directory, LogId, Manifest, PARTS, Piece, PieceId, Pieces, SegmentId, ServerId,
+};
+use replication::{Checkpointed, Index, LogWrite, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
@@ -22,26 +24,19 @@ pub struct Saved {
 pub struct SavedReplica {
     pub checkpoint: Option<Checkpoint>,
     pub log: SavedLog,
+    pub pieces: Vec<(PieceId, Description)>,
 }
 
-/// Stands in for a log up to some index, together with the segments of `expired_cuts..cuts`.
+/// Stands in for a log up to some index. It lists a shard's history, but needs none of it to be here.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub at: Checkpointed,
-    /// Segments that hold no later cuts than these may be deleted, once this checkpoint is durable.
-    pub expired_cuts: u64,
     /// Always 0 for the control group, which has no history.
     pub cuts: u64,
     /// The state machine, encoded, but for a shard's sessions.
     pub state: Bytes,
     /// A shard's sessions, at 52 bytes each.
     pub roll: Bytes,
-}
-
-impl Checkpoint {
-    pub fn kept_cuts(&self) -> Range<u64> {
-        self.expired_cuts..self.cuts
-    }
 }
 
 /// One turn's changes to the write-ahead log. Batches are written in order.
@@ -57,32 +52,91 @@ pub enum LogChange {
     Discard,
 }
 
-/// Slow work for the disk. `Cut`, `Fetch` and `Discard` of one log are done in the order given, and
-/// a log's checkpoint is only ever replaced by one with a higher index.
+/// Slow work for the disk. `Flush`, `SaveCheckpoint` and `Discard` of one log are done in the order given.
 pub enum Job {
-    /// [Makes](Cut::make) the cut. For a shard, saves its reports as the segment of cut
-    /// `checkpoint.cuts - 1`, unless that is already held. Then saves the checkpoint.
-    Cut { log: LogId, cut: Cut },
-    /// Copies a peer's newest checkpoint and the segments under it, trying `from` first.
-    Fetch { log: LogId, from: ServerId },
-    /// Deletes a log's checkpoint and segments.
-    Discard { log: LogId },
-    /// Reads reports from segments, starting at `seqs.start`. Having read `most_bytes` it may stop.
-    Read { id: u64, shard: ShardId, session: SessionId, seqs: Range<u64>, kept: Kept, most_bytes: usize },
-    /// Reads every session's reports from segments, for the feed.
-    Scan { id: u64, shard: ShardId, scan: Scan },
+    /// [Makes](Cut::make) the flush, and saves `pieces` of it.
+    Flush {
+        shard: ShardId,
+        cut: Cut,
+        segment: SegmentId,
+        pieces: Pieces,
+    },
+    /// Replaces the log's checkpoint, unless that has a higher index.
+    SaveCheckpoint {
+        log: LogId,
+        checkpoint: Checkpoint,
+    },
+    /// Gets a peer's checkpoint whose index is above `after`, trying `from` first. It saves nothing.
+    Fetch {
+        log: LogId,
+        from: ServerId,
+        after: Index,
+    },
+    /// Deletes a log's checkpoint and history, and abandons its tasks.
+    Discard {
+        log: LogId,
+    },
+    /// Says what a shard's history now consists of. It holds for every later job.
+    Manifest {
+        shard: ShardId,
+        manifest: Arc<Manifest>,
+    },
+    /// Replaces the shard's waiting tasks. Whoever wants one that fails orders it again.
+    Make {
+        shard: ShardId,
+        tasks: Vec<Task>,
+        silent: Vec<ServerId>,
+    },
+    Delete {
+        shard: ShardId,
+        pieces: Vec<PieceId>,
+    },
+    /// Reads history from whichever servers have it, but for the `silent` ones.
+    Read {
+        id: u64,
+        shard: ShardId,
+        lookup: Lookup,
+        silent: Vec<ServerId>,
+    },
     /// Replaces the saved directory. If several wait, only the last matters.
     SaveDirectory(Arc<Directory>),
 }
 
+/// A piece of history that a server is to make.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Task {
+    pub piece: PieceId,
+    pub recipe: Recipe,
+    /// How many more disks its segment could lose. The lowest of all a server's shards goes first.
+    pub spare_disks: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Recipe {
+    /// From the same part of the segments that its own is to replace.
+    Compact,
+    /// From other copies of a segment whose parts are these.
+    Rebuild([Description; PARTS]),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Lookup {
+    /// One session's reports, starting at `seqs.start`. Having read `most_bytes` it may stop.
+    Session { session: SessionId, seqs: Range<u64>, kept: Kept, most_bytes: usize },
+    /// Every session's reports, for the feed.
+    Scan(Scan),
+}
+
 /// The cuts that may hold a session's unexpired reports, and the position at which those start within a
 /// merged segment.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Kept {
     pub cuts: Range<u64>,
     pub since: GroupTime,
 }
 
 /// The reports within `positions`, which all lie in `cuts`, in order of key from `after` on.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Scan {
     pub cuts: Range<u64>,
     pub positions: Range<GroupTime>,
@@ -91,18 +145,44 @@ pub struct Scan {
     pub most_bytes: usize,
 }
 
+impl Scan {
+    /// The first key that it has yet to look at.
+    pub fn first_key(&self) -> ReportKey {
+        match self.after {
+            None => (SessionId(0), 0),
+            Some((session, u64::MAX)) => (SessionId(session.0.saturating_add(1)), 0),
+            Some((session, seq)) => (session, seq + 1),
+        }
+    }
+
+    /// The part that it has got to. It stops at the end of that, since the next may be on another server.
+    pub fn part(&self, shard: ShardId) -> Piece {
+        let is_unread = |part: &Piece| *part.sessions(shard).end() >= self.first_key().0;
+        Piece::PARTS.into_iter().find(is_unread).unwrap_or(Piece::PARTS[PARTS - 1])
+    }
+
+    /// What a scan has stopped after when it has finished `part`. `None` after the last.
+    pub fn end_of(part: Piece, shard: ShardId) -> Option<ReportKey> {
+        (part.index() + 1 < PARTS).then(|| (*part.sessions(shard).end(), u64::MAX))
+    }
+}
+
 pub enum Done {
     /// Every batch up to and including this one will survive a power cut.
     Synced(u64),
-    /// The segment and the checkpoint are durable, and `Read` sees the segment.
-    Cut { log: LogId, at: Checkpointed, cuts: u64 },
-    /// The checkpoint and its segments are durable here. `None` if no peer could be copied from this
-    /// time; the server asks again if it still needs one, and what was copied is kept for then.
+    /// The flush's pieces are durable, and have been reported. Its checkpoint is made, but not saved.
+    Flushed { shard: ShardId, checkpoint: Checkpoint },
+    /// This checkpoint, or a later one, is durable.
+    Checkpointed { log: LogId, checkpoint: Checkpoint },
+    /// `None` if no peer could give one this time. The server asks again if it still needs one.
     Fetched { log: LogId, checkpoint: Option<Checkpoint> },
-    /// Answers `Read` and `Scan`. `None` if a segment is damaged or missing.
+    /// Pieces are now durable or, with `None`, have been deleted or found damaged.
+    Pieces { shard: ShardId, changes: Vec<(PieceId, Option<Description>)> },
+    /// `None` if no server that could be reached had what was needed.
     Read { id: u64, found: Option<Found> },
 }
 
+#[derive(Serialize, Deserialize)]
 pub enum Found {
     /// Consecutive, from the first asked for.
     Reports(Vec<Report>),
@@ -110,4 +190,6 @@ pub enum Found {
     Expired { first_kept: Option<u64> },
     /// `stopped_after` is the last key looked at, or `None` if the scan reached the end.
     Scanned { reports: Batch, stopped_after: Option<ReportKey> },
+    /// What comes next was, or may have been, in a part that has been written off.
+    Lost { segment: SegmentId, part: Piece },
 }

@@ -8,10 +8,12 @@ mod request;
 mod status;
 
 pub use counters::{Counters, Dropped};
-pub use disk::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Saved, SavedReplica, Scan};
+pub use disk::{
+    Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Recipe, Saved, SavedReplica, Scan, Task,
+};
 pub(crate) use feed::PartlyRead;
 pub use feed::{BadCursor, Batch, BatchedReport, Cursor, FeedPage, ReportKey};
 pub use outbox::{Outbox, Replies, ReturnPath};
 pub use replication::Incarnation;
 pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Start, Summary};
-pub use status::{GroupStatus, Health, LogStatus, ServerStatus};
+pub use status::{Gap, GroupStatus, Health, HistoryStatus, LogStatus, ServerStatus};

@@ -9,7 +9,7 @@ use replication::Incarnation;
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
-use crate::{Cursor, Dropped, FeedPage, GroupStatus};
+use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus};
 
 /// Chosen by the caller, to match an answer to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,6 +63,12 @@ pub enum Request {
     },
     /// Moves all reports saved so far from the log into segments.
     Cut,
+    /// Puts all reports saved so far in their long-term form, once for each `id`.
+    Compact {
+        id: u64,
+    },
+    /// Gives up the history that no server has any longer, so that the rest can be repaired and moved.
+    WriteOffHistory,
     /// Lets reports go once they are this old, or with `None` keeps them for ever.
     Retain {
         age_s: Option<u64>,
@@ -172,6 +178,10 @@ pub enum Refusal {
         history_starts.0
     )]
     Expired { shard: ShardId, history_starts: WallTime },
+    #[error(
+        "this needs history that was written off ({0}); ask for later reports, or start the feed again from the end of that span"
+    )]
+    Lost(Gap),
     #[error("this group never gave out that cursor; use one from its own feed, exactly as it was given")]
     ForeignCursor,
     #[error("this period has had too many forced rekeys; wait for the next scheduled one")]

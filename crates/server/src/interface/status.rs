@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use context::{ClockOffset, GroupTime, WallTime};
 use directory::{DiskUsage, Layout, LogId, ServerId};
 use serde::{Deserialize, Serialize};
-use wire::Epoch;
+use wire::{Epoch, SessionId};
 
 /// Whether routes should lead to a server, and if not, why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,7 @@ pub struct LogStatus {
     pub last_rekey: Option<u64>,
     /// It refuses new reports, because fewer than three of its live voters have room for them.
     pub out_of_space: bool,
+    pub history: HistoryStatus,
 }
 
 impl GroupStatus {
@@ -74,6 +75,40 @@ impl GroupStatus {
         let server = self.servers.as_ref()?.get(&id)?;
         let date = ClockOffset::between(self.time?, self.date?).date_at(server.time?);
         Some(server.wall_clock.ms_ahead_of(date))
+    }
+}
+
+/// How safe a shard's history is. Only a leader knows of anything to repair.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    pub segments: u64,
+    /// Those of which some server lacks its share, or cannot be heard.
+    pub segments_to_repair: u64,
+    /// The fewest further disks that any of those can lose. Full protection is 2.
+    pub spare_disks: Option<u8>,
+    /// What no server has any longer, although every holder has answered.
+    pub unreadable: Vec<Gap>,
+    /// What an operator has written off.
+    pub lost: Vec<Gap>,
+}
+
+/// All the reports of a range of sessions that were received in a span of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub first_session: SessionId,
+    pub last_session: SessionId,
+    pub from: WallTime,
+    pub until: WallTime,
+}
+
+impl std::fmt::Display for Gap {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { first_session, last_session, from, until } = self;
+        write!(
+            f,
+            "sessions {first_session} to {last_session}, from {} until {} ms since 1970",
+            from.0, until.0
+        )
     }
 }
 

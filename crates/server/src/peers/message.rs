@@ -15,7 +15,7 @@ use wire::{Fingerprint, SessionId, ShardId};
 use crate::{
     Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
     clock::Stamp,
-    shard::{Offer, Verdict},
+    shard::{Inventory, Offer, Orders, Verdict},
     wall_clocks::Reading,
 };
 
@@ -124,6 +124,12 @@ pub(crate) enum Call {
         session: SessionId,
     },
     Cut,
+    /// Answered once it is done.
+    Compact {
+        id: u64,
+    },
+    WriteOffHistory,
+    Inventory(Box<Inventory>),
 
     // To the control group.
     CheckIn(ServerStatus),
@@ -160,6 +166,7 @@ pub(crate) enum Reply {
         log: Box<LogStatus>,
         servers: Option<Vec<(ServerId, ServerStatus)>>,
     },
+    Orders(Box<Orders>),
     CheckedIn {
         directory_version: u64,
         /// `None` unless most wall clocks agree.

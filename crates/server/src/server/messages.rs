@@ -88,6 +88,11 @@ impl Server {
                 date.into_iter().for_each(|agreed| local.clock.set_date(agreed, local.now));
                 self.vitals.current_version = Some(directory_version);
             }
+            (Told::Reply { reply: Reply::Orders(orders), .. }, _) => {
+                if let Some(hosted) = self.hosted.get_mut(&log) {
+                    hosted.follow_orders(*orders, local, out);
+                }
+            }
             (Told::Reply { id, reply }, _) => self.requests.on_reply(log, id, reply, local, out),
         }
     }

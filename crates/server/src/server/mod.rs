@@ -166,14 +166,12 @@ impl Server {
             Done::Synced(batch) => {
                 return self.hosted.values_mut().for_each(|hosted| hosted.replica.synced(*batch));
             }
-            Done::Cut { log, .. } | Done::Fetched { log, .. } => *log,
+            Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
+            Done::Flushed { shard, .. } | Done::Pieces { shard, .. } => LogId::Shard(*shard),
             Done::Read { id, .. } => LogId::Shard(Reads::shard_of(*id)),
         };
-        match (self.hosted.get_mut(&log), done) {
-            (Some(hosted), Done::Cut { at, cuts, .. }) => hosted.cut_written(&at, cuts),
-            (Some(hosted), Done::Fetched { checkpoint, .. }) => hosted.fetched(checkpoint, &mut self.local),
-            (Some(hosted), Done::Read { id, found }) => hosted.read_from_disk(id, found, &mut self.local),
-            _ => {}
+        if let Some(hosted) = self.hosted.get_mut(&log) {
+            hosted.on_done(done, &mut self.local);
         }
     }
 
@@ -206,7 +204,7 @@ impl Server {
             self.read_own_post(out);
         }
         self.replicate(out);
-        self.local.cuts_unwritten = self.hosted.values().map(|hosted| hosted.cuts_unwritten).sum();
+        self.local.cuts_unwritten = self.hosted.values().map(Hosted::memtables_flushing).sum();
         // Verdicts for our own receiver go out in this turn.
         self.read_own_post(out);
 
@@ -275,7 +273,7 @@ impl Server {
 
     fn status(&self) -> ServerStatus {
         let health = self.health();
-        let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.fetching).map(|(&log, _)| log);
+        let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.is_fetching()).map(|(&log, _)| log);
         let wall = self.wall.map(|(wall, read_at)| wall + self.local.now.saturating_sub(read_at));
         let wall_clock = WallTime::from_unix(wall.unwrap_or_default());
         ServerStatus {

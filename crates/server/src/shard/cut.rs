@@ -27,6 +27,7 @@ const PREFETCH_BYTES: usize = 384;
 /// A roll that may be yet to be made. A log's cuts are made in order, so each finds the last one's.
 pub(super) type LaterRoll = Arc<OnceLock<Bytes>>;
 
+#[derive(Clone)]
 pub struct Cut {
     pub entries: Vec<Bytes>,
     /// As it will be, but for its roll.
@@ -162,13 +163,7 @@ mod tests {
 
             if rng.random_ratio(1, 4) {
                 let (at, state, roll) = Default::default();
-                waiting.push(recent.cut(Checkpoint {
-                    at,
-                    expired_cuts: 0,
-                    cuts: recent.cuts + 1,
-                    state,
-                    roll,
-                }));
+                waiting.push(recent.cut(Checkpoint { at, cuts: recent.cuts + 1, state, roll }));
             }
             // Often several cuts are waiting for the disk.
             for cut in waiting.extract_if(.., |_| second % 10 == 0) {

@@ -5,7 +5,7 @@
 //! come in order, since their times never fall and each window is finished before the next is begun.
 
 use context::{GroupTime, WallTime};
-use directory::CUTS_IN_A_SEGMENT;
+use directory::Manifest;
 
 use super::{calendar::Calendar, recent::Recent, reports_in, timeline::Timeline};
 use crate::{Batch, Cursor, FeedPage, Refusal, ReportKey, Scan, interface::PartlyRead};
@@ -13,6 +13,7 @@ use crate::{Batch, Cursor, FeedPage, Refusal, ReportKey, Scan, interface::Partly
 #[derive(Clone, Copy)]
 pub(crate) struct Feed<'a> {
     pub timeline: &'a Timeline,
+    pub manifest: &'a Manifest,
     pub calendar: &'a Calendar,
     pub recent: &'a Recent,
     /// No more reports can have a position before this, by this leader or by any other.
@@ -81,19 +82,21 @@ impl Feed<'_> {
         };
 
         let Some(PartlyRead { until, .. }) = cursor.partly_read else {
-            // The widest block that has been merged, or soon will be. A narrower window would have to
-            // pass over the whole of that segment too.
-            let mut block_ends = CUTS_IN_A_SEGMENT.into_iter().map(|size| (first_cut / size + 1) * size);
-            return Ok(match block_ends.find(|end_cut| *end_cut <= written) {
+            // A narrower window would have to pass over the whole of the segment too.
+            let segment = self.manifest.holding(first_cut).filter(|_| first_cut < written);
+            return Ok(match segment.map(|segment| segment.id.flushes().end.min(written)) {
                 Some(end_cut) => on_disk(timeline.end_of(end_cut - 1), end_cut),
                 None => Next::Page(self.whole_milliseconds(cursor, most_bytes)),
             });
         };
         let last_cut = timeline.cut_at(GroupTime(until.0.saturating_sub(1)));
-        let in_one_block = first_cut / CUTS_IN_A_SEGMENT[0] == last_cut / CUTS_IN_A_SEGMENT[0];
-        if until <= cursor.from || !in_one_block || self.end.is_some_and(|end| until > end) {
+        let in_one_segment = self.manifest.overlapping(first_cut..last_cut + 1).len() <= 1;
+        if until <= cursor.from
+            || !in_one_segment && self.end.is_some()
+            || self.end.is_some_and(|end| until > end)
+        {
             Err(Refusal::ForeignCursor)
-        } else if until > timeline.end {
+        } else if until > timeline.end || !in_one_segment {
             Ok(Next::Later)
         } else if last_cut < written {
             Ok(on_disk(until, last_cut + 1))
@@ -176,7 +179,15 @@ mod tests {
         let (mut timeline, recent) = (Timeline::default(), &Recent::new(ShardId(0), 1 << 20, None));
         let calendar = &Calendar::default();
         let after = |timeline: &_, cursor| {
-            Feed { timeline, calendar, recent, closed_before: GroupTime(0), end: None }.after(cursor, 1)
+            Feed {
+                timeline,
+                manifest: &Manifest::default(),
+                calendar,
+                recent,
+                closed_before: GroupTime(0),
+                end: None,
+            }
+            .after(cursor, 1)
         };
         let Ok(Next::Page(page)) = after(&timeline, Cursor::new(ShardId(0), GroupTime(0))) else { panic!() };
 
@@ -199,8 +210,15 @@ mod tests {
         let (mut timeline, recent) = (Timeline::default(), Recent::new(cursor.shard, 1 << 20, None));
         timeline.add_reports(GroupTime(60));
         let calendar = &Calendar::default();
-        let feed =
-            |end| Feed { timeline: &timeline, calendar, recent: &recent, closed_before: timeline.end, end };
+        let manifest = &Manifest::default();
+        let feed = |end| Feed {
+            timeline: &timeline,
+            manifest,
+            calendar,
+            recent: &recent,
+            closed_before: timeline.end,
+            end,
+        };
 
         assert!(matches!(feed(None).after(cursor, 1), Ok(Next::Later)));
         assert!(matches!(feed(Some(timeline.end)).after(cursor, 1), Err(Refusal::ForeignCursor)));

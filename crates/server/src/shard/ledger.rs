@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use context::GroupTime;
-use directory::{REPLICAS, ServerId};
+use directory::{ManifestChange, REPLICAS, ServerId};
 use serde::{Deserialize, Serialize};
 use wire::MAX_STEPS_PER_TICKET;
 
@@ -16,6 +16,9 @@ const REKEYS_REMEMBERED: usize = 256;
 
 /// Far fewer than the 4,096 steps that a ticket can tell apart, so no step comes round again within a period.
 const MAX_REKEYS_A_PERIOD: u8 = 200;
+
+/// Each is repeated until it is done, so this many operators can wait for one at once.
+const COMPACTIONS_REMEMBERED: usize = 16;
 
 /// A grant's number is a count of write-offs and then this many bits: 16 million starts of a server.
 const GRANT_BITS: u32 = 24;
@@ -30,6 +33,7 @@ pub(crate) struct Ledger {
     /// The last period to have a forced rekey, and how many it had.
     forced: (u32, u8),
     pub rekeys: VecDeque<u64>,
+    pub compactions: VecDeque<u64>,
     /// The number of the next range of nonces to be granted.
     grants: u32,
     /// The placement that the shard is moving to. Because it is in the log, a new leader with an
@@ -65,6 +69,11 @@ pub(crate) enum Command {
     Expire {
         before: GroupTime,
     },
+    /// Likewise, and has every flush so far compacted. `id` names the operator's command.
+    Compact {
+        id: u64,
+    },
+    Manifest(ManifestChange),
     /// The group's `count`-th write-off may have lost entries from just before this one.
     WriteOff {
         count: u8,
@@ -108,7 +117,13 @@ impl Ledger {
             Command::GrantNonces => self.grants += 1,
             Command::Aim(aim) => self.aim = Some(aim),
             Command::WriteOff { count } => self.grants = u32::from(count) << GRANT_BITS,
-            Command::Cut => {}
+            Command::Cut | Command::Manifest(_) => {}
+            Command::Compact { id } => {
+                self.compactions.push_back(id);
+                if self.compactions.len() > COMPACTIONS_REMEMBERED {
+                    self.compactions.pop_front();
+                }
+            }
             Command::Expire { before } => self.expire_before = before,
         }
     }

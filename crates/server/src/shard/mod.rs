@@ -5,6 +5,7 @@ mod cut;
 mod entry;
 mod epochs;
 mod feed;
+mod history;
 mod index;
 mod leader;
 mod ledger;
@@ -21,17 +22,20 @@ mod table;
 mod timeline;
 mod verdict;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use context::GroupTime;
 pub use cut::Cut;
-use directory::LogId;
+use directory::{LogId, Manifest, ManifestChange};
 pub(crate) use entry::Run;
 pub use entry::{LoggedReport, reports_in};
 use epochs::Epochs;
 pub(crate) use epochs::Offer;
 use feed::Feed;
+pub use history::manifest_at;
+use history::{Coordinator, Flushes, Holding};
+pub(crate) use history::{Inventory, Orders};
 use index::Index;
 use leader::{Grounds, Leader};
 use ledger::{Aim, Command, Ledger};
@@ -46,7 +50,7 @@ pub(crate) use verdict::{Forwarded, Packet, Verdict};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Checkpoint, Job, LogStatus, Outbox,
+    Checkpoint, Found, LogStatus, Outbox,
     local::Local,
     peers::{Asked, Asker, Call, Reply, Shortage, Told},
 };
@@ -72,6 +76,14 @@ pub(crate) struct Shard {
     pub reads: Reads,
     /// As of the last tick. Only a leader has any.
     pub shortage: Shortage,
+    pub flushes: Flushes,
+    /// It is about the disk and not the log, so it outlives this state when a checkpoint is installed.
+    pub holding: Holding,
+    /// Present along with `leader`.
+    coordinator: Option<Coordinator>,
+    /// The last that the disk was shown, and whether it was last given any tasks.
+    manifest_on_disk: Option<Arc<Manifest>>,
+    has_tasks: bool,
     next_settled_report: Duration,
     /// [`Local::bytes_applied`] when the last cut was made or asked for.
     applied_at_last_cut: u64,
@@ -79,11 +91,7 @@ pub(crate) struct Shard {
 
 impl Shard {
     pub fn new(id: ShardId, checkpoint: Option<&Checkpoint>, local: &mut Local) -> Self {
-        let decode = |checkpoint: &Checkpoint| {
-            State::decode(checkpoint.state.clone())
-                .expect("a checkpoint is of an unknown version; upgrade this server")
-        };
-        let state = checkpoint.map(decode).unwrap_or_default();
+        let state = checkpoint.map(State::at).unwrap_or_default();
         local.clock.recall(state.time);
         let recent = Recent::new(id, local.directory().cut_bytes, checkpoint);
         Self {
@@ -94,6 +102,11 @@ impl Shard {
             leader: None,
             reads: Reads::new(id),
             shortage: Shortage::default(),
+            flushes: Flushes::new(id, local.me),
+            holding: Holding::default(),
+            coordinator: None,
+            manifest_on_disk: None,
+            has_tasks: false,
             next_settled_report: Duration::ZERO,
             applied_at_last_cut: local.bytes_applied,
         }
@@ -103,9 +116,9 @@ impl Shard {
         LogId::Shard(self.id)
     }
 
-    pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+    pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local) {
         let reports_before = self.state.reports;
-        let (entry, asked_to_cut) = self.state.apply(entry);
+        let (entry, effects) = self.state.apply(entry);
         let number = self.recent.push(entry.clone());
         if let Some(index) = &mut self.index {
             index.add(number, &entry);
@@ -114,20 +127,23 @@ impl Shard {
         local.reports_applied += self.state.reports - reports_before;
         local.clock.recall(self.state.time);
         let expire_before = self.state.ledger.expire_before;
-        if asked_to_cut
+        let is_flushing = effects.flush
             && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
-            || self.recent.is_due_for_a_cut(self.state.time)
-        {
+            || self.recent.is_due_for_a_cut(self.state.time);
+        let segment = is_flushing.then(|| self.state.flush(replica.milestone()));
+        if effects.compact {
+            let manifest = Arc::make_mut(&mut self.state.manifest);
+            manifest.apply(ManifestChange::CompactBefore(manifest.flushes()));
+        }
+        if let Some(segment) = segment {
             self.applied_at_last_cut = local.bytes_applied;
-            self.state.timeline.cut(expire_before);
-            let cut = self.recent.cut(Checkpoint {
-                at: replica.checkpoint(),
-                expired_cuts: self.state.timeline.expired_cuts,
-                cuts: self.recent.cuts + 1,
-                state: self.state.encode(),
-                roll: Bytes::new(),
-            });
-            out.jobs.push(Job::Cut { log: self.log(), cut });
+            let (at, cuts, state) = (replica.checkpoint(), segment.flushes().end, self.state.encode());
+            self.flushes.push(self.recent.cut(Checkpoint { at, cuts, state, roll: Bytes::new() }), segment);
+        }
+        if let Some(coordinator) =
+            self.coordinator.as_mut().filter(|_| is_flushing || effects.manifest_changes > 0)
+        {
+            coordinator.applied(effects.manifest_changes);
         }
     }
 
@@ -150,6 +166,14 @@ impl Shard {
         self.recent.unflushed_bytes()
     }
 
+    pub fn memtables_flushing(&self) -> usize {
+        self.recent.cuts_unwritten()
+    }
+
+    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
+        self.reads.read_from_disk(id, found, &self.state, local);
+    }
+
     fn unwritten(&self, local: &Local) -> Unwritten {
         Unwritten { of_shard: self.recent.cuts_unwritten(), of_server: local.cuts_unwritten }
     }
@@ -163,6 +187,7 @@ impl Shard {
             }
             self.reads.abandon();
             self.leader = term.map(|term| Leader::new(term, &self.state, local));
+            self.coordinator = term.map(|_| Coordinator::new(self.log(), local.now));
             if self.leader.is_some() {
                 self.index.get_or_insert_with(|| Index::of(&self.recent));
             }
@@ -229,6 +254,23 @@ impl Shard {
                 leader.withhold(asker, Told::Reply { id, reply });
                 return Ok(());
             }
+            Call::Inventory(inventory) => {
+                if let Some(coordinator) = &mut self.coordinator {
+                    coordinator.on_inventory(asker, *inventory, replica, local.now);
+                }
+                return Ok(());
+            }
+            Call::Compact { id: compaction } => {
+                self.compact(compaction, local)
+                    .into_iter()
+                    .for_each(|reply| local.reply(log, asker, id, reply));
+                return Ok(());
+            }
+            Call::WriteOffHistory => {
+                let reply = self.write_off_history(replica, local);
+                reply.into_iter().for_each(|reply| local.reply(log, asker, id, reply));
+                return Ok(());
+            }
             Call::Ping => {
                 local.reply(log, asker, id, Reply::Done);
                 return Ok(());
@@ -254,6 +296,7 @@ impl Shard {
             Some(_) => local.disk_levels.shortage(|| replica.status(local.now)),
             None => Shortage::default(),
         };
+        self.begin_any_compaction(replica, local);
         if self.is_in_the_logs_way(local)
             && let Some((leader, grounds)) = self.preside(replica, local)
         {
@@ -311,9 +354,14 @@ impl Shard {
             .layout()
             .placement(self.log())
             .is_some_and(|placement| placement.is_moving() && placement.target == target);
+        let Some(coordinator) = &mut self.coordinator else { return };
         if !replica.settled_on(target) {
+            coordinator.unsettle();
             replica.steer(target);
-        } else if looks_moving && local.now >= self.next_settled_report {
+        } else if looks_moving
+            && coordinator.has_moved_to(target, &self.state.manifest, replica.applied())
+            && local.now >= self.next_settled_report
+        {
             self.next_settled_report = local.now + REPORT_SETTLED_EVERY;
             local.notify(LogId::Control, Call::Settled { shard: self.id, revision, at: replica.milestone() });
         }
@@ -339,17 +387,20 @@ impl Shard {
             && let Some(index) = &self.index
         {
             leader.release(replica.applied(), log, local);
-            let State { time, timeline, calendar, .. } = &self.state;
+            let State { time, timeline, manifest, calendar, .. } = &self.state;
             // More may yet be dated in the last entry's millisecond, unless our clock has left it
             // with nothing on its way. A later leader starts after it.
             let is_over = leader.is_at_rest() && local.stamp().is_some_and(|stamp| stamp.time() > *time);
             let feed = Feed {
                 timeline,
+                manifest,
                 calendar,
                 recent: &self.recent,
                 closed_before: GroupTime(time.0 + u64::from(is_over)),
                 end: None,
             };
+            self.reads.silent =
+                self.coordinator.as_ref().map(|it| it.silent(local.layout())).unwrap_or_default();
             self.reads.serve(replica.applied(), index, &feed, local, out);
         }
     }
@@ -361,6 +412,7 @@ impl Shard {
         status.sessions = self.index.as_ref().map_or(as_of_last_cut, Index::sessions) as u64;
         status.out_of_space = self.shortage.refuses_reports;
         status.reports = self.state.reports;
+        status.history = self.history_status(local);
         status.last_rekey = ledger.rekeys.back().copied();
     }
 }

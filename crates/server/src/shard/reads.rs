@@ -7,16 +7,17 @@ use std::{
 };
 
 use context::GroupTime;
-use directory::LogId;
+use directory::{LogId, ServerId};
 use replication::Replica;
 use wire::{SessionId, ShardId};
 
 use super::{
     feed::{Feed, Next, Window},
     index::Index,
+    state::State,
 };
 use crate::{
-    Answer, Cursor, Found, Job, Kept, Outbox, Page, Refusal, Refused, Start,
+    Answer, Cursor, Found, Job, Kept, Lookup, Outbox, Page, Refusal, Refused, Start,
     local::Local,
     peers::{Asker, Reply},
 };
@@ -73,6 +74,8 @@ enum OnDisk {
 
 pub(crate) struct Reads {
     shard: ShardId,
+    /// The holders of history that the disk should not wait for.
+    pub silent: Vec<ServerId>,
     /// Each with the token of the confirmation that it needs.
     waiting: VecDeque<(u64, Read)>,
     catching_up: VecDeque<Read>,
@@ -87,6 +90,7 @@ impl Reads {
     pub fn new(shard: ShardId) -> Self {
         Self {
             shard,
+            silent: Vec::new(),
             waiting: VecDeque::new(),
             catching_up: VecDeque::new(),
             token: 0,
@@ -171,8 +175,7 @@ impl Reads {
                 match feed.after(cursor, (most_bytes as usize).clamp(1, page_bytes)) {
                     Ok(Next::Page(page)) => self.answer(read, Ok(Answer::Feed(page)), local),
                     Ok(Next::OnDisk(window, scan)) => {
-                        let id = self.await_disk(read, OnDisk::Feed(window), local);
-                        out.jobs.extend(id.map(|id| Job::Scan { id, shard: self.shard, scan }));
+                        self.look_up(Lookup::Scan(scan), read, OnDisk::Feed(window), local, out)
                     }
                     // Either we have been deposed or the cursor is not ours, and a quorum can tell which.
                     Ok(Next::Later) if feed.end.is_none() => self.push(read),
@@ -207,22 +210,19 @@ impl Reads {
             return self.answer_page(read, rest, local);
         }
         let on_disk = OnDisk::Reports { query, count: seqs.end - seqs.start, rest, first_in_memory };
-        if let Some(id) = self.await_disk(read, on_disk, local) {
-            // Or a parked vehicle would be looked for in every segment written since.
-            let cuts_end = recent.cuts_written().min(timeline.cut_at(session.heard_by()) + 1);
-            let kept = Kept { cuts: timeline.expired_cuts..cuts_end, since: timeline.starts };
-            let (shard, session) = (self.shard, query.session);
-            out.jobs.push(Job::Read { id, shard, session, seqs, kept, most_bytes: PAGE_BYTES });
-        }
+        // Or a parked vehicle would be looked for in every segment written since.
+        let cuts_end = recent.cuts_written().min(timeline.cut_at(session.heard_by()) + 1);
+        let kept = Kept { cuts: timeline.expired_cuts..cuts_end, since: timeline.starts };
+        let lookup = Lookup::Session { session: query.session, seqs, kept, most_bytes: PAGE_BYTES };
+        self.look_up(lookup, read, on_disk, local, out);
     }
 
-    /// The id for a job, if there is room for one.
-    fn await_disk(&mut self, read: Read, on_disk: OnDisk, local: &mut Local) -> Option<u64> {
-        (self.on_disk.len() < MOST_ON_DISK).then(|| {
+    fn look_up(&mut self, lookup: Lookup, read: Read, on_disk: OnDisk, local: &mut Local, out: &mut Outbox) {
+        if self.on_disk.len() < MOST_ON_DISK {
             let id = u64::from(self.shard.0) << 48 | rand::Rng::random::<u64>(&mut local.rng) >> 16;
             self.on_disk.insert(id, (read, on_disk));
-            id
-        })
+            out.jobs.push(Job::Read { id, shard: self.shard, lookup, silent: self.silent.clone() });
+        }
     }
 
     /// The shard that asked for the disk read `id`.
@@ -230,8 +230,8 @@ impl Reads {
         ShardId((id >> 48) as u16)
     }
 
-    /// If a segment is damaged the caller gets no answer, and asks again while it is repaired.
-    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
+    /// If no server could give what was needed, the caller gets no answer and asks again.
+    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, state: &State, local: &mut Local) {
         let (Some((read, on_disk)), Some(found)) = (self.on_disk.remove(&id), found) else { return };
         match (on_disk, found) {
             (OnDisk::Reports { count, rest, .. }, Found::Reports(mut reports)) if !reports.is_empty() => {
@@ -247,6 +247,9 @@ impl Reads {
             }
             (OnDisk::Feed(window), Found::Scanned { reports, stopped_after }) => {
                 self.answer(read, Ok(Answer::Feed(window.page(reports, stopped_after))), local)
+            }
+            (_, Found::Lost { segment, part }) if segment.last < state.manifest.flushes() => {
+                self.answer(read, Err(Refusal::Lost(state.gap(self.shard, part, segment.flushes()))), local)
             }
             _ => {}
         }

@@ -53,6 +53,11 @@ impl Timeline {
         self.expired_cuts + self.cut_ends.partition_point(|end| *end <= time) as u64
     }
 
+    /// No report that is kept in `cut`, or in a later one, is from before this.
+    pub fn start_of(&self, cut: u64) -> GroupTime {
+        if cut > self.expired_cuts { self.end_of(cut - 1) } else { self.starts }
+    }
+
     /// # Panics
     /// If `cut` has expired, or is yet to be made.
     pub fn end_of(&self, cut: u64) -> GroupTime {

@@ -1,31 +1,24 @@
-//! Copying checkpoints and segments between servers.
+//! What servers' disks ask of each other: a checkpoint, some bytes of a piece, or a lookup in history.
 //!
-//! Each connection carries one request, and the source keeps nothing between them. The copier asks
-//! for "the segment that holds cut N", not for a name, so it does not matter how either end has merged,
-//! nor whether the source merges meanwhile: every answer covers a cut that was missing.
-//!
-//! ```text
-//! Checkpoint{after} ──▶            Segment{from_cut} ──▶
-//!                   ◀── the value                    ◀── its description
-//!                                  bytes already here ──▶
-//!                                                    ◀── the rest of the file
-//! ```
+//! A connection carries one request after another, and the answering end keeps nothing between them.
 
-mod copier;
+mod client;
 mod source;
 
 use std::{
     io::{self, Read, Write},
-    sync::{Arc, atomic::AtomicUsize},
+    sync::Arc,
+    time::Duration,
 };
 
-pub use copier::{fetch, repair};
-use directory::{LogId, ServerId};
-use history::Description;
+use bytes::Bytes;
+pub use client::{Peers, Urgency};
+use directory::{Description, LogId, PieceId, ServerId};
 use replication::Index;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use server::Checkpoint;
+use server::{Checkpoint, Found, Lookup};
 pub use source::CopySource;
+use wire::ShardId;
 
 use crate::{
     sealed::{self, Unreadable},
@@ -33,65 +26,80 @@ use crate::{
 };
 
 /// A checkpoint of 25 million sessions. Memory is taken only as the bytes arrive.
-const MOST_MESSAGE_BYTES: u32 = 1 << 30;
+const MAX_MESSAGE_BYTES: u32 = 1 << 30;
+/// The most of a piece that one request may ask for. It fills a 20 ms round trip at 200 MB/s.
+pub const MAX_RANGE_BYTES: usize = 4 << 20;
 
 /// A blocking, authenticated connection to a peer, whose reads and writes time out.
 pub trait Stream: Read + Write + Send {}
 
 impl<T: Read + Write + Send> Stream for T {}
 
-/// Connects to a peer, which hands its end to [`CopySource::serve`].
-pub type Dial = Arc<dyn Fn(ServerId) -> io::Result<Box<dyn Stream>> + Send + Sync>;
+/// Connects to a peer, which hands its end to [`CopySource::serve`]. The connection is to fail once it
+/// has stalled for the given time.
+pub type Dial = Arc<dyn Fn(ServerId, Duration) -> io::Result<Box<dyn Stream>> + Send + Sync>;
 
+/// On all background copies together. Queries are not held to them.
 pub struct Limits {
-    incoming: Throttle,
+    pub incoming: Throttle,
     outgoing: Throttle,
-    serving: AtomicUsize,
+    /// Small enough, at a low rate, that a peer who shares the limit with others does not time out.
+    pub range_bytes: usize,
 }
 
 impl Limits {
     pub fn new(bytes_per_s: u64) -> Self {
         let throttle = || Throttle::new(bytes_per_s);
-        Self { incoming: throttle(), outgoing: throttle(), serving: AtomicUsize::new(0) }
+        let range_bytes = ((bytes_per_s / 16) as usize).next_power_of_two().clamp(64 << 10, MAX_RANGE_BYTES);
+        Self { incoming: throttle(), outgoing: throttle(), range_bytes }
     }
 }
 
 #[derive(Serialize, Deserialize)]
-enum Request {
-    /// The source's checkpoint, if its index is above `after`.
-    Checkpoint { log: LogId, after: Index },
-    /// The source's oldest segment that holds this cut or a later one.
-    Segment { log: LogId, from_cut: u64 },
+pub enum Request {
+    /// The peer's checkpoint, if its index is above `after`.
+    Checkpoint {
+        log: LogId,
+        after: Index,
+    },
+    /// As much of this range of a piece as there is.
+    Range {
+        shard: ShardId,
+        id: PieceId,
+        offset: u64,
+        len: u32,
+        urgency: Urgency,
+    },
+    Lookup {
+        shard: ShardId,
+        lookup: Lookup,
+        silent: Vec<ServerId>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
-enum Reply {
+pub enum Reply {
     Checkpoint(Checkpoint),
-    Segment(Description),
+    Range(Description, Bytes),
+    Found(Found),
     Nothing,
-    Busy,
 }
 
 #[derive(Debug, thiserror::Error)]
-enum CopyError {
+pub enum CopyError {
     #[error(transparent)]
     Network(#[from] io::Error),
     #[error("a message could not be read: {0}")]
     Unreadable(#[from] Unreadable),
-    #[error("a message was too long, or was not what was asked for")]
-    Unexpected,
-    #[error("it is busy with other copies")]
-    Busy,
-    #[error("the disk here has no room for {0} more bytes; free some space")]
-    NoRoom(u64),
-    #[error(transparent)]
-    History(#[from] history::Error),
+    #[error("a message was too long")]
+    TooLong,
 }
 
 fn send(stream: &mut dyn Stream, message: &impl Serialize) -> Result<(), CopyError> {
-    let message = sealed::seal(message);
-    let len = u32::try_from(message.len()).map_err(|_| CopyError::Unexpected)?;
-    stream.write_all(&[&len.to_le_bytes()[..], &message].concat())?;
+    let mut framed = sealed::seal_after(vec![0; 4], message);
+    let len = u32::try_from(framed.len() - 4).map_err(|_| CopyError::TooLong)?;
+    framed[..4].copy_from_slice(&len.to_le_bytes());
+    stream.write_all(&framed)?;
     Ok(stream.flush()?)
 }
 
@@ -99,10 +107,10 @@ fn receive<T: DeserializeOwned>(stream: &mut dyn Stream) -> Result<T, CopyError>
     let mut len = [0; 4];
     stream.read_exact(&mut len)?;
     let len = u32::from_le_bytes(len);
-    if len > MOST_MESSAGE_BYTES {
-        return Err(CopyError::Unexpected);
+    if len > MAX_MESSAGE_BYTES {
+        return Err(CopyError::TooLong);
     }
-    let mut message = Vec::new();
+    let mut message = Vec::with_capacity((len as usize).min(2 * MAX_RANGE_BYTES));
     if stream.take(len.into()).read_to_end(&mut message)? < len as usize {
         return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
     }

@@ -44,7 +44,7 @@ fn another_servers_or_groups_or_formats_directory_is_refused() {
 fn inspection_follows_the_bytes_through_segments_and_log_and_changes_nothing() {
     let mut disk = Disk::alone();
     disk.write(SHARD, append(1, 1..4, |index| reports_of(index - 1)));
-    disk.cut(0..2);
+    disk.flush(0..2);
     disk.stop();
     let log_file = disk.path("log/0000000000000001.raftlog");
     let torn = [fs::read(&log_file).unwrap(), vec![0xab; 100]].concat();

@@ -7,7 +7,7 @@ use std::{
 use server::{Done, LogChange};
 use wrenfield_storage::{Event, Failure};
 
-use crate::group::{Disk, SHARD, append, cut_job};
+use crate::group::{Disk, SHARD, append, flush_job};
 
 /// Appends a megabyte at a time until the disk fails. Returns how many were said to be synced.
 fn write_until_failure(disk: &mut Disk) -> (u64, Failure) {
@@ -37,11 +37,11 @@ fn a_failed_write_to_the_log_is_reported_and_loses_nothing_that_was_synced() {
 }
 
 #[test]
-fn a_cut_that_cannot_be_written_is_a_failure_and_leaves_the_checkpoint_alone() {
+fn a_flush_that_cannot_be_written_is_a_failure_and_leaves_the_checkpoint_alone() {
     let mut disk = Disk::alone();
-    disk.cut(0..1);
+    disk.flush(0..1);
     fs::create_dir(disk.segment(1, 1)).unwrap();
-    disk.storage().submit(cut_job(1, 0));
+    disk.storage().submit(flush_job(1, directory::Pieces::PARTS));
     assert!(matches!(disk.event(), Event::Failed(Failure::Write { .. })));
     fs::remove_dir(disk.segment(1, 1)).unwrap();
     assert_eq!(disk.restart().replicas[&SHARD].checkpoint.as_ref().unwrap().cuts, 1);

@@ -18,10 +18,13 @@ use std::{
 
 use bytes::{BufMut, Bytes};
 use context::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
-use directory::{Directory, Layout, LogId, Placement, ServerId, SiteId};
+use directory::{
+    Description, Directory, Holders, Layout, LogId, Manifest, ManifestChange, Milestone, PARTS, Piece,
+    PieceId, Pieces, Placement, Seal, SegmentId, ServerId, SiteId,
+};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use replication::{Checkpointed, Entry, HardState, LogWrite};
-use server::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Saved};
+use server::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Recipe, Saved, Task};
 use tempfile::TempDir;
 use wire::{RootKey, SessionId, ShardId};
 use wrenfield_storage::{CopySource, DataDir, Event, ReplicaStatus, Storage};
@@ -72,7 +75,18 @@ pub struct Disk {
     id: ServerId,
     network: Arc<Network>,
     batches: u64,
+    /// For its next start.
+    pub copy_bytes_per_s: u64,
+    /// As the server would know them.
+    pieces: Arc<Mutex<BTreeMap<PieceId, Description>>>,
     folder: TempDir,
+}
+
+/// Servers 1 to `N`.
+pub fn group<const N: usize>() -> (Arc<Network>, [Disk; N]) {
+    let network = Arc::default();
+    let disks = std::array::from_fn(|at| Disk::new(at as u16 + 1, &network));
+    (network, disks)
 }
 
 impl Disk {
@@ -85,7 +99,15 @@ impl Disk {
     }
 
     pub fn within(folder: TempDir, id: u16, network: &Arc<Network>) -> Self {
-        let mut disk = Self { running: None, id: ServerId(id), network: network.clone(), batches: 0, folder };
+        let mut disk = Self {
+            running: None,
+            id: ServerId(id),
+            network: network.clone(),
+            batches: 0,
+            copy_bytes_per_s: 1 << 30,
+            pieces: Arc::default(),
+            folder,
+        };
         disk.restart();
         disk
     }
@@ -97,7 +119,7 @@ impl Disk {
     pub fn restart(&mut self) -> Saved {
         self.stop();
         let network = self.network.clone();
-        let dial = Arc::new(move |peer| {
+        let dial = Arc::new(move |peer, _| {
             let source = network.sources.lock().unwrap().get(&peer).cloned();
             let source = source.ok_or(io::ErrorKind::ConnectionRefused)?;
             let (ours, theirs) = UnixStream::pair()?;
@@ -105,8 +127,17 @@ impl Disk {
             Ok(Box::new(Connection(ours, network.clone())) as _)
         });
         let (notify, events) = mpsc::channel();
-        let (storage, saved) =
-            Storage::open(&self.lock(), 1 << 30, dial, move |event| _ = notify.send(event)).unwrap();
+        let pieces = self.pieces.clone();
+        let notify = move |event| match event {
+            Event::Done(Done::Pieces { changes, .. }) => changes.into_iter().for_each(|(id, description)| {
+                let mut pieces = pieces.lock().unwrap();
+                pieces.remove(&id);
+                pieces.extend(description.map(|description| (id, description)));
+            }),
+            event => _ = notify.send(event),
+        };
+        let (storage, saved) = Storage::open(&self.lock(), self.copy_bytes_per_s, dial, notify).unwrap();
+        *self.pieces.lock().unwrap() = saved.replicas.values().flat_map(|it| it.pieces.clone()).collect();
         storage.set_directory(Arc::new(directory(0)));
         self.network.sources.lock().unwrap().insert(self.id, storage.copy_source());
         self.running = Some((storage, events));
@@ -127,7 +158,7 @@ impl Disk {
     }
 
     pub fn segment(&self, first: u64, last: u64) -> PathBuf {
-        self.path(&format!("shards/0/{first:010}-{last:010}.parquet"))
+        self.path("shards/0").join(history::file_name(part(first, last)))
     }
 
     pub fn event(&self) -> Event {
@@ -155,40 +186,87 @@ impl Disk {
         self.wait_for_sync();
     }
 
-    /// Cut N holds one entry, at index N + 1.
-    pub fn cut(&self, cuts: Range<u64>) {
-        for cut in cuts {
-            self.storage().submit(cut_job(cut, 0));
-            assert!(matches!(self.done(), Done::Cut { cuts, .. } if cuts == cut + 1));
+    /// Flush N holds one entry, at index N + 1. Each is written whole, and then its checkpoint.
+    pub fn flush(&self, flushes: Range<u64>) {
+        for flush in flushes.clone() {
+            self.storage().submit(flush_job(flush, Pieces::PARTS));
+            let Done::Flushed { checkpoint, .. } = self.done() else { panic!("not a flush") };
+            self.storage().submit(Job::SaveCheckpoint { log: SHARD, checkpoint });
+            assert!(matches!(self.done(), Done::Checkpointed { .. }));
         }
+        self.show(&manifest(flushes.end));
     }
 
-    /// Returns how many cuts the fetched checkpoint stands on.
+    pub fn show(&self, manifest: &Manifest) {
+        self.storage().submit(Job::Manifest { shard: ShardId(0), manifest: Arc::new(manifest.clone()) });
+    }
+
+    pub fn has(&self, piece: PieceId) -> bool {
+        self.pieces.lock().unwrap().contains_key(&piece)
+    }
+
+    pub fn parts(&self, segment: SegmentId) -> [Description; PARTS] {
+        Piece::PARTS.map(|piece| self.pieces.lock().unwrap()[&PieceId { segment, piece }])
+    }
+
+    pub fn order(&self, manifest: &Manifest, piece: PieceId, recipe: Recipe) {
+        self.show(manifest);
+        let tasks = vec![Task { piece, recipe, spare_disks: 1 }];
+        self.storage().submit(Job::Make { shard: ShardId(0), tasks, silent: Vec::new() });
+    }
+
+    /// Returns whether that succeeded.
+    pub fn make(&self, manifest: &Manifest, piece: PieceId, recipe: Recipe) -> bool {
+        self.order(manifest, piece, recipe);
+        eventually(|| (self.status().tasks == 0).then(|| self.has(piece)))
+    }
+
+    /// Compacts and seals `flushes`, and returns the part that holds the reports.
+    pub fn compact(&self, manifest: &mut Manifest, flushes: Range<u64>) -> PieceId {
+        let segment = part(flushes.start, flushes.end - 1).segment;
+        manifest.apply(ManifestChange::Compact(segment));
+        assert!(Piece::PARTS.into_iter().all(|piece| self.make(
+            manifest,
+            PieceId { segment, piece },
+            Recipe::Compact
+        )));
+        manifest.apply(ManifestChange::Seal(
+            segment,
+            Seal { parts: self.parts(segment), holders: manifest.target.unwrap() },
+        ));
+        self.show(manifest);
+        part(segment.first, segment.last)
+    }
+
+    /// Returns how many flushes the fetched checkpoint comes after.
     pub fn fetch(&self, from: u16) -> Option<u64> {
-        self.storage().submit(Job::Fetch { log: SHARD, from: ServerId(from) });
+        self.storage().submit(Job::Fetch { log: SHARD, from: ServerId(from), after: 0 });
         let Done::Fetched { checkpoint, .. } = self.done() else { panic!("not a fetch") };
         checkpoint.map(|checkpoint| checkpoint.cuts)
     }
 
-    /// Returns how many reports came, having checked that they are the right ones.
-    pub fn read(&self, seqs: Range<u64>, most_bytes: usize) -> Option<u64> {
-        let kept = Kept { cuts: 0..seqs.end.div_ceil(REPORTS_IN_A_CUT), since: GroupTime(0) };
-        let job =
-            Job::Read { id: 1, shard: ShardId(0), session: SESSION, seqs: seqs.clone(), kept, most_bytes };
-        self.storage().submit(job);
-        let reports = self.found().map(|found| match found {
-            Found::Reports(reports) => reports,
-            _ => panic!("nothing has expired"),
-        });
-        for (report, seq) in reports.iter().flatten().zip(seqs) {
-            assert_eq!((report.seq, &report.payload[..]), (seq, &payload(seq)[..]));
-        }
-        reports.map(|reports| reports.len() as u64)
-    }
-
-    pub fn found(&self) -> Option<Found> {
+    pub fn look_up(
+        &self,
+        seqs: Range<u64>,
+        cuts: Range<u64>,
+        since: GroupTime,
+        most_bytes: usize,
+    ) -> Option<Found> {
+        let lookup = Lookup::Session { session: SESSION, seqs, kept: Kept { cuts, since }, most_bytes };
+        self.storage().submit(Job::Read { id: 1, shard: ShardId(0), lookup, silent: Vec::new() });
         let Done::Read { found, .. } = self.done() else { panic!("not a read") };
         found
+    }
+
+    /// Returns how many reports came, having checked that they are the right ones.
+    pub fn read(&self, seqs: Range<u64>, most_bytes: usize) -> Option<u64> {
+        let found =
+            self.look_up(seqs.clone(), 0..seqs.end.div_ceil(REPORTS_IN_A_CUT), GroupTime(0), most_bytes)?;
+        let Found::Reports(reports) = found else { panic!("nothing has expired") };
+        for (report, seq) in reports.iter().zip(seqs) {
+            assert_eq!((report.seq, &report.payload[..]), (seq, &payload(seq)[..]));
+        }
+        Some(reports.len() as u64)
     }
 
     pub fn can_read(&self, cuts: u64) -> bool {
@@ -197,10 +275,6 @@ impl Disk {
 
     pub fn status(&self) -> ReplicaStatus {
         self.storage().status().replicas.into_iter().find(|replica| replica.log == SHARD).unwrap()
-    }
-
-    pub fn wait_for_segments(&self, count: usize) {
-        eventually(|| (self.status().segments == count).then_some(()));
     }
 }
 
@@ -251,29 +325,54 @@ pub fn time_of(cut: u64) -> GroupTime {
     GroupTime(1_800_000_000_000 + cut)
 }
 
-/// Cut number `cut`, with which the first `expired_cuts` expire.
-pub fn cut_job(cut: u64, expired_cuts: u64) -> Job {
+/// The part of a segment that holds the session's reports.
+pub fn part(first: u64, last: u64) -> PieceId {
+    PieceId { segment: SegmentId { first, last, term: 1 }, piece: Piece::of(SESSION) }
+}
+
+/// With none of its flushes sealed.
+pub fn manifest(flushes: u64) -> Manifest {
+    let mut manifest = Manifest::default();
+    manifest.apply(ManifestChange::Target(Holders::among([1, 2, 3, 4, 5].map(ServerId), None)));
+    (1..=flushes).for_each(|index| _ = manifest.flush(Milestone { term: 1, index }));
+    manifest
+}
+
+/// Has each of `disks` write the first `flushes` whole, and seals them.
+pub fn sealed(disks: &[&Disk], flushes: u64) -> Manifest {
+    disks.iter().for_each(|disk| disk.flush(0..flushes));
+    let mut manifest = manifest(flushes);
+    for id in (0..flushes).map(|flush| part(flush, flush).segment) {
+        manifest.apply(ManifestChange::Seal(
+            id,
+            Seal { parts: disks[0].parts(id), holders: manifest.target.unwrap() },
+        ));
+    }
+    disks.iter().for_each(|disk| disk.show(&manifest));
+    manifest
+}
+
+pub fn flush_job(cut: u64, pieces: Pieces) -> Job {
     // The session's row, laid out as in `server`'s `shard/roll.rs`.
     let mut roll = [SESSION.0, cut * REPORTS_IN_A_CUT].map(u64::to_le_bytes).concat();
     roll.resize(52, 0);
-    let checkpoint = Checkpoint { expired_cuts, roll: roll.into(), ..checkpoint(cut + 1, cut + 1) };
-    Job::Cut { log: SHARD, cut: server::Cut::new(vec![reports_of(cut)], checkpoint) }
+    let checkpoint = Checkpoint { roll: roll.into(), ..checkpoint(cut + 1, cut + 1) };
+    Job::Flush {
+        shard: ShardId(0),
+        cut: server::Cut::new(vec![reports_of(cut)], checkpoint),
+        segment: part(cut, cut).segment,
+        pieces,
+    }
 }
 
 pub fn checkpoint_job(log: LogId, index: u64) -> Job {
-    Job::Cut { log, cut: server::Cut::new(Vec::new(), checkpoint(index, 0)) }
+    Job::SaveCheckpoint { log, checkpoint: checkpoint(index, 0) }
 }
 
 pub fn checkpoint(index: u64, cuts: u64) -> Checkpoint {
     let mut at = Checkpointed::default();
     at.index = index;
-    Checkpoint {
-        at,
-        expired_cuts: 0,
-        cuts,
-        state: format!("the state at {index}").into(),
-        roll: Bytes::new(),
-    }
+    Checkpoint { at, cuts, state: format!("the state at {index}").into(), roll: Bytes::new() }
 }
 
 /// Appends and commits an application's entries.

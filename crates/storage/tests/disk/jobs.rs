@@ -1,25 +1,48 @@
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
-use server::{Job, LogChange};
+use directory::{ManifestChange, Pieces};
 
-use crate::group::{Disk, SHARD, append, cut_job, directory, eventually, flip, reports_of};
+use server::{Job, LogChange, Recipe};
+
+use crate::group::{
+    Disk, SHARD, append, directory, eventually, flip, flush_job, group, part, reports_of, sealed,
+};
 
 #[test]
-fn cuts_are_merged_unasked_and_read_back_after_a_restart() {
+fn a_compaction_that_is_stopped_part_way_leaves_nothing_and_can_be_done_again() {
     let mut disk = Disk::alone();
-    disk.cut(0..100);
-    disk.wait_for_segments(6 + 4);
-    assert_eq!(disk.restart().replicas[&SHARD].checkpoint.as_ref().unwrap().cuts, 100);
-    assert!(disk.can_read(100));
-    assert_eq!(disk.read(45..5000, 9500), Some(10));
-    assert_eq!(disk.read(4990..5001, usize::MAX), None);
+    let mut manifest = sealed(&[&disk], 32);
+    let (files, mut compacting) =
+        (|disk: &Disk| fs::read_dir(disk.path("shards/0")).unwrap().count(), manifest.clone());
+    let before = files(&disk);
+    compacting.apply(ManifestChange::Compact(part(0, 31).segment));
+    disk.order(&compacting, part(0, 31), Recipe::Compact);
+    eventually(|| (files(&disk) > before).then_some(()));
+
+    disk.restart();
+
+    assert_eq!(files(&disk), before + usize::from(disk.has(part(0, 31))));
+    disk.compact(&mut manifest, 0..32);
+    assert!(disk.can_read(32));
 }
 
 #[test]
-fn a_replayed_cut_does_not_take_the_checkpoint_back() {
+fn a_compaction_that_finds_an_input_damaged_takes_it_from_a_peer() {
+    let (_, [damaged, sound]) = group();
+    let mut manifest = sealed(&[&damaged, &sound], 8);
+    flip(&damaged.segment(4, 4), 30_000);
+    manifest.apply(ManifestChange::Compact(part(0, 7).segment));
+
+    assert!(!damaged.make(&manifest, part(0, 7), Recipe::Compact));
+    assert!([&damaged, &sound].iter().all(|disk| disk.make(&manifest, part(0, 7), Recipe::Compact)));
+    assert!(fs::read(damaged.segment(0, 7)).unwrap() == fs::read(sound.segment(0, 7)).unwrap());
+}
+
+#[test]
+fn a_replayed_flush_does_not_take_the_checkpoint_back() {
     let mut disk = Disk::alone();
-    disk.cut(0..3);
-    disk.cut(1..2);
+    disk.flush(0..3);
+    disk.flush(1..2);
     assert_eq!(disk.restart().replicas[&SHARD].checkpoint.as_ref().unwrap().cuts, 3);
 }
 
@@ -27,19 +50,19 @@ fn a_replayed_cut_does_not_take_the_checkpoint_back() {
 fn a_discarded_replica_leaves_nothing_and_can_be_made_again() {
     let mut disk = Disk::alone();
     disk.write(SHARD, append(1, 1..3, reports_of));
-    // The merge is under way or due when the discard comes.
-    disk.cut(0..16);
+    disk.flush(0..16);
     disk.begin_write(vec![(SHARD, LogChange::Discard)]);
     disk.storage().submit(Job::Discard { log: SHARD });
     disk.wait_for_sync();
     eventually(|| (!disk.path("shards/0").exists()).then_some(()));
     assert!(disk.restart().replicas.is_empty());
 
-    for job in [cut_job(0, 0), cut_job(1, 0), Job::Discard { log: SHARD }, cut_job(0, 0)] {
+    let flush = |flush| flush_job(flush, Pieces::PARTS);
+    for job in [flush(0), flush(1), Job::Discard { log: SHARD }, flush(0)] {
         disk.storage().submit(job);
     }
     (0..3).for_each(|_| drop(disk.done()));
-    assert_eq!((disk.status().cuts, disk.status().segments), (1, 1));
+    assert_eq!(disk.status().pieces, 3);
 }
 
 #[test]

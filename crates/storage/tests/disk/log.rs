@@ -198,7 +198,7 @@ fn a_damaged_entry_costs_other_replicas_nothing() {
 fn a_replica_whose_checkpoint_is_damaged_starts_empty_but_keeps_its_term_and_segments() {
     let mut disk = Disk::alone();
     disk.write(SHARD, append(9, 1..4, filled(10)));
-    disk.cut(0..2);
+    disk.flush(0..2);
     let mut write = append(9, 4..5, filled(10));
     write.discard = Some(Discard::Through(2));
     disk.write(SHARD, write);
@@ -209,6 +209,7 @@ fn a_replica_whose_checkpoint_is_damaged_starts_empty_but_keeps_its_term_and_seg
     assert!(saved.checkpoint.is_none() && saved.log.entries.is_empty());
     assert_eq!((saved.log.hard_state.term, saved.log.hard_state.commit), (9, 0));
     assert!(!saved.log.hard_state.joined);
+    disk.show(&crate::group::manifest(2));
     assert!(disk.path("shards/0/checkpoint.damaged").exists() && disk.can_read(2));
 }
 

@@ -2,8 +2,8 @@
 
 mod copies;
 mod data_dir;
-mod expiry;
 mod failures;
 mod group;
 mod jobs;
 mod log;
+mod reads;

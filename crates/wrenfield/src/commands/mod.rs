@@ -2,6 +2,7 @@
 
 mod age;
 mod bootstrap;
+mod compact;
 mod completions;
 mod drill;
 mod enroll;
@@ -45,6 +46,7 @@ pub enum Command {
     Rekey(keys::Rekey),
     Revoke(keys::Revoke),
     Retain(retain::Retain),
+    Compact(compact::Compact),
     Quota(quota::Quota),
     Init(init::Init),
     Server(serve::Server),
@@ -77,6 +79,7 @@ impl Command {
             Self::Feed(command) => command.run(paths),
             Self::Export(command) => command.run(paths),
             Self::Retain(command) => command.run(paths),
+            Self::Compact(command) => command.run(paths),
             Self::Quota(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
             Self::Status(command) => command.run(paths),

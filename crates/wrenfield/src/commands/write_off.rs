@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use api::PublicDirectory;
+use api::{Gap, HistoryStatus, Progress, PublicDirectory};
 use authority::{Authority, Paths};
 use directory::{Layout, LogId, ServerId};
 
 use super::membership::note_removal;
 use crate::{
     group::{Group, PROBE_TIMEOUT, Target, find_server},
+    overview::reports_in,
     text,
 };
 
@@ -25,6 +26,9 @@ pub struct WriteOff {
     /// The ids or names of lost servers that have not been removed yet
     #[arg(value_name = "SERVER")]
     servers: Vec<String>,
+    /// Write off no server, but only the history that `status` says no server has
+    #[arg(long, conflicts_with = "servers")]
+    history: bool,
     /// Do it. Without this, it only says what is at stake
     #[arg(long)]
     accept_data_loss: bool,
@@ -34,6 +38,9 @@ pub struct WriteOff {
 
 impl WriteOff {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        if self.history {
+            return self.give_up_history(paths);
+        }
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths)?;
         let directory = group.ask(api::Client::directory)?;
@@ -57,7 +64,7 @@ impl WriteOff {
         );
         layout.write_off(&lost)?;
         check_who_answers(&group, &directory, &layout)?;
-        check_for_half_copies(&group, &layout, &at_stake)?;
+        check_for_fetches(&group, &layout, &at_stake)?;
         let stake = format!(
             "servers {} may have the only copies of some of {}",
             text::list(&lost),
@@ -87,8 +94,47 @@ impl WriteOff {
         println!("waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`)");
         group.finish(|server| server.write_off(&lost, &handshake))?;
         println!("every replica that they held has been rebuilt elsewhere");
-        Ok(())
+        list_lost_history(&mut group)
     }
+
+    fn give_up_history(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let unreadable = history_where(&mut group, |history| &history.unreadable)?;
+        ensure!(!unreadable.is_empty(), "no history is known to be unreadable; see `wrenfield status`");
+        ensure!(
+            self.accept_data_loss,
+            "no server has these:\n{}\nif their files cannot be put back, repeat this with --accept-data-loss",
+            unreadable.join("\n")
+        );
+        group.finish(api::Client::write_off_history)?;
+        list_lost_history(&mut group)
+    }
+}
+
+fn list_lost_history(group: &mut Group) -> anyhow::Result<()> {
+    match &history_where(group, |history| &history.lost)?[..] {
+        [] => println!("no flushed history is lost"),
+        lost => println!("this history is gone, and queries that need it are refused:\n{}", lost.join("\n")),
+    }
+    Ok(())
+}
+
+/// A line for each gap. It waits for every shard to answer, so that none is left out.
+fn history_where(group: &mut Group, gaps: fn(&HistoryStatus) -> &Vec<Gap>) -> anyhow::Result<Vec<String>> {
+    let mut lines = Vec::new();
+    group.finish(|server| {
+        let (logs, mut waiting_for) = (server.status()?.logs, Vec::new());
+        lines.clear();
+        for (log, seen) in logs.into_iter().filter(|(log, _)| *log != LogId::Control) {
+            match seen.filter(|seen| seen.replica.leader == Some(seen.seen_by)) {
+                Some(seen) => lines
+                    .extend(gaps(&seen.history).iter().map(|gap| format!("  {log}: {}", reports_in(gap)))),
+                None => waiting_for.push(log),
+            }
+        }
+        Ok(Progress { waiting_for })
+    })?;
+    Ok(lines)
 }
 
 /// A lost server that still ran could go on as a second copy of its shards. One that is kept but silent
@@ -115,10 +161,8 @@ fn check_who_answers(group: &Group, seen: &PublicDirectory, afterwards: &Layout)
     Ok(())
 }
 
-/// A fetch that ended after the write-off could install a lost server's checkpoint, which no other replica
-/// has. And segments are known by their numbers alone. One copied from a lost server, ahead of the checkpoint
-/// that would have come with it, would be taken for the different one that its shard will now cut.
-fn check_for_half_copies(group: &Group, layout: &Layout, at_stake: &[LogId]) -> anyhow::Result<()> {
+/// A fetch that ended after the write-off could install a lost server's checkpoint, which no other replica has.
+fn check_for_fetches(group: &Group, layout: &Layout, at_stake: &[LogId]) -> anyhow::Result<()> {
     for (id, member) in layout.servers() {
         let replicas = group.at(member).counters()?.storage.replicas;
         for replica in replicas.iter().filter(|replica| at_stake.contains(&replica.log)) {
@@ -127,13 +171,6 @@ fn check_for_half_copies(group: &Group, layout: &Layout, at_stake: &[LogId]) -> 
                 "server {id} is still copying {}; try again when it has finished or given up",
                 replica.log
             );
-            if let LogId::Shard(shard) = replica.log {
-                ensure!(
-                    replica.cuts_ahead == 0,
-                    "server {id} was part way through copying shard {shard}; stop it, move shards/{shard} \
-                     out of its data directory, and start it again"
-                );
-            }
         }
     }
     Ok(())

@@ -20,6 +20,7 @@ impl Overview {
         let mut advice = self.about_losses();
         advice.extend(self.about_stalled_logs());
         advice.extend(self.servers.iter().filter_map(|server| self.about_catching_up(server)));
+        advice.extend(self.about_history());
         advice.extend(self.about_disks());
         let keys_last = self.keys_last_s.map(Duration::from_secs).filter(|left| *left < KEYS_RUNNING_LOW);
         advice.extend(keys_last.map(|left| {
@@ -30,7 +31,8 @@ impl Overview {
         }));
         advice.extend(self.about_the_router());
         advice.extend(self.about_clocks());
-        advice.extend(self.servers.iter().filter_map(Server::advice));
+        let repairing = self.logs_where(|log| log.history.segments_to_repair > 0);
+        advice.extend(self.servers.iter().filter_map(|server| server.advice(&repairing)));
 
         let thin = self.logs_where(|log| log.condition == Condition::Degraded);
         if !thin.is_empty() {
@@ -102,7 +104,7 @@ impl Overview {
     fn about_catching_up(&self, server: &Server) -> Option<String> {
         let (id, logs) = (server.id, self.logs_where(|log| log.catching_up.contains(&server.id)));
         let remedy = if logs.iter().any(|log| server.fetching.contains(log)) {
-            "Acks resume when it has copied them, at the pace that `tuning.repair_mib_per_s` allows."
+            "Acks resume when it has fetched their checkpoints. If that lasts, look at the network to it."
         } else {
             "It answers, but has not saved the next entries. Look at its disk, and the network to it."
         };
@@ -143,10 +145,12 @@ impl Overview {
 }
 
 impl Server {
-    fn advice(&self) -> Option<String> {
+    /// Its work on history matters only for the logs that are `repairing`. The rest is compaction.
+    fn advice(&self, repairing: &[LogId]) -> Option<String> {
         let id = self.id;
         let replicas = self.counters.iter().flat_map(|counters| &counters.storage.replicas);
-        let repairs: Vec<_> = replicas.filter_map(repair_of).collect();
+        let repairs: Vec<_> =
+            replicas.filter(|it| repairing.contains(&it.log)).filter_map(repair_of).collect();
         let trouble = match (self.health.map(ailment), &self.complaint) {
             (_, Some(complaint)) => format!("says: {complaint}"),
             (None, _) => {
@@ -179,18 +183,11 @@ pub fn ailment(health: Health) -> Option<&'static str> {
     })
 }
 
-/// How far a copy has got, or what is missing if none is under way.
-fn repair_of(&ReplicaStatus { log, missing_cuts, copy, .. }: &ReplicaStatus) -> Option<String> {
-    match copy {
-        Some(CopyProgress { from, cuts_left, cuts_wanted, segment_bytes, segment_bytes_received }) => {
-            Some(format!(
-                "is copying {log} from server {from} (has {} of {}, and {}% of the next segment)",
-                cuts_wanted - cuts_left,
-                text::count(cuts_wanted, "cut"),
-                100 * segment_bytes_received / segment_bytes.max(1)
-            ))
-        }
-        None => (missing_cuts > 0)
-            .then(|| format!("lacks {} of {log}, and is asking its peers", text::count(missing_cuts, "cut"))),
-    }
+/// How far a copy has got, if one is under way.
+fn repair_of(&ReplicaStatus { log, copy, .. }: &ReplicaStatus) -> Option<String> {
+    let CopyProgress { bytes, bytes_received } = copy?;
+    Some(format!(
+        "is rebuilding its history of {log} (has {}% of the next piece)",
+        100 * bytes_received / bytes.max(1)
+    ))
 }

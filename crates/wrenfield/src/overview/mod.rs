@@ -4,17 +4,18 @@
 mod advice;
 mod clocks;
 mod disks;
+mod history;
 mod render;
 
 use std::{collections::BTreeSet, thread};
 
-use api::{GroupStatus, Health, LogStatus};
+use api::{GroupStatus, Health, HistoryStatus, LogStatus};
 use authority::Paths;
 use directory::{Addresses, LogId, Member, REPLICAS, SPARE_REPLICAS, ServerId};
 use serde::Serialize;
 use wire::Epoch;
 
-pub use self::advice::ailment;
+pub use self::{advice::ailment, history::reports_in};
 use crate::{
     group::{Group, PROBE_TIMEOUT, router_control},
     local::Pids,
@@ -95,6 +96,7 @@ struct Log {
     epoch: Option<Epoch>,
     sessions: u64,
     reports: u64,
+    history: HistoryStatus,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -226,6 +228,7 @@ impl Log {
             epoch: None,
             sessions: 0,
             reports: 0,
+            history: seen.map(|seen| seen.history.clone()).unwrap_or_default(),
         };
         let Some(seen) = seen else { return log };
         let LogStatus { replica, epoch, sessions, reports, .. } = seen.clone();

@@ -21,7 +21,10 @@ fn by_session(feed: &str) -> BTreeMap<String, Vec<String>> {
 }
 
 fn has_segment(group: &Group, server: u16, van: &Van, name: &str) -> bool {
-    group.segments(server, van.vehicle.session().shard()).iter().any(|file| file.ends_with(name))
+    group
+        .segments(server, van.vehicle.session().shard())
+        .iter()
+        .any(|file| file.file_name().unwrap().to_str().unwrap().starts_with(name))
 }
 
 /// The preferred leader comes first.
@@ -97,13 +100,13 @@ fn a_cursor_from_the_log_still_holds_once_its_reports_are_merged() {
     van.report(router);
     assert_eq!(read(&mut cursor), [0]);
 
-    for _ in 0..17 {
+    for _ in 0..33 {
         van.report(router);
         group.cut(leader);
     }
-    wait_until("a merge", || has_segment(&group, leader, &van, "0000000000-0000000015.parquet"));
+    wait_until("a compaction", || has_segment(&group, leader, &van, "0000000000-0000000031-"));
 
-    assert_eq!(read(&mut cursor), Vec::from_iter(1..18));
+    assert_eq!(read(&mut cursor), Vec::from_iter(1..34));
 }
 
 #[test]
@@ -117,7 +120,7 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     assert_mentions(&group.run("retain"), &["for ever"]);
     assert_mentions(&group.refuse("retain 3m"), &["180 seconds", "--delete-older"]);
     group.cut(1);
-    let oldest = "0000000000-0000000000.parquet";
+    let oldest = "0000000000-0000000000-";
     let holding = || holders.iter().filter(|server| has_segment(&group, **server, &van, oldest)).count();
     wait_until("every replica to cut", || holding() == 5);
 

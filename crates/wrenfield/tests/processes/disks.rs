@@ -39,8 +39,11 @@ fn a_torn_log_a_flipped_bit_and_a_missing_segment_are_repaired_from_peers() {
             let saved = group.query("van").len();
             wait_until("more reports", || group.query("van").len() > saved + 5);
             group.cut(server);
-            let written = || Some(group.segments(server, shard)).filter(|found| found.len() == count);
-            let newest = wait_for("a segment", written).into_iter().max().unwrap();
+            let is_new =
+                |file: &PathBuf| file.to_str().unwrap().contains(&format!("{:010}-{0:010}", count - 1));
+            let written = || Some(Vec::from_iter(group.segments(server, shard).into_iter().filter(is_new)));
+            let written = wait_for("a segment", || written().filter(|files| files.len() == directory::PARTS));
+            let newest = written.into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
             (fs::read(&newest).unwrap(), newest)
         });
         group.kill(server);
@@ -71,22 +74,24 @@ fn a_rebuild_is_throttled_shown_in_status_and_resumed_after_a_crash() {
     group.start("send lorry", &(0..8000).map(noise).collect::<String>()).succeeds();
     group.cut(1);
     let server = preferred_leader(&group, shard);
-    let on_every_disk = || (1..=6).filter(|&server| !group.segments(server, shard).is_empty()).count() == 5;
+    let on_every_disk =
+        || (1..=6).filter(|&server| group.segments(server, shard).len() == directory::PARTS).count() == 5;
     wait_until("five copies of the segment", on_every_disk);
-    let segment = group.segments(server, shard).remove(0);
+    let segment =
+        group.segments(server, shard).into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
     let bytes = fs::read(&segment).unwrap();
     group.restart_with(|tuning| tuning.repair_mib_per_s = 1);
     let received = || {
         let replicas = group.api(server).counters().ok()?.storage.replicas;
         let copy = replicas.iter().find(|replica| replica.log == LogId::Shard(shard))?.copy?;
-        Some(copy.segment_bytes_received).filter(|bytes| *bytes > 0)
+        Some(copy.bytes_received).filter(|bytes| *bytes > 0)
     };
 
     group.under_load(|_| {
         group.kill(server);
         fs::remove_dir_all(group.paths.data_dir(ServerId(server))).unwrap();
         let (began, wiped) = (Instant::now(), group.start_server(server));
-        let progress = format!("is copying shard {shard} from server");
+        let progress = format!("is rebuilding its history of shard {shard}");
         wait_until("`status` to show it", || group.run("status").contains(&progress));
         let before = wait_for("2 MiB", || received().filter(|bytes| *bytes > 2 * MIB));
         drop(wiped);

@@ -14,6 +14,7 @@ mod drill;
 mod feed;
 mod floods;
 mod full_disks;
+mod history;
 mod keys;
 mod main_job;
 mod membership;

@@ -1,0 +1,172 @@
+//! The list of a shard's segments. It is replicated state, changed only by the shard's log.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Description, Holders, PARTS, PieceId, Pieces, SegmentId};
+use crate::{Milestone, ServerId};
+
+/// How many are compacted into one: a gibibyte of log, or two and a half hours of a typical shard.
+/// Queries of recent reports look in at most this many small segments, and repair copies a third of
+/// one large segment when a bit flips.
+pub const FLUSHES_IN_A_SEGMENT: u64 = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Oldest first, with no flush between one and the next.
+    segments: Vec<Segment>,
+    /// How many flushes the shard has had.
+    flushes: u64,
+    /// Where every segment belongs. `None` until the first leader says.
+    pub target: Option<Holders>,
+    /// Set while a server of the target is away. No flush can be sealed then, so each is written whole.
+    pub is_degraded: bool,
+    /// The segment that is being made out of those within it.
+    pub compacting: Option<SegmentId>,
+    /// The flushes before this are to be compacted without waiting for more.
+    pub compact_before: u64,
+    /// Counts the changes that make a server responsible for more pieces. A server that has applied the
+    /// latest will delete none of those, so what it says that it holds can be relied on.
+    pub revision: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    pub id: SegmentId,
+    /// Of the log entry that ended its last flush.
+    pub last_index: u64,
+    /// Until it is sealed, its reports rest on the whole copies that replicas have, in files or in logs.
+    pub seal: Option<Seal>,
+    /// The parts that went with servers which were written off.
+    pub lost: Pieces,
+}
+
+/// Records that each of `holders` had its pieces on disk, all at once. Other copies may then be deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seal {
+    /// A lost part counts as empty.
+    pub parts: [Description; PARTS],
+    pub holders: Holders,
+}
+
+/// One that no longer applies, as to a segment that has expired since it was proposed, changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ManifestChange {
+    Target(Holders),
+    Degraded(bool),
+    /// If this is the segment being compacted, it replaces those within it.
+    Seal(SegmentId, Seal),
+    Compact(SegmentId),
+    CompactBefore(u64),
+    Lose(SegmentId, Pieces),
+}
+
+impl Segment {
+    pub fn ends_at(&self) -> Milestone {
+        Milestone { term: self.id.term, index: self.last_index }
+    }
+}
+
+impl Manifest {
+    pub fn segments(&self) -> &[Segment] {
+        &self.segments
+    }
+
+    pub fn flushes(&self) -> u64 {
+        self.flushes
+    }
+
+    /// The segment that holds a flush, unless that has expired or is yet to be made.
+    pub fn holding(&self, flush: u64) -> Option<&Segment> {
+        self.overlapping(flush..flush.saturating_add(1)).first()
+    }
+
+    /// The segments that hold any of `flushes`.
+    pub fn overlapping(&self, flushes: Range<u64>) -> &[Segment] {
+        &self.segments[self.places_of(flushes)]
+    }
+
+    /// Likewise, but only if they hold them all.
+    pub fn covering(&self, flushes: Range<u64>) -> Option<&[Segment]> {
+        let first_kept = self.segments.first().map_or(self.flushes, |first| first.id.first);
+        (flushes.is_empty() || first_kept <= flushes.start && flushes.end <= self.flushes)
+            .then(|| self.overlapping(flushes))
+    }
+
+    fn places_of(&self, flushes: Range<u64>) -> Range<usize> {
+        let start = self.segments.partition_point(|segment| segment.id.last < flushes.start);
+        let end = self.segments.partition_point(|segment| segment.id.first < flushes.end);
+        if flushes.is_empty() { start..start } else { start..end }
+    }
+
+    /// Where a segment's pieces belong.
+    pub fn holders_wanted(&self, _segment: &Segment) -> Option<Holders> {
+        self.target
+    }
+
+    /// Whether `server` must keep this file if it has it.
+    pub fn keeps(&self, server: ServerId, PieceId { segment: id, piece }: PieceId) -> bool {
+        let assigns = |holders: Option<Holders>| holders.is_some_and(|it| it.of(server).contains(piece));
+        match self.holding(id.last).filter(|segment| segment.id == id) {
+            Some(segment) => segment
+                .seal
+                .is_none_or(|seal| assigns(Some(seal.holders)) || assigns(self.holders_wanted(segment))),
+            None => self.compacting == Some(id) || id.last >= self.flushes,
+        }
+    }
+
+    /// Adds the flush that ends with the log entry `at`, and returns its segment.
+    pub fn flush(&mut self, at: Milestone) -> SegmentId {
+        let id = SegmentId { first: self.flushes, last: self.flushes, term: at.term };
+        self.segments.push(Segment { id, last_index: at.index, seal: None, lost: Pieces::NONE });
+        self.flushes += 1;
+        id
+    }
+
+    /// Lets go of the segments that hold nothing after the first `flushes`.
+    pub fn expire(&mut self, flushes: u64) {
+        let expired = self.segments.partition_point(|segment| segment.id.last < flushes);
+        self.segments.drain(..expired);
+        self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
+    }
+
+    /// The segments that compaction into `id` would replace, if they are exactly its flushes and intact.
+    pub fn inputs_of(&self, id: SegmentId) -> Option<&[Segment]> {
+        let inputs @ [first, .., last] = self.overlapping(id.flushes()) else { return None };
+        let is_exact = id == SegmentId { first: first.id.first, ..last.id };
+        (is_exact && inputs.iter().all(|input| input.seal.is_some() && input.lost.is_empty()))
+            .then_some(inputs)
+    }
+
+    pub fn apply(&mut self, change: ManifestChange) {
+        match change {
+            ManifestChange::Target(target) => {
+                (self.target, self.compacting) = (Some(target), None);
+                self.revision += 1;
+            }
+            ManifestChange::Degraded(is_degraded) => self.is_degraded = is_degraded,
+            ManifestChange::Seal(id, seal) if self.compacting == Some(id) => {
+                let inputs = self.places_of(id.flushes());
+                let compacted = Segment { id, seal: Some(seal), ..self.segments[inputs.end - 1] };
+                self.segments.splice(inputs, [compacted]);
+                self.compacting = None;
+            }
+            ManifestChange::Seal(id, seal) => self.change(id, |segment| segment.seal = Some(seal)),
+            ManifestChange::Compact(id) => {
+                self.compacting = self.inputs_of(id).map(|_| id);
+                self.revision += 1;
+            }
+            ManifestChange::CompactBefore(flush) => self.compact_before = self.compact_before.max(flush),
+            ManifestChange::Lose(id, parts) => {
+                self.change(id, |segment| (segment.seal, segment.lost) = (None, segment.lost | parts));
+                self.compacting = None;
+            }
+        }
+    }
+
+    fn change(&mut self, id: SegmentId, change: impl FnOnce(&mut Segment)) {
+        let place = self.places_of(id.flushes()).start;
+        self.segments.get_mut(place).filter(|segment| segment.id == id).map(change);
+    }
+}

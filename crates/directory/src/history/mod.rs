@@ -1,0 +1,11 @@
+//! Which servers hold which files of a shard's history.
+//!
+//! A shard's log decides on *flushes*, numbered from 0. A *segment* holds the reports of a run of
+//! flushes: one at first, and many after compaction. It is stored as files called *pieces*. The shard's
+//! [`Manifest`] lists its segments, and says where their pieces belong.
+
+mod manifest;
+mod pieces;
+
+pub use manifest::{FLUSHES_IN_A_SEGMENT, Manifest, ManifestChange, Seal, Segment};
+pub use pieces::{Description, Holders, PARTS, Piece, PieceId, Pieces, SegmentId};

@@ -1,0 +1,208 @@
+//! The files that a segment is stored as, and how they are shared out among a shard's five voters.
+
+use std::{
+    fmt,
+    ops::{BitOr, Range, RangeInclusive, Sub},
+};
+
+use serde::{Deserialize, Serialize};
+use wire::{SessionId, ShardId};
+
+use crate::{REPLICAS, ServerId};
+
+/// A segment is divided by session id into this many *parts*, each a Parquet file of its own.
+pub const PARTS: usize = 3;
+
+/// The bits of a session's id that are a hash, and so spread sessions evenly over the parts.
+const HASH_BITS: u32 = 48;
+
+/// The flushes from `first` to `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SegmentId {
+    pub first: u64,
+    pub last: u64,
+    /// Of the log entry that ended the last flush. A write-off can roll a log back, so that a flush's
+    /// number is used again for other reports. That happens in a new term.
+    pub term: u64,
+}
+
+impl SegmentId {
+    pub fn flushes(self) -> Range<u64> {
+        self.first..self.last.saturating_add(1)
+    }
+}
+
+/// One of the files of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub struct Piece(u8);
+
+impl Piece {
+    /// In order of session id.
+    pub const PARTS: [Self; PARTS] = [Self(0), Self(1), Self(2)];
+
+    /// The part that holds all of a session's reports.
+    pub fn of(session: SessionId) -> Self {
+        Self((((session.0 & ((1 << HASH_BITS) - 1)) * PARTS as u64) >> HASH_BITS) as u8)
+    }
+
+    /// The sessions of `shard` that are in this part.
+    pub fn sessions(self, shard: ShardId) -> RangeInclusive<SessionId> {
+        let start = |part: u8| (u64::from(part) << HASH_BITS).div_ceil(PARTS as u64);
+        SessionId::new(shard, start(self.0))..=SessionId::new(shard, start(self.0 + 1) - 1)
+    }
+
+    /// What this piece of a segment must be, given what its parts are.
+    pub fn description(self, parts: &[Description; PARTS]) -> Description {
+        parts[self.index()]
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl TryFrom<u8> for Piece {
+    type Error = &'static str;
+
+    fn try_from(number: u8) -> Result<Self, Self::Error> {
+        (Pieces::ALL.0.checked_shr(number.into()).is_some_and(|rest| rest != 0))
+            .then_some(Self(number))
+            .ok_or("a segment has no such piece")
+    }
+}
+
+impl From<Piece> for u8 {
+    fn from(piece: Piece) -> Self {
+        piece.0
+    }
+}
+
+/// Names one file of a shard's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PieceId {
+    pub segment: SegmentId,
+    pub piece: Piece,
+}
+
+impl fmt::Display for PieceId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "piece {} of flushes {} to {}", self.piece.0, self.segment.first, self.segment.last)
+    }
+}
+
+/// Identifies a piece's bytes. Two builds of the server may encode the same reports differently.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub bytes: u64,
+    /// Depends on every byte.
+    pub fingerprint: u64,
+}
+
+/// A set of a segment's pieces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pieces(u8);
+
+impl Pieces {
+    pub const NONE: Self = Self(0);
+    /// A whole copy of the reports.
+    pub const PARTS: Self = Self((1 << PARTS) - 1);
+    pub const ALL: Self = Self::PARTS;
+
+    pub fn contains(self, pieces: impl Into<Self>) -> bool {
+        (pieces.into() - self).is_empty()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self == Self::NONE
+    }
+
+    /// Whether every part can be had from these.
+    pub fn suffice(self) -> bool {
+        self.iter().count() >= PARTS
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Piece> {
+        (0..Self::ALL.0.count_ones() as u8).filter(move |number| self.0 >> number & 1 == 1).map(Piece)
+    }
+}
+
+impl From<Piece> for Pieces {
+    fn from(piece: Piece) -> Self {
+        Self(1 << piece.0)
+    }
+}
+
+impl<P: Into<Pieces>> FromIterator<P> for Pieces {
+    fn from_iter<I: IntoIterator<Item = P>>(pieces: I) -> Self {
+        pieces.into_iter().fold(Self::NONE, |all, more| all | more.into())
+    }
+}
+
+impl BitOr for Pieces {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl Sub for Pieces {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
+
+/// The pieces that each of five servers holds, or is to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holders([(ServerId, Pieces); REPLICAS]);
+
+impl Holders {
+    /// Shares the pieces out among `voters`. Those that were among the holders `before` keep their
+    /// places, so that replacing one server moves only that server's pieces.
+    pub fn among(voters: [ServerId; REPLICAS], before: Option<Self>) -> Self {
+        let staying = before.map_or([None; REPLICAS], |before| {
+            before.0.map(|(server, _)| voters.contains(&server).then_some(server))
+        });
+        let mut joining = voters.into_iter().filter(|voter| !staying.contains(&Some(*voter)));
+        Self(
+            staying.map(|server| {
+                (server.or_else(|| joining.next()).expect("as many join as leave"), Pieces::PARTS)
+            }),
+        )
+    }
+
+    pub fn of(&self, server: ServerId) -> Pieces {
+        self.iter().filter(|(holder, _)| *holder == server).map(|(_, pieces)| pieces).collect()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ServerId, Pieces)> + use<> {
+        self.0.into_iter()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_divide_a_shards_sessions_in_order_with_none_left_over() {
+        let shard = ShardId(9);
+        let mut next = SessionId::new(shard, 0);
+        for part in Piece::PARTS {
+            let (first, last) = part.sessions(shard).into_inner();
+            assert_eq!((first, Piece::of(first), Piece::of(last)), (next, part, part));
+            next = SessionId(last.0 + 1);
+        }
+        assert_eq!(next, SessionId::new(ShardId(10), 0));
+    }
+
+    #[test]
+    fn a_new_voter_takes_the_place_of_the_one_that_left_however_they_are_listed() {
+        let before = Holders::among([1, 2, 3, 4, 5].map(ServerId), None);
+        let after = Holders::among([6, 5, 4, 3, 1].map(ServerId), Some(before));
+        assert_eq!(after.0.map(|(server, _)| server.0), [1, 6, 3, 4, 5]);
+    }
+}

@@ -1,0 +1,245 @@
+//! The leader's part: it gathers inventories, hands out tasks, and proposes changes to the manifest.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use directory::{Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, SegmentId, ServerId};
+use replication::{Index, Replica};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Inventory, compaction,
+    survey::{Inventories, Survey},
+};
+use crate::{
+    Task,
+    local::Local,
+    peers::{Asker, Reply},
+};
+
+/// Two reports in a row may be missed.
+const INVENTORY_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// The answer to an [`Inventory`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Orders {
+    /// Of the replica's list of pieces, if the leader has one.
+    pub version: Option<u64>,
+    pub tasks: Vec<Task>,
+    /// The servers that it would be a waste of time to ask for anything.
+    pub silent: Vec<ServerId>,
+    /// While any history is short of copies, none is deleted.
+    pub may_reduce_copies: bool,
+}
+
+pub(crate) struct Coordinator {
+    log: LogId,
+    since: Duration,
+    inventories: BTreeMap<ServerId, (Duration, Inventory)>,
+    unanswered: Vec<Asker>,
+    /// The servers whose inventories the survey was made from.
+    heard: Vec<ServerId>,
+    survey: Survey,
+    is_survey_stale: bool,
+    /// Changes are judged against the applied manifest, so no more are proposed until these are applied.
+    changes_in_flight: usize,
+    /// The voters that the log was last found to have settled on, and how long it was then.
+    settled: Option<([ServerId; REPLICAS], Index)>,
+}
+
+impl Coordinator {
+    pub fn new(log: LogId, now: Duration) -> Self {
+        Self {
+            log,
+            since: now,
+            inventories: BTreeMap::new(),
+            unanswered: Vec::new(),
+            heard: Vec::new(),
+            survey: Survey::default(),
+            is_survey_stale: true,
+            changes_in_flight: 0,
+            settled: None,
+        }
+    }
+
+    pub fn on_inventory(&mut self, asker: Asker, mut new: Inventory, replica: &Replica, now: Duration) {
+        let server = asker.origin.server;
+        self.unanswered.push(asker);
+        if let Some((at, old)) = self.inventories.get_mut(&server) {
+            if old.incarnation != new.incarnation {
+                if replica.incarnation_of(server) == Some(old.incarnation) {
+                    return;
+                }
+            } else if new.number <= old.number {
+                *at = if new.number == old.number { now } else { *at };
+                return;
+            } else if new.state.version == old.state.version {
+                new.pieces = old.pieces.take();
+            }
+        }
+        self.is_survey_stale = true;
+        match new.pieces {
+            Some(_) => drop(self.inventories.insert(server, (now, new))),
+            None => drop(self.inventories.remove(&server)),
+        }
+    }
+
+    /// Call for each entry that changes the manifest, with how many of our `changes` it holds.
+    pub fn applied(&mut self, changes: usize) {
+        (self.changes_in_flight, self.is_survey_stale) =
+            (self.changes_in_flight.saturating_sub(changes), true);
+    }
+
+    /// Brings the survey up to date, and answers the inventories that have come.
+    pub fn survey(&mut self, manifest: &Manifest, replica: &Replica, local: &mut Local) {
+        let inventories = self.inventories.iter().filter(|(server, (at, inventory))| {
+            // What an earlier process said is void once a later one has taken its place.
+            let is_current = replica.incarnation_of(**server).is_none_or(|it| it == inventory.incarnation);
+            is_current && local.now < *at + INVENTORY_TIMEOUT && !local.layout().removed.contains(server)
+        });
+        if mem::take(&mut self.is_survey_stale) || !inventories.clone().map(|(id, _)| id).eq(&self.heard) {
+            let inventories: Inventories = inventories.map(|(server, (_, it))| (*server, it)).collect();
+            self.heard = inventories.keys().copied().collect();
+            self.survey = Survey::of(manifest, &inventories);
+        }
+        for asker in mem::take(&mut self.unanswered) {
+            let server = asker.origin.server;
+            let orders = Orders {
+                version: self.inventories.get(&server).map(|(_, inventory)| inventory.state.version),
+                tasks: self.survey.tasks.get(&server).cloned().unwrap_or_default(),
+                silent: self.silent(local.layout()),
+                may_reduce_copies: self.survey.is_protected(),
+            };
+            local.reply(self.log, asker, 0, Reply::Orders(Box::new(orders)));
+        }
+    }
+
+    /// The changes to propose now, for a shard that is to be on `voters`.
+    pub fn take_changes(
+        &mut self,
+        manifest: &Manifest,
+        voters: [ServerId; REPLICAS],
+        local: &Local,
+    ) -> Vec<ManifestChange> {
+        if self.changes_in_flight > 0 || self.is_survey_stale {
+            return Vec::new();
+        }
+        let target = Holders::among(voters, manifest.target);
+        let changes = if manifest.target != Some(target) {
+            vec![ManifestChange::Target(target)]
+        } else {
+            let mut changes = mem::take(&mut self.survey.seals);
+            let is_keeping_up = |(server, _)| {
+                self.heard.contains(&server)
+                    && self.inventory(server).state.in_log.end + 1 >= manifest.flushes()
+            };
+            let is_degraded = !target.iter().all(is_keeping_up);
+            let has_waited = local.now >= self.since + INVENTORY_TIMEOUT;
+            if is_degraded != manifest.is_degraded && (has_waited || !is_degraded) {
+                changes.push(ManifestChange::Degraded(is_degraded));
+            }
+            if self.is_written_off(local.layout()) {
+                changes.extend(self.losses(local.layout()));
+            }
+            changes
+        };
+        self.proposing(changes)
+    }
+
+    /// The compaction to begin now, if any. It goes in an entry of its own, since it voids inventories.
+    pub fn take_compaction(&mut self, manifest: &Manifest) -> Vec<ManifestChange> {
+        let is_idle = self.changes_in_flight == 0 && !self.is_survey_stale && manifest.compacting.is_none();
+        let due = (is_idle && self.survey.is_protected()).then(|| compaction::due(manifest)).flatten();
+        let is_ready = |id: &SegmentId| {
+            let is_whole =
+                |flush| !self.survey.unreadable.iter().any(|(it, _)| it.flushes().contains(&flush));
+            manifest.inputs_of(*id).is_some() && id.flushes().all(is_whole)
+        };
+        let changes = Vec::from_iter(due.filter(is_ready).map(ManifestChange::Compact));
+        self.proposing(changes)
+    }
+
+    /// Gives up the parts that are unreadable. `None` if that cannot be told just now.
+    pub fn take_losses(&mut self, layout: &Layout) -> Option<Vec<ManifestChange>> {
+        let is_sure = self.changes_in_flight == 0 && !self.is_survey_stale && self.has_heard_all(layout);
+        is_sure.then(|| self.losses(layout)).map(|losses| self.proposing(losses))
+    }
+
+    fn proposing(&mut self, changes: Vec<ManifestChange>) -> Vec<ManifestChange> {
+        self.changes_in_flight += changes.len();
+        changes
+    }
+
+    fn losses(&self, layout: &Layout) -> Vec<ManifestChange> {
+        self.unreadable(layout).iter().map(|&(id, parts)| ManifestChange::Lose(id, parts)).collect()
+    }
+
+    fn is_written_off(&self, layout: &Layout) -> bool {
+        layout.placement(self.log).is_some_and(|it| !it.holders.is_disjoint(&layout.write_offs.servers))
+    }
+
+    fn has_heard_all(&self, layout: &Layout) -> bool {
+        self.silent(layout).is_empty()
+    }
+
+    fn inventory(&self, server: ServerId) -> &Inventory {
+        &self.inventories[&server].1
+    }
+
+    /// The holders that have not been removed, and whose inventories are not to hand.
+    pub fn silent(&self, layout: &Layout) -> Vec<ServerId> {
+        let holders = layout.placement(self.log).into_iter().flat_map(|placement| &placement.holders);
+        holders.filter(|id| !self.heard.contains(id) && !layout.removed.contains(id)).copied().collect()
+    }
+
+    /// The parts that no holder has, which can be said only when all have reported.
+    pub fn unreadable(&self, layout: &Layout) -> &[(SegmentId, Pieces)] {
+        if self.has_heard_all(layout) { &self.survey.unreadable } else { &[] }
+    }
+
+    /// How many segments need repair, and the fewest further disks that any of them can lose.
+    pub fn damage(&self) -> (u64, Option<u8>) {
+        let least_spare = if self.survey.unreadable.is_empty() { self.survey.least_spare } else { Some(0) };
+        (self.survey.damaged, least_spare)
+    }
+
+    /// Whether no other server holds anything that `voters`, on whom the log has settled, still need.
+    /// A flush that ends after they became the voters is in the logs of three of them.
+    pub fn has_moved_to(
+        &mut self,
+        voters: [ServerId; REPLICAS],
+        manifest: &Manifest,
+        applied: Index,
+    ) -> bool {
+        self.settled.take_if(|(settled_on, _)| *settled_on != voters);
+        let (_, settled_at) = *self.settled.get_or_insert((voters, applied));
+        let is_aimed =
+            manifest.target.is_some_and(|it| it.iter().all(|(server, _)| voters.contains(&server)));
+        is_aimed
+            && !self.is_survey_stale
+            && self.survey.first_unmoved.is_none_or(|segment| segment.last_index > settled_at)
+    }
+
+    /// The log's membership is changing.
+    pub fn unsettle(&mut self) {
+        self.settled = None;
+    }
+
+    /// Whether the flushes that an operator asked to have compacted are in their long-term form, and
+    /// the target's servers have deleted every other copy of them.
+    pub fn has_compacted(&self, manifest: &Manifest) -> bool {
+        let before = manifest.compact_before;
+        let is_tidy = |server: ServerId| {
+            let inventory = self.inventory(server);
+            let is_garbage = |(id, _): &(_, _)| !manifest.keeps(server, *id);
+            inventory.state.in_log.start >= before
+                && !inventory.state.is_deleting
+                && !inventory.list().iter().filter(|(id, _)| id.segment.last < before).any(is_garbage)
+        };
+        !self.is_survey_stale
+            && self.survey.first_unfinished.is_none_or(|segment| segment.id.first >= before)
+            && compaction::due(manifest).is_none_or(|id| id.first >= before)
+            && manifest
+                .target
+                .is_some_and(|it| it.iter().all(|(id, _)| self.heard.contains(&id) && is_tidy(id)))
+    }
+}

@@ -1,0 +1,127 @@
+//! A replica's flushes, from the entry that ends one until the log under it can be dropped.
+//!
+//! The log is a whole copy of a flush's reports, and perhaps one of only three. So it is kept until the
+//! flush is sealed, or until this replica has *spilled* it: written all its parts, and not just its own pieces.
+
+use std::{collections::VecDeque, time::Duration};
+
+use directory::{LogId, Manifest, Pieces, SegmentId, ServerId};
+use wire::ShardId;
+
+use super::Holding;
+use crate::{Checkpoint, Cut, Job};
+
+/// A seal normally follows within a second of the slowest holder's write.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each holds a memtable. With more, the oldest is spilled.
+const MAX_AWAITING_SEAL: usize = 2;
+
+pub(crate) struct Flushes {
+    shard: ShardId,
+    me: ServerId,
+    pending: VecDeque<Pending>,
+}
+
+struct Pending {
+    cut: Cut,
+    segment: SegmentId,
+    /// How many jobs the disk has for it, and the pieces that they will write.
+    writing: (usize, Pieces),
+    /// The checkpoint that the first of those jobs made, and when it did.
+    made: Option<(Checkpoint, Duration)>,
+}
+
+impl Flushes {
+    pub fn new(shard: ShardId, me: ServerId) -> Self {
+        Self { shard, me, pending: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, cut: Cut, segment: SegmentId) {
+        self.pending.push_back(Pending { cut, segment, writing: (0, Pieces::NONE), made: None });
+    }
+
+    /// The first flush that has yet to be written.
+    pub fn first_unwritten(&self) -> Option<u64> {
+        self.pending.iter().find(|flush| flush.made.is_none()).map(|flush| flush.segment.first)
+    }
+
+    pub fn written(&mut self, checkpoint: Checkpoint, now: Duration) {
+        if let Some(flush) = self.pending.iter_mut().find(|it| it.segment.flushes().end == checkpoint.cuts) {
+            flush.writing =
+                if flush.writing.0 > 1 { (flush.writing.0 - 1, flush.writing.1) } else { (0, Pieces::NONE) };
+            flush.made.get_or_insert((checkpoint, now));
+        }
+    }
+
+    /// Writes what is due, and saves the latest checkpoint under which the log is no longer needed.
+    pub fn advance(
+        &mut self,
+        manifest: &Manifest,
+        holding: &Holding,
+        is_short_of_memory: bool,
+        now: Duration,
+        jobs: &mut Vec<Job>,
+    ) {
+        for place in 0..self.pending.len() {
+            let is_in_the_way = is_short_of_memory || self.pending.len() - place > MAX_AWAITING_SEAL;
+            let is_overdue = self.pending[place]
+                .made
+                .as_ref()
+                .is_some_and(|(_, at)| is_in_the_way || now >= *at + SEAL_TIMEOUT);
+            let must_spill = is_overdue || manifest.is_degraded || manifest.target.is_none();
+            self.write(place, must_spill, manifest, holding, jobs);
+        }
+        let is_safe = |flush: &mut Pending| {
+            flush.made.is_some()
+                && (!awaits_seal(flush.segment, manifest)
+                    || holding.of(flush.segment).contains(Pieces::PARTS))
+        };
+        let safe = std::iter::from_fn(|| self.pending.pop_front_if(is_safe));
+        if let Some((checkpoint, _)) = safe.last().and_then(|flush| flush.made) {
+            jobs.push(Job::SaveCheckpoint { log: LogId::Shard(self.shard), checkpoint });
+        }
+    }
+
+    /// A peer's checkpoint, with the manifest `fetched`, is about to take the place of our log.
+    pub fn spill_before(
+        &mut self,
+        fetched: &Manifest,
+        ours: &Manifest,
+        holding: &Holding,
+        jobs: &mut Vec<Job>,
+    ) {
+        for place in 0..self.pending.len() {
+            self.write(place, awaits_seal(self.pending[place].segment, fetched), ours, holding, jobs);
+        }
+    }
+
+    /// The first job also makes the checkpoint, so there is one even if there is no piece to write.
+    fn write(
+        &mut self,
+        place: usize,
+        must_spill: bool,
+        manifest: &Manifest,
+        holding: &Holding,
+        jobs: &mut Vec<Job>,
+    ) {
+        let Pending { cut, segment, writing: (writes, writing), made } = &mut self.pending[place];
+        let is_new = made.is_none() && *writes == 0;
+        let listed = manifest.holding(segment.last).filter(|listed| is_new && listed.id == *segment);
+        let mut pieces = listed
+            .and_then(|listed| manifest.holders_wanted(listed))
+            .map_or(Pieces::NONE, |all| all.of(self.me));
+        if must_spill && awaits_seal(*segment, manifest) {
+            pieces = pieces | Pieces::PARTS;
+        }
+        let pieces = pieces - holding.of(*segment) - *writing;
+        if is_new || !pieces.is_empty() {
+            (*writes, *writing) = (*writes + 1, *writing | pieces);
+            jobs.push(Job::Flush { shard: self.shard, cut: cut.clone(), segment: *segment, pieces });
+        }
+    }
+}
+
+/// It does not if it has expired.
+fn awaits_seal(flush: SegmentId, manifest: &Manifest) -> bool {
+    manifest.holding(flush.last).is_some_and(|segment| segment.seal.is_none())
+}

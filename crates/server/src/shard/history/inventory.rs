@@ -1,0 +1,137 @@
+//! The pieces that are on a replica's disk, and how its leader is told of them.
+//!
+//! This is not in the log, since any restart may bring an old or empty disk. It is said again every second.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use directory::{Description, Manifest, Piece, PieceId, Pieces, SegmentId, ServerId};
+use replication::Incarnation;
+use serde::{Deserialize, Serialize};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A change is reported at once, but a burst of them no more often than this.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub incarnation: Incarnation,
+    /// Rises with each change of `state`, so that a late message is not taken for a new one.
+    pub number: u64,
+    pub state: ReplicaState,
+    /// In order. It is left out once the leader has this version, since after years it is long.
+    pub pieces: Option<Vec<(PieceId, Description)>>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReplicaState {
+    /// Of the list of pieces.
+    pub version: u64,
+    /// Of the manifest that the replica has applied.
+    pub revision: u64,
+    /// The flushes that it has applied and still has in its log.
+    pub in_log: Range<u64>,
+    /// It will write its pieces of this flush, and of later ones, from its own log.
+    pub first_unwritten: u64,
+    pub is_deleting: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Holding {
+    pieces: BTreeMap<PieceId, Description>,
+    /// Those of `pieces` that the disk has been told to delete. They no longer count.
+    deleting: BTreeSet<PieceId>,
+    version: u64,
+    version_at_leader: Option<u64>,
+    /// Whether any piece may have become needless since the last look.
+    pub may_have_garbage: bool,
+    /// The last inventory sent: its number and state, and when it went.
+    sent: (u64, ReplicaState),
+    sent_at: Option<Duration>,
+    must_resend: bool,
+    leader: Option<ServerId>,
+}
+
+impl Holding {
+    /// Takes note that pieces have been saved or, with `None`, are gone.
+    pub fn change(&mut self, changes: impl IntoIterator<Item = (PieceId, Option<Description>)>) {
+        for (id, description) in changes {
+            match description {
+                Some(description) => drop(self.pieces.insert(id, description)),
+                None => drop((self.pieces.remove(&id), self.deleting.remove(&id))),
+            }
+        }
+        (self.version, self.may_have_garbage) = (self.version + 1, true);
+    }
+
+    pub fn of(&self, segment: SegmentId) -> Pieces {
+        let from_first = self.pieces.range(PieceId { segment, piece: Piece::PARTS[0] }..).map(|(id, _)| id);
+        let held = from_first.take_while(|id| id.segment == segment).filter(|id| !self.deleting.contains(id));
+        held.map(|id| id.piece).collect()
+    }
+
+    /// The pieces to delete now. Without `may_reduce_copies`, those are only the expired ones.
+    pub fn take_garbage(
+        &mut self,
+        manifest: &Manifest,
+        me: ServerId,
+        may_reduce_copies: bool,
+    ) -> Vec<PieceId> {
+        let is_garbage = |id: &PieceId| {
+            !manifest.keeps(me, *id)
+                && !self.deleting.contains(id)
+                && (may_reduce_copies || manifest.holding(id.segment.last).is_none())
+        };
+        let garbage = Vec::from_iter(self.pieces.keys().copied().filter(is_garbage));
+        self.deleting.extend(&garbage);
+        self.version += u64::from(!garbage.is_empty());
+        self.may_have_garbage &= !may_reduce_copies;
+        garbage
+    }
+
+    /// The leader has this version of our list, or none.
+    pub fn acknowledged(&mut self, version: Option<u64>) {
+        self.must_resend |= version.is_none();
+        self.version_at_leader = version;
+    }
+
+    /// What to tell the leader, if it is time to. This fills in what it knows of `state`.
+    pub fn report(
+        &mut self,
+        incarnation: Incarnation,
+        state: ReplicaState,
+        leader: Option<ServerId>,
+        now: Duration,
+    ) -> Option<Inventory> {
+        if std::mem::replace(&mut self.leader, leader) != leader && leader.is_some() {
+            self.acknowledged(None);
+        }
+        let state = ReplicaState { version: self.version, is_deleting: !self.deleting.is_empty(), ..state };
+        let has_changed = state != self.sent.1;
+        let interval = if has_changed || self.must_resend { MIN_REPORT_INTERVAL } else { REPORT_INTERVAL };
+        if self.sent_at.is_some_and(|at| now < at + interval) {
+            return None;
+        }
+        self.sent = (self.sent.0 + u64::from(has_changed), state.clone());
+        (self.sent_at, self.must_resend) = (Some(now), false);
+        let kept = self.pieces.iter().filter(|(id, _)| !self.deleting.contains(id));
+        let pieces = (self.version_at_leader != Some(self.version))
+            .then(|| kept.map(|(id, description)| (*id, *description)).collect());
+        Some(Inventory { incarnation, number: self.sent.0, state, pieces })
+    }
+}
+
+impl Inventory {
+    pub fn list(&self) -> &[(PieceId, Description)] {
+        self.pieces.as_deref().unwrap_or_default()
+    }
+
+    pub fn of(&self, segment: SegmentId) -> impl Iterator<Item = (Piece, Description)> {
+        let from_first = &self.list()[self.list().partition_point(|(id, _)| id.segment < segment)..];
+        let held = from_first.iter().take_while(move |(id, _)| id.segment == segment);
+        held.map(|(id, description)| (id.piece, *description))
+    }
+}

@@ -1,0 +1,220 @@
+//! Compares a shard's manifest with what its servers say that they hold, and works out what to do.
+
+use std::collections::BTreeMap;
+
+use directory::{
+    Description, Holders, Manifest, ManifestChange, PARTS, Piece, PieceId, Pieces, Seal, Segment, SegmentId,
+    ServerId,
+};
+
+use super::Inventory;
+use crate::{Recipe, Task};
+
+/// The disks that fully protected history can lose.
+const FULL_PROTECTION: u8 = 2;
+/// For each server. It is given more as it reports these done.
+const MAX_TASKS: usize = 32;
+/// For one log entry.
+const MAX_SEALS: usize = 64;
+
+pub(super) type Inventories<'a> = BTreeMap<ServerId, &'a Inventory>;
+
+#[derive(Default)]
+pub(super) struct Survey {
+    pub seals: Vec<ManifestChange>,
+    /// Most urgent first.
+    pub tasks: BTreeMap<ServerId, Vec<Task>>,
+    /// How many segments lack a piece that is not simply waiting for its holder's own flush.
+    pub damaged: u64,
+    /// The fewest further disks that any readable one of those can lose.
+    pub least_spare: Option<u8>,
+    /// The parts that cannot be had from the servers that have reported.
+    pub unreadable: Vec<(SegmentId, Pieces)>,
+    /// The oldest segment that is not yet sealed on the target, with every piece still there.
+    pub first_unfinished: Option<Segment>,
+    /// The oldest of those that is not safe without the servers outside the target.
+    pub first_unmoved: Option<Segment>,
+}
+
+/// What the servers have of one segment.
+struct Copies<'a> {
+    inventories: &'a Inventories<'a>,
+    segment: &'a Segment,
+    /// `None` until there is a file of every part.
+    parts: Option<[Description; PARTS]>,
+}
+
+impl Survey {
+    pub fn of(manifest: &Manifest, inventories: &Inventories<'_>) -> Self {
+        let mut survey = Self::default();
+        for segment in manifest.segments() {
+            if let Some(wanted) = manifest.holders_wanted(segment) {
+                survey.add_segment(&Copies::of(segment, wanted, inventories), wanted, manifest);
+            }
+        }
+        if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
+            let output = Segment { id, last_index: 0, seal: None, lost: Pieces::NONE };
+            survey.add_compaction(&Copies::of(&output, wanted, inventories), wanted, manifest);
+        }
+        for tasks in survey.tasks.values_mut() {
+            tasks.sort_by_key(|task| task.spare_disks);
+            tasks.truncate(MAX_TASKS);
+        }
+        survey.seals.truncate(MAX_SEALS);
+        survey
+    }
+
+    /// Whether every segment that can be read would survive the loss of any two disks.
+    pub fn is_protected(&self) -> bool {
+        self.least_spare.is_none_or(|spare| spare >= FULL_PROTECTION)
+    }
+
+    fn add_segment(&mut self, copies: &Copies<'_>, wanted: Holders, manifest: &Manifest) {
+        let Copies { segment, inventories, .. } = *copies;
+        let lacking = copies.lacking(wanted);
+        if lacking.is_empty() && segment.seal.is_some_and(|seal| seal.holders == wanted) {
+            return;
+        }
+        self.first_unfinished.get_or_insert(*segment);
+        let is_in_target = |server| wanted.iter().any(|(holder, _)| holder == server);
+        let rests_on_target =
+            segment.seal.is_none() && copies.spare_disks(is_in_target) == Some(FULL_PROTECTION);
+        if !rests_on_target {
+            self.first_unmoved.get_or_insert(*segment);
+        }
+        if lacking.is_empty() {
+            return self.seals.extend(copies.seal(wanted, manifest));
+        }
+        let is_coming = |server: &ServerId| {
+            inventories.get(server).is_some_and(|Inventory { state, .. }| {
+                let is_next = segment.seal.is_none() && state.in_log.end == segment.id.first;
+                segment.id.first >= state.first_unwritten
+                    && (state.in_log.contains(&segment.id.first) || is_next)
+            })
+        };
+        if lacking.iter().all(|(server, _)| is_coming(server)) {
+            return;
+        }
+        self.damaged += 1;
+        let Some(spare_disks) = copies.spare_disks(|_| true) else {
+            return self.unreadable.push((segment.id, Pieces::PARTS - segment.lost - copies.in_files()));
+        };
+        self.least_spare = Some(self.least_spare.unwrap_or(spare_disks).min(spare_disks));
+        let Some(parts) = copies.parts.filter(|_| (copies.in_files() | segment.lost).suffice()) else {
+            return;
+        };
+        // It cannot be sealed while a holder is away, so until then it needs whole copies.
+        let is_spilled = manifest.is_degraded && segment.seal.is_none() && !rests_on_target;
+        for (server, pieces) in wanted.iter() {
+            if let Some(inventory) =
+                inventories.get(&server).filter(|it| segment.id.last < it.state.first_unwritten)
+            {
+                let pieces = if is_spilled { pieces | Pieces::PARTS } else { pieces };
+                let pieces = pieces - segment.lost - copies.files_of(inventory);
+                self.order(server, segment.id, pieces, Recipe::Rebuild(parts), spare_disks);
+            }
+        }
+    }
+
+    /// Each holder of a part compacts its own files. Any other piece is then made from those parts.
+    fn add_compaction(&mut self, output: &Copies<'_>, wanted: Holders, manifest: &Manifest) {
+        let (id, lacking) = (output.segment.id, output.lacking(wanted));
+        if lacking.is_empty() {
+            self.seals.extend(output.seal(wanted, manifest));
+        }
+        for (server, pieces) in lacking {
+            let Some(inventory) = output.inventories.get(&server) else { continue };
+            let made: Pieces = inventory.of(id).map(|(piece, _)| piece).collect();
+            let to_compact = pieces - made - (Pieces::ALL - Pieces::PARTS);
+            self.order(server, id, to_compact, Recipe::Compact, u8::MAX);
+            if let Some(parts) = output.parts {
+                self.order(server, id, pieces - to_compact, Recipe::Rebuild(parts), u8::MAX);
+            }
+        }
+    }
+
+    fn order(
+        &mut self,
+        server: ServerId,
+        segment: SegmentId,
+        pieces: Pieces,
+        recipe: Recipe,
+        spare_disks: u8,
+    ) {
+        let task = |piece| Task { piece: PieceId { segment, piece }, recipe, spare_disks };
+        self.tasks.entry(server).or_default().extend(pieces.iter().map(task));
+    }
+}
+
+impl<'a> Copies<'a> {
+    /// Until a segment is sealed, different builds may have made different files of the same part. The
+    /// one that is where the part belongs is chosen, and the others do not count.
+    fn of(segment: &'a Segment, wanted: Holders, inventories: &'a Inventories<'a>) -> Self {
+        let choose = |part: Piece| {
+            let holders = wanted.iter().filter(|(_, pieces)| pieces.contains(part));
+            let holders = holders.filter_map(|(server, _)| inventories.get(&server));
+            let mut files = holders.chain(inventories.values()).flat_map(|it| it.of(segment.id));
+            match segment.lost.contains(part) {
+                true => Some(Description::default()),
+                false => files.find(|(piece, _)| *piece == part).map(|(_, description)| description),
+            }
+        };
+        let chosen = || {
+            let [first, second, third] = Piece::PARTS.map(choose);
+            Some([first?, second?, third?])
+        };
+        Self { inventories, segment, parts: segment.seal.map(|seal| seal.parts).or_else(chosen) }
+    }
+
+    fn files_of(&self, inventory: &Inventory) -> Pieces {
+        let counts = |(piece, description): &(Piece, Description)| match &self.parts {
+            Some(parts) => *description == piece.description(parts),
+            None => Pieces::PARTS.contains(*piece),
+        };
+        inventory.of(self.segment.id).filter(counts).map(|(piece, _)| piece).collect()
+    }
+
+    fn in_files(&self) -> Pieces {
+        self.inventories.values().map(|inventory| self.files_of(inventory)).collect()
+    }
+
+    fn lacking(&self, wanted: Holders) -> Vec<(ServerId, Pieces)> {
+        let held = |server| self.inventories.get(&server).map_or(Pieces::NONE, |it| self.files_of(it));
+        let lacking =
+            wanted.iter().map(|(server, pieces)| (server, pieces - self.segment.lost - held(server)));
+        lacking.filter(|(_, pieces)| !pieces.is_empty()).collect()
+    }
+
+    /// A holder at an older revision may be about to delete what it has reported, unless the last seal gave
+    /// it those pieces too.
+    fn seal(&self, holders: Holders, manifest: &Manifest) -> Option<ManifestChange> {
+        let is_current = |(server, pieces)| {
+            self.segment.seal.is_some_and(|seal| seal.holders.of(server).contains(pieces))
+                || self.inventories.get(&server).is_some_and(|it| it.state.revision == manifest.revision)
+        };
+        let seal = Seal { parts: self.parts?, holders };
+        holders.iter().all(is_current).then_some(ManifestChange::Seal(self.segment.id, seal))
+    }
+
+    /// How many more disks could be lost, whichever they were, of the servers that `count`. `None` if it
+    /// cannot be read from those as it is.
+    fn spare_disks(&self, count: impl Fn(ServerId) -> bool) -> Option<u8> {
+        let SegmentId { first, last, .. } = self.segment.id;
+        let on_disk = |(_, inventory): (_, &&Inventory)| {
+            let has_log = first == last && inventory.state.in_log.contains(&first);
+            let files: Pieces = inventory.of(self.segment.id).map(|(piece, _)| piece).collect();
+            // Whichever build wrote a whole copy, it can still become the one that is sealed.
+            let is_whole = has_log || self.segment.seal.is_none() && files.contains(Pieces::PARTS);
+            self.files_of(inventory) | if is_whole { Pieces::PARTS } else { Pieces::NONE }
+        };
+        let disks =
+            Vec::from_iter(self.inventories.iter().filter(|(server, _)| count(**server)).map(on_disk));
+        let survives = |gone: &[usize]| {
+            let left = disks.iter().enumerate().filter(|(disk, _)| !gone.contains(disk));
+            (left.map(|(_, pieces)| *pieces).collect::<Pieces>() | self.segment.lost).suffice()
+        };
+        let survives_one = (0..disks.len()).all(|one| survives(&[one]));
+        let survives_two = (0..disks.len()).all(|one| (0..one).all(|other| survives(&[one, other])));
+        survives(&[]).then_some(u8::from(survives_one) + u8::from(survives_one && survives_two))
+    }
+}

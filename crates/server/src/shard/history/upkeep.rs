@@ -1,0 +1,167 @@
+//! Joins the parts of this module to a shard's replica.
+
+use std::sync::Arc;
+
+use directory::{Manifest, ManifestChange, Pieces, SegmentId};
+use replication::Replica;
+
+use super::{Orders, inventory::ReplicaState};
+use crate::{
+    Checkpoint, Gap, HistoryStatus, Job, Outbox, Recipe, Task,
+    local::Local,
+    peers::{Call, Reply},
+    shard::{Command, Shard, State},
+};
+
+impl Shard {
+    /// Call at the end of every turn.
+    pub fn keep_history(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        let (shard, manifest) = (self.id, &self.state.manifest);
+        if !self.manifest_on_disk.as_ref().is_some_and(|shown| Arc::ptr_eq(shown, manifest)) {
+            out.jobs.push(Job::Manifest {
+                shard,
+                manifest: self.manifest_on_disk.insert(manifest.clone()).clone(),
+            });
+            self.holding.may_have_garbage = true;
+            self.delete_garbage(false, local, out);
+        }
+        let (manifest, is_swamped) = (&self.state.manifest, self.is_swamped(local));
+        self.flushes.advance(manifest, &self.holding, is_swamped, local.now, &mut out.jobs);
+
+        let state = ReplicaState {
+            revision: manifest.revision,
+            in_log: self.recent.cuts_written()..manifest.flushes(),
+            first_unwritten: self.flushes.first_unwritten().unwrap_or(manifest.flushes()),
+            ..ReplicaState::default()
+        };
+        let leader = replica.leader();
+        if let Some(inventory) = self.holding.report(replica.incarnation(), state, leader, local.now) {
+            local.notify(self.log(), Call::Inventory(Box::new(inventory)));
+        }
+
+        let Some(coordinator) = &mut self.coordinator else { return };
+        coordinator.survey(manifest, replica, local);
+        let placement = local.layout().placement(self.log());
+        let voters = self.state.ledger.aim.map(|aim| aim.target).or(placement.map(|it| it.founders));
+        self.change_manifest(replica, local, |shard, local| {
+            Some(shard.coordinator.as_mut()?.take_changes(&shard.state.manifest, voters?, local))
+        });
+    }
+
+    /// Proposes what `changes` gives, if this replica is fit to. Returns how many changes that was.
+    pub(in crate::shard) fn change_manifest(
+        &mut self,
+        replica: &Replica,
+        local: &Local,
+        changes: impl FnOnce(&mut Self, &Local) -> Option<Vec<ManifestChange>>,
+    ) -> Option<usize> {
+        let is_fit = local.holds_lease(replica) && replica.can_propose() && !replica.is_short();
+        let time = local.stamp().filter(|_| is_fit)?.time();
+        let (changes, leader) = (changes(self, local)?, self.leader.as_mut()?);
+        changes.iter().for_each(|change| leader.command(Command::Manifest(*change), time));
+        Some(changes.len())
+    }
+
+    pub(in crate::shard) fn begin_any_compaction(&mut self, replica: &Replica, local: &Local) {
+        self.change_manifest(replica, local, |shard, _| {
+            Some(shard.coordinator.as_mut()?.take_compaction(&shard.state.manifest))
+        });
+    }
+
+    /// The answer to an operator's call to compact, once it is done. The first such call begins it.
+    pub(in crate::shard) fn compact(&mut self, id: u64, local: &Local) -> Option<Reply> {
+        let (leader, coordinator) = (self.leader.as_mut()?, self.coordinator.as_ref()?);
+        if !leader.ledger.compactions.contains(&id) {
+            leader.command(Command::Compact { id }, local.stamp()?.time());
+        }
+        let has_begun = self.state.ledger.compactions.contains(&id);
+        (has_begun && coordinator.has_compacted(&self.state.manifest)).then_some(Reply::Done)
+    }
+
+    /// The answer to an operator's call to give up unreadable history, once there is none left.
+    pub(in crate::shard) fn write_off_history(&mut self, replica: &Replica, local: &Local) -> Option<Reply> {
+        let losses =
+            |shard: &mut Self, local: &Local| shard.coordinator.as_mut()?.take_losses(local.layout());
+        (self.change_manifest(replica, local, losses)? == 0).then_some(Reply::Done)
+    }
+
+    pub fn follow_orders(&mut self, orders: Orders, replica: &Replica, local: &Local, out: &mut Outbox) {
+        let Orders { version, mut tasks, silent, may_reduce_copies } = orders;
+        self.holding.acknowledged(version);
+        // Until it is trusted it may be replaying an old manifest, by which a piece of ours is another's.
+        if may_reduce_copies && replica.is_trusted() && self.holding.may_have_garbage {
+            self.delete_garbage(true, local, out);
+        }
+        tasks.retain(|task| {
+            is_current(task, &self.state.manifest) && self.state.manifest.keeps(local.me, task.piece)
+        });
+        if std::mem::replace(&mut self.has_tasks, !tasks.is_empty()) || self.has_tasks {
+            out.jobs.push(Job::Make { shard: self.id, tasks, silent });
+        }
+    }
+
+    fn delete_garbage(&mut self, may_reduce_copies: bool, local: &Local, out: &mut Outbox) {
+        let pieces = self.holding.take_garbage(&self.state.manifest, local.me, may_reduce_copies);
+        if !pieces.is_empty() {
+            out.jobs.push(Job::Delete { shard: self.id, pieces });
+        }
+    }
+
+    /// The flushes in a fetched checkpoint that may rest on our log. Their last entries are committed.
+    pub fn unsealed_in(fetched: &Checkpoint) -> Vec<directory::Milestone> {
+        let unsealed = |segment: &directory::Segment| segment.seal.is_none().then(|| segment.ends_at());
+        State::at(fetched).manifest.segments().iter().filter_map(unsealed).collect()
+    }
+
+    /// Writes whole copies of what only our log has, since `fetched` is about to take its place.
+    pub fn spill_before(&mut self, fetched: &Checkpoint, out: &mut Outbox) {
+        self.flushes.spill_before(
+            &State::at(fetched).manifest,
+            &self.state.manifest,
+            &self.holding,
+            &mut out.jobs,
+        );
+    }
+
+    pub(in crate::shard) fn history_status(&self, local: &Local) -> HistoryStatus {
+        let segments = self.state.manifest.segments();
+        let lost = segments.iter().filter(|it| !it.lost.is_empty()).map(|it| (it.id, it.lost));
+        let coordinator = self.coordinator.as_ref();
+        let (segments_to_repair, spare_disks) = coordinator.map_or((0, None), |it| it.damage());
+        HistoryStatus {
+            segments: segments.len() as u64,
+            segments_to_repair,
+            spare_disks,
+            unreadable: self.gaps(coordinator.iter().flat_map(|it| it.unreadable(local.layout())).copied()),
+            lost: self.gaps(lost),
+        }
+    }
+
+    /// Says which reports those are, joining each part's consecutive segments.
+    fn gaps(&self, parts: impl Iterator<Item = (SegmentId, Pieces)>) -> Vec<Gap> {
+        let mut runs =
+            Vec::from_iter(parts.flat_map(|(id, parts)| parts.iter().map(move |it| (it, id.flushes()))));
+        runs.sort_by_key(|(part, flushes)| (*part, flushes.start));
+        runs.dedup_by(|(part, next), (last_part, last)| {
+            let follows = part == last_part && next.start == last.end;
+            last.end = if follows { next.end } else { last.end };
+            follows
+        });
+        let gaps = runs.into_iter().map(|(part, flushes)| self.state.gap(self.id, part, flushes));
+        gaps.filter(|gap| gap.from != gap.until).collect()
+    }
+}
+
+/// Orders can be late, or from a leader that has been deposed.
+fn is_current(task: &Task, manifest: &Manifest) -> bool {
+    let listed = manifest.holding(task.piece.segment.last).filter(|it| it.id == task.piece.segment);
+    match (listed, task.recipe) {
+        (Some(segment), Recipe::Rebuild(parts)) => segment.seal.is_none_or(|seal| seal.parts == parts),
+        _ => manifest.compacting == Some(task.piece.segment),
+    }
+}
+
+/// The manifest in a checkpoint, if it is a shard's.
+pub fn manifest_at(checkpoint: &Checkpoint) -> Option<Arc<Manifest>> {
+    Some(State::decode(checkpoint.state.clone())?.manifest)
+}

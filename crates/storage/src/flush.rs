@@ -1,0 +1,106 @@
+//! Writes a flush's pieces, no faster than its shard needs.
+//!
+//! A shard's five replicas all flush at the same entry. Written flat out, their files hold up the log's
+//! syncs on every one of them at once, so no majority is left to hide it.
+
+use bytes::Bytes;
+use directory::{Description, PARTS, Piece, PieceId, Pieces, SegmentId};
+use history::{Folder, NewFile, WriteError, Writer};
+use server::{Checkpoint, Cut, LoggedReport, reports_in};
+
+use crate::{strain::Strain, throttle::Throttle};
+
+/// A flush is written this many times faster than it filled, so that with its checkpoint it is long
+/// done when the next comes.
+const TIMES_FASTER: u64 = 3;
+/// Its entries stay in memory until it is written, and any disk can spare this much.
+pub const MIN_BYTES_PER_S: u64 = 16 << 20;
+/// Between one look at the pace and the next.
+const WRITE_BYTES: usize = 512 << 10;
+
+/// How much a job is holding up.
+pub enum Haste {
+    /// Nothing, so it goes no faster than its shard needs.
+    None,
+    /// Its log's next job, so it goes as fast as the log's syncs allow.
+    Awaited,
+    /// The whole server, so it goes as fast as the disk can.
+    Urgent,
+}
+
+/// Returns a function that sleeps as it is told how many bytes have been written.
+pub fn pace(bytes_per_s: u64, strain: &Strain, haste: impl Fn() -> Haste) -> impl Fn(u64) {
+    let throttle = Throttle::new(bytes_per_s);
+    move |bytes| match haste() {
+        Haste::None => {
+            throttle.spend(bytes);
+            strain.slow_cut(bytes);
+        }
+        Haste::Awaited => {
+            strain.note_cut_behind();
+            strain.slow_cut(bytes);
+        }
+        Haste::Urgent => strain.note_cut_behind(),
+    }
+}
+
+pub fn bytes_per_s(entries: &[Bytes]) -> u64 {
+    let bytes: usize = entries.iter().map(Bytes::len).sum();
+    let mut times = entries.iter().filter_map(|entry| Some(reports_in(entry).next()?.position.0));
+    let filled_in_ms =
+        times.next().zip(times.next_back()).map_or(0, |(first, last)| last.saturating_sub(first));
+    (TIMES_FASTER * bytes as u64 * 1000 / filled_in_ms.max(1)).max(MIN_BYTES_PER_S)
+}
+
+/// Saves `pieces` of the flush, and returns its checkpoint. A crash leaves some of them, each whole.
+pub fn write(
+    folder: &Folder,
+    cut: &Cut,
+    segment: SegmentId,
+    pieces: Pieces,
+    pace: impl Fn(u64),
+) -> Result<Checkpoint, WriteError> {
+    let (checkpoint, parts) = encode(folder, cut, segment, pieces)?;
+    for piece in pieces.iter() {
+        let (bytes, description) = &parts[piece.index()];
+        let mut file = NewFile::create(folder.path())?;
+        for bytes in bytes.chunks(WRITE_BYTES) {
+            file.append(bytes)?;
+            pace(bytes.len() as u64);
+        }
+        folder.add(PieceId { segment, piece }, *description, file)?;
+    }
+    Ok(checkpoint)
+}
+
+type Encoded = (Vec<u8>, Description);
+
+/// Makes the flush, with the parts that are `wanted` in memory and the others empty.
+fn encode(
+    folder: &Folder,
+    cut: &Cut,
+    segment: SegmentId,
+    wanted: Pieces,
+) -> Result<(Checkpoint, [Encoded; PARTS]), WriteError> {
+    let typical_bytes = cut.entries.iter().map(Bytes::len).sum::<usize>() / PARTS;
+    let mut writers = [const { None }; PARTS];
+    for part in Piece::PARTS.into_iter().filter(|part| wanted.contains(*part)) {
+        writers[part.index()] = Some(Writer::new(Vec::with_capacity(typical_bytes), folder.path())?);
+    }
+    let checkpoint = cut.make(|report| match &mut writers[Piece::of(report.session).index()] {
+        Some(writer) => writer.push(for_history(report)).map(drop),
+        None => Ok(()),
+    })?;
+    let mut parts: [Encoded; PARTS] = Default::default();
+    for (piece, writer) in Piece::PARTS.into_iter().zip(writers) {
+        if let Some(writer) = writer {
+            parts[piece.index()] = writer.finish(folder.shard(), PieceId { segment, piece })?;
+        }
+    }
+    Ok((checkpoint, parts))
+}
+
+pub fn for_history(report: LoggedReport<'_>) -> history::Report<&[u8]> {
+    let LoggedReport { session, seq, position, received, payload } = report;
+    history::Report { session, seq, position_ms: position.0, received_ms: received.0, payload }
+}

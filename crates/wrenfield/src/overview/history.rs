@@ -1,0 +1,48 @@
+//! What is wrong with the shards' history.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use api::Gap;
+
+use super::Overview;
+use crate::text;
+
+impl Overview {
+    /// Least protected first.
+    pub(super) fn about_history(&self) -> Vec<String> {
+        let mut advice = Vec::new();
+        for shard in &self.shards {
+            advice.extend(shard.history.unreadable.iter().map(|gap| {
+                format!(
+                    "No server has {} of {}. Put its files back and restart their server, or give it up with \
+                     `wrenfield write-off --history`.",
+                    reports_in(gap),
+                    shard.id
+                )
+            }));
+        }
+        for (spare, risk) in ["no further disk", "only one more disk", "two disks"].into_iter().enumerate() {
+            let logs = self.logs_where(|log| log.history.spare_disks == Some(spare as u8));
+            let segments =
+                self.shards.iter().filter(|it| logs.contains(&it.id)).map(|it| it.history.segments_to_repair);
+            advice.extend((!logs.is_empty()).then(|| {
+                let segments = text::count(segments.sum::<u64>(), "segment");
+                format!(
+                    "History needs repair, and can lose {risk}: {}, with {segments} to go.",
+                    text::logs(&logs)
+                )
+            }));
+        }
+        advice
+    }
+}
+
+/// Says exactly which reports a gap stands for.
+pub fn reports_in(Gap { first_session, last_session, from, until }: &Gap) -> String {
+    let date = |ms| humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(ms));
+    let from = if from.0 == 0 { String::new() } else { format!("from {} and ", date(from.0)) };
+    format!(
+        "the reports of sessions {first_session} to {last_session} received {from}before {}",
+        date(until.0)
+    )
+}
