@@ -9,7 +9,7 @@ use directory::{LogId, Placement, ServerId};
 const PATIENCE: Duration = Duration::from_millis(300);
 /// How long to keep going through another replica to a leader that we could not reach ourselves.
 const DETOUR: Duration = Duration::from_secs(3);
-/// Likewise through a neighbour. It is longer, because finding that way again takes a lap of the replicas.
+/// Likewise through a neighbour. It is longer, because finding that way again takes several timeouts.
 const LONG_DETOUR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -30,8 +30,8 @@ struct Route {
 }
 
 impl Leaders {
-    /// Where to send an ask now. After silence it moves on to the log's next replica. After a lap of
-    /// those it tries a `neighbour`, in case it is only our own links that are at fault.
+    /// Where to send an ask now. After silence it moves on to the log's next replica. After a majority
+    /// of those it tries a `neighbour`, in case it is only our own links that are at fault.
     pub fn route(
         &mut self,
         log: LogId,
@@ -53,7 +53,7 @@ impl Leaders {
             let in_turn = placement.target.iter().chain(leaving).cycle();
             to = *in_turn.skip_while(|id| **id != to).nth(1).expect("the cycle is endless");
             route.waiting_since = Some(now);
-            route.given_up = (route.given_up + 1) % placement.holders.len();
+            route.given_up = (route.given_up + 1) % (placement.holders.len() / 2 + 1);
             if route.given_up == 0 {
                 route.neighbour = neighbour().map(|neighbour| (neighbour, now));
             }
