@@ -129,6 +129,8 @@ impl Group {
             (me, (Server::start(setup, Saved::default(), Duration::ZERO), Outbox::default()))
         };
         let mut group = Self { servers: (1..=5).map(start).collect(), now: Duration::ZERO, transcript };
+        // A server offers no founders until it has heard from its peers.
+        (0..10).for_each(|_| drop(group.run_for(replication::TICK)));
         for (server, out) in group.servers.values_mut() {
             server.on_request(group.now, RequestId(0), Request::Founders, out);
             let Some((_, Ok(server::Answer::Founders(founders)))) = out.answers.pop() else {
@@ -148,14 +150,15 @@ impl Group {
             Initiator::new(credentials, &credentials.handshake_key, Secret::new([4; 32])).unwrap();
         let mut hello = [0; _];
         let len = initiator.hello.write(&mut hello);
-        let replies = self.exchange(&hello[..len]);
-        match Datagram::parse(&replies[0]) {
+        // The first may be refused while the server finds out who leads the shard.
+        let grant = (0..10).find_map(|_| match Datagram::parse(&self.exchange(&hello[..len])[0]) {
             Ok(Datagram::Welcome(welcome)) => match initiator.open(&welcome) {
-                Ok(Welcome::Granted(grant)) => grant,
-                _ => panic!("the group gave no key"),
+                Ok(Welcome::Granted(grant)) => Some(grant),
+                _ => None,
             },
             other => panic!("the group answered a hello with {other:?}"),
-        }
+        });
+        grant.expect("the group gave no ticket")
     }
 
     /// Gives a datagram to one server, and waits longer for a reply than a shard would hold a packet.

@@ -6,7 +6,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use check::record::{Ack, Key, Reply, Time};
-use wire::{Datagram, Expected, SealedAck, Secret};
+use vehicle::{Outbox, Vehicle};
+use wire::{Datagram, Expected, Header, SealedAck, Secret};
 
 /// A packet that has had no answer is kept for three times as long as a server waits for its verdict.
 const KEEP_UNANSWERED: Duration = Duration::from_secs(10);
@@ -50,14 +51,22 @@ impl Witness {
         self.packets.push_back(Packet { key, echo: sealed.tag.short(), keep_until: now + KEEP_UNANSWERED });
     }
 
-    pub fn read(&mut self, datagram: &[u8], now: Time) -> Reply {
+    /// However late an ack is, it is read if `vehicle` could act on it.
+    pub fn read(&mut self, datagram: &[u8], vehicle: &Vehicle<impl Outbox>, now: Time) -> Reply {
         let mut packets = self.packets.iter_mut().rev();
         let reply = match Datagram::parse(datagram) {
-            Ok(Datagram::Ack(sealed)) => packets.find_map(|packet| {
-                let ack = packet.key.open(&sealed)?;
-                packet.keep_until = now + KEEP_ANSWERED;
-                Some(Reply::Ack(ack))
-            }),
+            Ok(Datagram::Ack(sealed)) => {
+                let recent = packets.find_map(|packet| {
+                    let ack = packet.key.open(&sealed)?;
+                    packet.keep_until = now + KEEP_ANSWERED;
+                    Some(ack)
+                });
+                let open = |(header, expected): (Header, Expected)| {
+                    let secret = sealed.may_answer(header.packet_number).then(|| vehicle.key(&header))??;
+                    AckKey { name: Key::new(header.epoch, header.ticket), secret, expected }.open(&sealed)
+                };
+                recent.or_else(|| vehicle.remembered().find_map(open)).map(Reply::Ack)
+            }
             // A server that has yet to hear of the packet's series says nothing about its key.
             Ok(Datagram::Expired { echo, series }) => packets
                 .find(|packet| packet.echo == echo && packet.key.name.epoch.series <= series)

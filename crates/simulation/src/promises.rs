@@ -11,7 +11,7 @@ use std::{
 use context::{GroupTime, Schedule, WallTime};
 use directory::{Directory, ServerId, SiteId};
 use server::{Page, Start};
-use wire::{AckNonce, Datagram, Expected, Header, Outcome, Position, Secret, SessionId};
+use wire::{AckNonce, Datagram, Expected, Header, Outcome, Position, Secret, SessionId, Ticket};
 
 use crate::world::FOUNDED;
 
@@ -75,6 +75,8 @@ struct Key {
 #[derive(Default)]
 pub(crate) struct Promises {
     pub rekey_period: Duration,
+    pub ticket_life: Duration,
+    ticket_first_used: HashMap<Ticket, Duration>,
     pub captured: Vec<Captured>,
     deliveries: Vec<Delivery>,
     sessions: BTreeMap<SessionId, Session>,
@@ -98,6 +100,9 @@ pub(crate) struct Promises {
 
 impl Promises {
     pub fn sent(&mut self, captured: Captured, now: Duration) -> usize {
+        if let Some((header, ..)) = &captured.packet {
+            self.ticket_first_used.entry(header.ticket).or_insert(now);
+        }
         let keys = &mut self.sessions.entry(captured.session).or_default().keys;
         match &captured.packet {
             Some((_, ack_key, _)) if keys.iter().rev().all(|key| key.ack_key != *ack_key) => {
@@ -180,6 +185,11 @@ impl Promises {
                 session.acked = session.acked.max(position.next);
             }
             if let Outcome::Saved { .. } | Outcome::Gap = ack.outcome {
+                let age = delivery.at - self.ticket_first_used[&header.ticket];
+                assert!(
+                    age <= self.ticket_life + GROUP_TIME_ERROR,
+                    "a ticket of {id} was accepted at {age:?} old"
+                );
                 session.acked_under(
                     ack_key,
                     delivery.at,

@@ -202,6 +202,7 @@ impl World {
         };
         world.promises.clocks_right.push(Duration::ZERO..Duration::MAX);
         world.promises.rekey_period = world.shape.rekey_period;
+        world.promises.ticket_life = world.shape.seed_period * Schedule::TICKET_SEEDS;
         if let Some(age) = world.shape.retention {
             world.retain(age);
         }

@@ -276,6 +276,22 @@ fn a_key_derived_ahead_does_not_outlive_its_period_when_a_blackout_sets_the_time
     world.run_until_acked(seconds(30));
 }
 
+/// The period outlasts the ticket here, so only the ticket's own age can end the captured packet.
+#[test]
+fn servers_refuse_a_ticket_that_has_outlived_its_seed() {
+    let mut world = running(Shape { seed_period: seconds(1), ..Shape::calm(5, 1, 1) });
+    world.push_reports(0, 1);
+    world.run_until_acked(seconds(1));
+
+    // The world objects if any of these is acknowledged after 28 seconds.
+    for _ in 0..20 {
+        world.run_for(seconds(2));
+        world.inflict(Fault::Spray(0));
+    }
+    world.push_reports(0, 1);
+    world.run_until_acked(seconds(1));
+}
+
 #[test]
 fn rekeys_repeated_for_a_shard_that_is_down_do_not_use_up_the_others_steps() {
     let mut world = running(Shape::calm(5, 2, 1));

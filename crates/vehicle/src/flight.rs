@@ -102,6 +102,10 @@ impl Flight {
         Some(if self.twin_is_due { last.start } else { last.end })
     }
 
+    pub fn remembered(&self) -> &[Packet] {
+        &self.packets
+    }
+
     /// The furthest position among `seqs` at which some packet ends.
     pub fn last_end_within(&self, seqs: RangeInclusive<u64>) -> Option<Position> {
         let ends = self.packets.iter().map(|packet| packet.expected.end);

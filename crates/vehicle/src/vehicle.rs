@@ -118,6 +118,13 @@ impl<O: Outbox> Vehicle<O> {
         self.keys.as_ref()?.key(packet)
     }
 
+    /// The packets whose acks it can still open, oldest first. Also for test rigs.
+    pub fn remembered(&self) -> impl Iterator<Item = (Header, Expected)> {
+        let header =
+            |packet: &Packet| Some(self.keys.as_ref()?.header(packet.epoch, packet.expected.packet_number));
+        self.flight.remembered().iter().filter_map(move |packet| Some((header(packet)?, packet.expected)))
+    }
+
     /// When `poll_transmit` may next have something. `None` while there is nothing to do.
     pub fn next_deadline(&self) -> Option<Duration> {
         [self.handshakes.due_at(), self.flight.timeout_at(), self.packet_due_at()].into_iter().flatten().min()

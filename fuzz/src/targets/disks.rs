@@ -52,7 +52,10 @@ pub const COPY_REPLY: Target = Target {
         let (_folder, data_dir) = data_dir();
         let (storage, events) = open(&data_dir, dial).unwrap();
         storage.submit(Job::Fetch { log: LogId::Shard(SHARD), from: ServerId(2), after: 0 });
-        assert!(matches!(events.recv(), Ok(Event::Done(Done::Fetched { .. }))), "a peer took us out of service");
+        assert!(
+            matches!(events.recv(), Ok(Event::Done(Done::Fetched { .. }))),
+            "a peer took us out of service"
+        );
         storage.set_directory(Arc::new(FOUNDING.directory.clone()));
         storage.submit(show_manifest());
         storage.submit(Job::Read { id: 1, shard: SHARD, lookup: lookup(), silent: Vec::new() });

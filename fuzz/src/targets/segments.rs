@@ -10,7 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Target, scratch, write_in};
 use crate::group::{SESSION, SHARD};
 
-pub const PIECE: PieceId = PieceId { segment: SegmentId { first: 0, last: 0, term: 1 }, piece: Piece::PARTS[0] };
+pub const PIECE: PieceId =
+    PieceId { segment: SegmentId { first: 0, last: 0, term: 1 }, piece: Piece::PARTS[0] };
 const REPORTS: u64 = 3;
 const HEADER_FIELDS: std::ops::Range<usize> = 8..152;
 

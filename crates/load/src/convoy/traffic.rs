@@ -102,7 +102,7 @@ impl Convoy<'_> {
     pub(super) fn on_reply(&mut self, address: SocketAddr, datagram: &[u8]) {
         let Some(seat) = self.world.census.seat(self.number, address.ip()) else { return };
         let (member, now) = (&mut self.members[seat as usize], Time::now());
-        let seen = Seen::Reply(Datagram::new(datagram), member.witness.read(datagram, now));
+        let seen = Seen::Reply(Datagram::new(datagram), member.witness.read(datagram, &member.vehicle, now));
         self.record.vehicle(now, member.number, &seen);
         self.cross_link(seat, Way::ToVehicle { seat, at: address }, datagram, now);
     }

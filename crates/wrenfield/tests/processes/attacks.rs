@@ -79,7 +79,9 @@ fn a_short_packet_with_a_long_ones_tag_does_not_draw_the_long_ones_reply() {
 
     wait_for("the long one's reply", || van.receive());
     wait_until("the short one to be judged", || group.api(1).counters().unwrap().server.acks == 3);
-    assert!(van.receive().is_none_or(|reply| reply.len() <= short.len()));
+    // Replies keep their order, so any to the short one would come before this one's.
+    van.send(group.server(1), &seal(&grant, 2, &[0; 20]).0);
+    assert_eq!(wait_for("the last one's reply", || van.receive())[..3], [0x22, 0, 2]);
 }
 
 fn epoch(grant: &Grant) -> Epoch {

@@ -20,6 +20,7 @@ mod main_job;
 mod membership;
 mod mistakes;
 mod names;
+mod narrow_path;
 mod operators;
 mod outages;
 mod quota;

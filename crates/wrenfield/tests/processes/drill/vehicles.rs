@@ -19,6 +19,10 @@ const GROUPS: &[(&str, &[&str])] = &[
     ("far", &["at_s = 1.8, for_s = 2, do = 'link', rtt_ms = 800"]),
     ("rebound", &["at_s = 0, for_s = 4, do = 'link', rtt_ms = 2000", "at_s = 0.5, do = 'rebind'"]),
     ("offline", &["at_s = 1.8, for_s = 2, do = 'offline', backlog = 500"]),
+    (
+        "narrowed",
+        &["at_s = 0, do = 'link', mtu = 1000", "at_s = 0.8, for_s = 0.1, do = 'offline', backlog = 100"],
+    ),
     ("rebooted", &["at_s = 3, do = 'reboot', over_s = 1"]),
     (
         "paced",
@@ -114,6 +118,28 @@ fn a_link_event_loses_or_delays_datagrams_until_it_is_undone() {
     }
     for story in stories("far") {
         assert!(story.waits(2.0..2.6).iter().all(|wait| wait.end - wait.start >= 0.8));
+    }
+}
+
+/// An ack opens only with what its packet said, and the driver does not keep that for ever.
+#[test]
+fn an_ack_that_comes_long_after_its_packet_is_still_in_the_record() {
+    let group = "[[group]]\nname = 'far'\ncount = 4\nperiod_s = 1\n";
+    // The first packets arrive at 12 s, when only their acks are short enough to come back.
+    let events = ["at_s = 0, for_s = 12, rtt_ms = 24_000", "at_s = 12, for_s = 2, mtu = 40"];
+    let events = events.map(|keys| event(&format!("{keys}, do = 'link', vehicles.group = 'far'"))).concat();
+    Running::start(14, &format!("\n{group}{events}")).passes();
+}
+
+#[test]
+fn a_backlog_behind_a_narrow_link_goes_in_shorter_packets_once_long_ones_have_failed() {
+    for story in stories("narrowed") {
+        let sent = |is_wanted: fn(u16) -> bool| {
+            story.times(|seen| matches!(seen, Seen::Sent(it) if is_wanted(it.bytes)))
+        };
+        let (long, drained) = (sent(|bytes| bytes > 1000), story.waits(0.8..1.0).last().unwrap().end);
+        assert!(long.len() >= 4 && *long.last().unwrap() < drained, "{long:?}");
+        assert!(sent(|bytes| (257..=600).contains(&bytes)).len() >= 10);
     }
 }
 
