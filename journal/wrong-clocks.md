@@ -40,6 +40,11 @@ Ages by group time alone fall to a cold start with fast clocks, or to one monoto
 Deleting early now takes a leap and a fast majority together. The price is that a true blackout keeps reports longer by its own length,
 counted from the shard's last entry before it.
 
+**What failed.** We first took the start of an era for the only place where group time jumps. Storms of nothing but clock steps, blackouts, pauses and
+partitions expired a report early in 1 seed of 700. A blackout with slow clocks had lost 4 s, one cut-off server had kept the old era's true time, and
+when they met, both group time and the date made up the 4 s. Now a jump of over a second to the time of any other era, whether it comes from a frame, a log
+or the directory, begins an era of its own.
+
 ## Evidence
 
 Every storm now holds dates to true time within 750 ms, until it steps a clock, and again 10 s after it has put a bare majority right. Its steps reach

@@ -6,7 +6,8 @@
 //!
 //! Wall clocks are read only when nobody has kept time: at the founding, and after a blackout. That
 //! starts a new *era*. Nobody can say for sure how long the gap was, so on seeing a new era each
-//! shard moves to a new key.
+//! shard moves to a new key. So does a jump to the time of some other era: within an era, all time has
+//! been measured, which retention relies on too.
 //!
 //! The *date* is kept beside it, and decides nothing about keys. It too runs on the monotonic clock,
 //! but it is set again and again to what most wall clocks say, backwards if need be.
@@ -21,6 +22,8 @@ use crate::wall_clocks::Reading;
 
 /// An answer that took longer may have sat out a pause, and would set this clock behind.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// Clocks of one era differ by less than this, even just after a start.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 /// How long a majority with no time waits for the rest, one of which may have kept it.
 const WAIT_FOR_STRAGGLERS: Duration = Duration::from_secs(1);
 /// Enough that a few wrong wall clocks are outvoted, and few enough that 480 servers can all ask them.
@@ -29,12 +32,6 @@ const MOST_TIMEKEEPERS: usize = 15;
 /// Named by the time at which it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Era(pub u64);
-
-impl Era {
-    pub fn began(self) -> GroupTime {
-        GroupTime(self.0 / 1_000_000)
-    }
-}
 
 /// A reading of the clock. It has nanoseconds so that rounding cannot ratchet the group forward.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -63,6 +60,8 @@ pub(crate) struct Clock {
     /// The latest time heard of this turn. It counts from the turn's end, the one moment that is
     /// surely after it was sent.
     heard_ns: u64,
+    /// Likewise, from sources that may belong to another era.
+    foreign_ns: u64,
     /// Wall clocks of peers that have no time either, and when each was read.
     walls: BTreeMap<ServerId, (Duration, Duration)>,
     majority_since: Option<Duration>,
@@ -95,8 +94,10 @@ impl Clock {
     /// A peer's frame, of any age. A later era is not taken from it: the time since it was sent would go
     /// uncounted, and no shard would know to give up its keys. Its sender must be asked instead.
     pub fn hear(&mut self, stamp: Stamp) {
-        if !self.is_of_later_era(stamp) {
+        if self.era == Some(stamp.era) {
             self.heard_ns = self.heard_ns.max(stamp.since_1970_ns);
+        } else if !self.is_of_later_era(stamp) {
+            self.foreign_ns = self.foreign_ns.max(stamp.since_1970_ns);
         }
     }
 
@@ -106,7 +107,7 @@ impl Clock {
 
     /// A time found in a log, or in the directory.
     pub fn recall(&mut self, time: GroupTime) {
-        self.heard_ns = self.heard_ns.max(time.0.saturating_mul(1_000_000));
+        self.foreign_ns = self.foreign_ns.max(time.0.saturating_mul(1_000_000));
     }
 
     /// A peer's answer to a question that this process sent at `asked_at`. `wall` is its date or, if it
@@ -127,7 +128,9 @@ impl Clock {
             Some(stamp) => {
                 self.era = Some(stamp.era);
                 self.date = Some((WallTime::from_unix(wall), now));
-                self.hear(stamp);
+                self.foreign_ns = self.foreign_ns.max(self.heard_ns).max(self.nanos(now));
+                (self.reached_ns, self.reached_at) = (stamp.since_1970_ns, now);
+                self.heard_ns = stamp.since_1970_ns;
                 self.end_turn(now);
             }
             None => {
@@ -137,8 +140,11 @@ impl Clock {
     }
 
     pub fn end_turn(&mut self, now: Duration) {
-        self.reached_ns = self.nanos(now).max(self.heard_ns);
-        self.reached_at = now;
+        let measured_ns = self.nanos(now).max(self.heard_ns);
+        if Duration::from_nanos(self.foreign_ns.saturating_sub(measured_ns)) > MAX_CLOCK_ERROR {
+            self.era = self.era.map(|_| Era(self.foreign_ns));
+        }
+        (self.reached_ns, self.reached_at) = (measured_ns.max(self.foreign_ns), now);
     }
 
     /// Starts an era if most `timekeepers` have lately said that they have no time.

@@ -109,3 +109,25 @@ fn frames_that_were_held_up_do_not_carry_an_era_across_a_blackout() {
     world.push_reports(0, 1);
     world.run_until_acked(Duration::from_secs(10));
 }
+
+/// When they meet, group time jumps to the outsider's, and the dates step forward by just as much.
+#[test]
+fn time_that_a_blackout_lost_ages_no_later_report_when_a_survivor_brings_it_back() {
+    let mut world = running();
+    let holders = world.shard_servers(0);
+    let outsider = world.servers().into_iter().find(|id| !holders.contains(id)).unwrap();
+    let (from, to, lasts) = (holders.clone(), vec![outsider], Duration::from_secs(120));
+    world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: false });
+    holders.iter().for_each(|&id| world.inflict(Fault::CutPower(id)));
+    world.run_for(Duration::from_secs(100));
+    set_clocks(&mut world, 6, -100);
+    holders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.push_reports(0, 1);
+    world.run_until_acked(Duration::from_secs(15));
+
+    set_clocks(&mut world, 6, 0);
+    world.run_for(AGE / 2);
+
+    world.audit();
+    assert_eq!(world.expired(0), 0);
+}

@@ -33,6 +33,11 @@ impl Server {
                 }
             }
             Message::Time { run, asked_at, stamp, wall } if run == local.run => {
+                // A date has aged by anything up to the round trip. If our own clock agrees, it knows how much.
+                let ours =
+                    self.wall.map(|(wall, read_at)| wall + (local.now - read_at)).filter(|_| stamp.is_some());
+                let latest = wall.saturating_add(local.now.saturating_sub(asked_at));
+                let wall = ours.map_or(wall, |ours| ours.clamp(wall, latest));
                 local.clock.answered(from, asked_at, stamp, wall, local.now);
             }
             Message::WantDirectory => {

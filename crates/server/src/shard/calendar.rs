@@ -17,7 +17,7 @@ const MAX_RECORDS: usize = 256;
 pub(crate) struct Calendar {
     /// Each offset after the first, which is 0, with the position of the first entry to have it.
     steps: Vec<(GroupTime, ClockOffset)>,
-    /// Spans of group time that nobody measured: only wall clocks say that they passed.
+    /// Spans of group time that nobody measured: each leads up to the first entry of an era.
     blackouts: Vec<Range<GroupTime>>,
 }
 
@@ -66,10 +66,11 @@ impl Calendar {
     }
 
     /// The position before which reports are old by both measures, so that no one kind of wrong clock
-    /// can hurry them.
-    pub fn expire_before(&self, retention: &Retention) -> GroupTime {
+    /// can hurry them. `retention` may come from an era that is ahead of our own `now`.
+    pub fn expire_before(&self, retention: &Retention, now: GroupTime) -> GroupTime {
         let age = Duration::from_secs(retention.age_s);
-        self.measured_back(retention.expire_before + age, age).min(self.dated_before(retention.dated_before))
+        self.measured_back(now.min(retention.expire_before + age), age)
+            .min(self.dated_before(retention.dated_before))
     }
 
     /// The position since which the group had run for `age` at `now`. A cold start with fast clocks looks
@@ -105,7 +106,7 @@ mod tests {
 
     fn expire_before(calendar: &Calendar, time: u64, date: u64) -> u64 {
         let (expire_before, dated_before) = (GroupTime(time - AGE_S * 1000), WallTime(date - AGE_S * 1000));
-        calendar.expire_before(&Retention { age_s: AGE_S, expire_before, dated_before }).0
+        calendar.expire_before(&Retention { age_s: AGE_S, expire_before, dated_before }, GroupTime(time)).0
     }
 
     /// The group stops at 100 s, starts at once with clocks 900 s fast, and they are mended 5 s later.

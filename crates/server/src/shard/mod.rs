@@ -312,7 +312,7 @@ impl Shard {
         // The calendar knows of a blackout only once the new era has committed.
         if let Some(retention) = &local.directory().retention
             && grounds.state.ledger.era == leader.ledger.era
-            && let before = grounds.state.calendar.expire_before(retention)
+            && let before = grounds.state.calendar.expire_before(retention, grounds.time)
             && before > leader.ledger.expire_before
             && grounds.state.timeline.holds_reports()
         {

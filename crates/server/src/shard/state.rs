@@ -64,7 +64,7 @@ impl State {
             self.ledger.apply(command);
         }
         if self.ledger.era != previous_era {
-            self.calendar.add_blackout(previous_time..self.ledger.era.began());
+            self.calendar.add_blackout(previous_time..self.time);
         }
         (entry, effects)
     }
