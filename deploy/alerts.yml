@@ -86,6 +86,12 @@ groups:
         annotations:
           summary: "The history of shard {{ $labels.log }} has been short of copies for an hour. Run `wrenfield status`."
 
+      - alert: WrenfieldInvalidDirectory
+        expr: increase(wrenfield_dropped_total{reason="invalid_directory"}[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} was sent a directory that no honest server would send. See 'A stolen server' in the guide."
+
       - alert: WrenfieldUnreadableFrames
         expr: rate(wrenfield_dropped_total{reason="bad_frame"}[5m]) > 0
         for: 10m

@@ -4,7 +4,9 @@ info:
   version: "1"
   description: |
     Any server answers for the whole group. Callers show a certificate from the group's root: a reader's may `GET`,
-    and an admin's may do everything. Server N's own certificate is for the names `N.server.wrenfield` and
+    and an admin's may do everything. A scraper's may get `/metrics` and `/v1/health`. An enroller's may look vehicles up and
+    register them. A revoked one is answered with 403. Each may keep 256 connections to a server, and one more gets 503.
+    Server N's own certificate is for the names `N.server.wrenfield` and
     `server.wrenfield`, and may ask that server for its health.
 
     Times are milliseconds since 1970. Status 503 means that the same call is worth making again, here or at another
@@ -188,6 +190,12 @@ paths:
       summary: Sites, members, placement, the key schedule, retention and the quota, as this server knows them
       responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
 
+  /v1/replicas:
+    get:
+      operationId: replicas
+      summary: The replicas on this server, and the membership that each has committed
+      responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
+
   /v1/counters:
     get:
       operationId: counters
@@ -285,11 +293,31 @@ paths:
   /v1/rekey/fresh:
     post:
       operationId: rekeyAfresh
-      summary: Replace every seed
+      summary: Replace the group secret and every seed
       requestBody:
-        description: A later series' handshake seed, signed by the root. Only `wrenfield rekey --fresh` can make one.
+        description: A later series' secret, and the servers that must not be given it. Only `wrenfield rekey --fresh` can make one.
         required: true
         content: { application/json: { schema: { type: object } } }
+      responses: *command
+
+  /v1/recover:
+    post:
+      operationId: recover
+      summary: The same, and replace this server's layout, after a stolen server has written to it
+      requestBody:
+        description: Only `wrenfield recover` can make one.
+        required: true
+        content: { application/json: { schema: { type: object } } }
+      responses: *command
+
+  /v1/credentials:
+    post:
+      operationId: publishCredentials
+      summary: Add records, signed by the root, to the list of credentials that `/v1/directory` shows
+      description: Any certificate may make this call, even a revoked one. This server obeys them once it has answered.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: array, items: { type: object } } } }
       responses: *command
 
   /v1/sessions/{session}/revoke:
@@ -384,10 +412,10 @@ paths:
           application/json:
             schema:
               type: object
-              required: [servers, handshake]
+              required: [write_offs, secret]
               properties:
-                servers: { type: array, items: { type: integer } }
-                handshake: { type: object, description: "As for a fresh rekey, of a series that those servers cannot have known." }
+                write_offs: { type: object, description: "All that there have been, signed by the root." }
+                secret: { type: object, description: "As for a fresh rekey, of a series that those servers cannot have known." }
       responses: *command
 
 components:

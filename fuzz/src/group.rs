@@ -51,7 +51,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         layout,
         schedule,
         seeds,
-        write_off_key: None,
+        signed: Default::default(),
         cut_bytes: 4096,
         retention: None,
         quota: Default::default(),
@@ -123,9 +123,9 @@ impl Group {
     fn new(transcript: Option<Transcript>) -> Self {
         let start = |n: u8| {
             let (me, secret, founding) =
-                (ServerId(n.into()), FOUNDING.secret.clone(), FOUNDING.directory.clone());
+                (ServerId(n.into()), Some(FOUNDING.secret.clone()), FOUNDING.directory.clone());
             let setup =
-                Setup { me, secret, founding, seed: [n; 32], replace_after: Duration::from_secs(300) };
+                Setup { me, secret, disk_key: Secret::new([n; 32]), founding, seed: [n; 32], replace_after: Duration::from_secs(300) };
             (me, (Server::start(setup, Saved::default(), Duration::ZERO), Outbox::default()))
         };
         let mut group = Self { servers: (1..=5).map(start).collect(), now: Duration::ZERO, transcript };

@@ -12,7 +12,7 @@ use rustls::{
     pki_types::{CertificateDer, ServerName, UnixTime},
 };
 
-use crate::{Identity, Revoked};
+use crate::{Holder, Identity, Revoked};
 
 /// Makes every usual check, against whichever server's name the certificate gives.
 #[derive(Debug)]
@@ -30,12 +30,13 @@ impl ServerCertVerifier for AnyServer {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let server = Identity::of(certificate).filter(|identity| matches!(identity, Identity::Server(_)));
-        if server.as_ref().is_some_and(|server| self.revoked.contains(server)) {
+        let chain = [std::slice::from_ref(certificate), intermediates].concat();
+        let server = Holder::of(&chain).filter(|holder| matches!(holder.identity, Identity::Server(_)));
+        if server.as_ref().is_some_and(|server| self.revoked.refuses(server)) {
             return Err(CertificateError::Revoked.into());
         }
         let name = server
-            .and_then(|server| ServerName::try_from(server.to_string()).ok())
+            .and_then(|server| ServerName::try_from(server.identity.to_string()).ok())
             .ok_or(CertificateError::NotValidForName)?;
         self.verifier.verify_server_cert(certificate, intermediates, &name, ocsp_response, now)
     }

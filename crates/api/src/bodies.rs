@@ -3,11 +3,14 @@
 use std::{collections::BTreeSet, num::NonZeroU64};
 
 use bytes::Bytes;
-use context::{HandshakeSeed, Schedule, WallTime};
-use directory::{Directory, Layout, LogId, Member, Quota, Retention, ServerId, Site};
+use context::{Schedule, SeriesSecret, WallTime};
+use directory::{
+    Directory, Layout, LogId, Member, Quota, Recovery, ReplicaState, Retention, ServerId, Signed, Site,
+    Statements, WriteOffs,
+};
 use serde::{Deserialize, Serialize};
 use server::{Incarnation, Refusal, Start};
-use wire::{PublicKey, RootPublic, SessionId};
+use wire::{PublicKey, RootPublic, SessionId, SignedHandshakeKey};
 
 /// The replicas of one server that are to begin their logs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +123,9 @@ pub struct PublicDirectory {
     pub schedule: Schedule,
     /// Each fresh rekey and each write-off raises it.
     pub series: u8,
+    /// Of that series.
+    pub handshake_key: SignedHandshakeKey,
+    pub signed: Statements,
     pub retention: Option<Retention>,
     pub quota: Quota,
 }
@@ -133,6 +139,8 @@ impl From<&Directory> for PublicDirectory {
             layout: directory.layout.clone(),
             schedule: directory.schedule,
             series: directory.seeds.series(),
+            handshake_key: *directory.seeds.handshake_key(),
+            signed: directory.signed.clone(),
             retention: directory.retention,
             quota: directory.quota,
         }
@@ -163,8 +171,32 @@ pub struct Retain {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WriteOff {
-    pub servers: BTreeSet<ServerId>,
-    pub handshake: HandshakeSeed,
+    /// All that there have been, this one included.
+    pub write_offs: Signed<WriteOffs>,
+    pub secret: SeriesSecret,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FreshRekey {
+    pub secret: SeriesSecret,
+    /// Servers that must not be given it, in case the one that is called has not heard of their removal.
+    pub removed: BTreeSet<ServerId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recover {
+    pub secret: SeriesSecret,
+    pub recovery: Signed<Recovery>,
+    pub layout: Layout,
+}
+
+/// What one server holds, whatever its directory says that it should.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replicas {
+    pub server: ServerId,
+    pub replicas: Vec<ReplicaState>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,18 +1,18 @@
 //! A blocking client.
 
-use std::{collections::BTreeSet, iter, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{iter, num::NonZeroU64, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use context::{GroupTime, HandshakeSeed};
-use directory::{Member, ServerId, Site};
+use context::GroupTime;
+use directory::{CredentialList, Member, ServerId, Site};
 use reqwest::{Method, StatusCode, blocking::RequestBuilder, header::ACCEPT};
 use serde::de::{DeserializeOwned, Error as _};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Compact, Counters, Credentials, Cursor, FeedPage, Founders, GroupStatus, Health, NewServer, Page,
-    Problem, Progress, PublicDirectory, Refusal, Registration, Rekey, Report, ReportsQuery, Retain,
-    RevokeQuery, Start, Summary, Vehicle, WriteOff, any_server::AnyServer, feed,
+    Compact, Counters, Credentials, Cursor, FeedPage, Founders, FreshRekey, GroupStatus, Health, NewServer,
+    Page, Problem, Progress, PublicDirectory, Recover, Refusal, Registration, Rekey, Replicas, Report,
+    ReportsQuery, Retain, RevokeQuery, Start, Summary, Vehicle, WriteOff, any_server::AnyServer, feed,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -47,9 +47,10 @@ impl Error {
     /// Whether the same call may work later, or at another server.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Unreachable { .. } | Self::Refused(Refusal::Unavailable(_)) => true,
+            Self::Unreachable { .. } => true,
+            Self::Refused(refusal) => refusal.is_transient(),
             Self::Rejected { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
-            Self::Refused(_) | Self::Unreadable { .. } => false,
+            Self::Unreadable { .. } => false,
         }
     }
 }
@@ -181,9 +182,23 @@ impl Client {
         self.call(self.request(Method::POST, "rekey").json(&Rekey { id }))
     }
 
-    /// Replaces every seed. `handshake` must be of the series after the directory's.
-    pub fn rekey_fresh(&self, handshake: &HandshakeSeed) -> Result<Progress, Error> {
-        self.call(self.request(Method::POST, "rekey/fresh").json(handshake))
+    /// Replaces the group secret and every seed with those of a later series.
+    pub fn rekey_fresh(&self, rekey: &FreshRekey) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "rekey/fresh").json(rekey))
+    }
+
+    /// Likewise, and replaces this server's layout.
+    pub fn recover(&self, recover: &Recover) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "recover").json(recover))
+    }
+
+    pub fn replicas(&self) -> Result<Replicas, Error> {
+        self.call(self.request(Method::GET, "replicas"))
+    }
+
+    /// Any answer means that this server obeys them. The wait is for the control group, which new servers ask.
+    pub fn publish(&self, credentials: &CredentialList) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "credentials").json(credentials))
     }
 
     /// Tells the group of up to [`Registration::MAX_IN_A_CALL`] enrolments.
@@ -243,14 +258,9 @@ impl Client {
     }
 
     /// Removes servers even if only they had some acknowledged reports. They must have stopped, and every
-    /// other server must be running and in touch. `handshake` must be of a series that they cannot have known.
-    pub fn write_off(
-        &self,
-        servers: &BTreeSet<ServerId>,
-        handshake: &HandshakeSeed,
-    ) -> Result<Progress, Error> {
-        let body = WriteOff { servers: servers.clone(), handshake: handshake.clone() };
-        self.call(self.request(Method::POST, "write-off").json(&body))
+    /// other server must be running and in touch. The secret must be of a series that they cannot have known.
+    pub fn write_off(&self, write_off: &WriteOff) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "write-off").json(write_off))
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -1,7 +1,6 @@
 //! A credentials directory, and the TLS settings that follow from it.
 
 use std::{
-    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -16,20 +15,21 @@ use rustls::{
     version::TLS13,
 };
 
-use crate::Identity;
+use crate::{Holder, Identity, Revoked};
 
 /// The group's root certificate.
 pub const ROOT_FILE: &str = "root.pem";
-/// The holder's certificate, signed by the root. A server's must allow both server and client use.
+/// The holder's certificate, and then its provisioner's if the root did not sign it.
+/// A server's must allow both server and client use.
 pub const CERTIFICATE_FILE: &str = "cert.pem";
 /// The holder's private key.
 pub const KEY_FILE: &str = "key.pem";
 /// The holders whose certificates no longer count, one [`Identity`] a line. It may be absent.
 ///
-/// Running servers hear of a removal from each other. This is for those who cannot: an operator's
-/// commands, and a server that starts on an empty disk.
+/// Running servers hear of these from each other. This is for those who must know whom not to listen to
+/// before they have heard anything: an operator's commands, and a server that starts on an empty disk.
 pub const REVOKED_FILE: &str = "revoked.txt";
-/// The group secret, in hex. Only servers have it.
+/// The first series' group secret, in hex. Only the founding servers have it.
 pub const GROUP_SECRET_FILE: &str = "group.secret";
 
 #[derive(Clone)]
@@ -57,17 +57,18 @@ impl CredentialsError {
 impl Credentials {
     pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
         let root: CertificateDer = read_pem(dir.join(ROOT_FILE))?;
-        let certificate: CertificateDer = read_pem(dir.join(CERTIFICATE_FILE))?;
+        let chain: Vec<_> = CertificateDer::pem_file_iter(dir.join(CERTIFICATE_FILE))
+            .and_then(Iterator::collect)
+            .map_err(|problem| CredentialsError::new(dir.join(CERTIFICATE_FILE), problem))?;
         let key: PrivateKeyDer = read_pem(dir.join(KEY_FILE))?;
 
         let mut roots = RootCertStore::empty();
         roots.add(root).map_err(|problem| CredentialsError::new(dir.join(ROOT_FILE), problem))?;
-        let identity = Identity::of(&certificate).ok_or_else(|| {
-            CredentialsError::new(dir.join(CERTIFICATE_FILE), "it names no server, admin or reader")
-        })?;
+        let Holder { identity, .. } = Holder::of(&chain)
+            .ok_or_else(|| CredentialsError::new(dir.join(CERTIFICATE_FILE), "it names nobody in a group"))?;
         // The provider's own order puts AES-256-GCM first.
         let provider = Arc::new(aws_lc_rs::default_provider());
-        let key = CertifiedKey::from_der(vec![certificate], key, &provider)
+        let key = CertifiedKey::from_der(chain, key, &provider)
             .map_err(|problem| CredentialsError::new(dir.join(KEY_FILE), problem))?;
         Ok(Self {
             identity,
@@ -118,29 +119,6 @@ impl Credentials {
         WebPkiServerVerifier::builder_with_provider(self.roots.clone(), self.provider.clone())
             .build()
             .expect("there is a root")
-    }
-}
-
-/// What a credentials directory's [`REVOKED_FILE`] lists.
-#[derive(Clone, Debug, Default)]
-pub struct Revoked(pub Vec<Identity>);
-
-impl Revoked {
-    pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
-        let file = dir.join(REVOKED_FILE);
-        let text = match fs::read_to_string(&file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
-            read => read.map_err(|problem| CredentialsError::new(file.clone(), problem))?,
-        };
-        let unknown =
-            |name| CredentialsError::new(file.clone(), format!("{name} names no server, admin or reader"));
-        let identities =
-            text.split_whitespace().map(|name| Identity::from_dns_name(name).ok_or_else(|| unknown(name)));
-        identities.collect::<Result<_, _>>().map(Self)
-    }
-
-    pub fn contains(&self, identity: &Identity) -> bool {
-        self.0.contains(identity)
     }
 }
 

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use wire::{PublicKey, Secret};
 use zeroize::Zeroizing;
 
-use crate::{Enroller, Error, Name, enroller::check_public_key, ledger::Ledger};
+use crate::{Enroller, Error, Name, Paths, enroller::check_public_key, files, ledger::Ledger};
 
 /// A vehicle to be enrolled.
 pub struct Applicant {
@@ -40,6 +40,15 @@ impl Batch {
             self.ledger.record(name, registration.session, registration.public_key)?;
         }
         Ok(enrolled)
+    }
+
+    /// Enrols one vehicle, and writes [`Paths::vehicle_credentials`].
+    pub fn enroll_one(mut self, paths: &Paths, applicant: Applicant) -> Result<Registration, Error> {
+        let file = paths.vehicle_credentials(&applicant.name);
+        let Enrolled { registration, credentials } = self.add(&[applicant])?.remove(0);
+        self.commit()?;
+        files::write_secret(&file, &Zeroizing::new(format!("{}\n", *credentials)))?;
+        Ok(registration)
     }
 
     pub fn commit(self) -> Result<(), Error> {

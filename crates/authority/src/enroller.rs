@@ -13,7 +13,9 @@ use wire::{
 use crate::{Error, Name, root::Root};
 
 pub struct Enroller {
-    root: RootKey,
+    /// The root's key, or a delegate's.
+    signer: RootKey,
+    root: RootPublic,
     handshake_key: SignedHandshakeKey,
     shards_near: BTreeMap<SiteId, Vec<ShardId>>,
     /// What simulated vehicles' private keys are derived from.
@@ -30,12 +32,24 @@ pub(crate) struct PublicCredentials {
 }
 
 impl Enroller {
-    pub(crate) fn new(root: &Root, handshake_key: SignedHandshakeKey, layout: &Layout) -> Self {
+    pub(crate) fn of_root(root: &Root, handshake_key: SignedHandshakeKey, layout: &Layout) -> Self {
+        let (public, simulation_secret) =
+            (root.for_handshakes().public(), root.derive("wrenfield 1 simulated vehicles"));
+        Self { simulation_secret, ..Self::new(root.for_handshakes(), public, handshake_key, layout) }
+    }
+
+    pub(crate) fn new(
+        signer: RootKey,
+        root: RootPublic,
+        handshake_key: SignedHandshakeKey,
+        layout: &Layout,
+    ) -> Self {
         Self {
-            root: root.for_handshakes(),
+            signer,
+            root,
             handshake_key,
             shards_near: layout.sites.keys().map(|&site| (site, layout.shards_near(site))).collect(),
-            simulation_secret: root.derive("wrenfield 1 simulated vehicles"),
+            simulation_secret: Secret::random(&mut rand::rng()),
         }
     }
 
@@ -61,17 +75,17 @@ impl Enroller {
     }
 
     pub(crate) fn certify(&self, session: SessionId, public: PublicKey) -> PublicCredentials {
-        let certificate = self.root.certify_vehicle(session, public);
+        let certificate = self.signer.certify_vehicle(session, public);
         PublicCredentials {
             version: CredentialsVersion,
             certificate,
-            root: self.root.public(),
+            root: self.root,
             handshake_key: self.handshake_key,
         }
     }
 
     pub(crate) fn credentials(&self, session: SessionId, private_key: Secret) -> Credentials {
-        self.root.enroll(session, private_key, self.handshake_key)
+        Credentials { root: self.root, ..self.signer.enroll(session, private_key, self.handshake_key) }
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use directory::LayoutError;
+use directory::{Identity, LayoutError};
 use wire::SessionId;
 
 use crate::{Name, PlanError};
@@ -42,6 +42,12 @@ pub enum Error {
     NotEnrolled(Name),
     #[error("this group has had all of its 255 fresh rekeys; found a new one")]
     NoSeriesLeft,
+    #[error("{0} has been issued before, and a delegate's name is never used twice; choose another")]
+    DelegateExists(Identity),
+    #[error("those credentials are for {0}, and this needs {1}'s; `wrenfield credential issue` makes them")]
+    WrongRole(Identity, &'static str),
+    #[error(transparent)]
+    Credentials(#[from] api::CredentialsError),
     #[error(transparent)]
     Plan(#[from] PlanError),
     #[error(transparent)]

@@ -10,6 +10,8 @@ use std::{
     path::Path,
 };
 
+use api::{Identity, Revoked, credentials::REVOKED_FILE};
+use directory::VerifyingKey;
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -44,4 +46,22 @@ pub(crate) fn read(path: &Path) -> Result<Zeroizing<String>, Error> {
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     serde_json::from_str(&read(path)?).map_err(|problem| Error::invalid(path, problem))
+}
+
+pub(crate) fn write_toml(file: &Path, text: Result<String, toml::ser::Error>) -> Result<(), Error> {
+    write_public(file, &text.map_err(|problem| Error::invalid(file, problem))?)
+}
+
+pub(crate) fn lock(folder: &Path) -> Result<File, Error> {
+    File::open(folder).and_then(|lock| lock.lock().map(|()| lock)).map_err(Error::io("lock", folder))
+}
+
+/// Adds to what `folder` lists as revoked, and keeps any that an operator has listed.
+pub(crate) fn distrust(
+    folder: &Path,
+    names: impl IntoIterator<Item = (Identity, Option<VerifyingKey>)>,
+) -> Result<(), Error> {
+    let mut revoked = Revoked::load(folder)?;
+    revoked.0.extend(names);
+    write_public(&folder.join(REVOKED_FILE), &revoked.to_string())
 }

@@ -6,6 +6,9 @@
 mod authority;
 mod batch;
 mod bootstrap;
+mod certifier;
+mod credentials;
+mod delegate;
 mod enroller;
 mod error;
 mod files;
@@ -13,14 +16,18 @@ mod ledger;
 mod name;
 mod paths;
 mod plan;
+mod provisioner;
 mod root;
 
 pub use authority::Authority;
 pub use batch::{Applicant, Batch, Enrolled};
 pub use bootstrap::Bootstrap;
+pub use credentials::read_credential_list;
+pub use delegate::Delegate;
 pub use enroller::Enroller;
 pub use error::Error;
 pub use ledger::read_ledger;
 pub use name::{BadName, Name};
 pub use paths::Paths;
 pub use plan::{Plan, PlanError, RouterPlan, ServerPlan, routed};
+pub use provisioner::Provisioner;

@@ -7,17 +7,20 @@
 //!   data/         made when it first runs, unless the plan puts it elsewhere
 //! router.toml
 //! admin/ reader/  credentials for the API
+//! credentials/    those issued later
+//! revocations.json  lets whoever has it revoke any of them, without the root key
 //! vehicles/<name>/
 //! ```
 
 use std::path::{Path, PathBuf};
 
-use directory::{Directory, ServerId};
+use directory::{Directory, Identity, ServerId};
 use wire::SessionId;
 
 use crate::{Error, Name, Plan, enroller::PublicCredentials, files, ledger::Ledger};
 
 pub(crate) const FOUNDING_FILE: &str = "founding.json";
+pub(crate) const PLAN_FILE: &str = "plan.toml";
 pub(crate) const DATA_DIR: &str = "data";
 
 #[derive(Clone, Debug)]
@@ -62,6 +65,31 @@ impl Paths {
 
     pub fn reader(&self) -> PathBuf {
         self.dir.join("reader")
+    }
+
+    /// Where a credential goes when it is issued, unless it is asked for elsewhere.
+    pub fn credential_folder(&self, holder: &Identity) -> PathBuf {
+        match (holder, holder.role_and_name()) {
+            (Identity::Server(id), _) => self.server_folder(*id),
+            (_, (role, name)) => self.dir.join("credentials").join(format!("{name}.{role}")),
+        }
+    }
+
+    /// The credentials folders here, other than servers'.
+    pub(crate) fn clients(&self) -> impl Iterator<Item = PathBuf> {
+        let later = self.dir.join("credentials").read_dir().into_iter().flatten().flatten();
+        [self.admin(), self.reader()]
+            .into_iter()
+            .chain(later.map(|entry| entry.path()))
+            .filter(|it| it.is_dir())
+    }
+
+    pub fn revocations(&self) -> PathBuf {
+        self.dir.join("revocations.json")
+    }
+
+    pub fn credential_list(&self) -> PathBuf {
+        self.authority().join("credentials.json")
     }
 
     pub fn vehicle_folder(&self, name: &Name) -> PathBuf {
@@ -113,7 +141,7 @@ impl Paths {
     }
 
     pub(crate) fn plan(&self) -> PathBuf {
-        self.authority().join("plan.toml")
+        self.authority().join(PLAN_FILE)
     }
 
     pub fn ledger(&self) -> PathBuf {

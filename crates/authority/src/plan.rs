@@ -109,6 +109,10 @@ impl Plan {
         self.numbered_servers().filter(|(_, server)| !server.retired)
     }
 
+    pub fn retired(&self) -> impl Iterator<Item = ServerId> {
+        self.numbered_servers().filter(|(_, server)| server.retired).map(|(id, _)| id)
+    }
+
     /// Every server as the directory lists it. The third in site `north` is named `north.3`.
     pub fn members(&self) -> Result<BTreeMap<ServerId, Member>, PlanError> {
         let mut in_site = BTreeMap::<SiteId, usize>::new();

@@ -116,9 +116,9 @@ fn a_plan_that_cannot_work_is_refused_before_anything_is_written() {
 fn a_retired_servers_id_is_never_given_again() {
     let (dir, mut authority) = found();
     let mut at_the_same_time = Authority::open(dir.path()).unwrap();
-    let (first, member) = authority.provision(server(4, 1), Some(site(4))).unwrap();
-    authority.retire(first).unwrap();
-    let (second, _) = at_the_same_time.provision(server(4, 1), None).unwrap();
+    let (first, member) = authority.servers().provision(server(4, 1), Some(site(4))).unwrap();
+    authority.servers().retire(first).unwrap();
+    let (second, _) = at_the_same_time.servers().provision(server(4, 1), None).unwrap();
 
     assert_eq!((first, second, member.site), (ServerId(7), ServerId(8), SiteId(4)));
     assert_eq!(daemon::Config::load(&authority.paths().server_config(second)).unwrap().id, second);
@@ -152,7 +152,7 @@ fn what_is_derived_from_the_root_key_is_the_same_wherever_it_is_opened() {
 #[test]
 fn no_series_is_signed_twice_even_if_the_group_has_not_heard_of_it() {
     let (dir, authority) = found();
-    let sign = |in_use| Authority::open(dir.path()).unwrap().fresh_handshake_key(in_use);
+    let sign = |in_use| Authority::open(dir.path()).unwrap().fresh_series(in_use);
 
     let keys = [0, 0, 7, 1].map(|in_use| *sign(in_use).unwrap().handshake_key());
 

@@ -13,6 +13,7 @@ mod nonces;
 mod responder;
 mod schedule;
 mod seeds;
+mod series;
 mod wall_time;
 mod window;
 
@@ -21,6 +22,7 @@ pub use nonces::{AckSealer, NonceRange, NoncesSpent};
 pub use responder::{Refusal, Responder};
 pub use schedule::{GroupTime, Schedule};
 pub use seeds::{GroupSecret, HandshakeSeed, Seeds};
+pub use series::{SeriesSecret, WrappedSecret};
 pub use wall_time::{ClockOffset, WallTime};
 pub use window::{Sighting, Window};
 pub use wire::Greeted;

@@ -20,7 +20,7 @@ pub struct Responder(Arc<Keys>);
 
 #[derive(Debug)]
 struct Keys {
-    root: RootPublic,
+    issuers: Vec<RootPublic>,
     private: Secret,
     public: SignedHandshakeKey,
     cookie: Secret,
@@ -40,8 +40,13 @@ pub enum Refusal {
 
 impl Responder {
     pub fn new(secret: &GroupSecret, seeds: &Seeds, root: RootPublic) -> Self {
+        Self::trusting(secret, seeds, vec![root])
+    }
+
+    /// Any of `issuers` may have certified a vehicle.
+    pub fn trusting(secret: &GroupSecret, seeds: &Seeds, issuers: Vec<RootPublic>) -> Self {
         Self(Arc::new(Keys {
-            root,
+            issuers,
             private: secret.handshake_key(&seeds.handshake.seed),
             public: *seeds.handshake_key(),
             cookie: secret.derive("cookie", &seeds.handshake.seed, &[]),
@@ -61,11 +66,8 @@ impl Responder {
     /// randomness each time.
     pub fn greet(&self, hello: &Hello, ephemeral: Secret) -> Result<Greeted, Refusal> {
         self.check_series(hello)?;
-        Ok(hello.greet(
-            &self.0.private,
-            |issuer| (issuer == self.0.root.issuer()).then_some(self.0.root),
-            ephemeral,
-        )?)
+        let signer = |issuer| self.0.issuers.iter().copied().find(|key| key.issuer() == issuer);
+        Ok(hello.greet(&self.0.private, signer, ephemeral)?)
     }
 
     /// The reply to a hello of an older series.

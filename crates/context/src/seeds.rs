@@ -1,7 +1,7 @@
 //! Where every key comes from: a secret that servers are given, and seeds that they pass around.
 //!
 //! A key needs both. Seeds lie in logs and on data disks, which alone reveal nothing; the secret
-//! never changes, so it is erasing a seed that ends a key, and a fresh series that heals a theft.
+//! lasts as long as its series, so it is erasing a seed that ends a key, and a fresh series that heals a theft.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,7 +16,7 @@ const HORIZON_SEEDS: u32 = 24;
 /// So that a simulation's short seeds do not make a short outage fatal.
 const MIN_HORIZON: Duration = Duration::from_secs(10 * 60);
 
-/// The secret in every server's credentials. It is never sent, logged or kept with the data.
+/// The secret that all servers share for one series. It is never logged, or saved unwrapped with the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct GroupSecret(pub Secret);
@@ -89,6 +89,10 @@ impl Seeds {
 
     pub fn handshake_key(&self) -> &SignedHandshakeKey {
         self.handshake.handshake_key()
+    }
+
+    pub fn handshake(&self) -> &HandshakeSeed {
+        &self.handshake
     }
 
     pub fn first(&self) -> Option<u32> {

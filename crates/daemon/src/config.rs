@@ -16,7 +16,7 @@ pub struct Config {
     pub id: ServerId,
     /// Created if missing. Relative paths start from the folder of the configuration file.
     pub data_dir: PathBuf,
-    /// Holds `root.pem`, `cert.pem`, `key.pem` and `group.secret`.
+    /// Holds `root.pem`, `cert.pem`, `key.pem` and, for a founding server, `group.secret`.
     pub credentials_dir: PathBuf,
     /// The directory to start from until a newer one is learnt.
     pub founding_file: PathBuf,

@@ -6,7 +6,7 @@
 //! ```text
 //! vehicles ◀─ UDP ─▶ ┌──────┐ ◀─▶ storage's threads   log, segments, file copies
 //!                    │ loop │ ◀─▶ handshake threads   curve arithmetic
-//!    peers ◀─ TLS ─▶ └──────┘ ◀─▶ API thread          HTTPS and signals
+//!    peers ◀─ TLS ─▶ └──────┘ ◀─▶ API threads         HTTPS and signals
 //! ```
 
 mod clock;
@@ -29,6 +29,7 @@ mod vehicles;
 pub use config::{Config, ConfigError, Listen, Routers, Tuning};
 pub use error::Error;
 pub use founding::{FoundingError, read_founding_file};
+pub use process::allow_many_files;
 
 /// Finds the mistakes that [`run`] would find in the files that `config` names. It touches no port and
 /// no data, so a running server does not notice.

@@ -37,7 +37,8 @@ const LISTEN_BACKLOG: i32 = 1024;
 
 pub struct Process {
     pub config: Config,
-    pub secret: GroupSecret,
+    pub secret: Option<GroupSecret>,
+    pub disk_key: wire::Secret,
     pub founding: Directory,
     pub data_dir: DataDir,
     pub endpoint: Arc<Endpoint>,
@@ -52,7 +53,7 @@ pub struct Process {
 impl Process {
     pub fn start(config: Config) -> Result<Self, Error> {
         let Config { id, listen, .. } = config;
-        let Papers { credentials, secret, founding } = Papers::read(&config)?;
+        let Papers { credentials, secret, disk_key, founding } = Papers::read(&config)?;
         // Before the ports, since it says more about a server that was started twice.
         let capacity_bytes = config.tuning.capacity_mib.map(|mib| mib.saturating_mul(1 << 20));
         let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
@@ -73,6 +74,7 @@ impl Process {
         Ok(Self {
             config,
             secret,
+            disk_key,
             founding,
             data_dir,
             endpoint,

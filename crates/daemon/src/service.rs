@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, io, mem, sync::Arc, time::Duration};
 
+use api::{Replicas, Revoked};
 use bytes::Bytes;
 use directory::ServerId;
 use rand::{Rng, TryRngCore};
@@ -12,7 +13,7 @@ use tracing::info;
 use crate::{
     Error, clock,
     handshakes::Workers,
-    http::{Call, Responder, Snapshot},
+    http::{Call, Responder, Snapshot, Unavailable},
     inbox::Input,
     mesh::{self, Members, Mesh, copies},
     pacer::NextTurn,
@@ -35,6 +36,7 @@ pub struct Service<'p> {
     workers: Workers,
     storage: Storage,
 
+    revoked: Revoked,
     out: Outbox,
     inputs: Vec<Input>,
     frames: Vec<(ServerId, Bytes)>,
@@ -65,13 +67,16 @@ impl<'p> Service<'p> {
         let setup = Setup {
             me: process.config.id,
             secret: process.secret.clone(),
+            disk_key: process.disk_key.clone(),
             founding: process.founding.clone(),
             seed: rand::rngs::OsRng.unwrap_err().random(),
             replace_after: Duration::from_secs(tuning.replace_after_s),
         };
+        let server = Server::start(setup, saved, clock::now());
         Ok(Self {
             process,
-            server: Server::start(setup, saved, clock::now()),
+            revoked: Revoked::from(&server.directory().signed.credentials),
+            server,
             mesh,
             workers,
             storage,
@@ -161,6 +166,7 @@ impl<'p> Service<'p> {
 
     fn on_call(&mut self, call: Call, now: Duration) {
         match call {
+            _ if call.is_barred(&self.revoked, self.process.config.id) => call.refuse(Unavailable::Revoked),
             Call::Ask(request, responder) => {
                 self.requests += 1;
                 let id = RequestId(self.requests);
@@ -172,6 +178,7 @@ impl<'p> Service<'p> {
                 time: self.server.time(),
                 date: self.server.date(),
                 logs: self.server.logs(),
+                replicas: Replicas { server: self.process.config.id, replicas: self.server.replicas() },
                 directory: self.server.directory().clone(),
                 counters: api::Counters {
                     server: self.server.counters().clone(),
@@ -197,7 +204,8 @@ impl<'p> Service<'p> {
     fn carry_out(&mut self, now: Duration) {
         let Outbox { replies, frames, log, jobs, handshakes, answers, directory } = &mut self.out;
         if let Some(directory) = directory.take() {
-            self.mesh.set_members(Members::from(&directory.layout), now);
+            self.revoked = Revoked::from(&directory.signed.credentials);
+            self.mesh.set_members(Members::new(&directory.layout, &self.revoked), now);
             self.storage.set_directory(directory);
         }
         if let Some(batch) = log.take() {

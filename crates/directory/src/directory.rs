@@ -1,10 +1,12 @@
 //! Everything that the control group decides, as one value that servers copy from each other.
 
-use context::{GroupTime, HandshakeSeed, Schedule, Seeds};
-use serde::{Deserialize, Serialize};
-use wire::RootPublic;
+use std::cmp::Ordering;
 
-use crate::{Layout, Quota, Retention};
+use context::{GroupTime, Schedule, Seeds};
+use serde::{Deserialize, Serialize};
+use wire::{RootPublic, SignedHandshakeKey};
+
+use crate::{Layout, Quota, Retention, Statements};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
@@ -14,14 +16,12 @@ pub struct Directory {
     pub group: u64,
     /// Certifies vehicles and handshake keys.
     pub root: RootPublic,
-    /// 0 in the founding file. Only the control group makes later ones.
+    /// 0 in the founding file. The control group makes later ones, and a recovery does.
     pub version: u64,
     pub layout: Layout,
     pub schedule: Schedule,
     pub seeds: Seeds,
-    /// Begins the series that the latest write-off calls for. It spreads with that write-off, and the
-    /// control group then mints its seeds.
-    pub write_off_key: Option<HandshakeSeed>,
+    pub signed: Statements,
     /// A shard cuts a segment after about this much log. It never changes, since all of a shard's
     /// replicas must cut at the same entries.
     pub cut_bytes: usize,
@@ -31,7 +31,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 5;
+    pub const FORMAT: u32 = 6;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
 
@@ -43,42 +43,41 @@ impl Directory {
         by_seeds.max(self.retention.and_then(Retention::time_reached))
     }
 
-    /// The series of the seeds or, just after a write-off, the one that they are about to move to.
+    /// The series of the seeds or, just after a fresh rekey, the one that they are about to move to.
     pub fn latest_series(&self) -> u8 {
-        self.seeds.series().max(self.write_off_series())
+        self.signed.series()
     }
 
-    /// 0 if there has been no write-off.
-    pub fn write_off_series(&self) -> u8 {
-        self.write_off_key.as_ref().map_or(0, HandshakeSeed::series)
+    /// The handshake key of that series.
+    pub fn latest_key(&self) -> &SignedHandshakeKey {
+        self.signed.series.as_ref().unwrap_or(self.seeds.handshake_key())
     }
 
-    /// Whether merging with `other` would change anything.
-    pub fn can_learn_from(&self, other: &Directory) -> bool {
-        other.is_later_than(self)
-            || !self.layout.knows_removals_of(&other.layout)
-            || other.write_off_series() > self.write_off_series()
-    }
-
-    /// What is known from both: the later one, and every removal and write-off in either.
+    /// What is known from this one and a valid `other`: the later version, and all that spreads without a
+    /// quorum. Of an earlier series only what is signed counts, since a thief may have written the rest.
     #[must_use]
     pub fn merged(&self, other: &Directory) -> Directory {
-        let (later, earlier) = if other.is_later_than(self) { (other, self) } else { (self, other) };
-        let mut merged = later.clone();
-        merged.learn_removals(earlier);
+        let mut merged = self.clone();
+        merged.learn_without_quorum(other);
+        if other.version > self.version && other.latest_series() >= self.latest_series() {
+            let Directory { signed, layout: Layout { removed, write_offs, .. }, .. } = merged;
+            let layout = Layout { removed, write_offs, ..other.layout.clone() };
+            return Directory { signed, layout, ..other.clone() };
+        }
         merged
     }
 
-    /// Takes on all in `other` that spreads without a quorum.
-    pub fn learn_removals(&mut self, other: &Directory) {
-        self.layout.learn_removals(&other.layout);
-        if other.write_off_series() > self.write_off_series() {
-            self.write_off_key.clone_from(&other.write_off_key);
+    /// Takes on what the root has signed in a valid `other`, and its removals.
+    pub fn learn_without_quorum(&mut self, other: &Directory) {
+        match other.signed.recovered_in().cmp(&self.signed.recovered_in()) {
+            Ordering::Greater => self.layout.removed.clone_from(&other.layout.removed),
+            Ordering::Equal if other.latest_series() >= self.latest_series() => {
+                self.layout.removed.extend(&other.layout.removed);
+            }
+            _ => {}
         }
-    }
-
-    /// The series counts first, since a control group that was written off may have reached any version.
-    fn is_later_than(&self, other: &Directory) -> bool {
-        (self.seeds.series(), self.version) > (other.seeds.series(), other.version)
+        self.signed.merge(&other.signed);
+        self.layout.write_offs = self.signed.write_offs();
+        self.layout.removed.extend(&self.layout.write_offs.servers);
     }
 }

@@ -218,13 +218,6 @@ impl Layout {
         Some(&self.placement(log)?.holders & &self.removed).filter(|lost| lost.len() > SPARE_REPLICAS)
     }
 
-    /// Takes on the removals and write-offs in `other`, which may be of any version.
-    pub fn learn_removals(&mut self, other: &Layout) {
-        self.removed.extend(&other.removed);
-        self.write_offs.servers.extend(&other.write_offs.servers);
-        self.write_offs.count = self.write_offs.count.max(other.write_offs.count);
-    }
-
     pub fn knows_removals_of(&self, other: &Layout) -> bool {
         self.removed.is_superset(&other.removed)
             && self.write_offs.servers.is_superset(&other.write_offs.servers)

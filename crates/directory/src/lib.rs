@@ -3,24 +3,34 @@
 //! The control group decides all of this, but every server keeps its own copy and passes it to any
 //! peer that has an older one, so no report ever waits on the control group.
 
+mod credentials;
 mod directory;
 mod history;
+mod identity;
 mod layout;
 mod member;
 mod placement;
 mod planner;
 mod quota;
+mod recovery;
 mod retention;
+mod signed;
 mod space;
+mod validity;
 
+pub use credentials::{Credential, CredentialList, VerifyingKey};
 pub use directory::Directory;
 pub use history::{
     Description, FLUSHES_IN_A_SEGMENT, Holders, Manifest, ManifestChange, PARTS, Piece, PieceId, Pieces,
     Seal, Segment, SegmentId,
 };
+pub use identity::Identity;
 pub use layout::{Layout, LayoutError, SPARE_REPLICAS, WriteOffs};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, MOST_IN_A_SITE, Milestone, Placement, REPLICAS};
 pub use quota::Quota;
+pub use recovery::ReplicaState;
 pub use retention::Retention;
+pub use signed::{Recovery, Signed, Statement, Statements};
 pub use space::{DiskLevel, DiskSpace, DiskUsage};
+pub use validity::Invalid;

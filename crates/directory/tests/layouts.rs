@@ -196,7 +196,7 @@ fn a_logs_third_holder_is_not_removed_until_it_has_been_repaired() {
 }
 
 #[test]
-fn a_write_off_is_counted_once_spreads_by_itself_and_must_leave_a_replica() {
+fn a_write_off_is_counted_once_and_must_leave_a_replica() {
     let (mut layout, mut elsewhere) = (found(&[2, 2, 2]).unwrap(), found(&[2, 2, 2]).unwrap());
     let lost = BTreeSet::from_iter(layout.control.target.into_iter().take(3));
     assert_eq!(
@@ -210,8 +210,6 @@ fn a_write_off_is_counted_once_spreads_by_itself_and_must_leave_a_replica() {
 
     elsewhere.removed = lost;
     assert!(!elsewhere.knows_removals_of(&layout));
-    elsewhere.learn_removals(&layout);
-    assert_eq!(elsewhere, layout);
 }
 
 #[test]

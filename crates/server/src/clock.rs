@@ -15,7 +15,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use context::{GroupTime, WallTime};
-use directory::{Layout, ServerId};
+use directory::{Directory, Layout, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::wall_clocks::Reading;
@@ -28,6 +28,12 @@ const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 const WAIT_FOR_STRAGGLERS: Duration = Duration::from_secs(1);
 /// Enough that a few wrong wall clocks are outvoted, and few enough that 480 servers can all ask them.
 const MOST_TIMEKEEPERS: usize = 15;
+/// How far ahead of our own wall clock, or the founding, anyone can put us. Time never goes back, and a
+/// stolen server could otherwise take it to where it overflows. Each series adds a year, so a fresh rekey
+/// leaves room above wherever a thief has put it. With all 255 that is the 24th century, and 64 bits of
+/// nanoseconds last into the 26th.
+const MAX_YEARS_AHEAD: u32 = 50;
+const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 /// Named by the time at which it began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,6 +68,8 @@ pub(crate) struct Clock {
     heard_ns: u64,
     /// Likewise, from sources that may belong to another era.
     foreign_ns: u64,
+    /// Later times than this are not believed.
+    ceiling_ns: u64,
     /// Wall clocks of peers that have no time either, and when each was read.
     walls: BTreeMap<ServerId, (Duration, Duration)>,
     majority_since: Option<Duration>,
@@ -91,9 +99,22 @@ impl Clock {
         self.reached_ns.saturating_add(now.saturating_sub(self.reached_at).as_nanos() as u64)
     }
 
+    pub fn set_ceiling(&mut self, directory: &Directory, wall: Duration) {
+        let base = wall.max(directory.schedule.founded.since(GroupTime(0)));
+        let ceiling = base.saturating_add(YEAR * (MAX_YEARS_AHEAD + u32::from(directory.latest_series())));
+        self.ceiling_ns = ceiling.as_nanos().try_into().unwrap_or(u64::MAX);
+    }
+
+    fn believes(&self, stamp: Stamp) -> bool {
+        stamp.since_1970_ns.max(stamp.era.0) <= self.ceiling_ns
+    }
+
     /// A peer's frame, of any age. A later era is not taken from it: the time since it was sent would go
     /// uncounted, and no shard would know to give up its keys. Its sender must be asked instead.
     pub fn hear(&mut self, stamp: Stamp) {
+        if !self.believes(stamp) {
+            return;
+        }
         if self.era == Some(stamp.era) {
             self.heard_ns = self.heard_ns.max(stamp.since_1970_ns);
         } else if !self.is_of_later_era(stamp) {
@@ -125,6 +146,7 @@ impl Clock {
             return;
         }
         match stamp {
+            Some(stamp) if !self.believes(stamp) => {}
             Some(stamp) => {
                 self.era = Some(stamp.era);
                 self.date = Some((WallTime::from_unix(wall), now));
@@ -140,6 +162,9 @@ impl Clock {
     }
 
     pub fn end_turn(&mut self, now: Duration) {
+        if self.foreign_ns > self.ceiling_ns {
+            self.foreign_ns = 0;
+        }
         let measured_ns = self.nanos(now).max(self.heard_ns);
         if Duration::from_nanos(self.foreign_ns.saturating_sub(measured_ns)) > MAX_CLOCK_ERROR {
             self.era = self.era.map(|_| Era(self.foreign_ns));

@@ -9,12 +9,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use context::{GroupTime, HandshakeSeed, Seeds};
-use directory::{Directory, DiskSpace, LogId, Retention, ServerId};
+use context::{GroupTime, Seeds};
+use directory::{Directory, DiskSpace, LogId, REPLICAS, Retention, ServerId};
 use replication::{Index, Replica};
 
 use crate::{
-    Answer, Checkpoint, Health, Job, Outbox, Refusal, ServerStatus, encoding,
+    Answer, Checkpoint, Dropped, Health, Job, Outbox, Refusal, ServerStatus, encoding,
     local::Local,
     peers::{Asked, Asker, Call, Change, Message, Reply},
     wall_clocks::{self, Reading},
@@ -58,12 +58,17 @@ impl Control {
         control
     }
 
+    /// An entry that is not valid is passed over, since only a stolen leader can have written it.
     fn learn(&mut self, mut encoded: Bytes, local: &mut Local) {
-        let directory =
-            encoding::take::<Directory>(&mut encoded).filter(|read| read.format == Directory::FORMAT);
-        let directory = directory.expect("the directory is of an unknown format; upgrade this server");
-        local.gossip.learn(&directory);
-        self.committed = Some(directory);
+        let format = encoding::take::<u32>(&mut encoded.clone());
+        assert!(
+            format == Some(Directory::FORMAT),
+            "the directory is of an unknown format; upgrade this server"
+        );
+        match encoding::take(&mut encoded).filter(|read| local.gossip.learn(read, Vec::new()).is_ok()) {
+            Some(directory) => self.committed = Some(directory),
+            None => local.counters.count(Dropped::InvalidDirectory),
+        }
     }
 
     /// Each entry is checkpointed at once, so that the log lets go of seeds that have been erased.
@@ -80,7 +85,10 @@ impl Control {
             self.leader = term.map(|term| Leader {
                 term,
                 since: local.now,
-                draft: Directory::clone(local.directory()),
+                draft: match &self.committed {
+                    Some(committed) => committed.merged(local.directory()),
+                    None => Directory::clone(local.directory()),
+                },
                 proposed: 0,
                 check_ins: BTreeMap::new(),
                 date: None,
@@ -116,7 +124,7 @@ impl Control {
                 Reply::Done
             }
             Call::Change(change) => {
-                let made = leader.change(&change, local);
+                let made = leader.change(&change);
                 Reply::Answer(made.map(|()| Answer::WaitingFor(outstanding(&change, committed))))
             }
             _ => return Ok(()),
@@ -128,15 +136,20 @@ impl Control {
     pub fn tick(&mut self, replica: &mut Replica, local: &mut Local) {
         let Some(leader) = self.leader.as_mut().filter(|_| local.holds_lease(replica)) else { return };
         let draft = &mut leader.draft;
-        draft.learn_removals(local.directory());
+        if local.directory().signed.recovered_in() > draft.signed.recovered_in() {
+            *draft = draft.merged(local.directory());
+        }
+        draft.learn_without_quorum(local.directory());
         if replica.is_short() {
             // The lost entries may have raised the age, and what expires cannot be had back.
             draft.retention = None;
         }
         if let Some(stamp) = local.stamp() {
-            if let Some(key) = draft.write_off_key.as_ref().filter(|key| key.series() > draft.seeds.series())
+            if draft.latest_series() > draft.seeds.series()
+                && let Some(secret) = local.gossip.secret_of(draft.latest_key())
             {
-                draft.seeds = Seeds::new(key.clone(), &draft.schedule, stamp.time(), &mut local.rng);
+                draft.seeds =
+                    Seeds::new(secret.handshake.clone(), &draft.schedule, stamp.time(), &mut local.rng);
             }
             draft.seeds.mint_ahead(&draft.schedule, stamp.time(), &mut local.rng);
             draft.seeds.erase_ended(&draft.schedule, stamp.time());
@@ -148,8 +161,17 @@ impl Control {
             local.stamp().into_iter().for_each(|stamp| leader.poll_wall_clocks(stamp.time(), local.now));
         }
         if replica.applied() >= leader.proposed && self.committed.as_ref() != Some(&leader.draft) {
-            let next = Directory { version: leader.draft.version + 1, ..leader.draft.clone() };
-            if let Some(index) = replica.propose(encoding::to_bytes(&next)) {
+            let series = leader.draft.latest_series();
+            let is_new_series = self.committed.as_ref().is_some_and(|last| series > last.latest_series());
+            if is_new_series && !leader.is_secret_saved(series, replica.is_short(), local.now) {
+                return;
+            }
+            let version = (leader.draft.version + 1).max(Directory::first_version_of(series));
+            let next = Directory { version, ..leader.draft.clone() };
+            // It is not valid if a thief has left a counter at its ceiling. A fresh rekey raises that.
+            if local.directory().check(&next).is_ok()
+                && let Some(index) = replica.propose(encoding::to_bytes(&next))
+            {
                 (leader.draft, leader.proposed) = (next, index);
             }
         }
@@ -180,6 +202,12 @@ impl Leader {
     fn present(&self, now: Duration) -> impl Iterator<Item = (ServerId, &ServerStatus)> {
         let lately = self.check_ins.iter().filter(move |(_, (at, _))| now < *at + PRESENT_WITHIN);
         lately.map(|(&id, (_, status))| (id, status))
+    }
+
+    /// The secret is in no log, so a series must not begin until it would survive what an entry would.
+    fn is_secret_saved(&self, series: u8, is_short: bool, now: Duration) -> bool {
+        let saved = self.present(now).filter(|(_, status)| status.saved_series >= series).count();
+        saved > REPLICAS / 2 || is_short && saved >= self.present(now).count().max(1)
     }
 
     fn plan(&mut self, replace_after: Duration, now: Duration) {
@@ -226,33 +254,20 @@ impl Leader {
     }
 
     /// Every change can be made twice.
-    fn change(&mut self, change: &Change, local: &mut Local) -> Result<(), Refusal> {
+    fn change(&mut self, change: &Change) -> Result<(), Refusal> {
         let draft = &mut self.draft;
         match change {
             Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
             Change::Drain(id) => draft.layout.drain(*id)?,
             Change::Remove(id) => draft.layout.remove(*id)?,
-            // Gossip brings it, together with its key.
-            Change::WriteOff(_) => {}
+            // Gossip brings these.
+            Change::WriteOff(_) | Change::FreshRekey | Change::Credentials(_) => {}
             Change::Retain { age_s } if retained_s(draft) == *age_s => {}
             Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
             Change::Quota(quota) => draft.quota = *quota,
-            Change::FreshRekey(handshake) if draft.seeds.handshake_key() == handshake.handshake_key() => {}
-            Change::FreshRekey(handshake) => {
-                check_is_fresh(handshake, draft)?;
-                let time = local.stamp().ok_or(Refusal::Unavailable(LogId::Control))?.time();
-                draft.seeds = Seeds::new(handshake.clone(), &draft.schedule, time, &mut local.rng);
-            }
         }
         Ok(())
     }
-}
-
-/// It may skip series: the root signs each only once, and some never reach the group or are lost by it.
-pub(crate) fn check_is_fresh(handshake: &HandshakeSeed, directory: &Directory) -> Result<(), Refusal> {
-    let after = directory.latest_series();
-    let is_fresh = handshake.series() > after && handshake.handshake_key().verify(&directory.root).is_ok();
-    is_fresh.then_some(()).ok_or(Refusal::WrongHandshakeKey { after })
 }
 
 /// Changes whenever free space crosses one of the planner's thresholds, and seldom otherwise.
@@ -283,6 +298,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         }
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
+        Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
         // A fresh rekey is the shards' business once the asker's own directory has the new seeds.
         _ => vec![LogId::Control],
     }

@@ -5,9 +5,9 @@
 
 use std::{mem, time::Duration};
 
-use directory::{DiskLevel, Layout, LogId, Placement, ServerId};
+use directory::{DiskLevel, Layout, LogId, Placement, ReplicaState, ServerId};
 use rand::Rng;
-use replication::{Event, Incarnation, Index, Output, Replica, Roster, Setup};
+use replication::{Event, Incarnation, Index, Output, Replica, Roster, Setup, Status};
 
 use crate::{
     Checkpoint, Done, Job, LogChange, LogStatus, Outbox, SavedReplica,
@@ -23,6 +23,7 @@ const HAND_BACK_AFTER: Duration = Duration::from_secs(4);
 const LONGEST_HAND_BACK: Duration = Duration::from_secs(256);
 /// How often a replica that has been left behind for want of space asks what has expired.
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(5);
+const ASK_TO_DISCARD_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Hosted {
     log: LogId,
@@ -32,6 +33,9 @@ pub(crate) struct Hosted {
     fetch: Fetch,
     /// The flushes and checkpoints that the disk has been given, and has yet to finish.
     writes_in_flight: usize,
+    /// Its leader has said that it is not a member, and holds no history that is needed.
+    pub has_left: bool,
+    next_discard_ask: Duration,
     known_leader: Option<ServerId>,
     hand_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
@@ -84,6 +88,8 @@ impl Hosted {
             replace_after,
             fetch: Fetch::Idle,
             writes_in_flight: 0,
+            has_left: false,
+            next_discard_ask: local.now,
             known_leader: None,
             hand_back_after: HAND_BACK_AFTER,
             steady_since: local.now,
@@ -147,6 +153,16 @@ impl Hosted {
         self.catch_up(local, out);
         if let (Asked::Call { id, call: Call::Status }, None) = (&asked, self.other_leader(local)) {
             self.tell_status(asker, *id, local);
+            return Ok(());
+        }
+        if let (Asked::Call { id, call: Call::MayDiscard }, true) = (&asked, local.holds_lease(&self.replica))
+        {
+            let ReplicaState { voters, others, .. } = self.state(local.now);
+            let keeps_history =
+                matches!(&self.machine, Machine::Shard(shard) if shard.relies_on(asker.origin.server));
+            if !(&voters | &others).contains(&asker.origin.server) && !keeps_history {
+                local.reply(self.log, asker, *id, Reply::NotAMember);
+            }
             return Ok(());
         }
         match &mut self.machine {
@@ -378,8 +394,26 @@ impl Hosted {
 
     /// The disk owes it no answer that a successor in this process could take for its own. A fetch's could
     /// do no harm, since any checkpoint is good for any replica of the log.
-    pub fn is_at_rest(&self) -> bool {
+    fn is_at_rest(&self) -> bool {
         self.writes_in_flight == 0
+    }
+
+    /// Whether both the directory and the log's own leader say that this replica is no longer needed, so that
+    /// no false directory can delete anything. Until the leader has said so, this asks it.
+    pub fn may_be_discarded(&mut self, local: &mut Local) -> bool {
+        if local.layout().placement(self.log).is_some_and(|placement| placement.holders.contains(&local.me)) {
+            self.has_left = false;
+        } else if !self.has_left && local.now >= self.next_discard_ask {
+            self.next_discard_ask = local.now + ASK_TO_DISCARD_EVERY;
+            local.notify(self.log, Call::MayDiscard);
+        }
+        self.has_left && self.is_at_rest()
+    }
+
+    pub fn state(&self, now: Duration) -> ReplicaState {
+        let Status { voters, outgoing, learners, .. } = self.replica.status(now);
+        let (voters, others) = (voters.into_iter().collect(), outgoing.into_iter().chain(learners).collect());
+        ReplicaState { log: self.log, applied: self.replica.milestone(), voters, others }
     }
 }
 

@@ -6,14 +6,14 @@ use std::{
     time::Duration,
 };
 
-use context::HandshakeSeed;
-use directory::{Directory, LogId, ServerId};
+use context::SeriesSecret;
+use directory::{Directory, Invalid, LogId, ServerId};
 use wire::{SessionId, ShardId};
 
 use crate::{
     Answer, GroupStatus, LogStatus, Outbox, Refusal, Request, RequestId, ServerStatus, control,
     local::Local,
-    peers::{Call, Change, Reply},
+    peers::{Call, Change, Gossip, Reply},
 };
 
 /// Just over the time after which a silent replica is passed over, so that each try takes another way.
@@ -100,6 +100,7 @@ impl Requests {
 
 /// The call that carries out a request, and the logs to make it to.
 fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), Refusal> {
+    check_is_current(&request, &local.gossip)?;
     let layout = local.layout();
     let log_of = |session: SessionId| match LogId::Shard(session.shard()) {
         log if layout.placement(log).is_some() => Ok(log),
@@ -132,49 +133,106 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Cut => to_all_shards(Call::Cut),
         Request::Compact { id } => to_all_shards(Call::Compact { id }),
         Request::WriteOffHistory => to_all_shards(Call::WriteOffHistory),
-        Request::FreshRekey { handshake }
-            if local.directory().seeds.handshake_key() == handshake.handshake_key() =>
-        {
-            to_all_shards(Call::ReachSeries(handshake.series()))
+        Request::FreshRekey { secret, removed } => begin_series(local, *secret, |directory| {
+            directory.layout.removed.extend(removed);
+        }),
+        Request::Recover { secret, recovery, layout } => {
+            let version = Directory::first_version_of(secret.series());
+            begin_series(local, *secret, |directory| {
+                (directory.layout, directory.signed.recovery) = (*layout, Some(recovery));
+                directory.layout.write_offs = directory.signed.write_offs();
+                (directory.version, directory.retention, directory.quota) =
+                    (version, None, Default::default());
+            })
         }
-        Request::FreshRekey { handshake } => to_control(Change::FreshRekey(handshake)),
+        Request::Credentials(list) => {
+            change_by_gossip(local, None, |directory| {
+                directory.signed.credentials.merge(&list);
+                Ok(())
+            })?;
+            to_control(Change::Credentials(list))
+        }
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::Remove { id } => {
-            change_by_gossip(local, |directory| Ok(directory.layout.remove(id)?))?;
+            change_by_gossip(local, None, |directory| Ok(directory.layout.remove(id)?))?;
             to_control(Change::Remove(id))
         }
-        Request::WriteOff { servers, handshake } => {
-            change_by_gossip(local, |directory| write_off(directory, &servers, handshake))?;
+        Request::WriteOff { write_offs, secret } => {
+            let servers = write_offs.value.servers.clone();
+            if !servers.is_subset(&layout.write_offs.servers)
+                || secret.series() > local.directory().latest_series()
+            {
+                layout.clone().write_off(&servers)?;
+                // It must count as a new one, or shards would not skip the nonces that it has lost.
+                if !servers.is_subset(&layout.write_offs.servers)
+                    && write_offs.value.count <= layout.write_offs.count
+                {
+                    return Err(Refusal::Invalid(Invalid::Forged));
+                }
+                begin_series(local, *secret, |directory| {
+                    directory.layout.write_offs = write_offs.value.clone();
+                    directory.signed.write_offs = Some(write_offs);
+                })?;
+            }
             to_control(Change::WriteOff(servers))
         }
     }
 }
 
+/// A caller's credentials mean nothing until this server knows who has been revoked.
+fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
+    let is_current = match request {
+        // These carry the root's own authority, and status is how an operator finds out what is wrong.
+        Request::FreshRekey { .. }
+        | Request::Recover { .. }
+        | Request::WriteOff { .. }
+        | Request::Credentials(_)
+        | Request::Status => true,
+        Request::Reports { .. } | Request::Summary { .. } | Request::Find { .. } | Request::Feed { .. } => {
+            gossip.may_serve_data()
+        }
+        _ => gossip.may_take_commands(),
+    };
+    is_current.then_some(()).ok_or(Refusal::NotCurrent)
+}
+
 /// For a change that the control group may be unable to elect a leader without. It takes effect here.
 fn change_by_gossip(
     local: &mut Local,
+    secret: Option<SeriesSecret>,
     change: impl FnOnce(&mut Directory) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
     let mut directory = Directory::clone(local.directory());
-    change(&mut directory).map(|()| local.gossip.learn(&directory))
+    change(&mut directory)?;
+    Ok(local.gossip.learn(&directory, secret.into_iter().collect())?)
 }
 
-fn write_off(
-    directory: &mut Directory,
-    servers: &BTreeSet<ServerId>,
-    handshake: HandshakeSeed,
-) -> Result<(), Refusal> {
-    let is_repeat = servers.is_subset(&directory.layout.write_offs.servers)
-        && handshake.series() <= directory.latest_series();
-    if !is_repeat {
-        control::check_is_fresh(&handshake, directory)?;
-        directory.layout.write_off(servers)?;
-        directory.write_off_key = Some(handshake);
+/// Makes `change` together with the step to a later series, unless that step has been taken. It may skip some:
+/// the root signs each only once, and some never reach the group or are lost by it.
+fn begin_series(
+    local: &mut Local,
+    secret: SeriesSecret,
+    change: impl FnOnce(&mut Directory),
+) -> Result<(Call, BTreeSet<LogId>), Refusal> {
+    let (key, series, after) = (*secret.handshake_key(), secret.series(), local.directory().latest_series());
+    if key != *local.directory().latest_key() {
+        if series <= after || !secret.is_from(&local.directory().root) {
+            return Err(Refusal::WrongHandshakeKey { after });
+        }
+        change_by_gossip(local, Some(secret), |directory| {
+            change(directory);
+            directory.signed.series = Some(key);
+            Ok(())
+        })?;
     }
-    Ok(())
+    // It is the control group's business until our own directory has the new seeds, and then the shards'.
+    Ok(match local.directory().seeds.series() == series {
+        true => (Call::ReachSeries(series), local.layout().shard_ids().map(LogId::Shard).collect()),
+        false => (Call::Change(Box::new(Change::FreshRekey)), [LogId::Control].into()),
+    })
 }
 
 impl Open {

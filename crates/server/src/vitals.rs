@@ -67,7 +67,9 @@ impl Vitals {
                 }
             }
         }
-        if is_due(&mut self.next_check_in, CHECK_IN_EVERY) {
+        // The first answer lets this server give out reports.
+        let every = if self.current_version.is_some() { CHECK_IN_EVERY } else { ASK_TIME_EVERY };
+        if is_due(&mut self.next_check_in, every) {
             local.notify(LogId::Control, Call::CheckIn(status));
         }
     }
@@ -90,6 +92,7 @@ impl Vitals {
             _ if directory.layout.removed.contains(&local.me) => Health::Removed,
             None => Health::NoTime,
             Some(stamp) if !directory.seeds.covers(&directory.schedule, stamp.time()) => Health::NoKeys,
+            _ if local.gossip.secret_of(directory.seeds.handshake_key()).is_none() => Health::NoKeys,
             _ if !has_nonces => Health::NoNonces,
             _ if self.nearby.iter().filter(is_reachable).count() * 2 < self.nearby.len().max(1) => {
                 Health::CutOff

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use directory::{Directory, LogId, Manifest, PieceId};
+use directory::{LogId, Manifest, PieceId};
 use replication::SavedLog;
 use server::{Checkpoint, Job, LogBatch, LogChange, Saved, SavedReplica};
 use wire::{SessionId, ShardId};
@@ -34,7 +34,7 @@ pub(crate) enum Queue {
 /// What a power cut leaves.
 #[derive(Clone, Default)]
 pub(crate) struct Platter {
-    pub directory: Option<Arc<Directory>>,
+    pub directory: Option<server::SavedDirectory>,
     logs: BTreeMap<LogId, SavedLog>,
     pub checkpoints: BTreeMap<LogId, Checkpoint>,
     pub pieces: BTreeMap<(ShardId, PieceId), File>,
@@ -98,7 +98,7 @@ impl Disk {
         for (log, checkpoint) in seen.checkpoints {
             replicas.entry(log).or_default().checkpoint = Some(checkpoint);
         }
-        Saved { directory: seen.directory.map(Arc::unwrap_or_clone), replicas }
+        Saved { directory: seen.directory, replicas }
     }
 
     /// Makes the first `batches` durable, and shows `saved` each report in them.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use context::HandshakeSeed;
-use directory::{DiskSpace, PieceId, ServerId, SiteId};
+use context::{GroupSecret, HandshakeSeed, SeriesSecret};
+use directory::{DiskSpace, PieceId, ServerId, Signed, SiteId};
 use rand::Rng;
 use server::Request;
 use vehicle::Vehicle;
@@ -168,13 +168,16 @@ impl World {
             Fault::WriteOff(servers) => {
                 self.disks_lost += servers.len();
                 self.gone.extend(&servers);
-                let handshake = self.fresh_handshake_key();
-                self.command(Request::WriteOff { servers: servers.into_iter().collect(), handshake });
+                let mut layout = self.directory().layout.clone();
+                layout.write_off(&servers.into_iter().collect()).expect("every log has a replica left");
+                let write_offs = Signed::new(layout.write_offs, self.founding.group, &self.root);
+                let secret = self.fresh_series();
+                self.command(Request::WriteOff { write_offs, secret });
             }
             Fault::Rekey => self.command(Request::Rekey { id: now.as_nanos() as u64 }),
             Fault::FreshRekey => {
-                let handshake = self.fresh_handshake_key();
-                self.command(Request::FreshRekey { handshake });
+                let (secret, removed) = (self.fresh_series(), self.directory().layout.removed.clone());
+                self.command(Request::FreshRekey { secret, removed });
             }
             Fault::Revoke(index) => {
                 self.revoked.insert(index);
@@ -201,9 +204,11 @@ impl World {
         }
     }
 
-    fn fresh_handshake_key(&mut self) -> HandshakeSeed {
+    pub(crate) fn fresh_series(&mut self) -> Box<SeriesSecret> {
         self.series += 1;
-        HandshakeSeed::new(self.series, &self.secret, &self.root, &mut self.rng)
+        let secret = GroupSecret::random(&mut self.rng);
+        let handshake = HandshakeSeed::new(self.series, &secret, &self.root, &mut self.rng);
+        Box::new(SeriesSecret { handshake, secret })
     }
 
     pub(crate) fn inflict_after(&mut self, delay: Duration, fault: Fault) {

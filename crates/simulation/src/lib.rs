@@ -22,6 +22,7 @@ mod promises;
 mod readers;
 mod space;
 mod storm;
+mod theft;
 mod uplink;
 mod world;
 

@@ -100,9 +100,14 @@ impl Machine {
 
 impl World {
     pub(crate) fn start(&mut self, me: ServerId) {
-        let (secret, founding, replace_after) =
-            (self.secret.clone(), self.founding.clone(), self.shape.replace_after);
-        let setup = Setup { me, secret, founding, seed: self.rng.random(), replace_after };
+        self.start_from(me, self.founding.clone());
+    }
+
+    pub(crate) fn start_from(&mut self, me: ServerId, founding: directory::Directory) {
+        let (secret, replace_after) = (self.secret.clone(), self.shape.replace_after);
+        let secret = founding.layout.members.contains_key(&me).then_some(secret);
+        let disk_key = wire::Secret::new([me.0 as u8; 32]);
+        let setup = Setup { me, secret, disk_key, founding, seed: self.rng.random(), replace_after };
         let (now, uptime_offset) = (self.agenda.now, ms(self.rng.random_range(0..1 << 32)));
         let machine = self.machines.get_mut(&me).expect("it is a machine");
         machine.process = Some(Process {
@@ -276,8 +281,8 @@ impl World {
                 return None;
             }
             Job::SaveDirectory(directory) => {
-                self.machine(me).disk.platter.directory = Some(directory);
-                return None;
+                self.machine(me).disk.platter.directory = Some(directory.clone());
+                return Some(Done::DirectorySaved(directory));
             }
             Job::Manifest { .. } => unreachable!("it is done when it is submitted"),
 

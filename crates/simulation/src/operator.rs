@@ -60,6 +60,11 @@ impl World {
             .insert(self.operator.last_id, Command { request, issued: now, repeat_at: now });
     }
 
+    /// Nobody waits for the answer.
+    pub fn command_once_at(&mut self, server: ServerId, request: Request) {
+        self.ask_at(server, request, Purpose::Command(0));
+    }
+
     pub(crate) fn operate(&mut self) {
         self.bootstrap();
         let now = self.agenda.now;

@@ -71,7 +71,7 @@ impl World {
         let page = match answer {
             _ if reader.pages_read != asked.pages_read => return,
             Ok(page) => page,
-            Err(Refusal::Unavailable(_)) => return,
+            Err(refusal) if refusal.is_transient() => return,
             Err(Refusal::Expired { .. }) if self.shape.retention.is_some() => return reader.start_again(),
             Err(refusal) => panic!("the feed refused {}: {refusal}", reader.cursor),
         };

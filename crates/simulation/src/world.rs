@@ -176,7 +176,7 @@ impl World {
                 layout,
                 schedule,
                 seeds,
-                write_off_key: None,
+                signed: Default::default(),
                 cut_bytes,
                 retention: None,
                 quota: Default::default(),

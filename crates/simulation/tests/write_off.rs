@@ -60,7 +60,10 @@ fn a_third_removal_from_across_a_partition_stops_the_shards_until_the_loss_is_ac
     let mut world = running(1);
     LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
     cut_off(&mut world, &KEPT[..1], Duration::from_secs(20));
-    // The operator asks either server, and each allows two.
+    // Each server allows two, and neither hears what the other was asked.
+    for (id, asked) in LOST.into_iter().zip([KEPT[0], KEPT[1], KEPT[1]]) {
+        world.command_once_at(asked, Request::Remove { id });
+    }
     LOST.into_iter().for_each(|id| world.inflict(Fault::Remove(id)));
     add_three(&mut world);
     world.push_reports(0, 1);

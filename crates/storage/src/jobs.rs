@@ -169,7 +169,8 @@ fn carry_out(shared: &Arc<Shared>, job: Job, haste: impl Fn() -> Haste) -> Resul
         Job::Delete { shard, pieces } => delete(shared, shard, pieces).map(|()| None)?,
         Job::Discard { log } => shared.delete_replica(log).map(|()| None)?,
         Job::SaveDirectory(directory) => {
-            sealed::save(&shared.data_dir.directory_file(), &directory, drop).map(|()| None)?
+            sealed::save(&shared.data_dir.directory_file(), &directory, drop)?;
+            Some(Done::DirectorySaved(directory))
         }
         Job::Manifest { .. } | Job::Make { .. } => unreachable!("they are done when they are submitted"),
     })

@@ -34,7 +34,7 @@ pub use identity::{
 };
 pub use packet::{Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket, ShortSeq};
 #[cfg(feature = "std")]
-pub use root_key::RootKey;
+pub use root_key::{RootKey, Signature};
 pub use secret::{Secret, Unreadable};
 pub use session::{BadSessionId, Generation, Position, SessionId, ShardId};
 pub use ticket::{Grant, Ticket};

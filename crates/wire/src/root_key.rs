@@ -1,10 +1,10 @@
-//! The signing side of [`identity`](crate::identity), which no vehicle or server needs.
+//! The signing side of [`identity`](crate::identity), and the root's statements to servers. No vehicle needs these.
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 
 use crate::{
-    Credentials, CredentialsVersion, PublicKey, RootPublic, Secret, SessionId, SignedHandshakeKey,
-    VehicleCertificate,
+    Credentials, CredentialsVersion, PublicKey, RootPublic, Secret, SessionId, SignedHandshakeKey, Untrusted,
+    VehicleCertificate, crypto,
     identity::{handshake_claim, vehicle_claim},
 };
 
@@ -47,7 +47,27 @@ impl RootKey {
         }
     }
 
+    /// For what only servers read.
+    pub fn sign_statement(&self, statement: &[u8]) -> Signature {
+        Signature(self.sign(&[STATEMENT_LABEL, statement].concat()))
+    }
+
     fn sign(&self, claim: &[u8]) -> [u8; 64] {
         self.0.sign(claim).as_ref().try_into().expect("an Ed25519 signature is 64 bytes")
+    }
+}
+
+/// Keeps a statement from passing for anything that vehicles read.
+const STATEMENT_LABEL: &[u8] = b"wrenfield statement";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(transparent)]
+pub struct Signature(#[serde(with = "crate::hex_bytes")] [u8; 64]);
+
+impl RootPublic {
+    pub fn verify_statement(&self, statement: &[u8], signature: &Signature) -> Result<(), Untrusted> {
+        crypto::verify(&self.0, &[STATEMENT_LABEL, statement].concat(), &signature.0)
+            .then_some(())
+            .ok_or(Untrusted)
     }
 }

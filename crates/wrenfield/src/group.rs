@@ -52,6 +52,10 @@ enum Setback {
 }
 
 impl Target {
+    pub fn credentials(&self, paths: &Paths) -> PathBuf {
+        self.credentials.clone().unwrap_or_else(|| paths.admin())
+    }
+
     pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
         let mut addresses = self.api.clone();
         if addresses.is_empty() {
@@ -62,7 +66,7 @@ impl Target {
             }
             addresses.extend(members.into_values().map(|member| member.addresses.api));
         }
-        let credentials = Credentials::load(&self.credentials.clone().unwrap_or_else(|| paths.admin()))?;
+        let credentials = Credentials::load(&self.credentials(paths))?;
         let client = Client::new(&credentials, addresses.first().context("the group has no servers left")?);
         Ok(Group { servers: addresses.iter().map(|address| client.at(address)).collect() })
     }
@@ -71,6 +75,19 @@ impl Target {
 impl Group {
     pub fn at(&self, member: &Member) -> Client {
         self.servers[0].at(&member.addresses.api)
+    }
+
+    /// Makes `call` at each of `members` at once.
+    pub fn at_each<T: Send>(
+        &self,
+        members: &BTreeMap<ServerId, Member>,
+        call: impl Fn(&Client) -> Result<T, api::Error> + Sync,
+    ) -> BTreeMap<ServerId, Result<T, api::Error>> {
+        thread::scope(|scope| {
+            let calls: Vec<_> =
+                members.iter().map(|(&id, member)| (id, scope.spawn(|| call(&self.at(member))))).collect();
+            calls.into_iter().map(|(id, call)| (id, call.join().expect("a call does not panic"))).collect()
+        })
     }
 
     /// It may have gone since, so it is not waited for long.

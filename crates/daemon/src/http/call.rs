@@ -2,8 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use api::{Holder, Identity, Replicas, Revoked};
 use context::{GroupTime, WallTime};
-use directory::{Directory, LogId};
+use directory::{Directory, LogId, ServerId};
 use server::{Answer, Health, LogStatus, Refusal, Request};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
@@ -12,8 +13,6 @@ use tokio::{
 
 use crate::inbox::{self, Input};
 
-/// Calls that the loop has yet to answer. One more is told to try again.
-const MAX_CALLS: usize = 1024;
 /// A running server answers sooner, if only to say that a shard did not.
 const PATIENCE: Duration = Duration::from_secs(8);
 
@@ -28,29 +27,48 @@ pub struct Snapshot {
     pub time: Option<GroupTime>,
     pub date: Option<WallTime>,
     pub logs: Vec<(LogId, LogStatus)>,
+    pub replicas: Replicas,
     pub directory: Arc<Directory>,
     pub counters: api::Counters,
 }
 
 pub struct Responder<T> {
     answer: oneshot::Sender<Result<T, Unavailable>>,
+    holder: Arc<Holder>,
     /// Held until the loop is done with the call, even if its caller hangs up.
     _permit: OwnedSemaphorePermit,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unavailable {
-    #[error("this server has too many calls in progress; try again, or ask another")]
+    #[error("these credentials have too many calls in progress here; try again, or ask another")]
     Busy,
     #[error("this server is starting or stopping; try again, or ask another")]
     NotRunning,
     #[error("this server is out of service: {0}")]
     OutOfService(String),
+    #[error("these credentials have been revoked or replaced; `wrenfield credential issue` makes new ones")]
+    Revoked,
 }
 
 impl Call {
     pub fn turn_away(self, failure: &str) {
-        let why = Unavailable::OutOfService(failure.into());
+        self.refuse(Unavailable::OutOfService(failure.into()));
+    }
+
+    /// The loop asks this of every call, and so of every page of a stream, however old its connection is.
+    pub fn is_barred(&self, revoked: &Revoked, me: ServerId) -> bool {
+        match self {
+            // The records speak for themselves, and may be what lets the only admin back in.
+            Self::Ask(Request::Credentials(_), _) => false,
+            Self::Ask(_, responder) => revoked.refuses(&responder.holder),
+            Self::Look(Responder { holder, .. }) => {
+                holder.identity != Identity::Server(me) && revoked.refuses(holder)
+            }
+        }
+    }
+
+    pub fn refuse(self, why: Unavailable) {
         match self {
             Self::Ask(_, responder) => drop(responder.answer.send(Err(why))),
             Self::Look(responder) => drop(responder.answer.send(Err(why))),
@@ -68,18 +86,24 @@ impl<T> Responder<T> {
 #[derive(Clone)]
 pub struct Caller {
     inbox: inbox::Sender,
+    pub holder: Arc<Holder>,
     permits: Arc<Semaphore>,
 }
 
 impl Caller {
-    pub fn new(inbox: inbox::Sender) -> Self {
-        Self { inbox, permits: Arc::new(Semaphore::new(MAX_CALLS)) }
+    /// Each call that the loop has yet to answer holds one of `permits`. With none left, it is told to try again.
+    pub fn new(inbox: inbox::Sender, holder: Holder, permits: Arc<Semaphore>) -> Self {
+        Self { inbox, holder: Arc::new(holder), permits }
     }
 
     pub async fn call<T>(&self, make: impl FnOnce(Responder<T>) -> Call) -> Result<T, Unavailable> {
         let _permit = self.permits.clone().try_acquire_owned().map_err(|_| Unavailable::Busy)?;
         let (answer, answered) = oneshot::channel();
-        self.inbox.send(Input::Call(Box::new(make(Responder { answer, _permit }))));
+        self.inbox.send(Input::Call(Box::new(make(Responder {
+            answer,
+            holder: self.holder.clone(),
+            _permit,
+        }))));
         match time::timeout(PATIENCE, answered).await {
             Ok(Ok(answer)) => answer,
             _ => Err(Unavailable::NotRunning),

@@ -1,33 +1,41 @@
-//! Who gets a connection to the API, and for how long.
+//! Who gets a connection to the API, for how long, and on which thread.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use api::{Credentials, Identity, Revoked};
-use axum::{Router, extract::Request};
-use hyper::{
-    body::Incoming,
-    server::conn::http1,
-    service::{Service, service_fn},
-};
+use api::{Credentials, Holder, Identity, Revoked};
+use axum::{Extension, Router, http::StatusCode};
+use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime,
     sync::Semaphore,
     task::JoinHandle,
-    time,
+    time::{self, Instant},
 };
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tracing::debug;
 
-/// Connections that have yet to show a reader's or an admin's certificate. Beyond this the oldest is
-/// dropped, so that strangers cannot lock anyone out by holding some open.
-const MAX_UNPROVEN: usize = 256;
+use super::{
+    call::Caller,
+    routes::{self, Failure},
+    shares::Shares,
+};
+use crate::inbox;
+
+/// Connections that have yet to show a certificate. Beyond this the oldest is dropped, so that strangers
+/// cannot lock anyone out by holding some open.
+const MAX_UNPROVEN: usize = 1024;
+/// But it is given this long first, or a burst of callers would drop each other's handshakes. The kernel
+/// queues the rest, and even if every one is silent its queue of 1,024 is through in half a second.
+const MIN_TIME_TO_PROVE: Duration = Duration::from_millis(500);
 const UNPROVEN_FOR: Duration = Duration::from_secs(10);
-/// Connections that may stay open between calls. One more gets a single call.
-const MAX_KEPT: usize = 1024;
+/// Connections that are over their share wait this long for a call, to be told so. Any more are just closed.
+const MAX_TURNED_AWAY: usize = 256;
+const TURN_AWAY_TIMEOUT: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds a request's head.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -35,18 +43,33 @@ const BUFFER_BYTES: usize = 64 << 10;
 pub struct Gate {
     tls: TlsAcceptor,
     revoked: Revoked,
-    kept: Arc<Semaphore>,
+    shares: Shares,
+    turned_away: Arc<Semaphore>,
+    router: Router,
+    inbox: inbox::Sender,
+    /// Pages of reports take milliseconds to encode, so health checks do not share a thread with them.
+    for_data: runtime::Handle,
+    for_admins: runtime::Handle,
 }
 
 impl Gate {
-    pub fn new(credentials: &Credentials) -> Arc<Self> {
-        let (tls, revoked) = (Arc::new(credentials.accepting()).into(), credentials.revoked().clone());
-        Arc::new(Self { tls, revoked, kept: Arc::new(Semaphore::new(MAX_KEPT)) })
+    pub fn new(credentials: &Credentials, inbox: inbox::Sender, threads: [runtime::Handle; 2]) -> Arc<Self> {
+        let [for_data, for_admins] = threads;
+        Arc::new(Self {
+            tls: Arc::new(credentials.accepting()).into(),
+            revoked: credentials.revoked().clone(),
+            shares: Shares::new(credentials.identity().clone()),
+            turned_away: Arc::new(Semaphore::new(MAX_TURNED_AWAY)),
+            router: routes::router(credentials.identity().clone()),
+            inbox,
+            for_data,
+            for_admins,
+        })
     }
 }
 
-pub async fn accept(listener: TcpListener, gate: Arc<Gate>, router: Router) {
-    let mut unproven = VecDeque::<JoinHandle<_>>::new();
+pub async fn accept(listener: TcpListener, gate: Arc<Gate>) {
+    let mut unproven = VecDeque::<(Instant, JoinHandle<_>)>::new();
     loop {
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
@@ -57,43 +80,57 @@ pub async fn accept(listener: TcpListener, gate: Arc<Gate>, router: Router) {
                 continue;
             }
         };
-        unproven.retain(|task| !task.is_finished());
+        unproven.retain(|(_, task)| !task.is_finished());
         if unproven.len() == MAX_UNPROVEN
-            && let Some(oldest) = unproven.pop_front()
+            && let Some((began, mut oldest)) = unproven.pop_front()
+            && time::timeout_at(began + MIN_TIME_TO_PROVE, &mut oldest).await.is_err()
         {
             oldest.abort();
         }
-        let admission = admit(socket, gate.clone(), router.clone());
-        unproven.push_back(tokio::spawn(time::timeout(UNPROVEN_FOR, admission)));
+        let admission = time::timeout(UNPROVEN_FOR, admit(socket, gate.clone()));
+        unproven.push_back((Instant::now(), tokio::spawn(admission)));
     }
 }
 
-async fn admit(socket: TcpStream, gate: Arc<Gate>, router: Router) -> Option<()> {
+async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
     socket.set_nodelay(true).ok()?;
     let stream =
         gate.tls.accept(socket).await.inspect_err(|error| debug!(%error, "refused an API caller")).ok()?;
-    let identity = Identity::of(stream.get_ref().1.peer_certificates()?.first()?)
-        .filter(|who| !gate.revoked.contains(who))?;
-    let permit = match identity {
-        Identity::Admin(_) | Identity::Reader(_) => gate.kept.clone().try_acquire_owned().ok(),
-        Identity::Server(_) => None,
+    let holder =
+        Holder::of(stream.get_ref().1.peer_certificates()?).filter(|who| !gate.revoked.refuses(who))?;
+    let thread = match holder.identity {
+        Identity::Server(_) | Identity::Scraper(_) => runtime::Handle::current(),
+        Identity::Admin(_) => gate.for_admins.clone(),
+        _ => gate.for_data.clone(),
     };
+    match gate.shares.take(&holder.identity) {
+        Some(place) => thread.spawn(async move {
+            let caller = Caller::new(gate.inbox.clone(), holder, place.calls.clone());
+            serve(stream, gate.router.clone().layer(Extension(caller)), true).await;
+            drop(place);
+        }),
+        None => {
+            let permit = gate.turned_away.clone().try_acquire_owned().ok()?;
+            let why = format!(
+                "{} has all the connections that it may; use fewer, or ask another server",
+                holder.identity
+            );
+            let refusal = Router::new().fallback(async || Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
+            gate.for_data.spawn(async move {
+                time::timeout(TURN_AWAY_TIMEOUT, serve(stream, refusal, false)).await.ok();
+                drop(permit);
+            })
+        }
+    };
+    Some(())
+}
 
-    let router = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(identity.clone());
-        router.call(request)
-    });
+async fn serve(stream: TlsStream<TcpStream>, router: Router, keep_alive: bool) {
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
-        .keep_alive(permit.is_some())
-        .serve_connection(TokioIo::new(stream), service);
-    let Some(permit) = permit else { return connection.await.ok() };
-    tokio::spawn(async move {
-        connection.await.ok();
-        drop(permit);
-    });
-    Some(())
+        .keep_alive(keep_alive)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    connection.await.ok();
 }

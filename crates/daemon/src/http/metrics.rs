@@ -78,8 +78,14 @@ impl Page {
 
         // A series that first appears above zero hides its first rise from `rate`, so the reasons that
         // alerts watch are there from the start.
-        let watched = [Dropped::Busy, Dropped::DiskFull, Dropped::Unanswered, Dropped::BadFrame]
-            .map(|reason| (word(&reason), 0));
+        let watched = [
+            Dropped::Busy,
+            Dropped::DiskFull,
+            Dropped::Unanswered,
+            Dropped::BadFrame,
+            Dropped::InvalidDirectory,
+        ]
+        .map(|reason| (word(&reason), 0));
         let by_server = server.dropped.iter().map(|(reason, &count)| (word(reason), count));
         let by_socket =
             [("not_from_router", socket.not_from_router), ("bad_proxy_header", socket.bad_proxy_header)];

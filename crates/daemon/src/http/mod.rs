@@ -1,10 +1,13 @@
-//! The API's thread: it serves HTTPS and, having a runtime to hand, waits for signals.
+//! The API's threads. One takes connections, answers health checks and, having a runtime to hand, waits for
+//! signals. Readers have a second, and admins a third.
 
 mod call;
 mod connections;
 mod metrics;
 mod reports;
+mod roles;
 mod routes;
+mod shares;
 #[cfg(test)]
 mod tests;
 
@@ -17,37 +20,47 @@ use std::{
 use api::Credentials;
 use tokio::{runtime, sync::oneshot};
 
-pub use self::call::{Call, Responder, Snapshot};
+pub use self::call::{Call, Responder, Snapshot, Unavailable};
 use crate::{inbox, signals};
 
 /// Stops serving when dropped.
 pub struct Api {
+    _threads: [Thread; 3],
+}
+
+/// A runtime on a thread of its own, which ends when this is dropped.
+struct Thread {
+    runtime: runtime::Handle,
     /// `None` only while dropping.
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Api {
     pub fn start(listener: TcpListener, credentials: &Credentials, inbox: inbox::Sender) -> io::Result<Self> {
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let entered = runtime.enter();
+        let (main, data, admins) =
+            (Thread::start("api")?, Thread::start("api-data")?, Thread::start("api-admin")?);
+        let entered = main.runtime.enter();
         signals::forward(&inbox)?;
         listener.set_nonblocking(true)?;
-        runtime.spawn(connections::accept(
-            tokio::net::TcpListener::from_std(listener)?,
-            connections::Gate::new(credentials),
-            routes::router(call::Caller::new(inbox), credentials.identity().clone()),
-        ));
+        let gate = connections::Gate::new(credentials, inbox, [data.runtime.clone(), admins.runtime.clone()]);
+        main.runtime.spawn(connections::accept(tokio::net::TcpListener::from_std(listener)?, gate));
         drop(entered);
-
-        let (stop, stopped) = oneshot::channel();
-        let thread = thread::Builder::new().name("api".into()).spawn(move || {
-            runtime.block_on(stopped).ok();
-        })?;
-        Ok(Self { running: Some((stop, thread)) })
+        Ok(Self { _threads: [data, admins, main] })
     }
 }
 
-impl Drop for Api {
+impl Thread {
+    fn start(name: &str) -> io::Result<Self> {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            runtime.block_on(stopped).ok();
+        })?;
+        Ok(Self { runtime: handle, running: Some((stop, thread)) })
+    }
+}
+
+impl Drop for Thread {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.running.take() {
             drop(stop);

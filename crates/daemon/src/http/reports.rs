@@ -5,9 +5,9 @@ use api::{
     feed::{self, BINARY_PAGE, CursorText, Cursors, CursorsQuery, FeedQuery, JsonFeedPage},
 };
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
-    extract::{Path, Query, State},
+    extract::{Path, Query},
     http::{
         HeaderMap, StatusCode,
         header::{ACCEPT, CONTENT_TYPE},
@@ -27,7 +27,7 @@ use super::{
 const STREAM: &str = "application/x-ndjson";
 
 pub async fn of_session(
-    State(caller): Api,
+    Extension(caller): Api,
     Session(session): Session,
     Query(query): Query<ReportsQuery>,
     headers: HeaderMap,
@@ -92,7 +92,7 @@ fn as_lines(page: &Page) -> Vec<u8> {
 }
 
 pub async fn feed_cursors(
-    State(caller): Api,
+    Extension(caller): Api,
     Query(CursorsQuery { since_ms }): Query<CursorsQuery>,
 ) -> Reply {
     let directory = caller.call(Call::Look).await?.directory;
@@ -101,7 +101,7 @@ pub async fn feed_cursors(
 }
 
 pub async fn feed_page(
-    State(caller): Api,
+    Extension(caller): Api,
     Path(cursor): Path<String>,
     Query(FeedQuery { page_bytes }): Query<FeedQuery>,
     headers: HeaderMap,

@@ -1,38 +1,40 @@
-//! The calls that the `api` crate's `openapi.yaml` describes, and who may make them.
+//! The calls that the `api` crate's `openapi.yaml` describes.
 
 use api::{
-    Compact, Founders, Identity, NewServer, Problem, Progress, PublicDirectory, Registration, Rekey, Retain,
-    RevokeQuery, Vehicle, WriteOff,
+    Compact, Founders, FreshRekey, Identity, NewServer, Problem, Progress, PublicDirectory, Recover,
+    Registration, Rekey, Retain, RevokeQuery, Vehicle, WriteOff,
 };
 use axum::{
     Extension, Json, Router, body,
-    extract::{self, DefaultBodyLimit, FromRequestParts, Path, Query, State},
-    http::{Method, StatusCode, header::CONTENT_TYPE, request::Parts},
-    middleware::{self, Next},
+    extract::{DefaultBodyLimit, FromRequestParts, Path, Query},
+    http::{
+        HeaderValue, StatusCode,
+        header::{CONNECTION, CONTENT_TYPE},
+        request::Parts,
+    },
+    middleware,
     response::{IntoResponse, Response},
     routing::{MethodRouter, get, post, put},
 };
-use directory::ServerId;
+use directory::{CredentialList, ServerId};
 use server::{Answer, Refusal, Request};
 use tracing::info;
 use wire::{Fingerprint, SessionId};
 
 use super::{
     call::{Call, Caller, Snapshot, Unavailable},
-    metrics, reports,
+    metrics, reports, roles,
 };
 
 /// The longest usual body describes one server.
 const MAX_BODY_BYTES: usize = 16 << 10;
 const MAX_BATCH_BYTES: usize = 1 << 20;
-/// A server may ask this of itself, so that its machine's health checker needs no other credentials.
-const HEALTH: &str = "/v1/health";
 
-pub type Api = State<Caller>;
+pub type Api = Extension<Caller>;
 pub type Reply = Result<Response, Failure>;
 
 /// `me` is this server.
-pub fn router(caller: Caller, me: Identity) -> Router {
+pub fn router(me: Identity) -> Router {
     let routed =
         routes().into_iter().fold(Router::new(), |router, (path, methods)| router.route(path, methods));
     routed
@@ -40,8 +42,7 @@ pub fn router(caller: Caller, me: Identity) -> Router {
             Failure::new(StatusCode::NOT_FOUND, "there is no such call; /v1/openapi.yaml lists them")
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(middleware::from_fn_with_state(me, authorise))
-        .with_state(caller)
+        .layer(middleware::from_fn_with_state(me, roles::authorise))
         .layer(middleware::map_response(as_problem))
 }
 
@@ -64,7 +65,7 @@ async fn as_problem(response: Response) -> Response {
 }
 
 /// A test holds this list to `openapi.yaml`.
-pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
+pub fn routes() -> Vec<(&'static str, MethodRouter)> {
     vec![
         ("/v1/openapi.yaml", get(async || ([(CONTENT_TYPE, "application/yaml")], api::OPENAPI))),
         ("/v1/sessions/{session}/reports", get(reports::of_session)),
@@ -85,10 +86,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
         ("/v1/status", get(async |api| ask(api, Request::Status).await)),
         ("/v1/directory", get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await)),
         ("/v1/counters", get(async |api| look(api, |seen| seen.counters).await)),
-        (HEALTH, get(async |api| look(api, |seen| seen.health).await)),
+        ("/v1/replicas", get(async |api| look(api, |seen| seen.replicas).await)),
+        ("/v1/health", get(async |api| look(api, |seen| seen.health).await)),
         (
             "/metrics",
-            get(async |State(caller): Api| -> Reply {
+            get(async |Extension(caller): Api| -> Reply {
                 let page = metrics::render(&caller.call(Call::Look).await?);
                 Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], page).into_response())
             }),
@@ -104,8 +106,12 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
         ("/v1/rekey", post(async |api, Json(Rekey { id })| ask(api, Request::Rekey { id }).await)),
         (
             "/v1/rekey/fresh",
-            post(async |api, Json(handshake)| ask(api, Request::FreshRekey { handshake }).await),
+            post(async |api, Json(FreshRekey { secret, removed })| {
+                ask(api, Request::FreshRekey { secret: secret.into(), removed }).await
+            }),
         ),
+        ("/v1/recover", post(recover).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
+        ("/v1/credentials", post(publish).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
         ("/v1/vehicles", post(register).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
         ("/v1/sessions/{session}/revoke", post(revoke)),
         ("/v1/cut", post(async |api| ask(api, Request::Cut).await)),
@@ -115,41 +121,23 @@ pub fn routes() -> Vec<(&'static str, MethodRouter<Caller>)> {
         ("/v1/servers/{id}/drain", post(async |api, Path(id)| ask(api, Request::Drain { id }).await)),
         (
             "/v1/write-off",
-            post(async |api, Json(WriteOff { servers, handshake })| {
-                ask(api, Request::WriteOff { servers, handshake }).await
+            post(async |api, Json(WriteOff { write_offs, secret })| {
+                ask(api, Request::WriteOff { write_offs, secret: secret.into() }).await
             }),
         ),
     ]
 }
 
-/// Goes by the method alone, so that a new route cannot forget to ask.
-async fn authorise(
-    State(me): State<Identity>,
-    Extension(who): Extension<Identity>,
-    request: extract::Request,
-    next: Next,
-) -> Reply {
-    let reads = request.method() == Method::GET;
-    let needed = match who {
-        Identity::Admin(_) | Identity::Reader(_) if reads => return Ok(next.run(request).await),
-        Identity::Server(_) if reads && who == me && request.uri().path() == HEALTH => {
-            return Ok(next.run(request).await);
-        }
-        Identity::Admin(_) => {
-            info!(%who, method = %request.method(), path = request.uri().path(), "admin call");
-            return Ok(next.run(request).await);
-        }
-        Identity::Server(_) if reads => "a reader's or an admin's",
-        Identity::Server(_) | Identity::Reader(_) => "an admin's",
-    };
-    Err(Failure::new(
-        StatusCode::FORBIDDEN,
-        format!("{who} may not make this call; use {needed} credentials"),
-    ))
-}
-
 async fn add(api: Api, Path(id): Path<ServerId>, Json(NewServer { member, site }): Json<NewServer>) -> Reply {
     ask(api, Request::Add { id, member, site }).await
+}
+
+async fn recover(api: Api, Json(Recover { secret, recovery, layout }): Json<Recover>) -> Reply {
+    ask(api, Request::Recover { secret: secret.into(), recovery, layout: Box::new(layout) }).await
+}
+
+async fn publish(api: Api, Json(list): Json<CredentialList>) -> Reply {
+    ask(api, Request::Credentials(list)).await
 }
 
 async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
@@ -161,6 +149,10 @@ async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
         vehicles.iter().find(|it| !it.session.is_named(&it.name))
     {
         return invalid(format!("{session} is not the session of a vehicle named {name}"));
+    }
+    if let who @ Identity::Enroller(_) = &api.holder.identity {
+        // If its key turns out to be stolen, these are the vehicles to check.
+        info!(%who, sessions = ?Vec::from_iter(vehicles.iter().map(|it| it.session.to_string())), "registering");
     }
     let vehicles = vehicles.iter().map(|it| (it.session, Fingerprint::of(it.session, it.public_key)));
     ask(api, Request::Register { vehicles: vehicles.collect() }).await
@@ -175,7 +167,7 @@ async fn revoke(api: Api, Session(session): Session, Query(query): Query<RevokeQ
     ask(api, Request::Revoke { session }).await
 }
 
-async fn ask(State(caller): Api, request: Request) -> Reply {
+async fn ask(Extension(caller): Api, request: Request) -> Reply {
     Ok(match caller.call(|responder| Call::Ask(request, responder)).await?? {
         Answer::Reports(_) | Answer::Feed(_) => {
             unreachable!("the calls that read reports take their own answers")
@@ -188,18 +180,18 @@ async fn ask(State(caller): Api, request: Request) -> Reply {
     })
 }
 
-async fn look<T: serde::Serialize>(State(caller): Api, pick: fn(Snapshot) -> T) -> Reply {
+async fn look<T: serde::Serialize>(Extension(caller): Api, pick: fn(Snapshot) -> T) -> Reply {
     Ok(Json(pick(caller.call(Call::Look).await?)).into_response())
 }
 
 /// A session in a path, where it is in hex.
 pub struct Session(pub SessionId);
 
-impl FromRequestParts<Caller> for Session {
+impl FromRequestParts<()> for Session {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, caller: &Caller) -> Result<Self, Failure> {
-        let hex = Path::<String>::from_request_parts(parts, caller).await;
+    async fn from_request_parts(parts: &mut Parts, state: &()) -> Result<Self, Failure> {
+        let hex = Path::<String>::from_request_parts(parts, state).await;
         let session = hex.ok().and_then(|Path(hex)| hex.parse().ok());
         session
             .map(Self)
@@ -219,14 +211,15 @@ impl Failure {
 
 impl From<Unavailable> for Failure {
     fn from(why: Unavailable) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, why)
+        let is_revoked = matches!(why, Unavailable::Revoked);
+        Self::new(if is_revoked { StatusCode::FORBIDDEN } else { StatusCode::SERVICE_UNAVAILABLE }, why)
     }
 }
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let status = match refusal {
-            Refusal::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            _ if refusal.is_transient() => StatusCode::SERVICE_UNAVAILABLE,
             Refusal::NoSuchShard(_) | Refusal::UnknownSession(_) => StatusCode::NOT_FOUND,
             Refusal::Expired { .. } | Refusal::Lost(_) => StatusCode::GONE,
             Refusal::ForeignCursor => StatusCode::BAD_REQUEST,
@@ -238,6 +231,11 @@ impl From<Refusal> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (self.0, Json(self.1)).into_response()
+        let mut response = (self.0, Json(self.1)).into_response();
+        if self.0 == StatusCode::FORBIDDEN {
+            // Or a revoked caller could keep its place in a pool.
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
     }
 }

@@ -92,7 +92,10 @@ impl Served {
         let commands = || {
             [
                 client.rekey(1),
-                client.rekey_fresh(&authority.fresh_handshake_key(0).unwrap()),
+                client.rekey_fresh(&api::FreshRekey {
+                    secret: authority.fresh_series(0).unwrap(),
+                    removed: [].into(),
+                }),
                 client.revoke(SESSION),
                 client.cut(),
                 client.compact(7),
@@ -127,6 +130,28 @@ fn a_reader_may_read_an_admin_may_do_all_and_nobody_else_anything() {
 
     let refused = Client::new(&group.reader(), served.address).cut().unwrap_err();
     assert!(refused.to_string().contains("use an admin's credentials") && !refused.is_transient());
+}
+
+#[test]
+fn a_provisioner_can_certify_only_servers() {
+    let group = TestGroup::found();
+    let (served, folder) = (Served::by(&group.server(1)), group.paths.dir().join("ops"));
+    let provisioner = api::Identity::Provisioner("ops".into());
+    authority::Authority::open(group.paths.dir()).unwrap().issue(provisioner.clone(), &folder).unwrap();
+    let read = |file| std::fs::read_to_string(folder.join(file)).unwrap();
+    let (chain, key) = (read("cert.pem"), rcgen::KeyPair::from_pem(&read("key.pem")).unwrap());
+    let mut issuer = rcgen::CertificateParams::default();
+    issuer.distinguished_name = rcgen::DistinguishedName::new();
+    issuer.distinguished_name.push(rcgen::DnType::CommonName, provisioner.to_string());
+    let issuer = rcgen::Issuer::new(issuer, key);
+
+    // It certifies its own key, so that only the certificate need be swapped.
+    let reached_as = |name: &str| {
+        let made = rcgen::CertificateParams::new([name.into()]).unwrap().signed_by(issuer.key(), &issuer);
+        std::fs::write(folder.join("cert.pem"), made.unwrap().pem() + &chain).unwrap();
+        served.reached_by(&Credentials::load(&folder).unwrap(), &group)
+    };
+    assert_eq!(["1.server.wrenfield", "eve.admin.wrenfield"].map(reached_as), [(1, 0), (0, 0)]);
 }
 
 #[test]

@@ -59,6 +59,9 @@ impl Dialler {
         while tls.is_handshaking() {
             tls.complete_io(&mut socket)?;
         }
+        if self.endpoint.admit(&tls)?.0 != to {
+            return Err(io::Error::new(ErrorKind::PermissionDenied, "its certificate names two servers"));
+        }
         block_for(&socket.0, stall_timeout)?;
         Ok(StreamOwned::new(tls, socket))
     }

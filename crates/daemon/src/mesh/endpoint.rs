@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, RwLock},
 };
 
-use api::{Credentials, Identity, Revoked};
+use api::{Credentials, Holder, Identity, Revoked};
 use directory::{Layout, ServerId};
 use rustls::{ClientConfig, ClientConnection, CommonState, ServerConfig, ServerConnection};
 use socket2::{Domain, Socket, Type};
@@ -35,12 +35,18 @@ impl Protocol {
 pub struct Members {
     pub addresses: BTreeMap<ServerId, String>,
     pub removed: BTreeSet<ServerId>,
+    /// Only what can bar a server, so that any change is a reason to look at every connection again.
+    pub revoked: Revoked,
 }
 
-impl From<&Layout> for Members {
-    fn from(layout: &Layout) -> Self {
+impl Members {
+    pub fn new(layout: &Layout, revoked: &Revoked) -> Self {
         let addresses = layout.servers().map(|(id, member)| (id, member.addresses.peers.clone())).collect();
-        Self { addresses, removed: layout.removed.clone() }
+        let mut revoked = revoked.clone();
+        revoked.0.retain(|name, key| {
+            matches!((name, key), (Identity::Server(_), _) | (Identity::Provisioner(_), None))
+        });
+        Self { addresses, removed: layout.removed.clone(), revoked }
     }
 }
 
@@ -103,15 +109,18 @@ impl Endpoint {
     /// for it, and it may be the one that brings us the directory which names it.
     pub(super) fn admit(&self, tls: &CommonState) -> io::Result<(ServerId, Protocol)> {
         let refuse = |why| Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
-        let certificate = tls.peer_certificates().and_then(<[_]>::first);
-        let Some(Identity::Server(id)) = certificate.and_then(Identity::of) else {
+        let Some(holder @ Holder { identity: Identity::Server(id), .. }) =
+            tls.peer_certificates().and_then(Holder::of)
+        else {
             return refuse("its certificate is not a server's");
         };
         if id == self.me {
             return refuse("it holds this server's own certificate");
         }
-        if self.members().removed.contains(&id) || self.revoked.contains(&Identity::Server(id)) {
-            return refuse("it has been removed");
+        let members = self.members();
+        if members.removed.contains(&id) || members.revoked.refuses(&holder) || self.revoked.refuses(&holder)
+        {
+            return refuse("it has been removed, or its certificate revoked");
         }
         match Protocol::ALL.into_iter().find(|protocol| tls.alpn_protocol() == Some(&protocol.alpn())) {
             Some(protocol) => Ok((id, protocol)),

@@ -106,11 +106,20 @@ impl Mesh {
     }
 
     pub fn set_members(&mut self, members: Members, now: Duration) {
-        self.copies.cut(|peer| members.removed.contains(&peer));
+        // A copy does not remember its peer's certificate, but it takes up where it left off.
+        let is_revoking = members.revoked != self.endpoint.members().revoked;
+        self.copies.cut(|peer| is_revoking || members.removed.contains(&peer));
         for &id in &members.removed {
             self.cut(id, "it has been removed", now);
         }
         self.endpoint.set_members(members);
+        let open = self.links.iter().filter(|(_, link)| is_revoking && matches!(link.stage, Stage::Open(_)));
+        let refused: Vec<_> =
+            open.filter_map(|(key, link)| Some((key, self.endpoint.admit(&link.tls).err()?))).collect();
+        for (key, why) in refused {
+            self.links[key].discard_unsent();
+            self.close(key, &why, now);
+        }
     }
 
     pub fn counters(&self) -> PeerCounters {

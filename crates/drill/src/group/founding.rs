@@ -58,7 +58,7 @@ impl Founding<'_> {
         let mut authority = Authority::found(self.scratch.dir().join("group"), &plan)?;
         let mut members = Vec::from_iter(plan.members()?);
         for server in added {
-            members.push(authority.provision(server, None)?);
+            members.push(authority.servers().provision(server, None)?);
         }
 
         let admin = api::Client::new(&api::Credentials::load(&authority.paths().admin())?, "");

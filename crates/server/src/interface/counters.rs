@@ -61,6 +61,8 @@ pub enum Dropped {
     OldHandshakeKey,
     /// A frame from a peer that could not be read, or from a removed one.
     BadFrame,
+    /// A directory that no honest server would send.
+    InvalidDirectory,
 }
 
 impl Counters {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use context::GroupTime;
+use context::{GroupTime, WrappedSecret};
 use directory::{
     Description, Directory, LogId, Manifest, PARTS, Piece, PieceId, Pieces, SegmentId, ServerId,
 };
@@ -16,8 +16,14 @@ use crate::{Batch, Cut, Report, ReportKey};
 /// What a starting server found on its disk. Any part may be old or missing.
 #[derive(Default)]
 pub struct Saved {
-    pub directory: Option<Directory>,
+    pub directory: Option<SavedDirectory>,
     pub replicas: BTreeMap<LogId, SavedReplica>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedDirectory {
+    pub directory: Arc<Directory>,
+    pub secrets: Vec<WrappedSecret>,
 }
 
 #[derive(Default)]
@@ -99,7 +105,7 @@ pub enum Job {
         silent: Vec<ServerId>,
     },
     /// Replaces the saved directory. If several wait, only the last matters.
-    SaveDirectory(Arc<Directory>),
+    SaveDirectory(SavedDirectory),
 }
 
 /// A piece of history that a server is to make.
@@ -170,6 +176,8 @@ impl Scan {
 pub enum Done {
     /// Every batch up to and including this one will survive a power cut.
     Synced(u64),
+    /// A directory is durable, with the secrets that came with it.
+    DirectorySaved(SavedDirectory),
     /// The flush's pieces are durable, and have been reported. Its checkpoint is made, but not saved.
     Flushed { shard: ShardId, checkpoint: Checkpoint },
     /// This checkpoint, or a later one, is durable.

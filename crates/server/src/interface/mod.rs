@@ -9,7 +9,8 @@ mod status;
 
 pub use counters::{Counters, Dropped};
 pub use disk::{
-    Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Recipe, Saved, SavedReplica, Scan, Task,
+    Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Recipe, Saved, SavedDirectory,
+    SavedReplica, Scan, Task,
 };
 pub(crate) use feed::PartlyRead;
 pub use feed::{BadCursor, Batch, BatchedReport, Cursor, FeedPage, ReportKey};

@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use context::SeriesSecret;
 use context::{GroupTime, WallTime};
-use directory::{LayoutError, LogId, Member, ServerId, Site};
+use directory::{
+    CredentialList, Layout, LayoutError, LogId, Member, Recovery, ServerId, Signed, Site, WriteOffs,
+};
 use replication::Incarnation;
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
@@ -44,10 +47,21 @@ pub enum Request {
     Rekey {
         id: u64,
     },
-    /// Replaces every seed, and the handshake key with this one, whose series must be a later one.
+    /// Replaces the group secret, every seed and the handshake key with those of a later series. It takes
+    /// effect without a quorum, and so do `removed`, so that no server has the secret without them.
     FreshRekey {
-        handshake: context::HandshakeSeed,
+        secret: Box<SeriesSecret>,
+        removed: BTreeSet<ServerId>,
     },
+    /// Likewise, but it also replaces the layout, and turns retention off. A thief may have cut the servers
+    /// off from each other, so it should be given to each.
+    Recover {
+        secret: Box<SeriesSecret>,
+        recovery: Signed<Recovery>,
+        layout: Box<Layout>,
+    },
+    /// Adds to the list of credentials. It takes effect without a quorum; the wait is for the control group.
+    Credentials(CredentialList),
     /// Lets these replicas of this server begin their logs. Every server must first have given its
     /// `Founders`, and no group may ever be given two lists.
     Bootstrap {
@@ -93,8 +107,8 @@ pub enum Request {
     /// have stopped, and every other server must be running and in touch. Nobody can tell which keys they
     /// had ended, so it is a fresh rekey too, to a series later than any that they can have known.
     WriteOff {
-        servers: BTreeSet<ServerId>,
-        handshake: context::HandshakeSeed,
+        write_offs: Signed<WriteOffs>,
+        secret: Box<SeriesSecret>,
     },
 }
 
@@ -161,7 +175,6 @@ pub struct Refused {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// The only one that is worth retrying as it is.
     #[error("{0} did not answer in time; try again, and see `wrenfield status` if this lasts")]
     Unavailable(LogId),
     #[error("session {0} names a shard that this group does not have; was it enrolled in another group?")]
@@ -194,6 +207,17 @@ pub enum Refusal {
     HasRun,
     #[error("this server has restarted since the bootstrap began, so it can join logs but not found them")]
     NotAFounder,
+    #[error("that would make the directory invalid: {0}")]
+    Invalid(#[from] directory::Invalid),
+    #[error("this server has yet to learn who has been revoked; try again, or ask another")]
+    NotCurrent,
     #[error(transparent)]
     Layout(#[from] LayoutError),
+}
+
+impl Refusal {
+    /// Whether the same request is worth making again.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::NotCurrent)
+    }
 }

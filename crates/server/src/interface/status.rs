@@ -43,6 +43,8 @@ pub struct GroupStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerStatus {
     pub health: Health,
+    /// The latest series whose secret is on its disk.
+    pub saved_series: u8,
     /// The logs that it is copying from peers.
     pub fetching: Vec<LogId>,
     /// Reports are dated by what most of these agree on.

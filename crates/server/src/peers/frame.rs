@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Message;
 use crate::{clock::Stamp, encoding};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const RAFT: u8 = 0;
 const MESSAGE: u8 = 1;
 /// A catch-up is split at about this size, so that a link never has to hold one huge frame.
@@ -22,7 +22,7 @@ const FULL_BYTES: usize = 2 << 20;
 pub(crate) struct Header {
     pub stamp: Option<Stamp>,
     pub directory_version: u64,
-    pub removed_digest: u32,
+    pub gossip_digest: u32,
     pub disk_level: DiskLevel,
 }
 

@@ -1,10 +1,16 @@
 //! Keeps this server's directory up to date, from whichever peer turns out to know more.
+//!
+//! The group secret travels beside it, and by no other way. A series' signed key is public, so it is the
+//! secret that shows a directory of a later series to come from a server that was trusted with it.
 
 use std::{sync::Arc, time::Duration};
 
-use directory::{Directory, Layout};
+use context::{SeriesSecret, WrappedSecret};
+use directory::{Directory, Invalid};
+use wire::{Secret, SignedHandshakeKey};
 
-use super::Header;
+use super::{Header, Message};
+use crate::encoding;
 
 /// Many peers learn of a change at once. One copy is enough, and 480 servers make a large one.
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -14,38 +20,61 @@ const MOST_GIVEN: usize = 8;
 
 pub(crate) struct Gossip {
     directory: Arc<Directory>,
-    removed_digest: u32,
+    /// Those of the seeds' series and of the latest one, which are usually the same.
+    secrets: Vec<SeriesSecret>,
+    digest: u32,
     next_ask: Duration,
     /// How many copies have been given, in the span that ends then.
     given: (usize, Duration),
     changed: bool,
+    started_empty: bool,
+    /// A peer has shown that it knows nothing that we do not.
+    has_matched_a_peer: bool,
+    /// The first version that the control group told this process was current.
+    confirmed_version: Option<u64>,
 }
 
 impl Gossip {
-    pub fn new(directory: Directory) -> Self {
-        let removed_digest = digest(&directory);
-        Self {
-            directory: Arc::new(directory),
-            removed_digest,
+    /// `saved` was checked when it was learnt, so it needs no secret.
+    pub fn new(founding: Directory, saved: Option<Directory>, secrets: Vec<SeriesSecret>) -> Self {
+        let saved = saved.filter(|saved| founding.check(saved).is_ok());
+        let mut gossip = Self {
+            started_empty: saved.as_ref().is_none_or(|saved| saved.version == 0),
+            directory: Arc::new(saved.unwrap_or(founding)),
+            secrets: Vec::new(),
+            digest: 0,
             next_ask: Duration::ZERO,
             given: Default::default(),
             changed: true,
-        }
+            has_matched_a_peer: false,
+            confirmed_version: None,
+        };
+        gossip.adopt(Directory::clone(&gossip.directory), secrets);
+        gossip
     }
 
     pub fn directory(&self) -> &Arc<Directory> {
         &self.directory
     }
 
+    pub fn secret_of(&self, key: &SignedHandshakeKey) -> Option<&SeriesSecret> {
+        self.secrets.iter().find(|secret| secret.handshake_key() == key)
+    }
+
+    pub fn wrapped_secrets(&self, key: &Secret) -> Vec<WrappedSecret> {
+        self.secrets.iter().map(|secret| secret.wrap(key)).collect()
+    }
+
     pub fn describe(&self, header: &mut Header) {
         header.directory_version = self.directory.version;
-        header.removed_digest = self.removed_digest;
+        header.gossip_digest = self.digest;
     }
 
     /// Whether to ask the sender of `header` for its directory.
     pub fn should_ask(&mut self, header: &Header, now: Duration) -> bool {
         let differs =
-            header.directory_version > self.directory.version || header.removed_digest != self.removed_digest;
+            header.directory_version > self.directory.version || header.gossip_digest != self.digest;
+        self.has_matched_a_peer |= !differs && (header.directory_version > 0 || self.directory.version == 0);
         let ask = differs && now >= self.next_ask;
         if ask {
             self.next_ask = now + ASK_EVERY;
@@ -53,32 +82,90 @@ impl Gossip {
         ask
     }
 
+    pub fn confirm(&mut self, version: u64) {
+        self.confirmed_version = Some(self.confirmed_version.map_or(version, |first| first.min(version)));
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.confirmed_version.is_some_and(|version| version <= self.directory.version)
+    }
+
+    /// Whether it knows enough of who has been revoked to take commands. Its own disk or a peer's word is
+    /// enough, since some commands are what mends the control group.
+    pub fn may_take_commands(&self) -> bool {
+        !self.started_empty || self.has_matched_a_peer || self.is_confirmed()
+    }
+
+    /// Giving out reports needs a peer's word. A server that began with nothing needs the control group's,
+    /// since the peer that it met may have done so too.
+    pub fn may_serve_data(&self) -> bool {
+        self.is_confirmed() || self.has_matched_a_peer && !self.started_empty
+    }
+
     /// A copy for a peer that has asked, unless too many have just had one.
-    pub fn give(&mut self, now: Duration) -> Option<Arc<Directory>> {
+    pub fn give(&mut self, now: Duration) -> Option<Message> {
         if now >= self.given.1 {
             self.given = (0, now + ASK_EVERY);
         }
         self.given.0 += 1;
-        (self.given.0 <= MOST_GIVEN).then(|| self.directory.clone())
+        (self.given.0 <= MOST_GIVEN).then(|| Message::Directory(self.directory.clone(), self.secrets.clone()))
     }
 
-    pub fn learn(&mut self, other: &Directory) {
+    /// Takes a peer's copy.
+    pub fn hear(&mut self, other: &Directory, secrets: Vec<SeriesSecret>) -> Result<(), Invalid> {
+        // An empty server believes a removed thief until it hears better, and must not carry the thief's
+        // removals into the series that was to cure them.
+        let is_unproven = self.started_empty && !self.is_confirmed();
+        self.merge(other, secrets, is_unproven)
+    }
+
+    /// Takes the control group's word, or an operator's change to our own copy.
+    pub fn learn(&mut self, other: &Directory, secrets: Vec<SeriesSecret>) -> Result<(), Invalid> {
+        self.merge(other, secrets, false)
+    }
+
+    fn merge(
+        &mut self,
+        other: &Directory,
+        mut secrets: Vec<SeriesSecret>,
+        is_unproven: bool,
+    ) -> Result<(), Invalid> {
         let ours = &self.directory;
-        if ours.can_learn_from(other) && other.group == ours.group && other.format == ours.format {
-            *self = Self { next_ask: self.next_ask, given: self.given, ..Self::new(ours.merged(other)) };
+        ours.check(other)?;
+        secrets.truncate(2);
+        secrets.retain(|secret| !self.secrets.contains(secret) && secret.is_from(&ours.root));
+        let is_later_series = other.latest_series() > ours.latest_series();
+        if is_later_series && !secrets.iter().any(|secret| secret.handshake_key() == other.latest_key()) {
+            return Ok(());
         }
+        let mut merged = ours.merged(other);
+        if is_later_series && is_unproven {
+            merged.layout.removed = &other.layout.removed | &merged.layout.write_offs.servers;
+        }
+        self.adopt(merged, secrets);
+        Ok(())
     }
 
-    /// The directory, if it has changed since this was last called.
+    fn adopt(&mut self, directory: Directory, mut secrets: Vec<SeriesSecret>) {
+        secrets.extend(self.secrets.iter().cloned());
+        let wanted = [directory.seeds.handshake_key(), directory.latest_key()];
+        secrets.retain(|secret| wanted.contains(&secret.handshake_key()));
+        secrets.sort_by_key(SeriesSecret::series);
+        secrets.dedup();
+        self.changed |= secrets != self.secrets || directory != *self.directory;
+        self.digest = digest(&directory, &secrets);
+        (self.directory, self.secrets) = (Arc::new(directory), secrets);
+    }
+
+    /// The directory, if it or the secrets have changed since this was last called.
     pub fn take_change(&mut self) -> Option<Arc<Directory>> {
         std::mem::take(&mut self.changed).then(|| self.directory.clone())
     }
 }
 
-/// FNV-1a over all that can be news whatever the version: removals, write-offs and the series.
-fn digest(directory: &Directory) -> u32 {
-    let Layout { removed, write_offs, .. } = &directory.layout;
-    let counts = [write_offs.count, directory.write_off_series(), directory.seeds.series()].map(u16::from);
-    let words = removed.iter().chain(&write_offs.servers).map(|id| id.0).chain(counts);
-    words.fold(0x811c_9dc5, |hash, word| (hash ^ u32::from(word)).wrapping_mul(0x0100_0193))
+/// FNV-1a over all that can be news whatever the version.
+fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
+    let held = Vec::from_iter(secrets.iter().map(SeriesSecret::series));
+    let bytes = encoding::to_bytes(&(&directory.layout.removed, &directory.signed, held));
+    bytes.iter().fold(0x811c_9dc5, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }

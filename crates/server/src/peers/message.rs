@@ -7,8 +7,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use context::HandshakeSeed;
-use directory::{Directory, LogId, Member, Milestone, ServerId, Site};
+use context::SeriesSecret;
+use directory::{CredentialList, Directory, LogId, Member, Milestone, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
@@ -36,7 +36,7 @@ pub(crate) enum Message {
         wall: Duration,
     },
     WantDirectory,
-    Directory(Arc<Directory>),
+    Directory(Arc<Directory>, Vec<SeriesSecret>),
     /// For a member that has not checked in. All that it needs is the frame's header.
     Hail,
 }
@@ -93,6 +93,8 @@ pub(crate) enum Told {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Call {
     Status,
+    /// Answered with [`Reply::NotAMember`] if the log needs nothing that the caller holds.
+    MayDiscard,
 
     // To a shard.
     Ping,
@@ -148,7 +150,8 @@ pub(crate) enum Change {
     Drain(ServerId),
     Remove(ServerId),
     WriteOff(BTreeSet<ServerId>),
-    FreshRekey(HandshakeSeed),
+    FreshRekey,
+    Credentials(CredentialList),
     Retain { age_s: Option<u64> },
     Quota(directory::Quota),
 }
@@ -167,6 +170,7 @@ pub(crate) enum Reply {
         servers: Option<Vec<(ServerId, ServerStatus)>>,
     },
     Orders(Box<Orders>),
+    NotAMember,
     CheckedIn {
         directory_version: u64,
         /// `None` unless most wall clocks agree.

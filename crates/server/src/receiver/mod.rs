@@ -11,7 +11,7 @@ mod pending;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use context::{GroupSecret, Keyring, Opened, Responder, Sighting, Unopened, Window};
+use context::{Keyring, Opened, Responder, Sighting, Unopened, Window};
 use directory::Directory;
 use forwards::Forwards;
 pub(crate) use forwards::Reach;
@@ -34,9 +34,8 @@ const WINDOW_SPAN: Duration = Duration::from_secs(5);
 const MOST_COPIES: usize = 16_384;
 
 pub(crate) struct Receiver {
-    secret: GroupSecret,
-    keyring: Keyring,
-    responder: Responder,
+    /// `None` while this server lacks the secret of its seeds' series.
+    keys: Option<(Keyring, Responder)>,
     pub nonces: Nonces,
     window: Window,
     greeter: Greeter,
@@ -49,11 +48,9 @@ pub(crate) struct Receiver {
 }
 
 impl Receiver {
-    pub fn new(secret: GroupSecret, directory: &Directory) -> Self {
+    pub fn new(local: &Local) -> Self {
         Self {
-            keyring: Keyring::new(&secret, &directory.seeds, directory.schedule),
-            responder: Responder::new(&secret, &directory.seeds, directory.root),
-            secret,
+            keys: keys_of(local),
             nonces: Nonces::default(),
             window: Window::new(WINDOW_PACKETS, WINDOW_SPAN),
             greeter: Greeter::default(),
@@ -65,9 +62,8 @@ impl Receiver {
         }
     }
 
-    pub fn use_keys_of(&mut self, directory: &Directory) {
-        self.keyring = Keyring::new(&self.secret, &directory.seeds, directory.schedule);
-        self.responder = Responder::new(&self.secret, &directory.seeds, directory.root);
+    pub fn use_keys_of(&mut self, local: &Local) {
+        self.keys = keys_of(local);
     }
 
     pub fn on_datagram(
@@ -79,7 +75,10 @@ impl Receiver {
     ) -> Result<(), Dropped> {
         match Datagram::parse(bytes) {
             Ok(Datagram::Packet(packet)) => self.on_packet(path, &packet, local, out),
-            Ok(Datagram::Hello(hello)) => self.greeter.on_hello(hello, path, &self.responder, local, out),
+            Ok(Datagram::Hello(hello)) => {
+                let (_, responder) = self.keys.as_ref().ok_or(Dropped::NotReady)?;
+                self.greeter.on_hello(hello, path, responder, local, out)
+            }
             Err(Malformed::Oversized) => Err(Dropped::Oversized),
             Ok(_) | Err(_) => Err(Dropped::Malformed),
         }
@@ -93,9 +92,10 @@ impl Receiver {
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
         let time = local.stamp().ok_or(Dropped::NotReady)?.time();
-        let opened = self.keyring.open(sealed, time, &mut self.plaintext).map_err(|unopened| {
+        let (keyring, _) = self.keys.as_mut().ok_or(Dropped::NotReady)?;
+        let opened = keyring.open(sealed, time, &mut self.plaintext).map_err(|unopened| {
             if matches!(unopened, Unopened::Expired | Unopened::Forged) {
-                out.replies.push(path, &Reply::expired(sealed.tag, self.keyring.series()));
+                out.replies.push(path, &Reply::expired(sealed.tag, keyring.series()));
             }
             match unopened {
                 Unopened::Expired => Dropped::Expired,
@@ -150,7 +150,8 @@ impl Receiver {
         let (greeted, path) = self.greeter.on_worked(worked)?;
         let (id, session) = (self.pending.next_id(), greeted.session());
         let public_key = Fingerprint::of(session, greeted.certificate().public);
-        self.forwards.push(&Forwarded::Hello { id, session, public_key }, local);
+        let by_root = greeted.certificate().issuer == local.directory().root.issuer();
+        self.forwards.push(&Forwarded::Hello { id, session, public_key, by_root }, local);
         self.pending.push(Slot { arrived: local.now, path, about: About::Hello(Some(greeted)) });
         Ok(())
     }
@@ -187,8 +188,8 @@ impl Receiver {
             }
             About::Packet { .. } => {}
             About::Hello(greeted) => {
-                let answer =
-                    |greeted: Box<_>| answers::to_hello(*greeted, (verdict, offer), &mut self.keyring, local);
+                let Some((keyring, _)) = &mut self.keys else { return };
+                let answer = |greeted: Box<_>| answers::to_hello(*greeted, (verdict, offer), keyring, local);
                 out.replies.push_any(slot.path, greeted.take().and_then(answer));
             }
         }
@@ -209,4 +210,12 @@ impl Receiver {
             self.copies = self.copies.split_off(&(self.pending.first_id, 0));
         }
     }
+}
+
+fn keys_of(local: &Local) -> Option<(Keyring, Responder)> {
+    let Directory { seeds, schedule, root, signed, .. } = &**local.directory();
+    let secret = &local.gossip.secret_of(seeds.handshake_key())?.secret;
+    // Revoked enrollers too: the vehicles that they registered in time go on working.
+    let issuers = [*root].into_iter().chain(signed.credentials.enrollers()).collect();
+    Some((Keyring::new(secret, seeds, *schedule), Responder::trusting(secret, seeds, issuers)))
 }

@@ -5,7 +5,7 @@ use directory::{LogId, ServerId};
 
 use super::Server;
 use crate::{
-    Outbox,
+    Dropped, Outbox,
     peers::{Ask, Asked, Asker, Message, Reply, Tell, Told},
     shard::Forwarded,
 };
@@ -41,11 +41,15 @@ impl Server {
                 local.clock.answered(from, asked_at, stamp, wall, local.now);
             }
             Message::WantDirectory => {
-                if let Some(directory) = local.gossip.give(local.now) {
-                    local.post.send(from, Message::Directory(directory));
+                if let Some(copy) = local.gossip.give(local.now) {
+                    local.post.send(from, copy);
                 }
             }
-            Message::Directory(directory) => local.gossip.learn(&directory),
+            Message::Directory(directory, secrets) => {
+                if local.gossip.hear(&directory, secrets).is_err() {
+                    local.counters.count(Dropped::InvalidDirectory);
+                }
+            }
             Message::Hail => {}
             // For an earlier process of this server.
             Message::Tell(_) | Message::Time { .. } => {}
@@ -92,6 +96,10 @@ impl Server {
             (Told::Reply { reply: Reply::CheckedIn { directory_version, date }, .. }, _) => {
                 date.into_iter().for_each(|agreed| local.clock.set_date(agreed, local.now));
                 self.vitals.current_version = Some(directory_version);
+                local.gossip.confirm(directory_version);
+            }
+            (Told::Reply { reply: Reply::NotAMember, .. }, _) => {
+                self.hosted.get_mut(&log).into_iter().for_each(|hosted| hosted.has_left = true);
             }
             (Told::Reply { reply: Reply::Orders(orders), .. }, _) => {
                 if let Some(hosted) = self.hosted.get_mut(&log) {

@@ -10,14 +10,15 @@ mod messages;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use context::{GroupSecret, GroupTime, WallTime};
-use directory::{Directory, DiskUsage, LogId, ServerId};
+use context::{GroupSecret, GroupTime, SeriesSecret, WallTime, WrappedSecret};
+use directory::{Directory, DiskUsage, LogId, ReplicaState, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use wire::Secret;
 
 use crate::{
     Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Request, RequestId,
-    ReturnPath, Saved, SavedReplica, ServerStatus, WorkedHandshake,
+    ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, WorkedHandshake,
     beat::Beat,
     clock::{self, Clock},
     hosted::Hosted,
@@ -34,7 +35,10 @@ const LINGER: Duration = Duration::from_millis(1500);
 
 pub struct Setup {
     pub me: ServerId,
-    pub secret: GroupSecret,
+    /// The first series' secret, which only the founders are given. Any other comes from the disk or a peer.
+    pub secret: Option<GroupSecret>,
+    /// Wraps secrets for the disk, so it must be kept elsewhere. It is this server's alone.
+    pub disk_key: Secret,
     /// Used until the disk or a peer supplies a later directory.
     pub founding: Directory,
     /// Fresh randomness. Two processes must never have the same.
@@ -47,6 +51,8 @@ pub struct Setup {
 pub struct Server {
     local: Local,
     receiver: Receiver,
+    disk_key: Secret,
+    saved_series: u8,
     hosted: BTreeMap<LogId, Hosted>,
     requests: Requests,
     vitals: Vitals,
@@ -64,9 +70,13 @@ pub struct Server {
 
 impl Server {
     pub fn start(setup: Setup, saved: Saved, now: Duration) -> Self {
-        let Setup { me, secret, founding, seed, replace_after } = setup;
-        let mut gossip = Gossip::new(founding);
-        saved.directory.iter().for_each(|directory| gossip.learn(directory));
+        let Setup { me, secret, disk_key, founding, seed, replace_after } = setup;
+        let first =
+            secret.map(|secret| SeriesSecret { handshake: founding.seeds.handshake().clone(), secret });
+        let wrapped = saved.directory.iter().flat_map(|saved| &saved.secrets);
+        let secrets = wrapped.filter_map(|secret| secret.unwrap(&disk_key)).chain(first).collect();
+        let directory = saved.directory.map(|saved| Arc::unwrap_or_clone(saved.directory));
+        let gossip = Gossip::new(founding, directory, secrets);
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (clock, leaders, post, counters) =
             (Clock::default(), Leaders::default(), Post::new(me), Counters::default());
@@ -87,7 +97,9 @@ impl Server {
             rng,
         };
         let mut server = Self {
-            receiver: Receiver::new(secret, local.directory()),
+            receiver: Receiver::new(&local),
+            disk_key,
+            saved_series: 0,
             local,
             hosted: BTreeMap::new(),
             requests: Requests::default(),
@@ -168,6 +180,9 @@ impl Server {
             }
             Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
             Done::Flushed { shard, .. } | Done::Pieces { shard, .. } => LogId::Shard(*shard),
+            Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
+                return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
+            }
             Done::Read { id, .. } => LogId::Shard(Reads::shard_of(*id)),
         };
         if let Some(hosted) = self.hosted.get_mut(&log) {
@@ -188,6 +203,7 @@ impl Server {
     pub fn end_turn(&mut self, now: Duration, wall: Duration, out: &mut Outbox) -> Duration {
         self.local.now = now;
         self.wall = Some((wall, now));
+        self.local.clock.set_ceiling(self.local.gossip.directory(), wall);
         self.local.clock.end_turn(now);
         self.follow_directory(out);
         self.local.refresh_header();
@@ -256,6 +272,10 @@ impl Server {
         self.hosted.iter().map(|(&log, hosted)| (log, hosted.status(&self.local))).collect()
     }
 
+    pub fn replicas(&self) -> Vec<ReplicaState> {
+        self.hosted.values().map(|hosted| hosted.state(self.local.now)).collect()
+    }
+
     pub fn directory(&self) -> &Arc<Directory> {
         self.local.directory()
     }
@@ -278,6 +298,7 @@ impl Server {
         let wall_clock = WallTime::from_unix(wall.unwrap_or_default());
         ServerStatus {
             health,
+            saved_series: self.saved_series,
             fetching: fetching.collect(),
             wall_clock,
             time: self.time(),
@@ -320,10 +341,7 @@ impl Server {
         }
 
         if self.vitals.directory_is_current(local) {
-            let is_held = |log| {
-                local.layout().placement(log).is_some_and(|placement| placement.holders.contains(&local.me))
-            };
-            for (log, _) in self.hosted.extract_if(.., |&log, hosted| !is_held(log) && hosted.is_at_rest()) {
+            for (log, _) in self.hosted.extract_if(.., |_, hosted| hosted.may_be_discarded(local)) {
                 self.changes.push((log, LogChange::Discard));
                 out.jobs.push(Job::Discard { log });
             }
@@ -332,10 +350,11 @@ impl Server {
 
     fn follow_directory(&mut self, out: &mut Outbox) {
         let Some(directory) = self.local.gossip.take_change() else { return };
-        out.jobs.push(Job::SaveDirectory(directory.clone()));
+        let secrets = self.local.gossip.wrapped_secrets(&self.disk_key);
+        out.jobs.push(Job::SaveDirectory(SavedDirectory { directory: directory.clone(), secrets }));
         // An idle group's logs hold no recent time to come back to after a blackout.
         directory.time_reached().into_iter().for_each(|time| self.local.clock.recall(time));
-        self.receiver.use_keys_of(&directory);
+        self.receiver.use_keys_of(&self.local);
         self.vitals.watch(self.local.me, &directory.layout);
         for hosted in self.hosted.values_mut() {
             hosted.follow_layout(&directory.layout);

@@ -19,7 +19,7 @@ use wire::{Fingerprint, Generation, SessionId};
 use super::Command;
 use crate::{ReportKey, encoding};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 const TIME_ENDS_AT: usize = 1 + 8;
 const HEADER_BYTES: usize = TIME_ENDS_AT + 8 + 4;
 

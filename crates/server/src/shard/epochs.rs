@@ -111,7 +111,7 @@ mod tests {
     #[test]
     fn no_key_that_a_ticket_can_derive_is_accepted_after_a_blackout() {
         let mut ledger = Ledger::default();
-        ledger.apply(Command::EndTickets { series: 0, era: Era(1) });
+        ledger.apply(Command::EndTickets { series: None, era: Era(1) });
         // Not even in the grace of a later rekey.
         ledger.apply(Command::Rekey { id: 1, period: 0 });
 

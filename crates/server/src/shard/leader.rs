@@ -16,7 +16,7 @@ use std::{
 use context::{ClockOffset, GroupTime, WallTime};
 use directory::LogId;
 use replication::Replica;
-use wire::{Fingerprint, SessionId};
+use wire::{Fingerprint, SessionId, SignedHandshakeKey};
 
 use super::{
     BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
@@ -107,15 +107,16 @@ impl Leader {
 
     /// Ends every ticket, at once, if their age is unknown or their secrets were replaced.
     pub fn drop_unsound_keys(&mut self, stamp: Stamp, local: &Local) {
-        let series = local.directory().seeds.series();
-        if series > self.ledger.series || stamp.era != self.ledger.era {
-            self.end_tickets(series, stamp.era, stamp.time());
+        let key = local.directory().seeds.handshake_key();
+        if !self.ledger.has_reached(key, &local.directory().root) || stamp.era != self.ledger.era {
+            self.end_tickets(key, stamp.era, stamp.time(), local);
         }
     }
 
-    fn end_tickets(&mut self, series: u8, era: Era, time: GroupTime) {
+    fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era, time: GroupTime, local: &Local) {
+        let series = Some(*key).filter(|key| !self.ledger.has_reached(key, &local.directory().root));
         self.grace = Grace::default();
-        self.command(Command::EndTickets { series: series.max(self.ledger.series), era }, time);
+        self.command(Command::EndTickets { series, era }, time);
     }
 
     /// After a write-off, skips every grant and every key that the lost entries could have got to.
@@ -123,7 +124,7 @@ impl Leader {
     pub fn allow_for_loss(&mut self, grounds: &Grounds<'_>, local: &Local) {
         let count = local.layout().write_offs.count;
         if count > self.ledger.write_offs() {
-            self.end_tickets(local.directory().latest_series(), self.ledger.era, grounds.time);
+            self.end_tickets(local.directory().latest_key(), self.ledger.era, grounds.time, local);
             self.command(Command::WriteOff { count }, grounds.time);
         }
     }
@@ -141,7 +142,7 @@ impl Leader {
                 return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
             }
             Call::Rekey { id } => self.rekey(id, grounds, local),
-            Call::ReachSeries(series) if self.ledger.series >= series => {}
+            Call::ReachSeries(series) if local.directory().seeds.series() >= series => {}
             Call::Revoke { session } => self.revoke(session, grounds),
             Call::Cut => self.command(Command::Cut, grounds.time),
             _ => return None,
@@ -199,8 +200,8 @@ impl Leader {
         for forwarded in batch {
             let (list, verdict) = match forwarded {
                 _ if !self.has_room(&forwarded, grounds) => (&mut refusals, Verdict::OVERLOADED),
-                Forwarded::Hello { session, public_key, .. } => {
-                    (&mut verdicts, self.greet(session, public_key, grounds))
+                Forwarded::Hello { session, public_key, by_root, .. } => {
+                    (&mut verdicts, self.greet(session, public_key, by_root, grounds))
                 }
                 Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, grounds) {
                     Verdict::Gap { next } if self.reorder.hold(asker, id, packet, next, local.now) => {
@@ -239,10 +240,15 @@ impl Leader {
     }
 
     /// A hello only reads, so a replayed one changes nothing.
-    fn greet(&self, id: SessionId, public_key: Fingerprint, grounds: &Grounds<'_>) -> Verdict {
+    fn greet(&self, id: SessionId, public_key: Fingerprint, by_root: bool, grounds: &Grounds<'_>) -> Verdict {
         let Session { revoked, public_key: registered, generation, position, .. } = self.session(id, grounds);
         if revoked || registered.is_some_and(|registered| registered != public_key) {
             return Verdict::Revoked;
+        }
+        // An enroller's word counts only once it is registered, which a revoked one cannot do. This may be
+        // an honest vehicle whose registration is still to come, so it is not told to give up.
+        if registered.is_none() && !by_root {
+            return Verdict::Superseded;
         }
         Verdict::Known { generation, position }
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use context::GroupTime;
 use directory::{ManifestChange, REPLICAS, ServerId};
 use serde::{Deserialize, Serialize};
-use wire::MAX_STEPS_PER_TICKET;
+use wire::{MAX_STEPS_PER_TICKET, RootPublic, SignedHandshakeKey};
 
 use super::Offer;
 use crate::clock::Era;
@@ -26,7 +26,8 @@ const GRANT_BITS: u32 = 24;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// No key of another series or step is accepted, but for the grace that only a leader's memory holds.
-    pub series: u8,
+    /// A series after the first is known by its signed key, which a stolen leader cannot make up.
+    series: Option<SignedHandshakeKey>,
     pub step: u16,
     /// The era of group time in which every live ticket was issued.
     pub era: Era,
@@ -56,9 +57,9 @@ pub(crate) enum Command {
         id: u64,
         period: u32,
     },
-    /// Moves the step beyond the reach of every ticket issued so far.
+    /// Moves the step beyond the reach of every ticket issued so far, and perhaps begins a series.
     EndTickets {
-        series: u8,
+        series: Option<SignedHandshakeKey>,
         era: Era,
     },
     GrantNonces,
@@ -82,7 +83,14 @@ pub(crate) enum Command {
 
 impl Ledger {
     pub fn offer(&self) -> Offer {
-        Offer { series: self.series, step: self.step }
+        Offer { series: self.series.map_or(0, |key| key.series), step: self.step }
+    }
+
+    /// Whether the shard is already in the series of `key`, or in a later one that the root really did begin.
+    pub fn has_reached(&self, key: &SignedHandshakeKey, root: &RootPublic) -> bool {
+        let Some(ours) = &self.series else { return key.series == 0 };
+        // A signature is checked only in the moment before this leader's directory catches up.
+        ours == key || ours.series > key.series && ours.verify(root).is_ok()
     }
 
     pub fn may_rekey_in(&self, period: u32) -> bool {
@@ -102,7 +110,7 @@ impl Ledger {
     pub fn apply(&mut self, command: Command) {
         match command {
             Command::EndTickets { series, era } => {
-                (self.series, self.era) = (series, era);
+                (self.series, self.era) = (series.or(self.series), era);
                 self.step = self.step.wrapping_add(MAX_STEPS_PER_TICKET + 1);
             }
             Command::Rekey { id, period } => {
@@ -131,7 +139,22 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
+    use wire::{PublicKey, RootKey};
+
     use super::*;
+
+    #[test]
+    fn a_series_that_a_stolen_leader_made_up_gives_way_to_the_roots_and_a_real_later_one_does_not() {
+        let (root, thief) = (RootKey::from_seed(&[1; 32]), RootKey::from_seed(&[6; 32]));
+        let key = |signer: &RootKey, series| signer.sign_handshake_key(series, PublicKey([series; 32]));
+        let has_reached_the_first = |series| {
+            let mut ledger = Ledger::default();
+            ledger.apply(Command::EndTickets { series: Some(series), era: Era(0) });
+            ledger.has_reached(&key(&root, 1), &root.public())
+        };
+        let claims = [key(&thief, 255), key(&thief, 1), key(&root, 1), key(&root, 2)];
+        assert_eq!(claims.map(has_reached_the_first), [false, false, true, true]);
+    }
 
     #[test]
     fn grants_stop_short_of_the_numbers_that_a_write_off_would_skip_to() {

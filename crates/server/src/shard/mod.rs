@@ -312,6 +312,8 @@ impl Shard {
         // The calendar knows of a blackout only once the new era has committed.
         if let Some(retention) = &local.directory().retention
             && grounds.state.ledger.era == leader.ledger.era
+            // A thief's retention must not reach reports that have yet to come.
+            && retention.expire_before <= grounds.time
             && let before = grounds.state.calendar.expire_before(retention, grounds.time)
             && before > leader.ledger.expire_before
             && grounds.state.timeline.holds_reports()
@@ -365,6 +367,12 @@ impl Shard {
             self.next_settled_report = local.now + REPORT_SETTLED_EVERY;
             local.notify(LogId::Control, Call::Settled { shard: self.id, revision, at: replica.milestone() });
         }
+    }
+
+    /// Whether some of the history is on `server`, and has yet to be sealed anywhere else.
+    pub fn relies_on(&self, server: directory::ServerId) -> bool {
+        let mut seals = self.state.manifest.segments().iter().filter_map(|segment| segment.seal.as_ref());
+        seals.any(|seal| !seal.holders.of(server).is_empty())
     }
 
     /// Whether [`Self::propose`] would send anything.

@@ -18,6 +18,8 @@ pub(crate) enum Forwarded<'a> {
         id: u64,
         session: SessionId,
         public_key: Fingerprint,
+        /// Its certificate is from the root itself, and not from an enroller.
+        by_root: bool,
     },
 }
 

@@ -304,7 +304,7 @@ pub fn payload(seq: u64) -> Vec<u8> {
 
 /// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of cut `cut`.
 pub fn reports_of(cut: u64) -> Bytes {
-    let mut entry = vec![4];
+    let mut entry = vec![6];
     entry.put_u64_le(time_of(cut).0);
     entry.put_i64_le(0);
     entry.put_u32_le(REPORTS_IN_A_CUT as u32);
@@ -355,7 +355,7 @@ pub fn sealed(disks: &[&Disk], flushes: u64) -> Manifest {
 pub fn flush_job(cut: u64, pieces: Pieces) -> Job {
     // The session's row, laid out as in `server`'s `shard/roll.rs`.
     let mut roll = [SESSION.0, cut * REPORTS_IN_A_CUT].map(u64::to_le_bytes).concat();
-    roll.resize(52, 0);
+    roll.resize(57, 0);
     let checkpoint = Checkpoint { roll: roll.into(), ..checkpoint(cut + 1, cut + 1) };
     Job::Flush {
         shard: ShardId(0),
@@ -413,7 +413,7 @@ pub fn directory(version: u64) -> Directory {
         },
         schedule,
         seeds: Seeds::new(handshake, &schedule, GroupTime(0), &mut rng),
-        write_off_key: None,
+        signed: Default::default(),
         cut_bytes: Directory::USUAL_CUT_BYTES,
         retention: None,
         quota: Default::default(),

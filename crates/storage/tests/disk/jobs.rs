@@ -68,8 +68,10 @@ fn a_discarded_replica_leaves_nothing_and_can_be_made_again() {
 #[test]
 fn the_newest_directory_is_kept_and_a_damaged_one_is_set_aside() {
     let mut disk = Disk::alone();
-    (1..=50).for_each(|version| disk.storage().submit(Job::SaveDirectory(Arc::new(directory(version)))));
-    assert_eq!(disk.restart().directory, Some(directory(50)));
+    let saved =
+        |version| server::SavedDirectory { directory: Arc::new(directory(version)), secrets: Vec::new() };
+    (1..=50).for_each(|version| disk.storage().submit(Job::SaveDirectory(saved(version))));
+    assert_eq!(disk.restart().directory, Some(saved(50)));
     disk.stop();
     flip(&disk.path("directory"), 40);
     assert_eq!(disk.restart().directory, None);

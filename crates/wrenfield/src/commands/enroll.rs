@@ -1,6 +1,7 @@
 //! `enroll`: gives a vehicle, or a whole fleet, its session and its credentials.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::Write,
     path::{Path, PathBuf},
@@ -8,21 +9,26 @@ use std::{
 
 use anyhow::{Context, ensure};
 use api::Registration;
-use authority::{Applicant, Authority, Name, Paths};
-use directory::SiteId;
+use authority::{Applicant, Authority, Batch, Delegate, Name, Paths, PlanError};
+use directory::{Site, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Deserialize;
 use wire::PublicKey;
 
-use super::register::register_if_reachable;
-use crate::{draft::Draft, group::Target, text::count};
+use super::register::{register, register_if_reachable};
+use crate::{
+    draft::Draft,
+    group::{Group, Target},
+    text::count,
+};
 
 /// Signed side by side, and then written.
 const VEHICLES_AT_A_TIME: usize = 8192;
 
-/// Enrol a vehicle, or a fleet from a CSV file. This needs the root key, but not a running group
+/// Enrol a vehicle, or a fleet from a CSV file. This needs the root key, or an enroller's
 ///
+/// Given an enroller's folder as --credentials, it needs the group too. With the root key it does not.
 /// If the group can be reached it is told, so that any admin can look the vehicle up and revoke it before it
 /// has ever connected. If not, tell it later with `wrenfield register`.
 #[derive(clap::Args)]
@@ -60,26 +66,60 @@ fn public_key(hex: &str) -> anyhow::Result<PublicKey> {
 
 impl Enroll {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let Self { name, home, public_key, csv, out, target } = self;
-        let authority = Authority::open(paths.dir())?;
-        let home = home.map_or(Ok(SiteId(1)), |home| authority.plan().site_id(&home))?;
-        if let (Some(csv), Some(out)) = (csv, out) {
-            let enrolled = enroll_fleet(&authority, &csv, home, &out).context("nobody was enrolled")?;
-            return register_if_reachable(&target, paths, enrolled);
+        if let Some(delegate) = Delegate::open(&self.target.credentials(paths))? {
+            let mut group = self.target.connect(paths)?;
+            let _known_there = group.ask(|server| server.publish(delegate.record()))?;
+            let directory = group.ask(api::Client::directory)?;
+            self.check_name_is_free(&mut group)?;
+            let enrolled = self.enroll(paths, delegate.begin_batch(&directory)?, &directory.layout.sites)?;
+            return register(&mut group, enrolled)
+                .context("they cannot report until they are registered; run `wrenfield register`");
         }
-        let name = name.expect("it is required without --csv");
-        let enrolled = authority.enroll(&name, home, public_key)?;
+        let authority = Authority::open(paths.dir())?;
+        // The ledger here lacks what enrollers have done, so the group is asked if it is there.
+        if authority.credentials()?.enrollers().next().is_some()
+            && let Ok(mut group) = self.target.connect(paths)
+            && group.ask(api::Client::health).is_ok()
+        {
+            self.check_name_is_free(&mut group)?;
+        }
+        let sites = authority.plan().numbered_sites().map(|(id, site)| (id, site.clone())).collect();
+        let enrolled = self.enroll(paths, authority.begin_batch()?, &sites)?;
+        register_if_reachable(&self.target, paths, enrolled)
+    }
+
+    fn check_name_is_free(&self, group: &mut Group) -> anyhow::Result<()> {
+        let Some(name) = &self.name else { return Ok(()) };
+        let taken = group.ask(|server| server.look_up(name.as_str()))?;
+        taken.map_or(Ok(()), |_| Err(authority::Error::NameTaken(name.clone()).into()))
+    }
+
+    fn enroll(&self, paths: &Paths, batch: Batch, sites: &Sites) -> anyhow::Result<Vec<Registration>> {
+        let home = self.home.as_ref().map_or(Ok(SiteId(1)), |home| site_id(sites, home))?;
+        if let (Some(csv), Some(out)) = (&self.csv, &self.out) {
+            return enroll_fleet(batch, sites, csv, home, out).context("nobody was enrolled");
+        }
+        let (name, public_key) = (self.name.as_ref().expect("it is required without --csv"), self.public_key);
+        let enrolled = batch.enroll_one(paths, Applicant { name: name.clone(), home, public_key })?;
         let session = enrolled.session;
 
         println!("enrolled {name} as session {session}, in shard {}", session.shard());
         let lacking = if public_key.is_some() { ", to which the vehicle adds its `private_key`" } else { "" };
-        println!("its credentials are {}{lacking}", paths.vehicle_credentials(&name).display());
-        register_if_reachable(&target, paths, vec![enrolled])
+        println!("its credentials are {}{lacking}", paths.vehicle_credentials(name).display());
+        Ok(vec![enrolled])
     }
 }
 
+type Sites = BTreeMap<SiteId, Site>;
+
+fn site_id(sites: &Sites, name: &str) -> Result<SiteId, PlanError> {
+    let site = sites.iter().find(|(_, site)| site.name == name);
+    site.map(|(&id, _)| id).ok_or_else(|| PlanError::UnknownSite(name.into()))
+}
+
 fn enroll_fleet(
-    authority: &Authority,
+    mut batch: Batch,
+    sites: &Sites,
     csv: &Path,
     usual_home: SiteId,
     out: &Path,
@@ -89,8 +129,8 @@ fn enroll_fleet(
         "{} exists, and may be the only copy of some keys; choose another --out",
         out.display()
     );
-    let applicants = read_csv(authority, csv, usual_home).with_context(|| csv.display().to_string())?;
-    let (mut batch, mut draft) = (authority.begin_batch()?, Draft::of(out)?);
+    let applicants = read_csv(sites, csv, usual_home).with_context(|| csv.display().to_string())?;
+    let mut draft = Draft::of(out)?;
 
     let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} vehicles, {eta} left")?;
     let progress = ProgressBar::new(applicants.len() as u64).with_style(style);
@@ -111,11 +151,11 @@ fn enroll_fleet(
     Ok(registrations)
 }
 
-fn read_csv(authority: &Authority, csv: &Path, usual_home: SiteId) -> anyhow::Result<Vec<Applicant>> {
+fn read_csv(sites: &Sites, csv: &Path, usual_home: SiteId) -> anyhow::Result<Vec<Applicant>> {
     let applicant = |row: Row| {
         anyhow::Ok(Applicant {
             name: row.name.parse()?,
-            home: row.home.map_or(Ok(usual_home), |home| authority.plan().site_id(&home))?,
+            home: row.home.map_or(Ok(usual_home), |home| site_id(sites, &home))?,
             public_key: row.public_key.as_deref().map(public_key).transpose()?,
         })
     };

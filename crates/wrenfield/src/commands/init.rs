@@ -40,7 +40,9 @@ impl Init {
         }
         println!("Here, once every server is running:");
         println!("  wrenfield --dir {dir} bootstrap");
-        println!("Keep {dir}/authority offline: it can certify anyone.");
+        println!(
+            "Keep {dir}/authority offline: it can certify anyone. `wrenfield credential issue` makes delegates."
+        );
         Ok(())
     }
 }

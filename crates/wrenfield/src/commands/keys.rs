@@ -1,10 +1,14 @@
 //! `rekey` and `revoke`: putting an end to keys.
 
+use std::collections::BTreeSet;
+
 use anyhow::ensure;
+use api::FreshRekey;
 use authority::{Authority, Name, Paths};
+use directory::{Layout, ServerId};
 use wire::SessionId;
 
-use crate::group::{Target, unknown_vehicle};
+use crate::group::{Group, PROBE_TIMEOUT, Target, unknown_vehicle};
 
 /// Move every session to a new key now, ahead of the schedule
 ///
@@ -12,7 +16,7 @@ use crate::group::{Target, unknown_vehicle};
 /// The old key is refused within 10 seconds of that.
 #[derive(clap::Args)]
 pub struct Rekey {
-    /// Replace every seed, after removing a stolen server. This needs the root key, and makes every
+    /// Replace the group secret and every seed, after removing a stolen server. This needs the root key, and makes every
     /// vehicle handshake again
     #[arg(long)]
     fresh: bool,
@@ -31,13 +35,43 @@ impl Rekey {
         }
 
         let mut authority = Authority::open(paths.dir())?;
-        let handshake = authority.fresh_handshake_key(group.ask(api::Client::directory)?.series)?;
-        let series = handshake.series();
-        group.finish(|server| server.rekey_fresh(&handshake))?;
-        authority.adopt_handshake_key(*handshake.handshake_key())?;
-        println!("rekeyed: every seed is new (series {series}), and vehicles are handshaking again");
+        let in_use = authority.verified(&group.ask(api::Client::directory)?.signed).series();
+        let removed = keep_from_the_removed(&authority, &mut group)?;
+        let rekey = FreshRekey { secret: authority.fresh_series(in_use)?, removed };
+        let series = rekey.secret.series();
+        group.finish(|server| server.rekey_fresh(&rekey))?;
+        authority.adopt_handshake_key(*rekey.secret.handshake_key())?;
+        println!(
+            "rekeyed: the group secret and every seed are new (series {series}), and vehicles are handshaking again"
+        );
         Ok(())
     }
+}
+
+/// Returns the servers that are on record here as removed. One may have been removed from another machine, so
+/// `group` is also kept away from any that most servers say is.
+fn keep_from_the_removed(authority: &Authority, group: &mut Group) -> anyhow::Result<BTreeSet<ServerId>> {
+    let members = authority.plan().members_in_service()?;
+    let seen = group.at_each(&members, |server| server.with_timeout(PROBE_TIMEOUT).directory());
+    let layouts: Vec<_> = seen.into_values().flatten().map(|directory| directory.layout).collect();
+    for (id, member) in &members {
+        let most_say = |claim: &dyn Fn(&Layout) -> bool| {
+            2 * layouts.iter().filter(|it| claim(it)).count() > layouts.len()
+        };
+        if most_say(&|layout| layout.removed.contains(id)) {
+            eprintln!(
+                "server {id} has been removed, but not from here; if a thief did that, run `wrenfield recover`"
+            );
+            group.avoid(member);
+        } else if most_say(&|layout| {
+            layout.members.get(id).is_some_and(|it| it.addresses != member.addresses)
+        }) {
+            eprintln!(
+                "the group has a false address for server {id}; if this does not finish, run `wrenfield recover`"
+            );
+        }
+    }
+    Ok(authority.plan().retired().collect())
 }
 
 /// Stop accepting a vehicle's reports, for good. Those already saved can still be read
@@ -58,7 +92,11 @@ impl Revoke {
         if let Some(session) = group.look_up_vehicle(paths, name)? {
             group.finish(|server| server.revoke_unregistered(session))?;
             println!("revoked {name} (session {session}): no more of its reports will be saved");
-            return Ok(());
+            return if session.is_named(name.as_str()) {
+                revoke_namesakes(&mut group, session)
+            } else {
+                Ok(())
+            };
         }
         ensure!(
             self.unregistered,
@@ -72,4 +110,19 @@ impl Revoke {
         println!("blocked the name {name}: the group knows no such vehicle, and will save no report of one");
         Ok(())
     }
+}
+
+/// Enrollers keep ledgers of their own, so two of them, or a thief, can have put one name in two shards.
+fn revoke_namesakes(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+    let directory = group.ask(api::Client::directory)?;
+    if directory.signed.credentials.enrollers().next().is_none() {
+        return Ok(());
+    }
+    for other in directory.layout.shard_ids().map(|shard| SessionId::new(shard, session.0)) {
+        if group.ask(|server| server.summary(other))?.is_some_and(|it| !it.revoked) {
+            group.finish(|server| server.revoke_unregistered(other))?;
+            println!("revoked session {other} too, which was enrolled under the same name");
+        }
+    }
+    Ok(())
 }

@@ -1,13 +1,13 @@
 //! `add`, `drain` and `remove`: changing which servers are in a running group.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
 use api::Health;
 use api::credentials::REVOKED_FILE;
-use authority::{Authority, Paths, Plan, ServerPlan};
+use authority::{Authority, Paths, Plan, Provisioner, ServerPlan};
 use daemon::Listen;
-use directory::{Addresses, LayoutError, Member, ServerId, Site};
+use directory::{Addresses, Layout, LayoutError, Member, ServerId, Site};
 
 use crate::{
     group::{Group, PROBE_TIMEOUT, Target, find_server, router_control},
@@ -17,7 +17,7 @@ use crate::{
 /// Time enough to get a request to a server, with no wait for its answer.
 const FAREWELL: Duration = Duration::from_secs(1);
 
-/// Add a server to the running group. This needs the root key
+/// Add a server to the running group. This needs the root key, or a provisioner's
 ///
 /// It writes the new server's folder, and waits for the group to admit it. Under `wrenfield up` the
 /// server is started for you; otherwise copy the folder to its machine and run `wrenfield server`.
@@ -38,16 +38,28 @@ pub struct Add {
     /// Finish adding this server, whose folder an interrupted `add` has already written
     #[arg(long, value_name = "SERVER", conflicts_with_all = ["site", "location", "listen", "advertise"])]
     resume: Option<String>,
+    /// Certify it with this delegated key, from `wrenfield credential issue provisioner`, and not the root's
+    #[arg(long, value_name = "DIR", env = "WRENFIELD_PROVISIONER")]
+    provisioner: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
 }
 
 impl Add {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let mut authority = Authority::open(paths.dir())?;
+        let mut authority = match &self.provisioner {
+            Some(folder) => Provisioner::open(folder, paths)?,
+            None => Authority::open(paths.dir())?.into_provisioner(),
+        };
         let mut group = self.target.connect(paths)?;
         // An id is never given twice, so spend none on a group that is not there.
-        group.ask(api::Client::directory)?;
+        let directory = group.ask(api::Client::directory)?;
+        if let Some(folder) = &self.provisioner {
+            let name = api::Credentials::load(folder)?.identity().clone();
+            let is_revoked = directory.signed.credentials.get(&name).is_some_and(|it| it.revoked);
+            ensure!(!is_revoked, "{name} has been revoked, so no server would believe what it certifies");
+        }
+        authority.catch_up(&directory.layout)?;
 
         let id = match &self.resume {
             Some(server) => find_server(&authority.plan().members_in_service()?, server)?,
@@ -137,18 +149,23 @@ impl Remove {
         }
 
         // The removal holds from the first answer on. What is left after that is repair.
-        let _repair = group.ask(|server| server.remove(id))?;
+        let removal = group.ask(|server| server.remove(id));
+        if self.now && removal.is_err() {
+            eprintln!("if a thief has written to the directory, run `wrenfield recover {id}` instead");
+        }
+        let _repair = removal?;
         if retires {
             // Its peers no longer speak to it. For the same reason it takes note, but never answers.
             group.at(&member).with_timeout(FAREWELL).remove(id).ok();
         }
-        note_removal(paths, id, &member)?;
+        let mut layout = group.ask(api::Client::directory)?.layout;
+        note_removal(paths, id, &layout)?;
         println!(
             "if it was stolen, see that {} is in the {REVOKED_FILE} of every server and operator",
             api::Identity::Server(id)
         );
         // Repair needs the room that a drain would, so try one on a copy of the layout.
-        if let Err(LayoutError::TooSmall { usable }) = group.ask(api::Client::directory)?.layout.drain(id) {
+        if let Err(LayoutError::TooSmall { usable }) = layout.drain(id) {
             println!("only {usable} usable servers are left, too few for repair: run `wrenfield add`");
         }
         println!("waiting for repair, which goes on if you Ctrl-C");
@@ -159,10 +176,16 @@ impl Remove {
 }
 
 /// Tells the router, the files beside the root key and the operator that a server has gone.
-pub fn note_removal(paths: &Paths, id: ServerId, member: &Member) -> anyhow::Result<()> {
+pub fn note_removal(paths: &Paths, id: ServerId, layout: &Layout) -> anyhow::Result<()> {
+    let member = layout.members.get(&id).ok_or(LayoutError::UnknownServer(id))?;
     tell_router(paths, |router| Ok(router.remove_server(&member.name)?));
     match Authority::open(paths.dir()) {
-        Ok(mut authority) => authority.retire(id)?,
+        Ok(mut authority) => {
+            if !authority.plan().members()?.contains_key(&id) {
+                authority.servers().catch_up(layout)?;
+            }
+            authority.servers().retire(id)?;
+        }
         Err(authority::Error::NoGroup(_) | authority::Error::Offline(_)) => {}
         Err(error) => return Err(error.into()),
     }

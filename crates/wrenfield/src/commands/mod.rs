@@ -4,6 +4,7 @@ mod age;
 mod bootstrap;
 mod compact;
 mod completions;
+mod credential;
 mod drill;
 mod enroll;
 mod export;
@@ -17,6 +18,7 @@ mod membership;
 mod page;
 mod query;
 mod quota;
+mod recover;
 mod register;
 mod retain;
 mod send;
@@ -45,6 +47,7 @@ pub enum Command {
     Page(page::Page),
     Rekey(keys::Rekey),
     Revoke(keys::Revoke),
+    Credential(credential::Credential),
     Retain(retain::Retain),
     Compact(compact::Compact),
     Quota(quota::Quota),
@@ -57,6 +60,7 @@ pub enum Command {
     Drain(membership::Drain),
     Remove(membership::Remove),
     WriteOff(write_off::WriteOff),
+    Recover(recover::Recover),
     Inspect(inspect::Inspect),
     Drill(drill::Drill),
     Load(drill::Load),
@@ -89,6 +93,8 @@ impl Command {
             Self::Page(command) => command.run(paths),
             Self::Rekey(command) => command.run(paths),
             Self::Revoke(command) => command.run(paths),
+            Self::Credential(command) => command.run(paths),
+            Self::Recover(command) => command.run(paths),
             Self::Init(command) => command.run(paths),
             Self::Server(command) => command.run(),
             Self::Bootstrap(command) => command.run(paths),

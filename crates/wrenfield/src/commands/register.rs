@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use api::Registration;
-use authority::Paths;
+use authority::{Delegate, Paths};
 
 use crate::{
     group::{Group, Target},
@@ -13,10 +13,10 @@ use crate::{
 
 /// Tell the group of vehicles that were enrolled while it could not be reached. It is safe to repeat
 ///
-/// They can report without this. But until one has connected, the group does not know its name.
+/// Those that the root enrolled can report without this. But until one has connected, the group does not know its name.
 #[derive(clap::Args)]
 pub struct Register {
-    /// A copy of the list of vehicles, which holds no secrets [default: authority/vehicles.csv]
+    /// A copy of the list of vehicles, which holds no secrets [default: the authority's, or the enroller's]
     file: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
@@ -25,7 +25,9 @@ pub struct Register {
 impl Register {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
-        let vehicles = authority::read_ledger(&self.file.unwrap_or_else(|| paths.ledger()))?;
+        let delegate = Delegate::open(&self.target.credentials(paths))?;
+        let ledger = self.file.or(delegate.map(|it| it.ledger())).unwrap_or_else(|| paths.ledger());
+        let vehicles = authority::read_ledger(&ledger)?;
         let registered = count(vehicles.len(), "vehicle");
         register(&mut group, vehicles)?;
         println!("registered {registered}");
@@ -50,7 +52,7 @@ pub fn register_if_reachable(
     }
 }
 
-fn register(group: &mut Group, mut vehicles: Vec<Registration>) -> anyhow::Result<()> {
+pub fn register(group: &mut Group, mut vehicles: Vec<Registration>) -> anyhow::Result<()> {
     // In this order a call concerns one shard, or very few.
     vehicles.sort_unstable_by_key(|vehicle| vehicle.session);
     for some in vehicles.chunks(Registration::MAX_IN_A_CALL) {

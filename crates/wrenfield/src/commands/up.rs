@@ -154,7 +154,9 @@ struct Running<'a> {
 impl Running<'_> {
     /// Starts the servers that `add` has provisioned, and stops those that `remove` has retired.
     fn follow_plan(&mut self) -> anyhow::Result<()> {
-        let in_service: BTreeSet<_> = self.paths.read_plan()?.in_service().map(|(id, _)| id).collect();
+        // The authority's folder may have been taken offline, as the guide advises.
+        let Ok(plan) = self.paths.read_plan() else { return Ok(()) };
+        let in_service: BTreeSet<_> = plan.in_service().map(|(id, _)| id).collect();
         for &id in in_service.difference(&self.started) {
             self.processes.start(Role::Server(id))?;
         }

@@ -77,13 +77,14 @@ impl WriteOff {
 
         // First, so that wherever this is interrupted, no command trusts one of them that comes back.
         for id in lost.difference(&directory.layout.removed) {
-            note_removal(paths, *id, &layout.members[id])?;
+            note_removal(paths, *id, &layout)?;
         }
         let mut group = self.target.connect(paths)?;
-        let handshake = authority.fresh_handshake_key(directory.series)?;
+        let secret = authority.fresh_series(authority.verified(&directory.signed).series())?;
+        let write_off = api::WriteOff { write_offs: authority.sign(layout.write_offs.clone()), secret };
         // As with a removal, it holds from the first answer on.
-        let _repair = group.ask(|server| server.write_off(&lost, &handshake))?;
-        authority.adopt_handshake_key(*handshake.handshake_key())?;
+        let _repair = group.ask(|server| server.write_off(&write_off))?;
+        authority.adopt_handshake_key(*write_off.secret.handshake_key())?;
         println!("wrote off servers {}, and every vehicle must handshake again", text::list(&lost));
         println!("once repair is done, repeat any recent `revoke`");
         if at_stake.contains(&LogId::Control) {
@@ -92,7 +93,7 @@ impl WriteOff {
             );
         }
         println!("waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`)");
-        group.finish(|server| server.write_off(&lost, &handshake))?;
+        group.finish(|server| server.write_off(&write_off))?;
         println!("every replica that they held has been rebuilt elsewhere");
         list_lost_history(&mut group)
     }

@@ -174,7 +174,9 @@ pub fn ailment(health: Health) -> Option<&'static str> {
     Some(match health {
         Health::Healthy => return None,
         Health::NoTime => "has yet to learn the time from its peers",
-        Health::NoKeys => "has no current keys, and needs a peer that has them",
+        Health::NoKeys => {
+            "has no current keys, and needs a peer that has them, or else `wrenfield rekey --fresh`"
+        }
         Health::NoNonces => "has yet to be granted nonces by any shard",
         Health::CutOff => "cannot reach most of the shards around it",
         Health::Stopping => "is stopping",

@@ -45,7 +45,7 @@ fn sprayed_replays_are_answered_in_no_more_bytes_and_cause_no_disk_write() {
 }
 
 /// Every file under `path`. One that goes while it is being read counts as empty.
-fn contents(path: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn contents(path: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().flat_map(|entry| contents(&entry.path())).collect(),
         Err(_) => vec![(path.into(), fs::read(path).unwrap_or_default())],
@@ -150,7 +150,7 @@ fn a_removed_servers_certificate_opens_nothing_even_at_a_server_that_lost_its_di
 
 /// For frames, and for file copies.
 #[track_caller]
-fn assert_peer_port_refuses(group: &Group, server: u16, credentials: &Path) {
+pub fn assert_peer_port_refuses(group: &Group, server: u16, credentials: &Path) {
     let config = Arc::new(Credentials::load(credentials).unwrap().dialling());
     let refused = || group.api(server).counters().unwrap().peers.refused;
     for protocol in ["wrenfield-frames/1", "wrenfield-copies/1"] {
@@ -177,20 +177,4 @@ fn an_operator_tells_nothing_to_a_removed_server() {
     // As if it had taken another server's address. The call holds the next series' handshake seed.
     let refusal = group.start(&format!("rekey --fresh --api {}", group.api_address(6)), "").fails();
     assert_mentions(&refusal, &["Revoked"]);
-}
-
-#[test]
-fn a_revoked_reader_is_refused_from_a_servers_next_start() {
-    let group = Group::new();
-    let reader = api::Client::new(&Credentials::load(&group.paths.reader()).unwrap(), group.api_address(1));
-    reader.directory().unwrap();
-
-    let list = group.paths.server_folder(ServerId(1)).join(api::credentials::REVOKED_FILE);
-    fs::write(list, "analyst.reader.wrenfield\n").unwrap();
-    group.kill(1);
-    let _restarted = group.start_server(1);
-
-    wait_until("an admin to get in", || group.api(1).directory().is_ok());
-    assert!(reader.directory().is_err());
-    reader.at(group.api_address(2)).directory().unwrap();
 }

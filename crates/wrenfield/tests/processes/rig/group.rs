@@ -150,7 +150,15 @@ impl Group {
     }
 
     pub fn api(&self, id: u16) -> api::Client {
-        api::Client::new(&api::Credentials::load(&self.paths.admin()).unwrap(), self.api_address(id))
+        self.api_as("admin", id)
+    }
+
+    /// `credentials` is a folder in the group's directory.
+    pub fn api_as(&self, credentials: &str, id: u16) -> api::Client {
+        api::Client::new(
+            &api::Credentials::load(&self.paths.dir().join(credentials)).unwrap(),
+            self.api_address(id),
+        )
     }
 
     pub fn listens(&self, id: u16) -> daemon::Listen {

@@ -1,0 +1,118 @@
+//! A key that signs X.509 certificates: the root's, or a provisioner's.
+
+use std::path::Path;
+
+use api::{
+    Identity,
+    credentials::{CERTIFICATE_FILE, KEY_FILE, ROOT_FILE},
+};
+use directory::VerifyingKey;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType,
+    ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth},
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PKCS_ED25519, date_time_ymd,
+};
+use wire::{RootKey, Secret};
+use zeroize::Zeroizing;
+
+use crate::{Error, files};
+
+/// All of an Ed25519 private key but its seed (RFC 8410, section 10.3).
+const KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+pub(crate) struct Certifier {
+    pub issuer: Issuer<'static, KeyPair>,
+    root_pem: String,
+    /// What follows each certificate that it issues: its own, unless it is the root.
+    chain_pem: String,
+}
+
+impl Certifier {
+    pub fn create_root(folder: &Path, key_file: &Path) -> Result<(), Error> {
+        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        files::write_secret(key_file, &Zeroizing::new(key.serialize_pem()))?;
+        files::write_public(&folder.join(ROOT_FILE), &root_params().self_signed(&key)?.pem())
+    }
+
+    pub fn root(folder: &Path, key_file: &Path) -> Result<Self, Error> {
+        let (issuer, root_pem) =
+            (Issuer::new(root_params(), read_key(key_file)?), files::read(&folder.join(ROOT_FILE))?);
+        Ok(Self { issuer, root_pem: root_pem.to_string(), chain_pem: String::new() })
+    }
+
+    pub fn provisioner(folder: &Path, identity: &Identity) -> Result<Self, Error> {
+        Ok(Self {
+            issuer: Issuer::new(params_for(identity)?, read_key(&folder.join(KEY_FILE))?),
+            root_pem: files::read(&folder.join(ROOT_FILE))?.to_string(),
+            chain_pem: files::read(&folder.join(CERTIFICATE_FILE))?.to_string(),
+        })
+    }
+
+    /// Writes a credentials folder, with a new key, for `identity`.
+    pub fn issue(&self, identity: &Identity, folder: &Path) -> Result<VerifyingKey, Error> {
+        // In version 1 of PKCS #8. `rcgen` would make version 2, which OpenSSL 3.0 cannot load, and so
+        // neither can curl or Python.
+        let seed = Secret::random(&mut rand::rng());
+        let der = Zeroizing::new([KEY_PREFIX, seed.expose()].concat());
+        let key = KeyPair::from_pkcs8_der_and_sign_algo(&der[..].into(), &PKCS_ED25519)?;
+
+        let certificate = params_for(identity)?.signed_by(&key, &self.issuer)?;
+        files::write_secret(&folder.join(KEY_FILE), &Zeroizing::new(key.serialize_pem()))?;
+        files::write_public(&folder.join(CERTIFICATE_FILE), &(certificate.pem() + &self.chain_pem))?;
+        files::write_public(&folder.join(ROOT_FILE), &self.root_pem)?;
+        Ok(RootKey::from_seed(seed.expose()).public())
+    }
+}
+
+/// The key in a folder that [`Certifier::issue`] wrote, for certifying vehicles. Their certificates begin with
+/// a label, and what TLS signs with 64 spaces, so neither can pass for the other.
+pub(crate) fn vehicle_signer(folder: &Path) -> Result<RootKey, Error> {
+    let file = folder.join(KEY_FILE);
+    let key = read_key(&file)?;
+    let seed = key.serialized_der().strip_prefix(KEY_PREFIX).and_then(|seed| seed.try_into().ok());
+    Ok(RootKey::from_seed(seed.ok_or_else(|| Error::invalid(&file, "it was not issued by wrenfield"))?))
+}
+
+fn read_key(file: &Path) -> Result<KeyPair, Error> {
+    KeyPair::from_pem_and_sign_algo(&files::read(file)?, &PKCS_ED25519)
+        .map_err(|problem| Error::invalid(file, problem))
+}
+
+fn params_for(identity: &Identity) -> Result<CertificateParams, Error> {
+    let mut params = timeless(identity.to_string());
+    let shared_name = matches!(identity, Identity::Server(_)).then(|| Identity::ANY_SERVER.into());
+    let names = Vec::from_iter([identity.to_string()].into_iter().chain(shared_name));
+    params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.use_authority_key_identifier_extension = true;
+    match identity {
+        Identity::Server(_) => params.extended_key_usages = vec![ServerAuth, ClientAuth],
+        Identity::Provisioner(_) => {
+            params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+            // TLS itself then refuses an admin or a reader of its making (RFC 5280, section 4.2.1.10).
+            let permitted_subtrees = vec![GeneralSubtree::DnsName(Identity::ANY_SERVER.into())];
+            params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
+        }
+        _ => params.extended_key_usages = vec![ClientAuth],
+    }
+    Ok(params)
+}
+
+fn root_params() -> CertificateParams {
+    let mut params = timeless("Wrenfield root".into());
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+/// Valid whatever a wall clock says, so that a stepped one cannot cut a server off. Trust ends in the
+/// directory instead. The end date is RFC 5280's "none" (4.1.2.5).
+fn timeless(common_name: String) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    params.not_before = date_time_ymd(1970, 1, 1);
+    params.not_after = date_time_ymd(9999, 12, 31);
+    params
+}

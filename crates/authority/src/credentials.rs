@@ -1,0 +1,105 @@
+//! Issuing credentials, and the root's records of them.
+//!
+//! The record that revokes a credential is signed when it is issued, and kept outside the authority's folder.
+//! A leak then needs no trip to the root key, and someone who steals that file can only revoke.
+
+use std::path::Path;
+
+use api::Identity;
+use directory::{Credential, CredentialList, Signed};
+
+use crate::{
+    Authority, Error, Paths,
+    delegate::{DELEGATION_FILE, Delegation},
+    files,
+    paths::{FOUNDING_FILE, PLAN_FILE},
+};
+
+/// Reads [`Paths::credential_list`] or [`Paths::revocations`], or a copy of either.
+pub fn read_credential_list(file: &Path) -> Result<Vec<Signed<Credential>>, Error> {
+    files::read_json(file)
+}
+
+impl Authority {
+    /// Every credential issued here, and what the group was last seen to know.
+    pub fn credentials(&self) -> Result<CredentialList, Error> {
+        let file = self.paths().credential_list();
+        Ok(if file.exists() { read_credential_list(&file)?.into() } else { CredentialList::default() })
+    }
+
+    /// Keeps `more`, which must have been [verified](Self::verified), among the records here.
+    pub fn note_credentials(&self, more: &CredentialList) -> Result<(), Error> {
+        let _lock = self.lock()?;
+        self.save_credentials(more)
+    }
+
+    fn save_credentials(&self, more: &CredentialList) -> Result<(), Error> {
+        let mut list = self.credentials()?;
+        list.merge(more);
+        // A server is removed instead.
+        let revocable = list.iter().filter(|it| !matches!(it.holder, Identity::Server(_)));
+        let revocations =
+            Vec::from_iter(revocable.map(|it| self.sign(Credential { revoked: true, ..it.clone() })));
+        files::write_secret_json(&self.paths().credential_list(), &list)?;
+        files::write_secret_json(&self.paths().revocations(), &revocations)
+    }
+
+    /// Writes a new key and certificate into `folder`. The record that is returned ends any earlier key of
+    /// that name, once the group has it.
+    pub fn issue(&self, holder: Identity, folder: &Path) -> Result<CredentialList, Error> {
+        let _lock = self.lock()?;
+        let earlier = self.credentials()?.get(&holder).map(|it| it.serial);
+        // Vehicles and servers are known by their delegate, so its name must never come to mean another key.
+        if earlier.is_some() && matches!(holder, Identity::Enroller(_) | Identity::Provisioner(_)) {
+            return Err(Error::DelegateExists(holder));
+        }
+        let key = self.root.certifier.issue(&holder, folder)?;
+        let serial = earlier.map_or(0, |serial| serial + 1);
+        let record = CredentialList::from(vec![self.sign(Credential {
+            holder: holder.clone(),
+            serial,
+            key,
+            revoked: false,
+        })]);
+        self.save_credentials(&record)?;
+
+        let founding = self.directory();
+        match holder {
+            Identity::Server(_) => {
+                self.paths()
+                    .clients()
+                    .try_for_each(|it| files::distrust(&it, [(holder.clone(), Some(key))]))?;
+                return Ok(record);
+            }
+            Identity::Enroller(_) => {
+                let delegation = Delegation { root: founding.root, record: record.clone() };
+                files::write_secret_json(&folder.join(DELEGATION_FILE), &delegation)?;
+            }
+            Identity::Provisioner(_) => {
+                files::write_secret_json(&folder.join(FOUNDING_FILE), founding)?;
+                files::write_toml(&folder.join(PLAN_FILE), toml::to_string(self.plan()))?;
+            }
+            _ => {}
+        }
+        let list = self.credentials()?;
+        let of_servers = list.iter().filter_map(|it| match it.holder {
+            Identity::Server(_) => Some((it.holder.clone(), Some(it.key))),
+            Identity::Provisioner(_) if it.revoked => Some((it.holder.clone(), None)),
+            _ => None,
+        });
+        files::distrust(
+            folder,
+            of_servers.chain(self.plan().retired().map(|id| (Identity::Server(id), None))),
+        )?;
+        Ok(record)
+    }
+}
+
+impl Paths {
+    /// Tells the credentials folders here to believe no server that `provisioner` has certified.
+    pub fn distrust_provisioner(&self, provisioner: &Identity) -> Result<(), Error> {
+        let servers =
+            self.dir().join("servers").read_dir().into_iter().flatten().flatten().map(|it| it.path());
+        servers.chain(self.clients()).try_for_each(|it| files::distrust(&it, [(provisioner.clone(), None)]))
+    }
+}

@@ -1,0 +1,51 @@
+//! An enroller: a key that certifies vehicles in the root's place, on a machine that can reach the group.
+
+use std::path::{Path, PathBuf};
+
+use api::PublicDirectory;
+use directory::CredentialList;
+use serde::{Deserialize, Serialize};
+use wire::RootPublic;
+
+use crate::{Batch, Enroller, Error, certifier, files, ledger::Ledger};
+
+pub(crate) const DELEGATION_FILE: &str = "delegation.json";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Delegation {
+    pub root: RootPublic,
+    /// Servers need it before they will look at what this key has signed.
+    pub record: CredentialList,
+}
+
+pub struct Delegate {
+    folder: PathBuf,
+    delegation: Delegation,
+}
+
+impl Delegate {
+    /// `None` if the credentials in `folder` are not an enroller's.
+    pub fn open(folder: &Path) -> Result<Option<Self>, Error> {
+        let file = folder.join(DELEGATION_FILE);
+        file.exists()
+            .then(|| Ok(Self { folder: folder.into(), delegation: files::read_json(&file)? }))
+            .transpose()
+    }
+
+    pub fn record(&self) -> &CredentialList {
+        &self.delegation.record
+    }
+
+    pub fn ledger(&self) -> PathBuf {
+        self.folder.join("vehicles.csv")
+    }
+
+    /// Vehicles are given the root in this folder, whatever `group` says.
+    pub fn begin_batch(&self, group: &PublicDirectory) -> Result<Batch, Error> {
+        let root = self.delegation.root;
+        group.handshake_key.verify(&root).map_err(|problem| Error::invalid(&self.folder, problem))?;
+        let signer = certifier::vehicle_signer(&self.folder)?;
+        let enroller = Enroller::new(signer, root, group.handshake_key, &group.layout);
+        Ok(Batch { enroller, ledger: Ledger::lock(&self.ledger())? })
+    }
+}

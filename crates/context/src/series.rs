@@ -1,0 +1,65 @@
+//! What begins a series, and how a server keeps it.
+//!
+//! Every series has a group secret of its own. A server is given it by an operator or a peer, and saves it
+//! wrapped under a key that is not on its data disk. So a data disk opens nothing, even for someone who
+//! once stole a whole server.
+
+use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
+use serde::{Deserialize, Serialize};
+use wire::{PublicKey, RootPublic, Secret, SignedHandshakeKey};
+
+use crate::{GroupSecret, HandshakeSeed};
+
+/// Only the holder of the root key can make one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SeriesSecret {
+    pub handshake: HandshakeSeed,
+    pub secret: GroupSecret,
+}
+
+/// A [`SeriesSecret`] under AES key wrap (RFC 3394).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrappedSecret {
+    handshake: HandshakeSeed,
+    wrapped: Vec<u8>,
+}
+
+impl SeriesSecret {
+    pub fn series(&self) -> u8 {
+        self.handshake.series()
+    }
+
+    pub fn handshake_key(&self) -> &SignedHandshakeKey {
+        self.handshake.handshake_key()
+    }
+
+    /// The handshake key derives from both parts, so the root's signature on it covers them.
+    pub fn is_from(&self, root: &RootPublic) -> bool {
+        let derived = PublicKey::of(&self.secret.handshake_key(&self.handshake.seed));
+        derived == self.handshake_key().public && self.handshake_key().verify(root).is_ok()
+    }
+
+    pub fn wrap(&self, key: &Secret) -> WrappedSecret {
+        let mut wrapped = vec![0; 40];
+        kek(key).wrap(self.secret.0.expose(), &mut wrapped).expect("wrapping adds 8 bytes");
+        WrappedSecret { handshake: self.handshake.clone(), wrapped }
+    }
+}
+
+impl WrappedSecret {
+    pub fn series(&self) -> u8 {
+        self.handshake.series()
+    }
+
+    /// `None` if it was wrapped under another key.
+    pub fn unwrap(&self, key: &Secret) -> Option<SeriesSecret> {
+        let mut secret = [0; 32];
+        kek(key).unwrap(&self.wrapped, &mut secret).ok()?;
+        Some(SeriesSecret { handshake: self.handshake.clone(), secret: GroupSecret(Secret::new(secret)) })
+    }
+}
+
+fn kek(key: &Secret) -> AesKek {
+    AesKek::new(&AES_256, key.expose()).expect("the key is 32 bytes")
+}

@@ -1,0 +1,96 @@
+//! The root's record of who holds which key, and who no longer does.
+//!
+//! Certificates never expire, so that no clock can cut anyone off. Trust ends here instead. A name with no
+//! record is open to any certificate that the root or a provisioner gave it, so a new one needs no news.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wire::RootPublic;
+
+use crate::{Identity, Signed, Statement};
+
+/// An Ed25519 public key, like the root's.
+pub type VerifyingKey = RootPublic;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Credential {
+    pub holder: Identity,
+    /// Counts the keys that this name has been given.
+    pub serial: u32,
+    /// No other key counts for this name.
+    pub key: VerifyingKey,
+    pub revoked: bool,
+}
+
+impl Statement for Credential {
+    const KIND: &str = "credential";
+}
+
+impl Credential {
+    /// The key settles a tie, so that all servers choose alike between two copies of the authority.
+    fn rank(&self) -> (u32, bool, [u8; 32]) {
+        (self.serial, self.revoked, self.key.0)
+    }
+}
+
+/// The latest record for each name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Signed<Credential>>", into = "Vec<Signed<Credential>>")]
+pub struct CredentialList(BTreeMap<Identity, Signed<Credential>>);
+
+impl CredentialList {
+    pub fn get(&self, holder: &Identity) -> Option<&Credential> {
+        self.0.get(holder).map(|record| &record.value)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Credential> {
+        self.0.values().map(|record| &record.value)
+    }
+
+    /// The keys of all that there have been.
+    pub fn enrollers(&self) -> impl Iterator<Item = VerifyingKey> {
+        self.iter().filter(|it| matches!(it.holder, Identity::Enroller(_))).map(|it| it.key)
+    }
+
+    pub fn insert(&mut self, record: Signed<Credential>) {
+        if !self.has_reached(&record.value) {
+            self.0.insert(record.value.holder.clone(), record);
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.0.values().for_each(|record| self.insert(record.clone()));
+    }
+
+    /// Whether merging `other` would change nothing.
+    pub fn includes(&self, other: &Self) -> bool {
+        other.iter().all(|credential| self.has_reached(credential))
+    }
+
+    fn has_reached(&self, credential: &Credential) -> bool {
+        self.get(&credential.holder).is_some_and(|ours| ours.rank() >= credential.rank())
+    }
+
+    /// The records that are in `known` are not checked again.
+    pub fn is_from(&self, group: u64, root: &RootPublic, known: &Self) -> bool {
+        self.0
+            .iter()
+            .all(|(holder, record)| known.0.get(holder) == Some(record) || record.is_from(group, root))
+    }
+}
+
+impl From<Vec<Signed<Credential>>> for CredentialList {
+    fn from(records: Vec<Signed<Credential>>) -> Self {
+        let mut list = Self::default();
+        records.into_iter().for_each(|record| list.insert(record));
+        list
+    }
+}
+
+impl From<CredentialList> for Vec<Signed<Credential>> {
+    fn from(list: CredentialList) -> Self {
+        list.0.into_values().collect()
+    }
+}

@@ -1,0 +1,95 @@
+//! Who a certificate says its holder is.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ServerId;
+
+/// Written in a certificate as its DNS name: `7.server.wrenfield`, `ada.admin.wrenfield` and so on. A
+/// vehicle has no X.509 certificate, so it is none of these.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub enum Identity {
+    /// May talk to other servers, and ask itself how it is.
+    Server(ServerId),
+    /// May call all of the API.
+    Admin(String),
+    /// May call the parts of the API that change nothing.
+    Reader(String),
+    /// May read metrics and health, and nothing about any vehicle.
+    Scraper(String),
+    /// May certify vehicles in the root's place, and register them.
+    Enroller(String),
+    /// May certify servers in the root's place.
+    Provisioner(String),
+}
+
+impl Identity {
+    /// Every server's certificate has this name too, for clients that expect one name of all, as Prometheus does.
+    pub const ANY_SERVER: &str = "server.wrenfield";
+
+    pub fn new(role: &str, name: &str) -> Option<Self> {
+        match role {
+            "server" => name.parse().ok().map(|id| Self::Server(ServerId(id))),
+            "admin" => Some(Self::Admin(name.into())),
+            "reader" => Some(Self::Reader(name.into())),
+            "scraper" => Some(Self::Scraper(name.into())),
+            "enroller" => Some(Self::Enroller(name.into())),
+            "provisioner" => Some(Self::Provisioner(name.into())),
+            _ => None,
+        }
+    }
+
+    pub fn from_dns_name(dns_name: &str) -> Option<Self> {
+        let (name, role) = dns_name.strip_suffix(".wrenfield")?.rsplit_once('.')?;
+        Self::new(role, name)
+    }
+
+    pub fn role_and_name(&self) -> (&'static str, String) {
+        match self {
+            Self::Server(id) => ("server", id.to_string()),
+            Self::Admin(name) => ("admin", name.clone()),
+            Self::Reader(name) => ("reader", name.clone()),
+            Self::Scraper(name) => ("scraper", name.clone()),
+            Self::Enroller(name) => ("enroller", name.clone()),
+            Self::Provisioner(name) => ("provisioner", name.clone()),
+        }
+    }
+}
+
+/// The DNS name.
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (role, name) = self.role_and_name();
+        write!(f, "{name}.{role}.wrenfield")
+    }
+}
+
+impl From<Identity> for String {
+    fn from(identity: Identity) -> Self {
+        identity.to_string()
+    }
+}
+
+impl TryFrom<String> for Identity {
+    type Error = String;
+
+    fn try_from(dns_name: String) -> Result<Self, String> {
+        Self::from_dns_name(&dns_name).ok_or_else(|| format!("{dns_name} is not NAME.ROLE.wrenfield"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_label_before_the_suffix_gives_the_role() {
+        let sly = Identity::Reader("eve.admin".into());
+        assert_eq!(Identity::from_dns_name(&sly.to_string()), Some(sly));
+        for name in ["admin.wrenfield", "x.server.wrenfield", "a.admin.wrenfield.org", "a.van.wrenfield"] {
+            assert_eq!(Identity::from_dns_name(name), None, "{name}");
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Which directories a server will take from a peer or a log.
+//!
+//! A stolen server can send anything, so three rules keep whatever it sends curable. What the founding file
+//! fixed never changes. What the root signs must carry its signature. And every counter that decides which
+//! of two claims wins has a ceiling, which only a new series raises: so the root can always outbid a thief.
+//! The rest is only checked for making sense, since a directory that crashed servers would be saved, and
+//! would crash them again at each start.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Directory, Layout, Placement};
+
+/// A thousand directories a second for 34 years. With the series, it is still exact as a JSON number.
+const VERSION_BITS: u32 = 40;
+/// 16 million moves of one log.
+const REVISION_BITS: u32 = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Invalid {
+    #[error("it differs in what was fixed when the group was founded")]
+    Foreign,
+    #[error("part of it needs the root's signature, and lacks it")]
+    Forged,
+    #[error("one of its counters is beyond what its series allows")]
+    OverCeiling,
+    #[error("it names a server or a site that it does not list, or places a log where it would not be safe")]
+    Malformed,
+}
+
+impl Directory {
+    /// Later than any version of an earlier series.
+    pub fn first_version_of(series: u8) -> u64 {
+        u64::from(series) << VERSION_BITS
+    }
+
+    /// Later than any placement's revision in an earlier series.
+    pub fn first_revision_of(series: u8) -> u32 {
+        u32::from(series) << REVISION_BITS
+    }
+
+    /// Judges `other`, taking this one to be valid.
+    pub fn check(&self, other: &Directory) -> Result<(), Invalid> {
+        let require = |holds: bool, or_else| if holds { Ok(()) } else { Err(or_else) };
+        let fixed = |it: &Directory| (it.format, it.group, it.root, it.schedule, it.cut_bytes);
+        let founders = |layout: &Layout| Vec::from_iter(layout.placements().map(|(_, it)| it.founders));
+        require(
+            fixed(other) == fixed(self) && founders(&other.layout) == founders(&self.layout),
+            Invalid::Foreign,
+        )?;
+
+        let (series, key) = (other.signed.series(), other.seeds.handshake_key());
+        let is_signed = other.signed.are_from(self.group, &self.root, &self.signed)
+            && (key == self.seeds.handshake_key() || key.verify(&self.root).is_ok())
+            && key.series <= series
+            && other.layout.write_offs == other.signed.write_offs();
+        require(is_signed, Invalid::Forged)?;
+
+        let is_within = other.version >> VERSION_BITS <= series.into()
+            && other.layout.placements().all(|(_, it)| it.revision >> REVISION_BITS <= series.into());
+        require(is_within, Invalid::OverCeiling)?;
+        require(other.layout.is_well_formed(), Invalid::Malformed)
+    }
+}
+
+impl Layout {
+    fn is_well_formed(&self) -> bool {
+        let is_sound = |Placement { home, target, holders, .. }: &Placement| {
+            self.sites.contains_key(home)
+                && self.is_spread(target)
+                && target
+                    .iter()
+                    .enumerate()
+                    .all(|(nth, id)| holders.contains(id) && !target[..nth].contains(id))
+                && holders.iter().all(|id| self.members.contains_key(id))
+        };
+        self.sites.values().all(|site| site.location.iter().all(|axis| axis.is_finite()))
+            && self.members.values().all(|member| self.sites.contains_key(&member.site))
+            && self.placements().all(|(_, placement)| is_sound(placement))
+    }
+}

@@ -1,0 +1,38 @@
+//! A thief who runs a stolen server with a directory of their own, and the operator who undoes it.
+
+use std::collections::BTreeMap;
+
+use directory::{Directory, Layout, Recovery, ServerId, Signed};
+use server::Request;
+
+use crate::{World, disk::Disk};
+
+impl World {
+    /// Starts `stolen` on an empty disk, with the group's present directory as `lie` leaves it. The operator
+    /// asks it nothing from now on.
+    pub fn steal(&mut self, stolen: ServerId, lie: impl FnOnce(&mut Directory)) {
+        let mut directory = self.directory().clone();
+        lie(&mut directory);
+        self.gone.insert(stolen);
+        self.machine(stolen).kill();
+        self.machine(stolen).disk = Disk::default();
+        self.start_from(stolen, directory);
+    }
+
+    /// As `wrenfield recover` does, in a group that has only its founders, and all of them running.
+    pub fn recover(&mut self) {
+        let mut layout = Layout { removed: self.gone.clone(), ..self.founding.layout.clone() };
+        let replicas = |id| Some((id, self.machines[&id].running()?.server.replicas()));
+        let replicas: BTreeMap<_, _> = self.servers().into_iter().filter_map(replicas).collect();
+        let secret = self.fresh_series();
+        layout.place_as_found(&replicas, secret.series());
+        let recovery = Signed::new(Recovery { series: secret.series() }, self.founding.group, &self.root);
+        let request = Request::Recover { secret, recovery, layout: Box::new(layout) };
+        self.servers().into_iter().for_each(|id| self.command_once_at(id, request.clone()));
+        self.command(request);
+    }
+
+    pub fn forget_commands(&mut self) {
+        self.operator.commands.clear();
+    }
+}

@@ -1,0 +1,289 @@
+//! `credential`: who may use the API, who may act for the root, and which key each server has.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, bail, ensure};
+use api::{Client, Identity, PublicDirectory};
+use authority::{Authority, Paths, read_credential_list};
+use directory::{CredentialList, Member, ServerId};
+
+use crate::{
+    group::{Group, Target, find_server, local_members},
+    text,
+};
+
+/// A server answers within 4 s, even with the control group down.
+const PUBLISH_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Issue, list and revoke the credentials of readers, admins, scrapers, delegates and servers
+#[derive(clap::Args)]
+pub struct Credential {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Issue(Issue),
+    List(List),
+    Revoke(Revoke),
+    Publish(Publish),
+}
+
+/// Write a folder with a new key and certificate. This needs the root key, but not a running group
+#[derive(clap::Args)]
+struct Issue {
+    role: Role,
+    /// Lower-case letters, digits and '-'. For a server, its id or name
+    name: String,
+    /// Where to write it [default: credentials/NAME.ROLE in the group's directory, or the server's folder]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Give a name that is in use a new key, and end its old one
+    #[arg(long)]
+    replace: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Role {
+    /// May read reports, status and metrics
+    Reader,
+    /// May make every call
+    Admin,
+    /// May read metrics and health, and no reports
+    Scraper,
+    /// May enrol vehicles without the root key
+    Enroller,
+    /// May certify new servers without the root key
+    Provisioner,
+    /// Replaces the certificate of a server that exists
+    Server,
+}
+
+/// Show every credential on record, here or in the group
+#[derive(clap::Args)]
+struct List {
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// End a credential at every server, and name any that were not reached
+///
+/// It needs revocations.json from the group's directory, but not the root key. Vehicles that an enroller has
+/// already registered go on working. Servers that a provisioner has certified are cut off, until
+/// `credential issue server` gives each a new certificate.
+#[derive(clap::Args)]
+struct Revoke {
+    /// Such as `analyst`, or `analyst.reader` if two roles have that name
+    name: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// Tell the group of credentials that were issued while it could not be reached
+#[derive(clap::Args)]
+struct Publish {
+    /// A copy of the root's records, which hold no secrets [default: authority/credentials.json]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Credential {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        match self.action {
+            Action::Issue(issue) => issue.run(paths),
+            Action::List(list) => list.run(paths),
+            Action::Revoke(revoke) => revoke.run(paths),
+            Action::Publish(Publish { file, target }) => {
+                let list = read_credential_list(&file.unwrap_or_else(|| paths.credential_list()))?;
+                Audience::find(&target, paths)?.publish(&list.into())
+            }
+        }
+    }
+}
+
+impl Issue {
+    fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut authority = Authority::open(paths.dir())?;
+        let audience = Audience::find(&self.target, paths);
+        if let Ok(Audience { directory: Some(seen), .. }) = &audience {
+            authority.note_credentials(&authority.verified(&seen.signed).credentials)?;
+            if matches!(self.role, Role::Server) {
+                authority.servers().catch_up(&seen.layout)?;
+            }
+        }
+        let holder = self.holder(&authority)?;
+        let is_server = matches!(holder, Identity::Server(_));
+        let earlier = authority.credentials()?.get(&holder).cloned();
+        ensure!(
+            self.replace || is_server || earlier.as_ref().is_none_or(|it| it.revoked),
+            "{holder} is in use; choose another name, or end its key and make a new one with --replace"
+        );
+        let folder = self.out.unwrap_or_else(|| paths.credential_folder(&holder));
+        check_is_free(&folder, &holder)?;
+
+        let record = authority.issue(holder.clone(), &folder)?;
+        println!("issued {holder} in {}", folder.display());
+        if is_server {
+            println!("its old key ends now: put key.pem and cert.pem in its credentials_dir, and restart it");
+        }
+        if let Err(error) = audience.and_then(|audience| audience.publish(&record)) {
+            ensure!(
+                !is_server && earlier.is_none(),
+                "the old key works and the new one may not, until you run `wrenfield credential publish`: {error:#}"
+            );
+            println!("it works already; `wrenfield credential publish` adds it to the group's list");
+        }
+        Ok(())
+    }
+
+    fn holder(&self, authority: &Authority) -> anyhow::Result<Identity> {
+        let role = match self.role {
+            Role::Server => {
+                return Ok(Identity::Server(find_server(
+                    &authority.plan().members_in_service()?,
+                    &self.name,
+                )?));
+            }
+            Role::Reader => Identity::Reader,
+            Role::Admin => Identity::Admin,
+            Role::Scraper => Identity::Scraper,
+            Role::Enroller => Identity::Enroller,
+            Role::Provisioner => Identity::Provisioner,
+        };
+        // It becomes one label of a DNS name.
+        let is_allowed = |each: char| each.is_ascii_lowercase() || each.is_ascii_digit() || each == '-';
+        let name = &self.name;
+        ensure!(
+            (1..=63).contains(&name.len()) && name.chars().all(is_allowed) && name.trim_matches('-') == name,
+            "a name is 1 to 63 lower-case letters and digits, with '-' allowed between them"
+        );
+        Ok(role(name.clone()))
+    }
+}
+
+fn check_is_free(folder: &Path, holder: &Identity) -> anyhow::Result<()> {
+    match api::Credentials::load(folder) {
+        Ok(there) if there.identity() != holder => {
+            bail!("{} holds the key of {}; choose another --out", folder.display(), there.identity())
+        }
+        _ => Ok(()),
+    }
+}
+
+impl List {
+    fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let in_group = self.target.connect(paths).and_then(|mut group| group.ask(Client::directory));
+        let in_group = in_group.map(|directory| directory.signed.credentials);
+        let (mut all, published) = match (read_credential_list(&paths.credential_list()), in_group) {
+            (Ok(here), Err(error)) => {
+                eprintln!("warning: these are only the records here, which may lack revocations: {error:#}");
+                (here.into(), None)
+            }
+            (here, in_group) => (CredentialList::from(here.unwrap_or_default()), Some(in_group?)),
+        };
+        published.iter().for_each(|list| all.merge(list));
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&Vec::from_iter(all.iter()))?);
+            return Ok(());
+        }
+        let row = |it: &directory::Credential| {
+            let (role, name) = it.holder.role_and_name();
+            let is_unpublished = published.as_ref().is_some_and(|list| list.get(&it.holder) != Some(it));
+            let state = if it.revoked { "revoked" } else { "valid" };
+            let state = if is_unpublished { format!("{state}, not published") } else { state.into() };
+            [name, role.into(), hex::encode(&it.key.0[..8]), state]
+        };
+        println!(
+            "{}",
+            text::table(["NAME", "ROLE", "KEY", "STATE"], &Vec::from_iter(all.iter().map(row))).trim_end()
+        );
+        Ok(())
+    }
+}
+
+impl Revoke {
+    fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let (file, name) = (paths.revocations(), &self.name);
+        let mut records =
+            read_credential_list(&file).context("copy revocations.json from beside the root key")?;
+        records.retain(|it| format!("{}.", it.value.holder).starts_with(&format!("{name}.")));
+        let directory::Credential { holder, serial, .. } = match &records[..] {
+            [record] => record.value.clone(),
+            [] => bail!(
+                "{} has no credential called {name}; see `wrenfield credential list`, and for a server `wrenfield remove`",
+                file.display()
+            ),
+            several => bail!("say which: {}", text::list(several.iter().map(|it| &it.value.holder))),
+        };
+        let audience = Audience::find(&self.target, paths)?;
+        let latest = audience.directory.as_ref().and_then(|seen| seen.signed.credentials.get(&holder));
+        ensure!(
+            latest.is_none_or(|it| it.serial <= serial),
+            "{holder} has had a new key since {} was written; copy it again from beside the root key",
+            file.display()
+        );
+        let records = records.into();
+        audience.publish(&records).with_context(|| format!("{holder} is not revoked"))?;
+        println!("revoked {holder}");
+
+        if matches!(holder, Identity::Provisioner(_)) {
+            paths.distrust_provisioner(&holder)?;
+            println!("if it was stolen, the thief has had the group secret: run `wrenfield rekey --fresh`");
+        }
+        Ok(Authority::open(paths.dir()).map_or(Ok(()), |authority| authority.note_credentials(&records))?)
+    }
+}
+
+/// The servers that must hear of a change.
+struct Audience {
+    group: Group,
+    /// `None` if no server would give it, which is so when our own credentials have been revoked.
+    directory: Option<PublicDirectory>,
+    servers: BTreeMap<ServerId, Member>,
+}
+
+impl Audience {
+    fn find(target: &Target, paths: &Paths) -> anyhow::Result<Self> {
+        let mut group = target.connect(paths)?;
+        let (directory, servers) = match (group.ask(Client::directory), local_members(paths)) {
+            (Ok(seen), _) => {
+                let servers = seen.layout.servers().map(|(id, member)| (id, member.clone())).collect();
+                (Some(seen), servers)
+            }
+            (Err(error), listed) => (None, listed.map_err(|_| error)?),
+        };
+        Ok(Self { group, directory, servers })
+    }
+
+    /// Servers also tell each other, but only an answer shows that one has heard.
+    fn publish(&self, records: &CredentialList) -> anyhow::Result<()> {
+        let answers =
+            self.group.at_each(&self.servers, |server| server.with_timeout(PUBLISH_TIMEOUT).publish(records));
+        let missed: Vec<_> =
+            answers.iter().filter_map(|(id, answer)| Some((id, answer.as_ref().err()?))).collect();
+        if let Some((_, error)) = missed.first().filter(|_| missed.len() == answers.len()) {
+            bail!("no server was reached: {error}");
+        }
+        println!("reached {} of {}", answers.len() - missed.len(), text::count(answers.len(), "server"));
+        for (id, error) in &missed {
+            println!(
+                "not reached: server {id} ({}), which will hear from its peers: {error}",
+                self.servers[id].name
+            );
+        }
+        if !answers.values().flatten().any(|progress| progress.is_done()) {
+            println!("the control group has yet to record it, and `wrenfield status` may say why");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! `recover`: undoing whatever a stolen server has written in the directory.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, ensure};
+use api::PublicDirectory;
+use authority::{Authority, Paths};
+use directory::{Layout, Member, Recovery, ServerId, Statements};
+
+use crate::{
+    group::{Group, PROBE_TIMEOUT, Target, find_server},
+    text,
+};
+
+/// Rebuild the group's directory after a stolen server has written to it. This needs the root key
+///
+/// It is for when `remove --now` or `rekey --fresh` fails, or `status` shows servers, addresses or removals that
+/// are not yours. It takes the servers from the records beside the root key, and each log's place from its own
+/// replicas. It is also a `rekey --fresh`. Retention and the quota go back to their defaults, and drains stop.
+#[derive(clap::Args)]
+pub struct Recover {
+    /// The ids or names of stolen servers that have not been removed from here yet
+    #[arg(value_name = "STOLEN")]
+    stolen: Vec<String>,
+    /// Take back these servers, which the thief removed. With no ids, leave every removal as it is
+    #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
+    reinstate: Option<Vec<u16>>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Recover {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut authority = Authority::open(paths.dir())?;
+        // First, so that nothing below listens to a thief.
+        for server in &self.stolen {
+            let id = find_server(&authority.plan().members()?, server)?;
+            authority.servers().retire(id)?;
+        }
+        let mut group = self.target.connect(paths)?;
+        let recorded = authority.plan().members_in_service()?;
+        let seen = group.at_each(&recorded, |server| server.with_timeout(PROBE_TIMEOUT).directory());
+        let seen: Vec<_> = seen.into_values().flatten().collect();
+        let latest =
+            seen.iter().max_by_key(|it| it.version).context("no server answers; start them first")?;
+        let mut signed = Statements::default();
+        seen.iter().for_each(|it| signed.merge(&authority.verified(&it.signed)));
+
+        let mut layout = list_servers(&authority, &group, &seen)?;
+        layout.removed.extend(signed.write_offs().servers);
+        let unexplained: BTreeSet<_> = (seen.iter().flat_map(|it| &it.layout.removed))
+            .filter(|id| layout.members.contains_key(id) && !layout.removed.contains(id))
+            .collect();
+        ensure!(
+            unexplained.is_empty() || self.reinstate.is_some(),
+            "servers {} have been removed, but not from here; repeat this with --reinstate and the ids of those \
+             that you did not remove yourself. Each will be given the new group secret",
+            text::list(&unexplained)
+        );
+        let reinstated = self.reinstate.unwrap_or_default();
+        layout.removed.extend(unexplained.into_iter().filter(|id| !reinstated.contains(&id.0)));
+
+        let servers: BTreeMap<_, _> = layout.servers().map(|(id, member)| (id, member.clone())).collect();
+        let mut replicas = BTreeMap::new();
+        for (id, answer) in group.at_each(&servers, |server| server.with_timeout(PROBE_TIMEOUT).replicas()) {
+            // A silent one could be all that knows where some log has got to.
+            let answer =
+                answer.with_context(|| format!("server {id} must answer: start it, or name it as stolen"))?;
+            replicas.insert(id, answer.replicas);
+        }
+        let secret = authority.fresh_series(signed.series())?;
+        let series = secret.series();
+        layout.place_as_found(&replicas, series);
+        layout
+            .members
+            .iter()
+            .filter(|(id, _)| layout.removed.contains(id))
+            .for_each(|(_, it)| group.avoid(it));
+
+        let recover = api::Recover { secret, recovery: authority.sign(Recovery { series }), layout };
+        for (id, answer) in group.at_each(&servers, |server| server.recover(&recover)) {
+            let _begun = answer.with_context(|| format!("server {id} has not recovered; run this again"))?;
+        }
+        println!("rebuilt the directory at servers {}", text::list(servers.keys()));
+        group.finish(|server| server.recover(&recover))?;
+        authority.adopt_handshake_key(*recover.secret.handshake_key())?;
+        println!(
+            "recovered: the group secret and every seed are new (series {series}), and vehicles are handshaking again"
+        );
+        if latest.retention.is_some() {
+            println!("retention is now off; `wrenfield retain` sets it again");
+        }
+        println!("repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair");
+        Ok(())
+    }
+}
+
+/// The founding layout, with the servers on record here, and any other that can prove that it is one: a
+/// provisioner may have added it.
+fn list_servers(authority: &Authority, group: &Group, seen: &[PublicDirectory]) -> anyhow::Result<Layout> {
+    let plan = authority.plan();
+    let mut layout = Layout {
+        sites: plan.numbered_sites().map(|(id, site)| (id, site.clone())).collect(),
+        members: plan.members()?,
+        removed: plan.retired().collect(),
+        ..authority.directory().layout.clone()
+    };
+    let mut others = BTreeMap::<ServerId, Member>::new();
+    for theirs in seen.iter().map(|it| &it.layout) {
+        let unknown = theirs.members.iter().filter(|(id, _)| !layout.members.contains_key(id));
+        others.extend(unknown.map(|(&id, member)| (id, Member { draining: false, ..member.clone() })));
+    }
+    // A thief may have listed thousands.
+    for some in Vec::from_iter(others).chunks(256).map(|some| BTreeMap::from_iter(some.iter().cloned())) {
+        for (id, answer) in group.at_each(&some, |server| server.with_timeout(PROBE_TIMEOUT).replicas()) {
+            let site = seen.iter().find_map(|it| it.layout.sites.get(&some[&id].site));
+            match answer {
+                Ok(answer) if answer.server == id => layout.add(id, some[&id].clone(), site.cloned())?,
+                _ => println!("leaving out server {id}, which is not on record here and does not answer"),
+            }
+        }
+    }
+    Ok(layout)
+}
