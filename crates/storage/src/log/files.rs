@@ -17,6 +17,7 @@ use std::{
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use super::direct::DirectFile;
 use crate::{Failure, lock};
 
 #[derive(Default)]
@@ -106,11 +107,14 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { file, offset: 0, last_write_bytes: 0 })
+        Ok(Cursor { file, direct: None, offset: 0, last_write_bytes: 0 })
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        self.new_reader(file)
+        Ok(Cursor {
+            direct: self.0.guard(&file.path, || Ok(DirectFile::open(&file.path))).flatten(),
+            ..self.new_reader(file)?
+        })
     }
 }
 
@@ -168,6 +172,7 @@ impl Handle for LogFile {
 
 pub struct Cursor {
     file: Arc<LogFile>,
+    direct: Option<DirectFile>,
     offset: u64,
     last_write_bytes: usize,
 }
@@ -198,7 +203,10 @@ fn clear_alignment(header: &mut [u8]) {
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let LogFile { file, path, fuse, .. } = &*self.file;
-        fuse.guard(path, || file.write_all_at(bytes, self.offset));
+        fuse.guard(path, || match &mut self.direct {
+            Some(direct) => direct.write_at(bytes, self.offset, file),
+            None => file.write_all_at(bytes, self.offset),
+        });
         self.offset += bytes.len() as u64;
         self.last_write_bytes = bytes.len();
         Ok(bytes.len())
@@ -223,6 +231,7 @@ impl Seek for Cursor {
 impl WriteExt for Cursor {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
         self.file.set_len(offset);
+        self.direct.iter_mut().for_each(|direct| direct.length = offset as u64);
         self.offset = offset as u64;
         Ok(())
     }
@@ -231,6 +240,7 @@ impl WriteExt for Cursor {
     /// Beside large writes that is little, and writing everything twice would cost more.
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
         static ZEROS: [u8; 32 << 10] = [0; _];
+        self.direct.iter_mut().for_each(|direct| direct.length = (offset + size) as u64);
         if self.last_write_bytes >= ZEROS.len() {
             return Ok(());
         }

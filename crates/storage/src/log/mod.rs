@@ -2,6 +2,7 @@
 //!
 //! Replicas keep their entries in memory, so the log is read only at start.
 
+mod direct;
 mod files;
 mod recovery;
 mod writer;
