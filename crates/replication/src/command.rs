@@ -50,7 +50,7 @@ impl Command {
 }
 
 /// The bytes that the application proposed, unless the entry is one of replication's own.
-pub fn proposal_in(entry: &Entry) -> Option<&[u8]> {
+pub fn proposal_in(entry: &Entry) -> Option<&Bytes> {
     (Kind::of(entry)? == Kind::Application).then_some(&entry.data)
 }
 

@@ -19,3 +19,46 @@ pub(crate) fn take<T: DeserializeOwned>(bytes: &mut Bytes) -> Option<T> {
     bytes.advance(bytes.len() - rest.len());
     Some(value)
 }
+
+/// LEB128, as postcard writes its integers.
+#[inline]
+pub(crate) fn put_varint(mut value: u64, out: &mut Vec<u8>) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+#[inline(always)]
+pub(crate) fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    // Reports' lengths fall either side of 128 at random, so one byte or two is chosen without a branch.
+    if let [first, second, ..] = **bytes
+        && first & second < 0x80
+    {
+        let more = first >> 7;
+        *bytes = &bytes[1 + usize::from(more)..];
+        return Some(u64::from(first & 0x7f) | u64::from(second * more) << 7);
+    }
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn varints_of_every_length_are_read_back_whatever_follows_them() {
+        for value in (0..64).flat_map(|bits| [1 << bits, u64::MAX >> bits]).chain([0]) {
+            for after in [&[][..], &[0], &[0xff]] {
+                let mut bytes = Vec::new();
+                put_varint(value, &mut bytes);
+                bytes.extend(after);
+                let mut rest = &bytes[..];
+                assert_eq!((take_varint(&mut rest), rest), (Some(value), after));
+            }
+        }
+    }
+}

@@ -29,4 +29,4 @@ mod wall_clocks;
 pub use interface::*;
 pub use receiver::{Handshake, WorkedHandshake};
 pub use server::{Server, Setup};
-pub use shard::{Cut, LoggedReport, manifest_at, positions_at, reports_in};
+pub use shard::{Cut, LoggedReport, decompress, manifest_at, positions_at, reports_in};

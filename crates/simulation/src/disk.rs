@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use directory::{LogId, Manifest, PieceId};
 use replication::SavedLog;
 use server::{Checkpoint, Job, LogBatch, LogChange, Saved, SavedReplica};
@@ -64,14 +65,14 @@ impl Platter {
     }
 
     /// Every report that it holds, in segments or in a log.
-    pub fn reports(&self) -> impl Iterator<Item = (SessionId, u64, &[u8])> {
+    pub fn reports(&self) -> impl Iterator<Item = (SessionId, u64, Bytes)> {
         let segments = self.pieces.values().flat_map(|file| &file.part.reports);
         let logs = self.logs.iter().flat_map(|(log, saved)| logged(*log, &saved.entries));
-        segments.map(|(&(session, seq), report)| (session, seq, &report.payload[..])).chain(logs)
+        segments.map(|(&(session, seq), report)| (session, seq, report.payload.clone())).chain(logs)
     }
 
     /// The reports in a shard's log that a restart would find. Those under its checkpoint may yet be here.
-    pub fn logged_in(&self, shard: ShardId) -> impl Iterator<Item = (SessionId, u64, &[u8])> {
+    pub fn logged_in(&self, shard: ShardId) -> impl Iterator<Item = (SessionId, u64, Bytes)> {
         let log = LogId::Shard(shard);
         let base = self.checkpoints.get(&log).map_or(0, |checkpoint| checkpoint.at.index);
         let entries = self.logs.get(&log).map_or(&[][..], |saved| &saved.entries);
@@ -108,7 +109,7 @@ impl Disk {
             for (log, change) in &batch.changes {
                 if let LogChange::Write(write) = change {
                     logged(*log, &write.entries)
-                        .for_each(|(session, seq, payload)| saved(session, seq, payload));
+                        .for_each(|(session, seq, payload)| saved(session, seq, &payload));
                 }
             }
         }
@@ -149,7 +150,10 @@ impl Disk {
     }
 }
 
-fn logged(log: LogId, entries: &[replication::Entry]) -> impl Iterator<Item = (SessionId, u64, &[u8])> {
+fn logged(log: LogId, entries: &[replication::Entry]) -> impl Iterator<Item = (SessionId, u64, Bytes)> {
     let data = entries.iter().filter(move |_| log != LogId::Control).filter_map(replication::proposal_in);
-    data.flat_map(server::reports_in).map(|report| (report.session, report.seq, report.payload))
+    data.flat_map(|entry| {
+        let entry = server::decompress(entry).expect("a leader made it");
+        Vec::from_iter(server::reports_in(&entry).map(|it| (it.session, it.seq, entry.slice_ref(it.payload))))
+    })
 }

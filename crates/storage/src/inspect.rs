@@ -52,13 +52,11 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
     let mut needs_log = false;
     for (log, saved) in Log::peek(&data_dir::log_folder(path))? {
         if log != LogId::Control {
-            saved
-                .entries
-                .iter()
-                .filter_map(replication::proposal_in)
-                .flat_map(server::reports_in)
-                .map(for_history)
-                .for_each(|report| needs_log |= follow(report));
+            for entry in
+                saved.entries.iter().filter_map(replication::proposal_in).filter_map(server::decompress)
+            {
+                server::reports_in(&entry).map(for_history).for_each(|report| needs_log |= follow(report));
+            }
         }
     }
     let log_bytes = if needs_log { bytes_in(&data_dir::log_folder(path)) } else { 0 };

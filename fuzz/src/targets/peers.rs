@@ -64,7 +64,10 @@ pub const REPLICATION: Target = Target {
 
 pub const LOG_ENTRY: Target = Target {
     name: "log-entry",
-    run: |input| server::reports_in(input).for_each(drop),
+    run: |input| {
+        let entry = server::decompress(&Bytes::copy_from_slice(input)).unwrap_or_default();
+        server::reports_in(&entry).for_each(drop)
+    },
     seeds: || one_of_each_length(Group::transcript().entries),
 };
 

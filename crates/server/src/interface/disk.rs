@@ -41,7 +41,8 @@ pub struct Checkpoint {
     pub cuts: u64,
     /// The state machine, encoded, but for a shard's sessions.
     pub state: Bytes,
-    /// A shard's sessions, at 52 bytes each.
+    /// A shard's sessions, in rows of one width.
+    #[serde(with = "crate::shard::snapshot_encoding")]
     pub roll: Bytes,
 }
 

@@ -84,7 +84,7 @@ struct Merge<'a> {
 type Head = Reverse<u128>;
 
 fn head(place: usize, entry: &Records<'_>) -> Option<Head> {
-    Record::next_session(entry.rest).map(|session| Reverse(u128::from(session.0) << 64 | place as u128))
+    entry.next_session().map(|session| Reverse(u128::from(session.0) << 64 | place as u128))
 }
 
 impl<'a> Merge<'a> {
@@ -106,7 +106,7 @@ impl<'a> Merge<'a> {
         let mut first = self.heads.peek_mut()?;
         let place = first.0 as u64 as usize;
         let entry = &mut self.entries[place];
-        let record = Record::take_committed(&mut entry.rest)?;
+        let record = entry.next_committed()?;
         prefetch(entry.rest.get(..PREFETCH_BYTES).unwrap_or(entry.rest));
         match head(place, entry) {
             Some(next) => *first = next,

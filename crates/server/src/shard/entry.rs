@@ -1,23 +1,28 @@
 //! A shard's log entry: all that its leader accepted in one beat.
 //!
-//! Every report passes through five of these, so the layout is fixed-width and written by hand:
+//! Every report passes through five of these, so the layout is tight and written by hand:
 //!
 //! ```text
 //! version 1 | position 8 | clock offset 8 | how many reports 4 | commands | other records, sorted by session
+//! a record:   tag 1 | its session, less the last record's, 0 to 8 | body
+//! a tag:      kind, 3 bits | has several reports, 1 bit | bytes of that difference, 4 bits
+//! reports:    first sequence number | receiving server | how many, if several | the run     (all varints)
 //! ```
 //!
 //! So a follower reads only the front of an entry until it is cut, and a cut is a merge of sorted runs.
 
-use std::{ops::Range, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
 use context::{ClockOffset, GroupTime, WallTime};
 use directory::ServerId;
-use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, Generation, SessionId};
 
-use super::Command;
-use crate::{ReportKey, encoding};
+use super::{Command, Run};
+use crate::{
+    ReportKey,
+    encoding::{self, put_varint, take_varint},
+};
 
 const VERSION: u8 = 6;
 const TIME_ENDS_AT: usize = 1 + 8;
@@ -31,6 +36,9 @@ const OPEN: u8 = 1;
 const REVOKE: u8 = 2;
 const COMMAND: u8 = 3;
 const REGISTER: u8 = 4;
+const KIND_SHIFT: u8 = 5;
+const SEVERAL_REPORTS: u8 = 1 << 4;
+const SESSION_BYTES_MASK: u8 = 0x0f;
 
 pub(crate) enum Record<'a> {
     /// A session's next reports, and the server that received them.
@@ -57,44 +65,29 @@ pub(crate) enum Record<'a> {
 }
 
 impl<'a> Record<'a> {
-    /// The record that [`Records::placed_in`] found at `offset`.
+    /// The record of `session` that [`Records::placed_in`] found at `offset`.
     #[inline]
-    pub fn at(entry: &'a [u8], offset: usize) -> Self {
-        Self::take(&mut &entry[offset..]).expect("it was read before")
-    }
-
-    /// `None` only at the end of `bytes`.
-    ///
-    /// # Panics
-    /// If the record is unreadable. To leave it out would lose what was acknowledged.
-    #[inline]
-    pub fn take_committed(bytes: &mut &'a [u8]) -> Option<Self> {
-        (!bytes.is_empty())
-            .then(|| Self::take(bytes).expect("a log entry is unreadable; upgrade this server"))
-    }
-
-    /// The session of the next of an entry's sorted records, without reading the rest of it.
-    pub fn next_session(bytes: &[u8]) -> Option<SessionId> {
-        bytes.get(1..)?.try_get_u64_le().ok().map(SessionId)
+    pub fn at(entry: &'a [u8], offset: usize, session: SessionId) -> Self {
+        let mut rest = &entry[offset..];
+        let record = take_head(&mut rest).and_then(|(tag, _)| Self::take_body(tag, session, &mut rest));
+        record.expect("it was read before")
     }
 
     #[inline(always)]
-    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+    fn take_body(tag: u8, session: SessionId, bytes: &mut &'a [u8]) -> Option<Self> {
         let mut rest = *bytes;
-        let session = |rest: &mut &[u8]| rest.try_get_u64_le().ok().map(SessionId);
-        let record = match rest.try_get_u8().ok()? {
+        let record = match tag >> KIND_SHIFT {
             REPORTS => {
-                let (session, packed) = (session(&mut rest)?, rest.try_get_u64_le().ok()?);
-                let (first_seq, via) = (packed & ((1 << 48) - 1), ServerId((packed >> 48) as u16));
-                Record::Reports { session, first_seq, via, reports: Run(take_sized(&mut rest)?) }
+                let (first_seq, via) =
+                    (take_varint(&mut rest)?, ServerId(take_varint(&mut rest)?.try_into().ok()?));
+                let count = if tag & SEVERAL_REPORTS == 0 { 1 } else { take_varint(&mut rest)? };
+                first_seq.checked_add(count)?.checked_add(1)?;
+                Record::Reports { session, first_seq, via, reports: Run::take(count, &mut rest)? }
             }
-            OPEN => Record::Open {
-                session: session(&mut rest)?,
-                generation: Generation(rest.try_get_u64_le().ok()?),
-            },
-            REVOKE => Record::Revoke { session: session(&mut rest)? },
+            OPEN => Record::Open { session, generation: Generation(rest.try_get_u64_le().ok()?) },
+            REVOKE => Record::Revoke { session },
             REGISTER => Record::Register {
-                session: session(&mut rest)?,
+                session,
                 public_key: Fingerprint(rest.try_get_u64_le().ok()?.try_into().ok()?),
             },
             COMMAND => {
@@ -139,46 +132,26 @@ impl<'a> Record<'a> {
     }
 }
 
-/// Consecutive reports, each after a two-byte length.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Run<'a>(#[serde(serialize_with = "as_bytes")] pub &'a [u8]);
-
-fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
-}
-
-impl<'a> Run<'a> {
-    pub fn pack<'r>(reports: impl Iterator<Item = &'r [u8]>, buffer: &'a mut Vec<u8>) -> Self {
-        buffer.clear();
-        for report in reports {
-            buffer.put_u16_le(report.len() as u16);
-            buffer.extend_from_slice(report);
-        }
-        Self(buffer)
-    }
-}
-
-impl<'a> Iterator for Run<'a> {
-    type Item = &'a [u8];
-
-    fn next(&mut self) -> Option<&'a [u8]> {
-        let mut rest = self.0;
-        let report = take_sized(&mut rest)?;
-        self.0 = rest;
-        Some(report)
-    }
-}
-
-fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = bytes.try_get_u16_le().ok()?;
-    bytes.split_off(..usize::from(length))
+/// A record's tag, and how far its session is past the last record's.
+#[inline(always)]
+fn take_head(bytes: &mut &[u8]) -> Option<(u8, u64)> {
+    let (&tag, rest) = bytes.split_first()?;
+    let length = usize::from(tag & SESSION_BYTES_MASK);
+    let difference;
+    (difference, *bytes) = rest.split_at_checked(length).filter(|_| length <= size_of::<u64>())?;
+    // Reading a whole word and masking it is several times quicker than a copy of unknown length.
+    let difference = match rest.first_chunk() {
+        Some(word) => u64::from_le_bytes(*word) & !u64::MAX.unbounded_shl(8 * length as u32),
+        None => difference.iter().rfold(0, |sum, &byte| sum << 8 | u64::from(byte)),
+    };
+    Some((tag, difference))
 }
 
 /// The entry that a leader is filling.
 pub(crate) struct Draft {
-    /// The records as they came, and where each lies.
+    /// The records' bodies as they came, and each one's session, tag and place among them.
     bytes: Vec<u8>,
-    records: Vec<(Option<SessionId>, Range<u32>)>,
+    records: Vec<(Option<SessionId>, u8, Range<u32>)>,
     reports: u32,
     time: GroupTime,
     not_before: GroupTime,
@@ -201,12 +174,13 @@ impl Draft {
         }
     }
 
+    /// The most that the entry can come to.
     pub fn bytes(&self) -> usize {
-        self.bytes.len()
+        self.bytes.len() + self.records.len() * (1 + size_of::<SessionId>())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.records.is_empty()
     }
 
     pub fn push(&mut self, record: &Record<'_>, time: GroupTime) {
@@ -214,49 +188,55 @@ impl Draft {
             self.time = time.max(self.not_before);
         }
         let (start, out) = (self.bytes.len() as u32, &mut self.bytes);
-        match record {
-            Record::Reports { session, first_seq, via, reports } => {
-                self.reports += reports.count() as u32;
-                out.put_u8(REPORTS);
-                out.put_u64_le(session.0);
-                // A sequence number has 40 bits on the wire, so the server's id fits above it.
-                out.put_u64_le(first_seq | u64::from(via.0) << 48);
-                out.put_u16_le(reports.0.len() as u16);
-                out.extend_from_slice(reports.0);
+        let tag = match record {
+            Record::Reports { first_seq, via, reports, .. } => {
+                let count = reports.count();
+                self.reports += count as u32;
+                put_varint(*first_seq, out);
+                put_varint(via.0.into(), out);
+                if count != 1 {
+                    put_varint(count as u64, out);
+                }
+                // Not `reports.0`: a stray byte after the last report would be read as a record.
+                out.extend_from_slice(
+                    Run::take(count as u64, &mut &*reports.0).expect("they were counted").0,
+                );
+                REPORTS << KIND_SHIFT | if count == 1 { 0 } else { SEVERAL_REPORTS }
             }
-            Record::Open { session, generation } => {
-                out.put_u8(OPEN);
-                out.put_u64_le(session.0);
+            Record::Open { generation, .. } => {
                 out.put_u64_le(generation.0);
+                OPEN << KIND_SHIFT
             }
-            Record::Revoke { session } => {
-                out.put_u8(REVOKE);
-                out.put_u64_le(session.0);
-            }
-            Record::Register { session, public_key } => {
-                out.put_u8(REGISTER);
-                out.put_u64_le(session.0);
+            Record::Revoke { .. } => REVOKE << KIND_SHIFT,
+            Record::Register { public_key, .. } => {
                 out.put_u64_le(public_key.0.get());
+                REGISTER << KIND_SHIFT
             }
             Record::Command(command) => {
-                out.put_u8(COMMAND);
                 encoding::put(command, out);
+                COMMAND << KIND_SHIFT
             }
-        }
-        self.records.push((record.session(), start..self.bytes.len() as u32));
+        };
+        self.records.push((record.session(), tag, start..self.bytes.len() as u32));
     }
 
-    /// The entry, with no spare capacity, since it stays in memory until the next cut. The draft remains,
+    /// The entry, with little spare capacity, since it stays in memory until the next cut. The draft remains,
     /// in case the replica cannot take it.
     pub fn finish(&mut self) -> Bytes {
         // Commands have no session, so they come first. Each session's records keep their order.
-        self.records.sort_unstable_by_key(|(session, place)| (*session, place.start));
-        let mut entry = Vec::with_capacity(HEADER_BYTES + self.bytes.len());
+        self.records.sort_unstable_by_key(|(session, _, place)| (*session, place.start, place.end));
+        let mut entry = Vec::with_capacity(HEADER_BYTES + self.bytes());
         entry.put_u8(VERSION);
         entry.put_u64_le(self.time.0);
         entry.put_i64_le(self.offset.0);
         entry.put_u32_le(self.reports);
-        for (_, place) in &self.records {
+        let mut last = 0;
+        for (session, tag, place) in &self.records {
+            let difference = session.map_or(0, |SessionId(id)| id - mem::replace(&mut last, id));
+            let length = (u64::BITS - difference.leading_zeros()).div_ceil(8) as usize;
+            entry.put_u8(tag | length as u8);
+            entry.put_u64_le(difference);
+            entry.truncate(entry.len() - (size_of::<u64>() - length));
             entry.extend_from_slice(&self.bytes[place.start as usize..place.end as usize]);
         }
         entry.into()
@@ -285,6 +265,7 @@ pub(crate) struct Records<'a> {
     pub offset: ClockOffset,
     pub reports: u32,
     pub rest: &'a [u8],
+    last_session: SessionId,
 }
 
 impl<'a> Records<'a> {
@@ -292,13 +273,13 @@ impl<'a> Records<'a> {
         let mut rest = entry.strip_prefix(&[VERSION])?;
         let (time, offset) =
             (GroupTime(rest.try_get_u64_le().ok()?), ClockOffset(rest.try_get_i64_le().ok()?));
-        Some(Self { time, offset, reports: rest.try_get_u32_le().ok()?, rest })
+        Some(Self { time, offset, reports: rest.try_get_u32_le().ok()?, rest, last_session: SessionId(0) })
     }
 
     /// Moves past the commands at the front.
     pub fn commands(&mut self) -> impl Iterator<Item = Command> {
         std::iter::from_fn(|| {
-            (self.rest.first() == Some(&COMMAND)).then(|| match Record::take_committed(&mut self.rest) {
+            (self.rest.first() == Some(&(COMMAND << KIND_SHIFT))).then(|| match self.next_committed() {
                 Some(Record::Command(command)) => command,
                 _ => unreachable!("it is marked as one"),
             })
@@ -307,17 +288,42 @@ impl<'a> Records<'a> {
 
     /// The records of a committed entry, each with its offset.
     pub fn placed_in(entry: &'a [u8]) -> impl Iterator<Item = (usize, Record<'a>)> {
-        let mut rest = &entry[HEADER_BYTES..];
-        std::iter::from_fn(move || Some((entry.len() - rest.len(), Record::take_committed(&mut rest)?)))
+        let mut records = Self::of(entry).expect("it was applied");
+        std::iter::from_fn(move || Some((entry.len() - records.rest.len(), records.next_committed()?)))
+    }
+
+    /// `None` only at the end of the entry.
+    ///
+    /// # Panics
+    /// If the record is unreadable. To leave it out would lose what was acknowledged.
+    #[inline]
+    pub fn next_committed(&mut self) -> Option<Record<'a>> {
+        (!self.rest.is_empty()).then(|| self.next().expect("a log entry is unreadable; upgrade this server"))
+    }
+
+    /// The session of the next record, without reading the rest of it.
+    #[inline]
+    pub fn next_session(&self) -> Option<SessionId> {
+        take_head(&mut &*self.rest).map(|(_, difference)| self.session_after(difference))
+    }
+
+    #[inline(always)]
+    fn session_after(&self, difference: u64) -> SessionId {
+        SessionId(self.last_session.0.wrapping_add(difference))
     }
 }
 
 impl<'a> Iterator for Records<'a> {
     type Item = Record<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Record<'a>> {
-        Record::take(&mut self.rest)
+        let mut rest = self.rest;
+        let (tag, difference) = take_head(&mut rest)?;
+        let session = self.session_after(difference);
+        let record = Record::take_body(tag, session, &mut rest)?;
+        (self.rest, self.last_session) = (rest, session);
+        Some(record)
     }
 }
 
@@ -338,7 +344,8 @@ impl LoggedReport<'_> {
     }
 }
 
-/// The reports in one of a shard's log entries, in order of key.
+/// The reports in one of a shard's log entries, in order of key. One that comes straight from a log must
+/// first go through [`decompress`](super::decompress).
 pub fn reports_in(entry: &[u8]) -> impl Iterator<Item = LoggedReport<'_>> {
     Records::of(entry).into_iter().flat_map(|records| {
         let Records { time, offset, .. } = records;

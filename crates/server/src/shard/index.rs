@@ -103,7 +103,8 @@ impl Index {
             let place = &self.places[(link.place() - self.released - 1) as usize];
             let entry = recent.entry(place.entry).expect("its place would have been released with it");
             let Records { time: position, offset, .. } = Records::of(entry).expect("it was applied");
-            let Record::Reports { first_seq, reports, .. } = Record::at(entry, place.offset as usize) else {
+            let Record::Reports { first_seq, reports, .. } = Record::at(entry, place.offset as usize, id)
+            else {
                 unreachable!("only reports are linked")
             };
             let newer = found.len();

@@ -20,6 +20,7 @@ use wire::{Fingerprint, SessionId, SignedHandshakeKey};
 
 use super::{
     BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
+    compression::Compression,
     entry::{Draft, Record},
     epochs::{Epochs, Grace},
     meter::Meter,
@@ -51,6 +52,7 @@ pub(crate) struct Leader {
     pub refusals: Refusals,
     pub meter: Meter,
     draft: Draft,
+    compression: Compression,
     /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
     is_pressed: bool,
     /// What waits for the draft, and for each entry before it that has yet to commit.
@@ -90,6 +92,7 @@ impl Leader {
             refusals: Refusals::default(),
             meter: Meter::new(local.directory().quota),
             draft: Draft::after(state.time, state.calendar.offset()),
+            compression: Compression::default(),
             is_pressed: false,
             drafted: Withheld::default(),
             proposed: VecDeque::new(),
@@ -358,7 +361,7 @@ impl Leader {
     /// Proposes the draft. If the replica cannot take it just now, it stays for the next beat.
     pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
         let index = if !self.draft.is_empty() {
-            let Some(index) = replica.propose(self.draft.finish()) else { return };
+            let Some(index) = replica.propose(self.compression.apply(self.draft.finish())) else { return };
             local.counters.entries_proposed += 1;
             self.draft.clear();
             index

@@ -1,6 +1,7 @@
 //! One replica of a shard: its sessions, its recent reports and, while it leads, its judgements.
 
 mod calendar;
+mod compression;
 mod cut;
 mod entry;
 mod epochs;
@@ -16,7 +17,9 @@ mod refusals;
 mod reorder;
 mod roll;
 mod room;
+mod run;
 mod session;
+pub(crate) mod snapshot_encoding;
 mod state;
 mod table;
 mod timeline;
@@ -25,10 +28,10 @@ mod verdict;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+pub use compression::decompress;
 use context::GroupTime;
 pub use cut::Cut;
 use directory::{LogId, Manifest, ManifestChange};
-pub(crate) use entry::Run;
 pub use entry::{LoggedReport, reports_in};
 use epochs::Epochs;
 pub(crate) use epochs::Offer;
@@ -45,6 +48,7 @@ use recent::Recent;
 use replication::Replica;
 pub use roll::positions_at;
 use room::{Room, Unwritten};
+pub(crate) use run::Run;
 pub(crate) use state::State;
 pub(crate) use verdict::{Forwarded, Packet, Verdict};
 use wire::{SessionId, ShardId};

@@ -40,7 +40,8 @@ pub(crate) struct Effects {
 impl State {
     /// Returns the entry as it is to be kept, and what else it calls for.
     pub fn apply(&mut self, entry: &Bytes) -> (Bytes, Effects) {
-        let entry = dated_from(self.time.max(self.timeline.last_cut_end()), entry);
+        let entry = super::decompress(entry).expect("a log entry is unreadable; upgrade this server");
+        let entry = dated_from(self.time.max(self.timeline.last_cut_end()), &entry);
         let mut header =
             Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");
         let (previous_time, previous_era) = (self.time, self.ledger.era);

@@ -310,11 +310,9 @@ pub fn reports_of(cut: u64) -> Bytes {
     entry.put_u32_le(REPORTS_IN_A_CUT as u32);
     for seq in cut * REPORTS_IN_A_CUT..(cut + 1) * REPORTS_IN_A_CUT {
         let payload = payload(seq);
-        entry.put_u8(0);
-        entry.put_u64_le(SESSION.0);
-        entry.put_u64_le(seq);
-        entry.put_u16_le(payload.len() as u16 + 2);
-        entry.put_u16_le(payload.len() as u16);
+        entry.put_u8(8);
+        entry.put_u64_le(if seq % REPORTS_IN_A_CUT == 0 { SESSION.0 } else { 0 });
+        entry.extend(postcard::to_stdvec(&(seq, 0_u16, payload.len())).unwrap());
         entry.extend(payload);
     }
     assert_eq!(server::reports_in(&entry).count() as u64, REPORTS_IN_A_CUT, "the entry's layout has changed");

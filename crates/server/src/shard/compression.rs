@@ -1,0 +1,98 @@
+//! Compresses a log entry once, at its leader, which spares four connections and five disks.
+//!
+//! One report is too short to compress, but an entry holds many vehicles' reports, and those are alike.
+//! A compressed entry is simply a Zstandard frame, which no plain entry can be mistaken for.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use zstd::{bulk, zstd_safe};
+
+/// Higher levels gain nothing on telemetry, and lower ones leave a fifth more.
+const LEVEL: i32 = 1;
+/// A frame's fixed costs, about 5 µs to make and 3 to read, outweigh what a shorter entry could save.
+const MIN_BYTES: usize = 1024;
+/// An entry that shrinks by less than this share is not worth five replicas' work to decompress.
+const MIN_SAVING_DIVISOR: usize = 8;
+/// After such an entry this many go untried, so that encrypted or random payloads cost almost nothing.
+const SKIP_AFTER_FAILURE: u32 = 63;
+/// Above anything that a leader has room to draft. It bounds what a frame can make us allocate.
+const MAX_BYTES: usize = 16 << 20;
+
+thread_local! {
+    /// Scratch memory alone: nothing of one entry is carried to the next.
+    static COMPRESSOR: RefCell<bulk::Compressor<'static>> =
+        RefCell::new(bulk::Compressor::new(LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<bulk::Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Default)]
+pub(crate) struct Compression {
+    skip: u32,
+}
+
+impl Compression {
+    /// The entry as it is to be replicated: compressed if that pays, and otherwise as it is.
+    pub fn apply(&mut self, entry: Bytes) -> Bytes {
+        if !(MIN_BYTES..=MAX_BYTES).contains(&entry.len()) {
+            return entry;
+        }
+        if let Some(left) = self.skip.checked_sub(1) {
+            self.skip = left;
+            return entry;
+        }
+        match COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&entry)) {
+            // Copied, since the log keeps it in memory and it has the capacity of the whole.
+            Ok(frame) if frame.len() <= entry.len() - entry.len() / MIN_SAVING_DIVISOR => {
+                Bytes::copy_from_slice(&frame)
+            }
+            _ => {
+                self.skip = SKIP_AFTER_FAILURE;
+                entry
+            }
+        }
+    }
+}
+
+/// A replicated entry as its leader drafted it. `None` if it is a damaged frame.
+pub fn decompress(entry: &Bytes) -> Option<Bytes> {
+    if !entry.starts_with(&zstd_safe::MAGICNUMBER.to_le_bytes()) {
+        return Some(entry.clone());
+    }
+    let bytes = usize::try_from(zstd_safe::get_frame_content_size(entry).ok()??).ok();
+    let bytes = bytes.filter(|bytes| *bytes <= MAX_BYTES)?;
+    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(entry, bytes)).ok().map(Bytes::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn random_entries_are_left_alone_and_compression_resumes_when_they_end() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        let random = Bytes::from_iter((0..5000).map(|_| rng.random::<u8>()));
+        let text = Bytes::from(String::from_iter((0..200).map(|n| format!(r#"{{"kmh":{n},"fuel":50}}"#))));
+        let mut compression = Compression::default();
+        let mut replicated_bytes = |entry: &Bytes| {
+            let replicated = compression.apply(entry.clone());
+            assert_eq!(decompress(&replicated).as_ref(), Some(entry));
+            replicated.len()
+        };
+
+        assert!(replicated_bytes(&text) < text.len() / 2);
+        assert_eq!(replicated_bytes(&random), random.len());
+        (0..SKIP_AFTER_FAILURE).for_each(|_| assert_eq!(replicated_bytes(&text), text.len()));
+        assert!(replicated_bytes(&text) < text.len() / 2);
+    }
+
+    #[test]
+    fn a_frame_that_is_cut_short_or_too_long_is_refused() {
+        let frame = |bytes| Bytes::from(bulk::compress(&vec![7; bytes], LEVEL).unwrap());
+        assert!(decompress(&frame(MAX_BYTES)).is_some());
+        assert_eq!(decompress(&frame(MAX_BYTES + 1)), None);
+        assert_eq!(decompress(&frame(5000).slice(..12)), None);
+    }
+}
