@@ -72,3 +72,18 @@ tests:
         exp_samples:
           - { labels: '{alertname="WrenfieldDiskFillingUp"}', value: 2 }
           - { labels: '{alertname="WrenfieldShardOutOfSpace", log="1"}', value: 1 }
+
+  - name: an archive that is out of reach, behind and damaged
+    interval: 1m
+    input_series:
+      - { series: 'wrenfield_archive_usable{instance="a"}', values: 1x10 0x30 }
+      - { series: 'wrenfield_archive_behind_seconds{instance="a", log="1"}', values: 0x10 4000x30 }
+      - { series: 'wrenfield_archive_objects_damaged{instance="a", log="1"}', values: 0x10 1x30 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldArchiveUnusable"}', value: 1 }
+          - { labels: '{alertname="WrenfieldArchiveBehind"}', value: 1 }
+          - { labels: '{alertname="WrenfieldArchiveDamaged", log="1"}', value: 1 }

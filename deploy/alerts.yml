@@ -92,6 +92,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} was sent a directory that no honest server would send. See 'A stolen server' in the guide."
 
+      - alert: WrenfieldArchiveBehind
+        expr: max(wrenfield_archive_behind_seconds) > 3600
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archive is {{ $value | humanizeDuration }} behind, and local disks are growing. `wrenfield status` says why."
+
+      - alert: WrenfieldArchiveUnusable
+        expr: count(wrenfield_archive_usable == 0) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} servers cannot use the archive, so reads of old history fail. `wrenfield status` says why."
+
+      - alert: WrenfieldArchiveDamaged
+        expr: max by (log) (wrenfield_archive_objects_damaged) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Shard {{ $labels.log }} has objects missing from the archive or damaged. `wrenfield status` names them."
+
       - alert: WrenfieldUnreadableFrames
         expr: rate(wrenfield_dropped_total{reason="bad_frame"}[5m]) > 0
         for: 10m

@@ -35,3 +35,9 @@ predict doom. The alert watches both.
 Check-ins carry free space and each replica's size. The planner counts the copies that are under way, or five repairs would each see the same
 free space. It moves a replica off a disk with under 10% free only to one that will keep 20%, and never onto one that it would crowd, so
 nothing moves back and forth. A repair is less choosy: it takes any disk that keeps six reserves, since a fifth copy is worth more than tidiness.
+
+## A test that was wrong
+
+The story in which a full group is mended by `add` first added three servers, and then demanded five current copies. With only three disks
+that have room, that holds only if the old ones happen to stop short of full: 4 seeds in 24 failed. It now demands every ack after three are
+added, within the same time, and five copies after two more. A second reader agreed that it is no weaker.

@@ -258,6 +258,52 @@ paths:
                 backlog: { type: integer, minimum: 0, description: Reports that a vehicle which has been quiet may save at once. }
       responses: *command
 
+  /v1/archive:
+    put:
+      operationId: setArchive
+      summary: Set the object store that old history moves to, or with null do without one
+      description: >-
+        The URL can change, or go, only while the archive is paused. `wrenfield archive` also checks that every
+        server reaches the same store, and that no history would be left behind. This call does not.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: [object, "null"]
+              required: [url, after_s]
+              properties:
+                url: { type: string, examples: ["s3://lake/eu?region=eu-west-3", "file:///mnt/lake"] }
+                after_s: { type: integer, minimum: 1, description: History moves once it is this old. }
+                paused: { type: boolean, default: false, description: The store is read but not changed. }
+      responses: *command
+
+  /v1/archive/probe:
+    post:
+      operationId: probeArchive
+      summary: Have this server write a small object to a store, read another server's, or delete its own
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url, token, step]
+              properties:
+                url: { type: string }
+                token: { type: integer, description: "Random, and the same at every server." }
+                step:
+                  oneOf:
+                    - { enum: [write, delete] }
+                    - { type: object, properties: { read: { type: object, properties: { writer: { type: integer } } } } }
+      responses:
+        "200":
+          description: After a read, each shard that is held here, and how many of its archived objects that store lacks.
+          content:
+            application/json:
+              schema: { type: object, properties: { lacking: { type: array, items: { type: array, items: { type: integer } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/bootstrap:
     get:
       operationId: founders

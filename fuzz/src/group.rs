@@ -55,6 +55,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         cut_bytes: 4096,
         retention: None,
         quota: Default::default(),
+        archive: None,
     };
     Founding { secret, directory, vehicle }
 });

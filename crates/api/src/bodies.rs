@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, num::NonZeroU64};
 use bytes::Bytes;
 use context::{Schedule, SeriesSecret, WallTime};
 use directory::{
-    Directory, Layout, LogId, Member, Quota, Recovery, ReplicaState, Retention, ServerId, Signed, Site,
-    Statements, WriteOffs,
+    Archive, Directory, Layout, LogId, Member, Quota, Recovery, ReplicaState, Retention, ServerId, Signed,
+    Site, Statements, WriteOffs,
 };
 use serde::{Deserialize, Serialize};
 use server::{Incarnation, Refusal, Start};
@@ -128,6 +128,7 @@ pub struct PublicDirectory {
     pub signed: Statements,
     pub retention: Option<Retention>,
     pub quota: Quota,
+    pub archive: Option<Archive>,
 }
 
 impl From<&Directory> for PublicDirectory {
@@ -143,6 +144,7 @@ impl From<&Directory> for PublicDirectory {
             signed: directory.signed.clone(),
             retention: directory.retention,
             quota: directory.quota,
+            archive: directory.archive.clone(),
         }
     }
 }

@@ -238,6 +238,15 @@ impl Client {
     }
 
     /// Sets how much each vehicle may save.
+    pub fn set_archive(&self, archive: Option<&directory::Archive>) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "archive").json(&archive))
+    }
+
+    /// Has this server try a store that is not yet the archive, or is.
+    pub fn probe_archive(&self, probe: &crate::ArchiveProbe) -> Result<crate::Probed, Error> {
+        self.call(self.request(Method::POST, "archive/probe").json(probe))
+    }
+
     pub fn set_quota(&self, quota: directory::Quota) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, "quota").json(&quota))
     }

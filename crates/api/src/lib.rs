@@ -27,6 +27,7 @@ pub use server::{
     BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health, HistoryStatus, LogStatus, Refusal,
     ServerStatus, Start, Summary,
 };
+pub use storage::{ArchiveProbe, ProbeStep, Probed};
 pub use trust::{Holder, Revoked};
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

@@ -208,5 +208,6 @@ fn first_directory(root: &Root, layout: Layout, rekey_period_s: f64) -> Director
         cut_bytes: Directory::USUAL_CUT_BYTES,
         retention: None,
         quota: Default::default(),
+        archive: None,
     }
 }

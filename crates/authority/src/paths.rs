@@ -128,6 +128,29 @@ impl Paths {
         Ok(ledger.and_then(|ledger| ledger.session(word).or_else(|| ledger.session_by_id(word))))
     }
 
+    /// The credentials for the archive that the servers' folders here have, if any do.
+    pub fn archive_credentials(&self) -> Result<Option<String>, Error> {
+        let file = self.archive_credentials_files()?.into_iter().find(|file| file.exists());
+        file.map(|file| files::read(&file).map(|contents| contents.to_string())).transpose()
+    }
+
+    /// Gives every server's folder here these credentials, or takes them away.
+    pub fn set_archive_credentials(&self, contents: Option<&str>) -> Result<(), Error> {
+        self.archive_credentials_files()?.into_iter().try_for_each(|file| match contents {
+            Some(contents) => files::write_secret(&file, contents),
+            None if file.exists() => std::fs::remove_file(&file).map_err(Error::io("delete", &file)),
+            None => Ok(()),
+        })
+    }
+
+    /// A folder that has been moved to its machine is left out.
+    fn archive_credentials_files(&self) -> Result<Vec<PathBuf>, Error> {
+        let plan = self.read_plan()?;
+        let folders =
+            plan.in_service().map(|(id, _)| self.server_folder(id)).filter(|folder| folder.exists());
+        Ok(folders.map(|folder| folder.join(archive::CREDENTIALS_FILE)).collect())
+    }
+
     pub(crate) fn handshake_key(&self) -> PathBuf {
         self.authority().join("handshake-key.json")
     }

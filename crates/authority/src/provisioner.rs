@@ -87,6 +87,9 @@ impl Provisioner {
         plan.check()?;
         let (id, member) = plan.members()?.pop_last().expect("one was just added");
         self.write_server(id, &server)?;
+        if let Some(credentials) = self.paths.archive_credentials()? {
+            files::write_secret(&self.paths.server_folder(id).join(archive::CREDENTIALS_FILE), &credentials)?;
+        }
         files::distrust(
             &self.paths.server_folder(id),
             plan.retired().map(|id| (Identity::Server(id), None)),

@@ -58,6 +58,8 @@ impl<'p> Service<'p> {
         let repair_bytes_per_s = tuning.repair_mib_per_s.saturating_mul(1 << 20);
         let (storage, saved) = Storage::open(&process.data_dir, repair_bytes_per_s, dial, notify)?;
 
+        storage.set_archive_credentials(process.config.credentials_dir.join(archive::CREDENTIALS_FILE));
+
         let source = storage.copy_source();
         let copies = copies::Copies::new(dialler, move |stream| source.serve(stream));
         let listener = process.peer_listener.try_clone()?;
@@ -172,6 +174,9 @@ impl<'p> Service<'p> {
                 let id = RequestId(self.requests);
                 self.unanswered.insert(id, responder);
                 self.server.on_request(now, id, request, &mut self.out);
+            }
+            Call::ProbeArchive(probe, responder) => {
+                self.storage.probe_archive(probe, |probed| responder.answer(probed))
             }
             Call::Look(responder) => responder.answer(Snapshot {
                 health: self.server.health(),

@@ -3,6 +3,7 @@
 //! The control group decides all of this, but every server keeps its own copy and passes it to any
 //! peer that has an older one, so no report ever waits on the control group.
 
+mod archive;
 mod credentials;
 mod directory;
 mod history;
@@ -18,11 +19,12 @@ mod signed;
 mod space;
 mod validity;
 
+pub use archive::Archive;
 pub use credentials::{Credential, CredentialList, VerifyingKey};
 pub use directory::Directory;
 pub use history::{
-    Description, FLUSHES_IN_A_SEGMENT, Holders, Manifest, ManifestChange, PARTS, Piece, PieceId, Pieces,
-    Seal, Segment, SegmentId,
+    Description, FLUSHES_IN_A_SEGMENT, Holders, Manifest, ManifestChange, Object, PARTS, Piece, PieceId,
+    Pieces, Seal, Segment, SegmentId,
 };
 pub use identity::Identity;
 pub use layout::{Layout, LayoutError, SPARE_REPLICAS, WriteOffs};

@@ -11,6 +11,7 @@
 //! | `group` | The servers and their machines |
 //! | `events` | What the timeline does to them |
 //! | `network` | The relays that delay and cut traffic between servers |
+//! | `s3` | The object store that stands in for an archive |
 //! | `host` | Processes, power loss, slow syncs and stepped clocks |
 
 mod addresses;
@@ -24,6 +25,7 @@ mod logbook;
 mod needs;
 mod network;
 mod run;
+mod s3;
 mod survey;
 
 use std::sync::{Mutex, MutexGuard};
@@ -33,6 +35,7 @@ pub use elsewhere::{Load, record_disk};
 pub use host::Dials;
 pub use network::serve_standard_input as relay;
 pub use run::{CANNOT_RUN, Drill};
+pub use s3::S3Server;
 
 trait Locked<T> {
     fn locked(&self) -> MutexGuard<'_, T>;

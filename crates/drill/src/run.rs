@@ -120,7 +120,15 @@ impl Drill {
         let (drained, [at_zero, at_end]) = with_progress(&remote, clock.zero, || self.play(fleet, &stage))?;
 
         eprintln!("reading sessions back, and then the disks");
+        let requests = || group.store.as_ref().map(|store| store.requests());
+        let (archived_bytes, requests_before) = (group.archived_bytes(), requests());
         with_progress(&remote, clock.zero, || drained.audit())?;
+        if let Some((before, after)) = requests_before.zip(requests()) {
+            let (mib, by_audit) = (archived_bytes >> 20, after - before);
+            eprintln!(
+                "the archive held {mib} MiB after {before} requests, and the audit made {by_audit} more"
+            );
+        }
         compact_history(group);
         // Work that was put off beyond the drain is no saving, so what is written counts until now.
         let at_rest = group.spent();

@@ -7,13 +7,14 @@ use std::{
     collections::BTreeMap,
     mem,
     path::PathBuf,
-    sync::OnceLock,
+    sync::{Mutex, OnceLock},
     thread,
     time::{Duration, Instant},
 };
 
 use check::record::{Note, Time};
 use rayon::prelude::*;
+use storage::ArchiveListing;
 use workload::{Action, Disk, ServerName, StopHow, Timeline};
 
 use crate::{
@@ -33,8 +34,9 @@ const COMPACTION_TIMEOUT: Duration = Duration::from_secs(600);
 const COMPACTION_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPACTION_POLL: Duration = Duration::from_millis(100);
 
-/// For each run whose disks are worth a look, the time just before its first server stopped.
-pub struct Surveys(BTreeMap<usize, OnceLock<Time>>);
+/// For each run whose disks are worth a look, the time just before its first server stopped, and
+/// what the archive held once its last had.
+pub struct Surveys(BTreeMap<usize, (OnceLock<Time>, Mutex<ArchiveListing>)>);
 
 /// How much history a disk holds.
 #[derive(Clone, Copy, Default)]
@@ -58,15 +60,19 @@ impl Surveys {
                 && first_loss.is_none_or(|loss| timeline.last_change(run) <= loss)
         };
         let runs = (0..timeline.runs.len()).filter(is_worth_it).take(MOST_SURVEYS);
-        Self(runs.map(|run| (run, OnceLock::new())).collect())
+        Self(runs.map(|run| (run, Default::default())).collect())
     }
 
     pub fn before_stop(&self, run: usize) {
-        self.0.get(&run).map(|began| began.get_or_init(Time::now));
+        self.0.get(&run).map(|(began, _)| began.get_or_init(Time::now));
     }
 
-    pub fn after_stop(&self, run: usize, machine: &mut Machine) -> anyhow::Result<()> {
-        if self.0.contains_key(&run) { machine.copy_disk(&label(run)) } else { Ok(()) }
+    pub fn after_stop(&self, run: usize, machine: &mut Machine, group: &Group) -> anyhow::Result<()> {
+        let Some((_, archive)) = self.0.get(&run) else { return Ok(()) };
+        let mut archive = archive.locked();
+        *archive = list_archive(group)?;
+        drop(archive);
+        machine.copy_disk(&label(run))
     }
 
     /// Kills every server, and reads their disks and the copies.
@@ -80,14 +86,20 @@ impl Surveys {
                 group.servers.iter().map(|(&name, server)| (name, of(&server.machine.locked()))),
             )
         };
-        for (survey, (&run, began)) in (1..).zip(&self.0) {
+        for (survey, (&run, (began, archive))) in (1..).zip(&self.0) {
             if let Some(&began) = began.get() {
-                read(survey, began, disks(&|machine| machine.disk.copy_dir(&label(run))), logbook);
+                read(
+                    survey,
+                    began,
+                    disks(&|machine| machine.disk.copy_dir(&label(run))),
+                    &archive.locked(),
+                    logbook,
+                );
             }
         }
         let mut last = disks(&|machine| machine.disk.data_dir());
         last.retain(|_, data_dir| data_dir.exists());
-        Ok(read(0, at, last, logbook))
+        Ok(read(0, at, last, &list_archive(group)?, logbook))
     }
 }
 
@@ -115,23 +127,41 @@ pub fn compact_history(group: &Group) {
     eprintln!("not every shard finished compacting, so bytes written and stored may be understated");
 }
 
+fn list_archive(group: &Group) -> anyhow::Result<ArchiveListing> {
+    Ok(group
+        .store
+        .as_ref()
+        .map(|store| ArchiveListing::of(&store.objects()))
+        .transpose()?
+        .unwrap_or_default())
+}
+
 fn label(run: usize) -> String {
     format!("survey-{run}")
 }
 
-/// A disk that is missing was not copied. One that cannot be read counts as holding nothing.
+/// A disk that is missing was not copied. One that cannot be read counts as holding nothing. What is in the
+/// archive need be on no disk.
 fn read(
     survey: u32,
     at: Time,
     disks: BTreeMap<ServerName, PathBuf>,
+    archive: &ArchiveListing,
     logbook: &Logbook,
 ) -> BTreeMap<ServerName, History> {
     let (present, missing): (BTreeMap<_, _>, BTreeMap<_, _>) =
         disks.into_iter().partition(|(_, dir)| dir.exists());
     logbook.note(Note::Survey { survey, at, unread: missing.into_keys().collect() });
+    let archived = archive.inspect(&Vec::from_iter(present.values().cloned()));
+    let archived = archived.inspect_err(|error| eprintln!("the archive: {error}")).unwrap_or_default();
+    if survey == 0 {
+        let storage::ArchiveInspection { reports, bytes, bytes_nowhere_else, .. } = archived;
+        logbook.note(Note::Archive { reports, bytes, bytes_nowhere_else });
+    }
     let inspect = |(server, dir): (ServerName, PathBuf)| {
-        let found =
-            storage::inspect(&dir).inspect_err(|error| eprintln!("server {server}'s disk: {error}")).ok()?;
+        let found = storage::inspect_after(&dir, &archived.positions)
+            .inspect_err(|error| eprintln!("server {server}'s disk: {error}"))
+            .ok()?;
         logbook.disk(survey, server, found.sessions);
         Some((
             server,

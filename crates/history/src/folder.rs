@@ -163,6 +163,11 @@ pub fn source_in(folder: &Path, id: PieceId) -> Result<Source<'static>, Error> {
     LocalFile::open(&folder.join(file_name(id)), id)
 }
 
+/// The bytes of a piece in a file of any name.
+pub fn source_at(file: &Path, id: PieceId) -> Result<Source<'static>, Error> {
+    LocalFile::open(file, id)
+}
+
 fn open_piece(folder: &Path, shard: ShardId, id: PieceId) -> Result<CheckedPiece<'static>, Error> {
     CheckedPiece::open(source_in(folder, id)?, shard, id)
 }

@@ -19,7 +19,7 @@ mod source;
 
 pub use error::{Error, WriteError};
 pub use export::Export;
-pub use folder::{Folder, OnChange, file_name, pieces_in, source_in};
+pub use folder::{Folder, OnChange, file_name, pieces_in, source_at, source_in};
 pub use merge::interleave;
 pub use new_file::{NewFile, create_folder, sync_folder};
 pub use piece::CheckedPiece;

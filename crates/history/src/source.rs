@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, ErrorKind},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -19,6 +20,11 @@ pub trait ReadAt {
 
     /// Exactly `len` bytes, which must lie within the piece.
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error>;
+
+    /// Says that several reads within `range` will follow, to a source that takes long over each request.
+    fn prefetch(&self, _range: Range<u64>) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 pub type Source<'a> = Box<dyn ReadAt + 'a>;

@@ -95,7 +95,10 @@ impl Readers<'_> {
     pub fn audit(&self) -> Result<(), Error> {
         let World { workload, remote, .. } = self.world;
         let audited = (0..workload.vehicle_count()).filter(|&vehicle| workload.is_audited(vehicle));
-        let sessions = Mutex::new(audited.filter_map(|vehicle| self.with_session(vehicle)));
+        let mut sessions = Vec::from_iter(audited.filter_map(|vehicle| self.with_session(vehicle)));
+        // In the order in which they are stored, or an archive would be fetched a hundred times over.
+        sessions.sort_by_key(|(_, session)| (session.0 << u16::BITS, *session));
+        let sessions = Mutex::new(sessions.into_iter());
         let next = || lock(&sessions).next();
         let auditors = in_parallel("audit", remote, 0..AUDITORS, |_| {
             while let Some((vehicle, session)) = next() {

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use context::{GroupTime, Seeds};
-use directory::{Directory, DiskSpace, LogId, REPLICAS, Retention, ServerId};
+use directory::{Archive, Directory, DiskSpace, LogId, REPLICAS, Retention, ServerId};
 use replication::{Index, Replica};
 
 use crate::{
@@ -265,6 +265,16 @@ impl Leader {
             Change::Retain { age_s } if retained_s(draft) == *age_s => {}
             Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
             Change::Quota(quota) => draft.quota = *quota,
+            Change::Archive(archive) if has_archive(draft, archive.as_ref()) => {}
+            Change::Archive(archive) => {
+                let url = archive.as_ref().map(|archive| &archive.url);
+                if draft.archive.as_ref().is_some_and(|present| !present.paused && Some(&present.url) != url)
+                {
+                    return Err(Refusal::ArchiveNotPaused);
+                }
+                let epoch = (draft.version + 1).max(Directory::first_version_of(draft.seeds.series()));
+                draft.archive = archive.clone().map(|archive| Archive { epoch, ..archive });
+            }
         }
         Ok(())
     }
@@ -273,6 +283,13 @@ impl Leader {
 /// Changes whenever free space crosses one of the planner's thresholds, and seldom otherwise.
 fn roughly(space: DiskSpace) -> (u64, Option<u32>) {
     (space.free_bytes / (space.total_bytes / 40).max(1), space.free_bytes.checked_ilog2())
+}
+
+/// Settings from an earlier series are made afresh, since a thief may have given shards a higher epoch.
+fn has_archive(directory: &Directory, wanted: Option<&Archive>) -> bool {
+    let first_epoch = Directory::first_version_of(directory.seeds.series());
+    Archive::same(directory.archive.as_ref(), wanted)
+        && directory.archive.iter().all(|it| it.epoch >= first_epoch)
 }
 
 fn retained_s(directory: &Directory) -> Option<u64> {
@@ -297,6 +314,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
             unrepaired.map(|(log, _)| log).collect()
         }
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
+        Change::Archive(archive) if has_archive(committed, archive.as_ref()) => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
         // A fresh rekey is the shards' business once the asker's own directory has the new seeds.

@@ -21,7 +21,7 @@ use crate::{
 const HAND_BACK_AFTER: Duration = Duration::from_secs(4);
 /// The wait doubles each time, up to this, in case the preferred server cannot hold on to the lead.
 const LONGEST_HAND_BACK: Duration = Duration::from_secs(256);
-/// How often a replica that has been left behind for want of space asks what has expired.
+/// How often a replica that has been left behind for want of space asks what has expired or been archived.
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const ASK_TO_DISCARD_EVERY: Duration = Duration::from_millis(500);
 
@@ -185,6 +185,7 @@ impl Hosted {
             reports: 0,
             last_rekey: None,
             out_of_space: false,
+            archive: Default::default(),
             history: Default::default(),
         };
         if let Machine::Shard(shard) = &self.machine {
@@ -209,6 +210,7 @@ impl Hosted {
         match &mut self.machine {
             Machine::Shard(shard) => {
                 shard.tick(&self.replica, local);
+                shard.archive(&self.replica, local, out);
                 // A hand-over refuses proposals, so what has been accepted goes first. Ticks are on the beat.
                 shard.propose(&mut self.replica, local);
                 shard.steer(&mut self.replica, local);
@@ -238,7 +240,7 @@ impl Hosted {
     /// A full replica is sent no entries, so only a checkpoint can tell it what it may delete.
     fn poll_for_expiry(&mut self, local: &Local, out: &mut Outbox) {
         if local.disk_levels.of(local.me) == DiskLevel::Full
-            && local.directory().retention.is_some()
+            && (local.directory().retention.is_some() || local.directory().archive.is_some())
             && matches!(self.machine, Machine::Shard(_))
             && local.now >= self.next_expiry_poll
             && let Some(from) = self.other_leader(local).filter(|_| !self.is_fetching())
@@ -351,6 +353,14 @@ impl Hosted {
                 shard.flushes.written(checkpoint, local.now)
             }
             (Done::Pieces { changes, .. }, Machine::Shard(shard)) => shard.holding.change(changes),
+            (Done::Transferred { id, outcome, .. }, _) => {
+                local.notify(self.log, Call::Transferred { id, outcome })
+            }
+            (Done::Swept { damaged, .. }, Machine::Shard(shard)) => {
+                if let Some(archiver) = &mut shard.archiver {
+                    archiver.on_swept(damaged);
+                }
+            }
             (Done::Read { id, found }, Machine::Shard(shard)) => shard.read_from_disk(id, found, local),
             _ => {}
         }

@@ -154,6 +154,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         }
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
+        Request::SetArchive(archive) => to_control(Change::Archive(archive)),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::Remove { id } => {
@@ -252,6 +253,7 @@ impl Open {
                 date: local.clock.date(local.now),
                 keys_until: directory.seeds.last_until(&directory.schedule),
                 layout: directory.layout.clone(),
+                archive: directory.archive.clone(),
                 servers: self.servers,
                 logs: directory.layout.placements().map(|(log, _)| (log, self.logs.remove(&log))).collect(),
             }))),

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use directory::ServerId;
 
-use crate::{Fault, disk::DiskWork, machine::Input};
+use crate::{Fault, archive::StoreWork, disk::DiskWork, machine::Input};
 
 pub(crate) enum Event {
     Frame {
@@ -23,6 +23,11 @@ pub(crate) enum Event {
         server: ServerId,
         life: u32,
         work: DiskWork,
+    },
+    Store {
+        server: ServerId,
+        life: u32,
+        work: Box<StoreWork>,
     },
     Turn(ServerId),
     ToServer {

@@ -10,7 +10,7 @@ use vehicle::Vehicle;
 use wire::ShardId;
 
 use crate::{
-    SlowNet, World,
+    SlowNet, StoreFault, World,
     agenda::Event,
     disk::Disk,
     machine::Machine,
@@ -54,6 +54,8 @@ pub enum Fault {
     },
     /// Lifts the partitions whose time is up.
     Heal,
+    /// Befalls the archive for this long.
+    Store(StoreFault, Duration),
     Add(SiteId),
     /// Moves its replicas elsewhere, and leaves it in the group.
     Drain(ServerId),
@@ -145,6 +147,7 @@ impl World {
                 self.network.cuts.push(cut);
                 self.agenda.after(lasts, Event::Fault(Fault::Heal));
             }
+            Fault::Store(fault, lasts) => self.stores.faults.push((fault, now + lasts)),
             Fault::Heal => self.network.cuts.retain(|cut| cut.until > now),
 
             Fault::Add(at) => {

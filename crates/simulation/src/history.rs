@@ -14,7 +14,7 @@ use server::{
 };
 use wire::{SessionId, ShardId};
 
-use crate::{World, disk::Platter, machine::Input};
+use crate::{World, archive::Store, disk::Platter, machine::Input};
 
 /// A part of a segment.
 #[derive(Default)]
@@ -69,6 +69,8 @@ pub(crate) fn flush(
 struct Sources<'a> {
     shard: ShardId,
     disks: Vec<&'a Platter>,
+    /// `None` if it cannot be used.
+    archive: Option<&'a Store>,
 }
 
 impl Sources<'_> {
@@ -91,7 +93,14 @@ impl Sources<'_> {
     ) -> impl Iterator<Item = Result<Arc<Part>, Option<Found>>> {
         segments.iter().map(move |segment| match segment.lost.contains(piece) {
             true => Err(Some(Found::Lost { segment: segment.id, part: piece })),
-            false => self.part(segment, piece).ok_or(None),
+            false => match segment.archived.and(segment.object(piece)) {
+                Some((object, _)) => match self.archive.map(|store| store.get(&(self.shard, object))) {
+                    Some(Some(Some(file))) => Ok(file.part.clone()),
+                    Some(_) => Err(Some(Found::ArchiveDamaged(object))),
+                    None => Err(Some(Found::ArchiveUnavailable)),
+                },
+                None => self.part(segment, piece).ok_or(None),
+            },
         })
     }
 
@@ -170,7 +179,7 @@ impl World {
         });
         let disks =
             [&me].into_iter().chain(peers).map(|server| &self.machines[server].disk.platter).collect();
-        Some((Sources { shard, disks }, machine.disk.manifests.get(&shard)?))
+        Some((Sources { shard, disks, archive: self.store_for(me) }, machine.disk.manifests.get(&shard)?))
     }
 
     pub(crate) fn look_up(
@@ -216,7 +225,8 @@ impl World {
     }
 
     /// Checks that each of a shard's acknowledged reports would survive the loss of as many more disks
-    /// as the promise still covers, whichever they were, or else of any one site.
+    /// as the promise still covers, whichever they were, or else of any one site. One that is intact in the
+    /// archive needs no disk.
     pub(crate) fn check_copies(&self, shard: ShardId) {
         let Some(spare) = 2usize.checked_sub(self.disks_lost) else { return };
         let disks = self.machines.iter().filter(|(id, _)| !self.gone.contains(id));
@@ -242,9 +252,15 @@ impl World {
         for session in self.fleet.iter().map(|van| van.vehicle.session()).filter(|it| it.shard() == shard) {
             // A report can have fewer copies than the one before it only where some disk's run ends.
             let runs = disks.iter().flat_map(|(_, holdings)| holdings.0.get(&session)).flatten();
+            let archived =
+                Vec::from_iter(self.archived_files(shard).filter_map(|file| file.part.seqs.get(&session)));
+            let runs = runs.chain(archived.iter().copied());
             let kept_from = self.promises.first_unexpirable(session, self.now());
             let seqs = BTreeSet::from_iter(runs.map(|run| run.end).chain([kept_from]));
             for &seq in seqs.range(kept_from..).take_while(|seq| **seq < self.promises.acked(session)) {
+                if archived.iter().any(|run| run.contains(&seq)) {
+                    continue;
+                }
                 let holders =
                     disks.iter().filter(|(_, holdings)| holdings.has(session, seq)).map(|(id, _)| *id);
                 let holders = BTreeSet::from_iter(holders);

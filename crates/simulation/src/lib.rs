@@ -10,6 +10,7 @@
 //! ```
 
 mod agenda;
+mod archive;
 mod bootstrap;
 mod disk;
 mod faults;
@@ -26,6 +27,7 @@ mod theft;
 mod uplink;
 mod world;
 
+pub use archive::StoreFault;
 pub use faults::{Fault, OnDisk};
 pub use network::Traffic;
 pub use storm::{Tally, storm, storms};

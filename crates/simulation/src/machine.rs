@@ -184,7 +184,8 @@ impl World {
             process.unreported = Some(batch.number);
             machine.disk.written.push_back(batch);
         }
-        let idle: Vec<_> = out.jobs.into_iter().filter_map(|job| machine.disk.submit(job)).collect();
+        let jobs = Vec::from_iter(out.jobs.into_iter().filter_map(|job| self.begin_store_work(id, job)));
+        let idle: Vec<_> = jobs.into_iter().filter_map(|job| self.machine(id).disk.submit(job)).collect();
         idle.into_iter().for_each(|queue| self.start_job(id, queue));
         self.start_sync(id);
         out.frames.into_iter().for_each(|(to, frame)| self.send_frame(id, to, frame.into()));
@@ -284,7 +285,7 @@ impl World {
                 self.machine(me).disk.platter.directory = Some(directory.clone());
                 return Some(Done::DirectorySaved(directory));
             }
-            Job::Manifest { .. } => unreachable!("it is done when it is submitted"),
+            Job::Manifest { .. } | Job::Transfer(_) | Job::Sweep(_) => unreachable!("they are never queued"),
 
             Job::SaveCheckpoint { log, checkpoint } => {
                 self.machine(me).disk.platter.save_checkpoint(log, &checkpoint);

@@ -72,6 +72,7 @@ impl World {
             _ if reader.pages_read != asked.pages_read => return,
             Ok(page) => page,
             Err(refusal) if refusal.is_transient() => return,
+            Err(Refusal::ArchiveDamaged { .. }) if self.archive_url.is_some() => return,
             Err(Refusal::Expired { .. }) if self.shape.retention.is_some() => return reader.start_again(),
             Err(refusal) => panic!("the feed refused {}: {refusal}", reader.cursor),
         };

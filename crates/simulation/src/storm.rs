@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{DiskSpace, ServerId, SiteId};
+use directory::{Archive, DiskSpace, ServerId, SiteId};
 use rand::{
     Rng, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
@@ -22,7 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use server::Request;
 
-use crate::{Fault, OnDisk, Shape, SlowNet, Trace, World, agenda::ms};
+use crate::{Fault, OnDisk, Shape, SlowNet, StoreFault, Trace, World, agenda::ms};
 
 const SPELLS: usize = 2;
 const SPELL: Duration = Duration::from_secs(25);
@@ -41,6 +41,7 @@ pub struct Tally {
     pub queries: u64,
     pub reports_fed: u64,
     pub expiries_seen: u64,
+    pub objects_uploaded: u64,
     pub frames: u64,
     pub slowest_recovery: Duration,
 }
@@ -59,6 +60,7 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
                 total.queries += tally.queries;
                 total.reports_fed += tally.reports_fed;
                 total.expiries_seen += tally.expiries_seen;
+                total.objects_uploaded += tally.objects_uploaded;
                 total.frames += tally.frames;
                 total.slowest_recovery = total.slowest_recovery.max(tally.slowest_recovery);
             }
@@ -81,6 +83,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
     let shape = Shape { retention, ..random_shape(&mut rng, trace) };
     let mut world = World::new(seed, shape.clone());
     world.trace(format_args!("{shape:?}"));
+    if seed % 5 == 2 {
+        world.set_archive(Archive::new("lake".into(), [1, 4, 15][(seed / 5 % 3) as usize]));
+    }
     world.is_reporting = true;
     world.run_until_whole(WHOLE_WITHIN);
 
@@ -100,6 +105,7 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
             let kind = *kinds.choose(&mut spell.rng).expect("some");
             kind(&mut spell);
             spell.attack();
+            spell.trouble_the_archive();
             tally.faults += 1;
             let gap = spell.up_to(longest_gap_ms);
             spell.world.run_for(gap);
@@ -120,6 +126,7 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         queries: world.operator.queries_answered,
         reports_fed: world.operator.reports_fed,
         expiries_seen: world.promises.expiries_seen,
+        objects_uploaded: world.objects_and_uploads().1,
         frames: world.take_traffic().values().map(|traffic| traffic.frames_sent).sum(),
         ..tally
     }
@@ -398,6 +405,20 @@ impl<'a> Spell<'a> {
                 self.world.inflict(Fault::Offline(index, lasts));
                 self.later(lasts, Fault::Backlog(index, backlog));
             }
+        }
+    }
+
+    fn trouble_the_archive(&mut self) {
+        if self.world.archive_url.is_some() && self.rng.random_bool(0.2) {
+            let mut faults = vec![StoreFault::Down, StoreFault::Garbles];
+            faults.extend(
+                self.some_up(1..2)
+                    .into_iter()
+                    .flat_map(|id| [StoreFault::Denies(id), StoreFault::Unshared(id)]),
+            );
+            let (fault, lasts) = (*faults.choose(self.rng).expect("some"), self.up_to(20_000));
+            self.calm_at = self.calm_at.max(self.world.now() + lasts);
+            self.world.inflict(Fault::Store(fault, lasts));
         }
     }
 

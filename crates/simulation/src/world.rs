@@ -16,6 +16,7 @@ use wire::{RootKey, Secret, SessionId};
 
 use crate::{
     agenda::{Agenda, Event, ms},
+    archive::Stores,
     fleet::Van,
     machine::{Input, Machine},
     network::Network,
@@ -101,6 +102,8 @@ pub struct World {
     /// Since the group was last whole. A damaged file counts as one.
     pub(crate) disks_lost: usize,
     pub(crate) network: Network,
+    pub(crate) stores: Stores,
+    pub(crate) archive_url: Option<String>,
     pub(crate) fleet: Vec<Van>,
     /// When each acknowledged report fell due, and how long it waited.
     pub(crate) waits: Vec<(Duration, Duration)>,
@@ -180,10 +183,13 @@ impl World {
                 cut_bytes,
                 retention: None,
                 quota: Default::default(),
+                archive: None,
             },
             promises: Promises::default(),
             agenda: Agenda::default(),
             network: Network::default(),
+            stores: Stores::default(),
+            archive_url: None,
             operator: Operator::default(),
             gone: BTreeSet::new(),
             drained: BTreeSet::new(),
@@ -243,6 +249,7 @@ impl World {
                     if self.machines[&server].life != life => {}
                 Event::Input { server, input, .. } => self.feed(server, input),
                 Event::Disk { server, work, .. } => self.finish_disk_work(server, work),
+                Event::Store { server, life, work } => self.finish_store_work(server, life, *work),
                 Event::Turn(server) => self.turn(server),
                 Event::ToServer { server, datagram, replayed } => self.deliver(server, datagram, replayed),
                 Event::ToVehicle { vehicle, datagram } => self.on_reply(vehicle, &datagram),

@@ -23,10 +23,16 @@ pub struct Inspection {
 /// Changes nothing. It takes a checkpoint's word only for a shard whose first reports have expired, since
 /// their hash cannot be worked out again. Damage is an error, bar a torn log.
 pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
+    inspect_after(path, &HashMap::new())
+}
+
+/// Likewise, for a disk that need only hold what follows the `archived` positions.
+pub fn inspect_after(path: &Path, archived: &HashMap<SessionId, Position>) -> Result<Inspection, OpenError> {
     let _lock = data_dir::lock_for_reading(path)?;
     let mut inspection = Inspection::default();
     let mut positions = HashMap::<SessionId, Position>::new();
     for log in data_dir::replica_folders(path)? {
+        positions.extend(archived.iter().filter(|(session, _)| LogId::Shard(session.shard()) == log));
         let checkpoint = sealed::peek::<Checkpoint>(&data_dir::replica_folder(path, log).join(CHECKPOINT));
         let past_expiry = checkpoint.filter(|checkpoint| {
             server::manifest_at(checkpoint).is_some_and(|it| it.covering(0..checkpoint.cuts).is_none())

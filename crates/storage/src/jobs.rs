@@ -10,11 +10,11 @@ use std::{
 };
 
 use directory::{LogId, PieceId};
-use server::{Done, Job};
+use server::{Done, Found, Job};
 use wire::ShardId;
 
 use crate::{
-    Failure, Threads,
+    Failure, Threads, archive,
     fetch::fetch,
     flush::{self, Haste},
     lock, reads, sealed,
@@ -88,6 +88,8 @@ impl Jobs {
                 lock(&shared.tasks).replace(shard, tasks, silent);
                 shared.wake_upkeep();
             }
+            Job::Transfer(transfer) => archive::transfer(shared, transfer),
+            Job::Sweep(sweep) => archive::sweep(shared, sweep),
             Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
         }
     }
@@ -163,16 +165,27 @@ fn carry_out(shared: &Arc<Shared>, job: Job, haste: impl Fn() -> Haste) -> Resul
         Job::Fetch { log, from, after } => {
             Some(Done::Fetched { log, checkpoint: fetch(shared, &*shared.open_replica(log)?, from, after) })
         }
-        Job::Read { id, shard, lookup, silent } => {
-            Some(Done::Read { id, found: reads::look_up(shared, shard, &lookup, &silent) })
-        }
+        Job::Read { id, shard, lookup, silent } => match reads::look_up(shared, shard, &lookup, &silent) {
+            Some(Found::ArchiveUnavailable) => {
+                let read = move |shared: &Shared| {
+                    shared.done(Done::Read {
+                        id,
+                        found: reads::look_up_in_archive(shared, shard, &lookup, &silent),
+                    })
+                };
+                (!archive::spawn(shared, archive::Work::Read, read)).then_some(Done::Read { id, found: None })
+            }
+            found => Some(Done::Read { id, found }),
+        },
         Job::Delete { shard, pieces } => delete(shared, shard, pieces).map(|()| None)?,
         Job::Discard { log } => shared.delete_replica(log).map(|()| None)?,
         Job::SaveDirectory(directory) => {
             sealed::save(&shared.data_dir.directory_file(), &directory, drop)?;
             Some(Done::DirectorySaved(directory))
         }
-        Job::Manifest { .. } | Job::Make { .. } => unreachable!("they are done when they are submitted"),
+        Job::Manifest { .. } | Job::Make { .. } | Job::Transfer(_) | Job::Sweep(_) => {
+            unreachable!("they are begun when they are submitted")
+        }
     })
 }
 

@@ -14,6 +14,7 @@
 //! damage itself: a bad file is set aside as `*.damaged`, and what it held comes back from peers, as
 //! it would after a restart on an old disk. A disk that will not write is a [`Failure`].
 
+mod archive;
 mod copy;
 mod data_dir;
 mod error;
@@ -41,12 +42,13 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+pub use self::archive::{ArchiveInspection, ArchiveListing, ArchiveProbe, ArchiveStatus, ProbeStep, Probed};
 pub use copy::{CopySource, Dial, Stream};
 pub use data_dir::DataDir;
 use directory::{Directory, DiskUsage};
 pub use error::{Failure, OpenError};
 use history::NewFile;
-pub use inspect::{Inspection, inspect};
+pub use inspect::{Inspection, inspect, inspect_after};
 use server::{Done, Job, LogBatch, Saved, SavedReplica};
 pub use space::DiskStatus;
 pub use status::{CopyProgress, ReplicaStatus, Status};
@@ -118,6 +120,20 @@ impl Storage {
         self.shared.set_directory(directory);
     }
 
+    /// Says where the archive's credentials are. Call it before the first directory is set.
+    pub fn set_archive_credentials(&self, file: PathBuf) {
+        *lock(&self.shared.archive.credentials_file) = file;
+    }
+
+    /// `answer` is called on another thread, or is dropped if this server is too busy.
+    pub fn probe_archive(
+        &self,
+        probe: ArchiveProbe,
+        answer: impl FnOnce(Result<Probed, String>) + Send + 'static,
+    ) {
+        archive::probe(&self.shared, probe, answer);
+    }
+
     pub fn copy_source(&self) -> CopySource {
         CopySource::new(&self.shared)
     }
@@ -141,6 +157,7 @@ fn start_upkeep(shared: &Arc<Shared>) -> Threads {
         ("repair", repair),
         ("compact", |shared| tasks::keep_working(shared, Crew::Compaction)),
         ("scrub", scrub::keep_scrubbing),
+        ("archive", archive::keep_checking),
         ("space", space::keep_measuring),
     ] {
         let shared = shared.clone();
@@ -152,6 +169,7 @@ fn start_upkeep(shared: &Arc<Shared>) -> Threads {
 impl Drop for Storage {
     fn drop(&mut self) {
         self.shared.stop();
+        self.shared.archive.close();
     }
 }
 

@@ -2,17 +2,21 @@
 //!
 //! A lookup concerns one part of each segment. It is sent whole to a server that holds that part, which
 //! takes one round trip. If none answers, it is done here, on whatever [`Sources`] can find.
+//!
+//! That first try never calls the archive, so a store in trouble holds up no thread that reads local history.
+//! If it turns out to need the archive, the lookup is done again on a thread of its own.
 
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use context::{GroupTime, WallTime};
-use directory::{LogId, Manifest, Piece, PieceId, Segment, ServerId};
+use directory::{LogId, Manifest, Object, Piece, PieceId, Segment, ServerId};
 use history::{Error, Key, Part, Whereabouts, interleave};
 use server::{Batch, Found, LoggedReport, Lookup, Report, Scan};
 use wire::{SessionId, ShardId};
 
 use crate::{
+    archive::{self, Connection, ObjectReader},
     copy::{Reply, Request, Urgency},
     shared::Shared,
     sources::Sources,
@@ -32,7 +36,7 @@ fn ask_a_holder(shared: &Shared, shard: ShardId, lookup: &Lookup, silent: &[Serv
     let (replica, manifest) = (shared.replica(LogId::Shard(shard))?, shared.manifest(shard)?);
     let (piece, flushes) = scope(lookup, shard);
     let (folder, segment) = (replica.folder.as_ref()?, manifest.overlapping(flushes).last()?);
-    if folder.description(PieceId { segment: segment.id, piece }).is_some() {
+    if folder.description(PieceId { segment: segment.id, piece }).is_some() || segment.archived.is_some() {
         return None;
     }
     let holders = segment.seal.map(|seal| seal.holders).or(manifest.target)?;
@@ -45,20 +49,54 @@ fn ask_a_holder(shared: &Shared, shard: ShardId, lookup: &Lookup, silent: &[Serv
 }
 
 pub fn look_up_here(shared: &Shared, shard: ShardId, lookup: &Lookup, silent: &[ServerId]) -> Option<Found> {
+    read(shared, shard, lookup, silent, None)
+}
+
+pub fn look_up_in_archive(
+    shared: &Shared,
+    shard: ShardId,
+    lookup: &Lookup,
+    silent: &[ServerId],
+) -> Option<Found> {
+    read(shared, shard, lookup, silent, archive::connect(shared, None).ok().as_deref())
+}
+
+fn read(
+    shared: &Shared,
+    shard: ShardId,
+    lookup: &Lookup,
+    silent: &[ServerId],
+    archive: Option<&Connection>,
+) -> Option<Found> {
     let replica = shared.replica(LogId::Shard(shard))?;
     let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
     let sources = Sources::new(shared, folder, silent, Urgency::Query);
-    (0..MAX_TRIES).find_map(|_| {
+    let mut damaged = Vec::new();
+    let found = (0..MAX_TRIES).find_map(|_| {
         let manifest = shared.manifest(shard)?;
-        let reader = Reader::new(&sources, &manifest, shard, lookup)?;
+        let reader =
+            Reader { archive, damaged: &damaged, ..Reader::new(&sources, &manifest, shard, lookup)? };
         let found = match lookup {
             Lookup::Session { session, seqs, kept, most_bytes } => {
                 reader.session(*session, seqs.clone(), kept.since, *most_bytes)
             }
             Lookup::Scan(scan) => reader.scan(scan).map(Some),
         };
-        found.map_err(|error| shared.put_up_with(folder, error)).ok()?
-    })
+        match found {
+            Err(Error::Unavailable(id)) if manifest.is_archived(id.segment) => {
+                Some(Found::ArchiveUnavailable)
+            }
+            Err(Error::Damaged { id, why }) if manifest.is_archived(id.segment) => {
+                let (object, _) = manifest.holding(id.segment.last)?.object(id.piece)?;
+                tracing::debug!("shard {shard}: {object} in the archive is damaged: {why}");
+                archive?.forget(object);
+                damaged.push(object);
+                None
+            }
+            found => found.map_err(|error| shared.put_up_with(folder, error)).ok()?,
+        }
+    });
+    found.or(damaged.first().map(|object| Found::ArchiveDamaged(*object)))
 }
 
 /// The part that a lookup reads, and the flushes that it may need that part of.
@@ -74,12 +112,17 @@ struct Reader<'a> {
     shard: ShardId,
     segments: &'a [Segment],
     piece: Piece,
+    archive: Option<&'a Connection>,
+    /// The objects that an earlier try found damaged.
+    damaged: &'a [Object],
 }
 
 /// Why a segment that might have mattered was passed over.
 enum Obstacle {
     Lost(Found),
     Unavailable(PieceId),
+    Archived,
+    Damaged(Object),
 }
 
 impl<'a> Reader<'a> {
@@ -90,7 +133,14 @@ impl<'a> Reader<'a> {
         lookup: &Lookup,
     ) -> Option<Self> {
         let (piece, flushes) = scope(lookup, shard);
-        Some(Self { sources, shard, segments: manifest.covering(flushes)?, piece })
+        Some(Self {
+            sources,
+            shard,
+            segments: manifest.covering(flushes)?,
+            piece,
+            archive: None,
+            damaged: &[],
+        })
     }
 
     /// A missing segment need not fail a query, whose reports may all be in others.
@@ -99,7 +149,20 @@ impl<'a> Reader<'a> {
         if segment.lost.contains(self.piece) {
             return Ok(Err(Obstacle::Lost(Found::Lost { segment: segment.id, part: self.piece })));
         }
-        match self.sources.open_part(segment, PieceId { segment: segment.id, piece: self.piece }) {
+        let id = PieceId { segment: segment.id, piece: self.piece };
+        if let Some((object, bytes)) = segment.archived.and(segment.object(self.piece)) {
+            return match self.archive {
+                None => Ok(Err(Obstacle::Archived)),
+                Some(_) if self.damaged.contains(&object) => Ok(Err(Obstacle::Damaged(object))),
+                Some(archive) => Part::open(
+                    Box::new(ObjectReader::new(archive, self.shard, (object, bytes))),
+                    self.shard,
+                    id,
+                )
+                .map(Ok),
+            };
+        }
+        match self.sources.open_part(segment, id) {
             Err(Error::Unavailable(id)) => Ok(Err(Obstacle::Unavailable(id))),
             opened => opened.map(Ok),
         }
@@ -109,7 +172,10 @@ impl<'a> Reader<'a> {
     /// newest and then bisects, so a session's latest reports cost one look, and its oldest only a few more
     /// however long the history is. Otherwise it gives the place after the session's last earlier report.
     fn search(&self, key: Key) -> Result<usize, Error> {
-        let (mut start, mut end, mut stride, mut after_earlier) = (0, self.segments.len(), 1, 0);
+        // The archive is read only once the local segments have been searched.
+        let is_searched = |segment: &Segment| self.archive.is_none() || segment.archived.is_some();
+        let (mut start, mut end, mut stride, mut after_earlier) =
+            (0, self.segments.partition_point(is_searched), 1, 0);
         'search: while start < end {
             let probe = end.saturating_sub(stride).max(start.midpoint(end));
             stride = stride.saturating_mul(2);
@@ -145,8 +211,16 @@ impl<'a> Reader<'a> {
         let (mut reports, mut bytes, mut obstacle) = (Vec::new(), 0, None);
         let mut stopped_at = None;
         for place in self.search((session, seqs.start))?..self.segments.len() {
+            // What is on servers' disks is read much faster by their holders, for the next page.
+            if self.archive.is_some() && self.segments[place].archived.is_none() && !reports.is_empty() {
+                break;
+            }
             let part = match self.open(place)? {
                 Ok(part) => part,
+                Err(Obstacle::Archived) => {
+                    obstacle = Some(Obstacle::Archived);
+                    continue;
+                }
                 Err(why) => {
                     obstacle.get_or_insert(why);
                     continue;
@@ -216,6 +290,8 @@ impl Obstacle {
     fn into_outcome(self) -> Result<Found, Error> {
         match self {
             Self::Lost(found) => Ok(found),
+            Self::Archived => Ok(Found::ArchiveUnavailable),
+            Self::Damaged(object) => Ok(Found::ArchiveDamaged(object)),
             Self::Unavailable(id) => Err(Error::Unavailable(id)),
         }
     }

@@ -16,6 +16,7 @@ use wire::ShardId;
 
 use crate::{
     DataDir, Dial, Event, Failure,
+    archive::ArchiveClient,
     copy::{Limits, Peers},
     lock,
     replica::Replica,
@@ -28,6 +29,7 @@ pub struct Shared {
     pub data_dir: DataDir,
     pub strain: Strain,
     pub peers: Peers,
+    pub archive: ArchiveClient,
     pub tasks: Mutex<Tasks>,
     pub copy_limits: Limits,
     pub measured: Mutex<Measured>,
@@ -52,6 +54,7 @@ impl Shared {
             data_dir,
             strain: Strain::default(),
             peers: Peers::new(dial),
+            archive: ArchiveClient::default(),
             tasks: Mutex::default(),
             copy_limits,
             measured: Mutex::default(),
@@ -168,11 +171,19 @@ impl Shared {
         lock(&self.manifests).get(&shard).cloned()
     }
 
+    pub fn manifests(&self) -> BTreeMap<ShardId, Arc<Manifest>> {
+        lock(&self.manifests).clone()
+    }
+
     pub fn set_manifest(&self, shard: ShardId, manifest: Option<Arc<Manifest>>) {
         match manifest {
             Some(manifest) => lock(&self.manifests).insert(shard, manifest),
             None => lock(&self.manifests).remove(&shard),
         };
+    }
+
+    pub fn directory(&self) -> Option<Arc<Directory>> {
+        lock(&self.directory).clone()
     }
 
     pub fn set_directory(&self, directory: Arc<Directory>) {
@@ -181,7 +192,7 @@ impl Shared {
 
     /// The other servers that may hold `log`.
     pub fn peers_of(&self, log: LogId) -> Vec<ServerId> {
-        let Some(directory) = lock(&self.directory).clone() else { return Vec::new() };
+        let Some(directory) = self.directory() else { return Vec::new() };
         let holders = directory.layout.placement(log).into_iter().flat_map(|placement| &placement.holders);
         let is_peer = |id: &ServerId| *id != self.data_dir.server() && !directory.layout.removed.contains(id);
         holders.copied().filter(is_peer).collect()

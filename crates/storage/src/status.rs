@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering;
 use directory::LogId;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskStatus, lock, shared::Shared};
+use crate::{ArchiveStatus, DiskStatus, lock, shared::Shared};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub disk: DiskStatus,
+    pub archive: ArchiveStatus,
     /// The replicas that have begun a flush or a fetch.
     pub replicas: Vec<ReplicaStatus>,
 }
@@ -51,6 +52,6 @@ impl Status {
             }
         });
         let disk = lock(&shared.measured).status;
-        Self { disk, replicas: replicas.collect() }
+        Self { disk, archive: shared.archive.status(), replicas: replicas.collect() }
     }
 }

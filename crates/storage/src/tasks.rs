@@ -153,7 +153,8 @@ impl Work<'_> {
     fn rebuild(&self, parts: [Description; PARTS], pace: Pace<'_>) -> Result<(), Error> {
         let (id, description) = (self.id, self.id.piece.description(&parts));
         let listed = self.manifest.holding(id.segment.last).filter(|segment| segment.id == id.segment);
-        let being_compacted = Segment { id: id.segment, last_index: 0, seal: None, lost: Pieces::NONE };
+        let being_compacted =
+            Segment { id: id.segment, last_index: 0, seal: None, lost: Pieces::NONE, archived: None };
         let source = self.sources.piece(listed.unwrap_or(&being_compacted), id, Some(parts))?;
         let (mut file, arrived_bytes) = self.folder.begin_copy(description)?;
         let range_bytes = self.shared.copy_limits.range_bytes;

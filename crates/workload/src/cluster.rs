@@ -24,6 +24,10 @@ pub struct Cluster {
     /// How late the router learns that a server came or went.
     pub converge: Duration,
     pub rekey_period: Duration,
+    /// Whether the driver gives the group an archive, in an S3-compatible server of its own.
+    pub archive: bool,
+    /// `None` leaves it to the product.
+    pub archive_after: Option<Duration>,
 }
 
 impl Cluster {
@@ -49,7 +53,12 @@ impl Cluster {
             "`site_weights` leaves the vehicles no home",
         )?;
 
+        let archive = keys.optional("archive")?.unwrap_or(false);
+        let archive_after = keys.seconds("archive_after_s")?;
+
         Ok(Self {
+            archive,
+            archive_after,
             sites,
             servers_per_site,
             site_rtt,

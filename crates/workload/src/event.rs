@@ -51,6 +51,7 @@ pub enum Action {
     SlowNet(SlowNet),
     Clock { of: ClockOf, offset_s: f64 },
     Partition { one_way: bool },
+    ArchiveDown,
     Add { site: Site },
     Remove,
 }
@@ -205,6 +206,10 @@ impl Action {
                 Self::Clock { of, offset_s }
             }
             "partition" => Self::Partition { one_way: keys.optional("one_way")?.unwrap_or(false) },
+            "archive_down" => {
+                keys.ensure(cluster.archive, "there is no archive; set `archive = true` in [cluster]")?;
+                Self::ArchiveDown
+            }
             "add" => {
                 let site = keys.required("site")?;
                 cluster.ensure_site(keys, site)?;
@@ -214,7 +219,7 @@ impl Action {
             _ => {
                 return Err(keys.invalid(
                     "`do` must be flap, link, rebind, offline, reboot, pace, replay, junk, rekey, stop, pause, \
-                     slow_disk, slow_net, clock, partition, add or remove",
+                     slow_disk, slow_net, clock, partition, archive_down, add or remove",
                 ));
             }
         })
@@ -236,13 +241,14 @@ impl Action {
             }
             Self::Pause => [No, Must, Must, May],
             Self::Partition { .. } => [No, Must, Must, No],
+            Self::ArchiveDown => [No, No, Must, No],
             Self::Add { .. } => [No, No, No, No],
         }
     }
 
     /// Whether it befalls its targets one by one, rather than as a whole.
     pub(crate) fn is_per_target(&self) -> bool {
-        !matches!(self, Self::Replay { .. } | Self::Junk { .. } | Self::Partition { .. })
+        !matches!(self, Self::Replay { .. } | Self::Junk { .. } | Self::Partition { .. } | Self::ArchiveDown)
     }
 }
 

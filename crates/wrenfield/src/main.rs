@@ -1,5 +1,6 @@
 //! The command line: every part of Wrenfield Ingest in one binary.
 
+mod archiving;
 mod commands;
 mod delivery;
 mod dossier;

@@ -81,6 +81,8 @@ pub struct PerReport {
     pub written_bytes: Option<f64>,
     /// All copies of every file that still holds a needed report at that point.
     pub stored_bytes: Option<f64>,
+    /// The part of that which is in the archive, and on no server's disk.
+    pub archived_bytes: Option<f64>,
 }
 
 /// What has been counted in some part of a record.
@@ -116,6 +118,15 @@ impl Tally {
         let total_if_known =
             |field: fn(&Usage) -> Option<u64>| usages().map(field).reduce(|a, b| a?.checked_add(b?))?;
         let per_report = |total: Option<u64>| ratio(total?, acked);
+        let in_archive = scene.notes.iter().find_map(|note| match *note {
+            Note::Archive { reports, bytes, bytes_nowhere_else } => {
+                Some([reports, bytes, bytes_nowhere_else])
+            }
+            _ => None,
+        });
+        let [archive_reports, archive_bytes, only_in_archive_bytes] = in_archive.unwrap_or_default();
+        let stored_bytes =
+            total_if_known(|usage| usage.stored_bytes).map(|bytes| bytes.saturating_add(archive_bytes));
         let cpu_us = total(|usage| usage.cpu_us);
         let queries = traffic.query_times.summary();
 
@@ -149,10 +160,13 @@ impl Tally {
                 peer_bytes: per_report(total(|usage| usage.peer_bytes)),
                 disk_bytes: total(|usage| usage.history_bytes)
                     .zip(total(|usage| usage.history_reports))
-                    .and_then(|(bytes, reports)| ratio(bytes, reports)),
+                    .and_then(|(bytes, reports)| {
+                        ratio(bytes.saturating_add(archive_bytes), reports.saturating_add(archive_reports))
+                    }),
                 payload_bytes: ratio(traffic.payload_bytes, due),
                 written_bytes: per_report(total_if_known(|usage| usage.written_bytes)),
-                stored_bytes: per_report(total_if_known(|usage| usage.stored_bytes)),
+                stored_bytes: per_report(stored_bytes),
+                archived_bytes: per_report(stored_bytes.map(|_| only_in_archive_bytes)),
             },
             disk: disk::Disk::from_notes(scene.notes),
             packet_overhead_bytes: traffic.overheads.median(),

@@ -42,6 +42,12 @@ pub enum Note {
         how: String,
     },
     Usage(Usage),
+    /// What the archive held at the end. `bytes_nowhere_else` were on no server's disk.
+    Archive {
+        reports: u64,
+        bytes: u64,
+        bytes_nowhere_else: u64,
+    },
     /// Every second, by a driver whose servers all share one disk.
     Disk(DiskTotals),
     /// Written last by every writer, to show that its notes were not cut short.

@@ -86,6 +86,7 @@ impl Verdict {
             ("bytes in a report", number(per.payload_bytes)),
             ("bytes written a report", number(per.written_bytes)),
             ("bytes stored a report, all copies", number(per.stored_bytes)),
+            ("of those, only in the archive", number(per.archived_bytes)),
             (
                 "disk MB/s, mean / when saturated",
                 pair(number(it.disk.mean_mb_per_s), number(it.disk.saturated_mb_per_s)),

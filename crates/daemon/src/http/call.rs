@@ -19,6 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(8);
 pub enum Call {
     Ask(Request, Responder<Result<Answer, Refusal>>),
     Look(Responder<Snapshot>),
+    ProbeArchive(api::ArchiveProbe, Responder<Result<api::Probed, String>>),
 }
 
 /// What a server can say about itself without asking anyone.
@@ -62,6 +63,7 @@ impl Call {
             // The records speak for themselves, and may be what lets the only admin back in.
             Self::Ask(Request::Credentials(_), _) => false,
             Self::Ask(_, responder) => revoked.refuses(&responder.holder),
+            Self::ProbeArchive(_, responder) => revoked.refuses(&responder.holder),
             Self::Look(Responder { holder, .. }) => {
                 holder.identity != Identity::Server(me) && revoked.refuses(holder)
             }
@@ -71,6 +73,7 @@ impl Call {
     pub fn refuse(self, why: Unavailable) {
         match self {
             Self::Ask(_, responder) => drop(responder.answer.send(Err(why))),
+            Self::ProbeArchive(_, responder) => drop(responder.answer.send(Err(why))),
             Self::Look(responder) => drop(responder.answer.send(Err(why))),
         }
     }

@@ -16,6 +16,7 @@ pub fn render(seen: &Snapshot) -> String {
     page.traffic(&seen.counters);
     page.logs(seen);
     page.disk(&seen.counters.storage);
+    page.archive(seen);
     TextEncoder.encode_to_string(&page.0.gather()).expect("every gathered metric has a name and a sample")
 }
 
@@ -147,13 +148,8 @@ impl Page {
         self.gauge("disk_size_bytes", "Of the filesystem, or tuning.capacity_mib.", space.total_bytes as f64);
         self.gauge("disk_free_bytes", "Of that size.", space.free_bytes as f64);
         self.gauge("disk_used_bytes", "By the data directory.", used_bytes as f64);
-        if let Some(seconds) = seconds_left {
-            self.gauge(
-                "disk_left_seconds",
-                "Until the disk is low, at the last day's growth.",
-                seconds as f64,
-            );
-        }
+        let seconds_left = seconds_left.map_or(f64::INFINITY, |seconds| seconds as f64);
+        self.gauge("disk_left_seconds", "Until the disk is low, at the last day's growth.", seconds_left);
         let of_each = |name, help, value: fn(&storage::ReplicaStatus) -> u64| {
             self.gauges(
                 name,
@@ -166,6 +162,42 @@ impl Page {
         of_each("history_tasks", "Pieces of history that it is about to rebuild or compact.", |it| {
             it.tasks as u64
         });
+    }
+
+    fn archive(&self, Snapshot { directory, logs, counters, .. }: &Snapshot) {
+        if directory.archive.is_none() {
+            return;
+        }
+        let storage::ArchiveStatus { failure, traffic } = &counters.storage.archive;
+        self.gauge(
+            "archive_usable",
+            "0 while this server cannot reach the store, or is refused.",
+            failure.is_none().into(),
+        );
+        self.counter("archive_requests_total", "To the store.", traffic.requests as f64);
+        self.counter("archive_failures_total", "Requests that failed or timed out.", traffic.failures as f64);
+        self.counter("archive_read_bytes_total", "From the store.", traffic.bytes_read as f64);
+        self.counter("archive_written_bytes_total", "To the store.", traffic.bytes_written as f64);
+        let of_each = |name, help, value: fn(&server::ArchiveProgress) -> u64| {
+            let led = logs.iter().filter(|(log, status)| *log != LogId::Control && status.is_leading());
+            self.gauges(
+                name,
+                help,
+                "log",
+                led.map(|(log, status)| (label(*log), value(&status.archive) as f64)),
+            );
+        };
+        of_each("archive_bytes", "Of the shard's history in the store. Only from a leader.", |it| it.bytes);
+        of_each(
+            "archive_behind_seconds",
+            "Since its oldest local segment was due. Only from a leader.",
+            |it| it.behind_s,
+        );
+        of_each(
+            "archive_objects_damaged",
+            "Missing or damaged, counting 16 at most. Only from a leader.",
+            |it| it.damaged.len() as u64,
+        );
     }
 
     fn counter(&self, name: &str, help: &str, value: f64) {

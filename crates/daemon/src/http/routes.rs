@@ -82,6 +82,8 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             get(async |api, Session(session)| ask(api, Request::Summary { session }).await),
         ),
         ("/v1/quota", put(async |api, Json(quota)| ask(api, Request::SetQuota(quota)).await)),
+        ("/v1/archive", put(set_archive)),
+        ("/v1/archive/probe", post(probe_archive)),
         ("/v1/vehicles/{name}", get(async |api, Path(name)| ask(api, Request::Find { name }).await)),
         ("/v1/status", get(async |api| ask(api, Request::Status).await)),
         ("/v1/directory", get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await)),
@@ -126,6 +128,20 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             }),
         ),
     ]
+}
+
+async fn set_archive(api: Api, Json(mut archive): Json<Option<directory::Archive>>) -> Reply {
+    if let Some(directory::Archive { url, .. }) = &mut archive {
+        let location =
+            url.parse::<archive::Location>().map_err(|error| Failure::new(StatusCode::BAD_REQUEST, error))?;
+        *url = location.to_string();
+    }
+    ask(api, Request::SetArchive(archive)).await
+}
+
+async fn probe_archive(Extension(caller): Api, Json(probe): Json<api::ArchiveProbe>) -> Reply {
+    let probed = caller.call(|responder| Call::ProbeArchive(probe, responder)).await?;
+    Ok(Json(probed.map_err(|error| Failure::new(StatusCode::BAD_GATEWAY, error))?).into_response())
 }
 
 async fn add(api: Api, Path(id): Path<ServerId>, Json(NewServer { member, site }): Json<NewServer>) -> Reply {
@@ -220,6 +236,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let status = match refusal {
             _ if refusal.is_transient() => StatusCode::SERVICE_UNAVAILABLE,
+            Refusal::ArchiveDamaged { .. } => StatusCode::BAD_GATEWAY,
             Refusal::NoSuchShard(_) | Refusal::UnknownSession(_) => StatusCode::NOT_FOUND,
             Refusal::Expired { .. } | Refusal::Lost(_) => StatusCode::GONE,
             Refusal::ForeignCursor => StatusCode::BAD_REQUEST,

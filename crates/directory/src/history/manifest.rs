@@ -29,6 +29,8 @@ pub struct Manifest {
     /// Counts the changes that make a server responsible for more pieces. A server that has applied the
     /// latest will delete none of those, so what it says that it holds can be relied on.
     pub revision: u64,
+    /// Of the latest [`Archive`](crate::Archive) settings that a leader has acted on.
+    pub archive_epoch: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +42,8 @@ pub struct Segment {
     pub seal: Option<Seal>,
     /// The parts that went with servers which were written off.
     pub lost: Pieces,
+    /// The XXH3 of each part, once they are all in the archive. No server need hold any of it then.
+    pub archived: Option<[u64; PARTS]>,
 }
 
 /// Records that each of `holders` had its pieces on disk, all at once. Other copies may then be deleted.
@@ -60,6 +64,14 @@ pub enum ManifestChange {
     Compact(SegmentId),
     CompactBefore(u64),
     Lose(SegmentId, Pieces),
+    ArchiveEpoch(u64),
+    /// These `parts` were uploaded under the settings of `epoch`, and read back.
+    Archived {
+        id: SegmentId,
+        epoch: u64,
+        parts: [Description; PARTS],
+        checksums: [u64; PARTS],
+    },
 }
 
 impl Segment {
@@ -101,14 +113,15 @@ impl Manifest {
     }
 
     /// Where a segment's pieces belong.
-    pub fn holders_wanted(&self, _segment: &Segment) -> Option<Holders> {
-        self.target
+    pub fn holders_wanted(&self, segment: &Segment) -> Option<Holders> {
+        self.target.filter(|_| segment.archived.is_none())
     }
 
     /// Whether `server` must keep this file if it has it.
     pub fn keeps(&self, server: ServerId, PieceId { segment: id, piece }: PieceId) -> bool {
         let assigns = |holders: Option<Holders>| holders.is_some_and(|it| it.of(server).contains(piece));
         match self.holding(id.last).filter(|segment| segment.id == id) {
+            Some(segment) if segment.archived.is_some() => false,
             Some(segment) => segment
                 .seal
                 .is_none_or(|seal| assigns(Some(seal.holders)) || assigns(self.holders_wanted(segment))),
@@ -119,7 +132,13 @@ impl Manifest {
     /// Adds the flush that ends with the log entry `at`, and returns its segment.
     pub fn flush(&mut self, at: Milestone) -> SegmentId {
         let id = SegmentId { first: self.flushes, last: self.flushes, term: at.term };
-        self.segments.push(Segment { id, last_index: at.index, seal: None, lost: Pieces::NONE });
+        self.segments.push(Segment {
+            id,
+            last_index: at.index,
+            seal: None,
+            lost: Pieces::NONE,
+            archived: None,
+        });
         self.flushes += 1;
         id
     }
@@ -135,8 +154,11 @@ impl Manifest {
     pub fn inputs_of(&self, id: SegmentId) -> Option<&[Segment]> {
         let inputs @ [first, .., last] = self.overlapping(id.flushes()) else { return None };
         let is_exact = id == SegmentId { first: first.id.first, ..last.id };
-        (is_exact && inputs.iter().all(|input| input.seal.is_some() && input.lost.is_empty()))
-            .then_some(inputs)
+        (is_exact
+            && inputs
+                .iter()
+                .all(|input| input.seal.is_some() && input.lost.is_empty() && input.archived.is_none()))
+        .then_some(inputs)
     }
 
     pub fn apply(&mut self, change: ManifestChange) {
@@ -152,17 +174,35 @@ impl Manifest {
                 self.segments.splice(inputs, [compacted]);
                 self.compacting = None;
             }
+            ManifestChange::Seal(id, _) if self.is_archived(id) => {}
             ManifestChange::Seal(id, seal) => self.change(id, |segment| segment.seal = Some(seal)),
             ManifestChange::Compact(id) => {
                 self.compacting = self.inputs_of(id).map(|_| id);
                 self.revision += 1;
             }
             ManifestChange::CompactBefore(flush) => self.compact_before = self.compact_before.max(flush),
+            ManifestChange::ArchiveEpoch(epoch) => self.archive_epoch = self.archive_epoch.max(epoch),
+            ManifestChange::Archived { id, epoch, parts, checksums } => {
+                let is_next =
+                    |next: &Segment| next.id == id && next.seal.is_some_and(|seal| seal.parts == parts);
+                let is_input = self.compacting.is_some_and(|output| output.flushes().contains(&id.first));
+                if epoch == self.archive_epoch && self.next_to_archive().is_some_and(is_next) && !is_input {
+                    self.change(id, |segment| segment.archived = Some(checksums));
+                }
+            }
+            // The seal names the objects of its other parts.
+            ManifestChange::Lose(id, parts) if self.is_archived(id) => {
+                self.change(id, |segment| segment.lost = segment.lost | parts)
+            }
             ManifestChange::Lose(id, parts) => {
                 self.change(id, |segment| (segment.seal, segment.lost) = (None, segment.lost | parts));
                 self.compacting = None;
             }
         }
+    }
+
+    pub fn is_archived(&self, id: SegmentId) -> bool {
+        self.holding(id.last).is_some_and(|segment| segment.id == id && segment.archived.is_some())
     }
 
     fn change(&mut self, id: SegmentId, change: impl FnOnce(&mut Segment)) {

@@ -5,7 +5,9 @@
 //! [`Manifest`] lists its segments, and says where their pieces belong.
 
 mod manifest;
+mod objects;
 mod pieces;
 
 pub use manifest::{FLUSHES_IN_A_SEGMENT, Manifest, ManifestChange, Seal, Segment};
+pub use objects::Object;
 pub use pieces::{Description, Holders, PARTS, Piece, PieceId, Pieces, SegmentId};

@@ -40,6 +40,9 @@ group = [{ name = "unused", count = 1, period_s = 5 }]
 "#;
 /// One shard's share of 2 million vehicles on 480 servers.
 const VEHICLES: usize = 4167;
+const PARKED_REPORTS: u64 = 100;
+/// What an archive leaves on local disks by default.
+const LOCAL_HOURS: u64 = directory::Archive::DEFAULT_AFTER_S / 3600;
 const QUERIES: usize = 50;
 /// Long enough for the others to give a killed server up, so that they cannot vouch for it too early.
 const DOWN_FOR: Duration = Duration::from_secs(3);
@@ -49,6 +52,8 @@ const POLL: Duration = Duration::from_millis(50);
 pub struct Age {
     pub reports: u64,
     pub hours: u64,
+    /// Whether all but the last day goes to an archive.
+    pub archive: bool,
     /// Gets `logs/`, and holds the servers' disks meanwhile.
     pub out: PathBuf,
     /// The `wrenfield` binary whose servers are tried.
@@ -67,7 +72,9 @@ impl Age {
     pub fn run(&self) -> anyhow::Result<()> {
         let scratch = &Scratch::create(&self.out)?;
         scratch.sweep_on_abrupt_exit(CANNOT_RUN)?;
-        let workload = &Workload::parse(GROUP)?;
+        let mut workload = Workload::parse(GROUP)?;
+        workload.cluster.archive = self.archive;
+        let workload = &workload;
         let (needs, logs) = (&Needs::of(workload, &workload.timeline())?, &self.out.join("logs"));
         let group = &Group::start(&Founding {
             workload,
@@ -110,8 +117,14 @@ impl Aged<'_> {
         let lift_quota = || self.servers[0].api.set_quota(directory::Quota::UNLIMITED);
         wait_until("the quota to be lifted", || lift_quota().is_ok_and(|progress| progress.is_done()))?;
         fleet.send_at_once(0..VEHICLES, reports_an_hour)?;
+        let parked_extra = PARKED_REPORTS.saturating_sub(reports_an_hour);
+        fleet.send_at_once(PARKED..PARKED + 1, parked_extra)?;
+        let (mut archived_segments, mut local_hours) = (0, hours - 1);
         for hour in 1..hours {
             wait_until("a cut", || self.servers[0].api.cut().is_ok_and(|progress| progress.is_done()))?;
+            if self.group.store.is_some() && hour == hours.saturating_sub(LOCAL_HOURS).max(1) {
+                (archived_segments, local_hours) = (self.archive_everything()?, hours - 1 - hour);
+            }
             fleet.send_at_once(PARKED + 1..VEHICLES, reports_an_hour)?;
             if hour % 72 == 0 {
                 eprintln!("day {} after {:.0?}", hour / 24, began.elapsed());
@@ -120,17 +133,28 @@ impl Aged<'_> {
         let is_compacted = |it: storage::ReplicaStatus| it.flushes == hours - 1 && it.tasks == 0;
         let segments = || self.log_status().map_or(u64::MAX, |seen| seen.history.segments);
         wait_until("compaction", || {
-            segments() <= segments_after(hours - 1)
+            segments() <= archived_segments + segments_after(local_hours)
                 && self.servers.iter().all(|it| self.on_disk(it).is_some_and(is_compacted))
         })?;
         println!(
             "{} reports of 8 B in {} flushes, compacted into {} segments, {} MiB a replica",
-            reports_an_hour * (hours * (VEHICLES as u64 - 1) + 1),
+            reports_an_hour * (hours * (VEHICLES as u64 - 1) + 1) + parked_extra,
             hours - 1,
             segments(),
             self.on_disk(self.servers[0]).context("server 1 has gone")?.history_bytes >> 20,
         );
         Ok(())
+    }
+
+    /// Stands in for the passing of days. Returns how many segments the shard has.
+    fn archive_everything(&self) -> anyhow::Result<u64> {
+        let began = Instant::now();
+        self.group.archive_after(Some(Duration::from_secs(1)))?;
+        let is_empty = |server: &&Server| self.on_disk(server).is_some_and(|it| it.pieces == 0);
+        wait_until("the archive", || self.group.archived_bytes() > 0 && self.servers.iter().all(is_empty))?;
+        self.group.archive_after(None)?;
+        println!("{} MiB went to the archive in {:.1?}", self.group.archived_bytes() >> 20, began.elapsed());
+        Ok(self.log_status().context("the shard has no leader")?.history.segments)
     }
 
     fn try_everything(&self) -> anyhow::Result<Vec<(&'static str, Range<Instant>)>> {
@@ -147,7 +171,7 @@ impl Aged<'_> {
         self.query("an active vehicle's last 10", active(), Start::Last(10), false)?;
         for is_cold in [false, true] {
             self.query("an active vehicle's last 100", active(), Start::Last(100), is_cold)?;
-            self.query("the parked vehicle's last 10", parked(), Start::Last(10), is_cold)?;
+            self.query("the parked vehicle's last 100", parked(), Start::Last(PARKED_REPORTS), is_cold)?;
             self.query("an active vehicle's first 10", active(), Start::From(0), is_cold)?;
         }
         phases.push(("restart of all five", self.restart(&self.servers, false)?));
@@ -182,7 +206,8 @@ impl Aged<'_> {
         start: Start,
         is_cold: bool,
     ) -> anyhow::Result<()> {
-        let mut times = Vec::new();
+        let (mut times, mut most_requests) = (Vec::new(), None);
+        let requests = || self.group.store.as_ref().map(|store| store.requests());
         for &session in sessions.take(QUERIES) {
             for server in self.servers.iter().filter(|_| is_cold) {
                 uncache(&server.machine.locked().disk.data_dir().join("shards"))?;
@@ -190,13 +215,21 @@ impl Aged<'_> {
             // Or each would come at the same point of the servers' beat.
             thread::sleep(POLL.mul_f64(rand::random()));
             let query = api::ReportsQuery { until: (start == Start::From(0)).then_some(10), ..start.into() };
-            let asked = Instant::now();
+            let (asked, requests_before) = (Instant::now(), requests());
             let reports = self.servers[4].api.page(session, query)?.reports;
             times.push(asked.elapsed());
+            most_requests =
+                most_requests.max(requests().zip(requests_before).map(|(after, before)| after - before));
             let is_right = |report: &api::Report| report.payload[..] == payload(session, report.seq);
             ensure!(!reports.is_empty() && reports.iter().all(is_right), "wrong answer for {what}");
         }
-        println!("query for {what}{}: {}", if is_cold { ", page cache emptied" } else { "" }, spread(times));
+        let requests =
+            most_requests.map(|most| format!("; at most {most} requests to the store")).unwrap_or_default();
+        println!(
+            "query for {what}{}: {}{requests}",
+            if is_cold { ", page cache emptied" } else { "" },
+            spread(times)
+        );
         Ok(())
     }
 

@@ -87,7 +87,7 @@ impl<'env> Stage<'env> {
                     StopHow::Power => "lost power",
                 };
                 self.logbook.changed(run, format!("server {} {what}", server.name));
-                return self.surveys.after_stop(run, &mut machine);
+                return self.surveys.after_stop(run, &mut machine, self.group);
             }
             (Action::Stop { disk, .. }, _) => {
                 machine.kill()?;

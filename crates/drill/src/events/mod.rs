@@ -48,10 +48,13 @@ impl<'env> Stage<'env> {
     /// Returns at once. The threads end when their steps do, or soon after the clock does.
     pub fn perform(&'env self, crew: Crew<'_, 'env>) {
         let mut by_server = BTreeMap::<ServerName, Vec<Step>>::new();
-        let mut partitions = Vec::new();
+        let (mut partitions, mut archive_outages) = (Vec::new(), Vec::new());
         for step in self.timeline.steps(befalls_servers) {
             match step.target {
                 Target::Server(name) => by_server.entry(name).or_default().push(step),
+                _ if self.timeline.event_of(step.run).action == Action::ArchiveDown => {
+                    archive_outages.push(step)
+                }
                 _ => partitions.push(step),
             }
         }
@@ -59,6 +62,22 @@ impl<'env> Stage<'env> {
             crew.hire(move || self.befall(&self.group.servers[&name], steps, crew));
         }
         crew.hire(move || self.partition(partitions));
+        crew.hire(move || self.silence_the_archive(archive_outages));
+    }
+
+    fn silence_the_archive(&self, steps: Vec<Step>) -> anyhow::Result<()> {
+        for Step { run, phase, .. } in steps.into_iter().take_while(|step| self.clock.sleep_until(step.at)) {
+            let store = self.group.store.as_ref().expect("the workload was checked");
+            let what = if phase == Phase::Begin {
+                store.begin_outage();
+                "stopped answering"
+            } else {
+                store.end_outage();
+                "answers again"
+            };
+            self.logbook.changed(run, format!("the archive {what}"));
+        }
+        Ok(())
     }
 
     fn partition(&self, steps: Vec<Step>) -> anyhow::Result<()> {
@@ -92,7 +111,7 @@ pub fn befalls_servers(event: &Event) -> bool {
     match event.action {
         Action::Rekey | Action::Add { .. } | Action::Remove => true,
         Action::Stop { .. } | Action::Pause | Action::SlowDisk { .. } | Action::Partition { .. } => true,
-        Action::SlowNet(_) => true,
+        Action::SlowNet(_) | Action::ArchiveDown => true,
         Action::Clock { of, .. } => of == ClockOf::Servers,
         Action::Flap { .. } | Action::Link(_) | Action::Rebind | Action::Offline { .. } => false,
         Action::Reboot | Action::Pace { .. } | Action::Replay { .. } | Action::Junk { .. } => false,

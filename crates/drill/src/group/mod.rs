@@ -18,7 +18,7 @@ use std::{
 use anyhow::{bail, ensure};
 use authority::Authority;
 use check::record::{Note, Time};
-use directory::{Member, ServerId};
+use directory::{Archive, Member, ServerId};
 use rayon::prelude::*;
 use workload::{ServerName, Workload};
 
@@ -29,6 +29,7 @@ use crate::{
     host::{self, Dials, Process, Scratch},
     logbook::Logbook,
     network::{Map, Network, Node},
+    s3::S3Server,
 };
 pub use founding::Founding;
 pub use machine::{Machine, Sent, Spent};
@@ -43,6 +44,8 @@ pub struct Group<'a> {
     /// Includes those that have yet to be added, and those that have been removed.
     pub servers: BTreeMap<ServerName, Server>,
     pub network: Option<Mutex<Network>>,
+    /// The archive, if the workload has one.
+    pub store: Option<S3Server>,
     pub scratch: &'a Scratch,
     router: Mutex<Process>,
     addresses: Addresses,
@@ -73,7 +76,13 @@ impl<'a> Group<'a> {
         });
         let network = network.transpose()?;
         let router = Mutex::new(start_router(founding, &authority, &servers)?);
-        let group = Self { authority, servers, network, scratch, router, addresses };
+        let start_store = || -> anyhow::Result<_> {
+            let store = S3Server::start(&scratch.dir().join("store"), addresses.router().control.ip())?;
+            authority.paths().set_archive_credentials(Some(S3Server::CREDENTIALS))?;
+            Ok(store)
+        };
+        let store = workload.cluster.archive.then(start_store).transpose()?;
+        let group = Self { authority, servers, network, store, scratch, router, addresses };
 
         let founders = Vec::from_iter(workload.cluster.servers().map(|name| &group.servers[&name]));
         founders.iter().try_for_each(|server| server.machine.locked().start(scratch))?;
@@ -88,7 +97,30 @@ impl<'a> Group<'a> {
                 server.name
             );
         }
+        group.archive_after(workload.cluster.archive_after)?;
         Ok(group)
+    }
+
+    /// Gives the group its archive, if it has a store. An `age` of `None` is the product's own.
+    pub fn archive_after(&self, age: Option<Duration>) -> anyhow::Result<()> {
+        let Some(store) = &self.store else { return Ok(()) };
+        let after_s = age.map_or(Archive::DEFAULT_AFTER_S, |age| age.as_secs_f64().ceil().max(1.0) as u64);
+        let (archive, deadline) = (Archive::new(store.url(), after_s), Instant::now() + START_PATIENCE);
+        while !self.running()[0].api.set_archive(Some(&archive)).is_ok_and(|progress| progress.is_done()) {
+            ensure!(Instant::now() < deadline, "the group did not take its archive; see logs/");
+            thread::sleep(START_POLL);
+        }
+        Ok(())
+    }
+
+    /// What the shards say that they have in the archive.
+    pub fn archived_bytes(&self) -> u64 {
+        let status = self.store.as_ref().and_then(|_| self.running().first()?.api.status().ok());
+        status
+            .into_iter()
+            .flat_map(|status| status.logs)
+            .filter_map(|(_, seen)| Some(seen?.archive.bytes))
+            .sum()
     }
 
     pub fn router_control(&self) -> SocketAddr {

@@ -1,6 +1,6 @@
 //! Reads one part of a segment. No byte is parsed or handed on before its checksum has matched.
 
-use std::{ops::ControlFlow, vec};
+use std::{mem, ops::ControlFlow, vec};
 
 use bytes::Bytes;
 use directory::{Description, PieceId};
@@ -80,12 +80,16 @@ impl<'a> Part<'a> {
     /// Starts at the page where `from` is, or would be.
     pub(crate) fn pages(&self, from: Key) -> Result<Pages<'_>, Error> {
         let mut row_groups: Vec<RowGroupEntry> = self.read_index(self.header.root)?;
-        row_groups.drain(..position(&row_groups, from, |row_group| row_group.first));
-        let mut row_groups = row_groups.into_iter();
-        let mut pages: Vec<PageEntry> =
-            row_groups.next().map_or(Ok(Vec::new()), |first| self.read_index(first.index))?;
-        pages.drain(..position(&pages, from, |page| page.first));
-        Ok(Pages { part: self, row_groups, pages: pages.into_iter() })
+        let before = position(&row_groups, from, |row_group| row_group.first);
+        let offset = row_groups
+            .drain(..before)
+            .next_back()
+            .map_or(HEADER_BYTES as u64, |row_group| row_group.index.end());
+        let mut pages =
+            Pages { part: self, row_groups: row_groups.into_iter(), offset, pages: Default::default() };
+        let mut entries = pages.next_row_group()?.unwrap_or_default();
+        entries.drain(..position(&entries, from, |page| page.first));
+        Ok(Pages { pages: entries.into_iter(), ..pages })
     }
 
     /// Hands the file's bytes from `offset` on to `sink`, a checked extent at a time.
@@ -151,6 +155,8 @@ impl<'a> Part<'a> {
 pub struct Pages<'a> {
     part: &'a Part<'a>,
     row_groups: vec::IntoIter<RowGroupEntry>,
+    /// Where the first of those begins.
+    offset: u64,
     pages: vec::IntoIter<PageEntry>,
 }
 
@@ -160,9 +166,18 @@ impl Pages<'_> {
             if let Some(entry) = self.pages.next() {
                 return self.part.read_page(&entry).map(Some);
             }
-            let Some(row_group) = self.row_groups.next() else { return Ok(None) };
-            self.pages = self.part.read_index(row_group.index)?.into_iter();
+            let Some(pages) = self.next_row_group()? else { return Ok(None) };
+            self.pages = pages.into_iter();
         }
+    }
+
+    fn next_row_group(&mut self) -> Result<Option<Vec<PageEntry>>, Error> {
+        let Some(RowGroupEntry { index, .. }) = self.row_groups.next() else { return Ok(None) };
+        let start = mem::replace(&mut self.offset, index.end());
+        if start < index.end() && index.end() <= self.part.header.footer.end() {
+            self.part.source.prefetch(start..index.end())?;
+        }
+        self.part.read_index(index).map(Some)
     }
 }
 

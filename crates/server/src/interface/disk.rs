@@ -5,13 +5,13 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use context::{GroupTime, WrappedSecret};
 use directory::{
-    Description, Directory, LogId, Manifest, PARTS, Piece, PieceId, Pieces, SegmentId, ServerId,
+    Description, Directory, LogId, Manifest, Object, PARTS, Piece, PieceId, Pieces, SegmentId, ServerId,
 };
 use replication::{Checkpointed, Index, LogWrite, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use crate::{Batch, Cut, Report, ReportKey};
+use crate::{Batch, Cut, Report, ReportKey, Sweep, Transfer, Transferred};
 
 /// What a starting server found on its disk. Any part may be old or missing.
 #[derive(Default)]
@@ -105,6 +105,9 @@ pub enum Job {
         lookup: Lookup,
         silent: Vec<ServerId>,
     },
+    /// These two wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
+    Transfer(Transfer),
+    Sweep(Sweep),
     /// Replaces the saved directory. If several wait, only the last matters.
     SaveDirectory(SavedDirectory),
 }
@@ -180,15 +183,40 @@ pub enum Done {
     /// A directory is durable, with the secrets that came with it.
     DirectorySaved(SavedDirectory),
     /// The flush's pieces are durable, and have been reported. Its checkpoint is made, but not saved.
-    Flushed { shard: ShardId, checkpoint: Checkpoint },
+    Flushed {
+        shard: ShardId,
+        checkpoint: Checkpoint,
+    },
     /// This checkpoint, or a later one, is durable.
-    Checkpointed { log: LogId, checkpoint: Checkpoint },
+    Checkpointed {
+        log: LogId,
+        checkpoint: Checkpoint,
+    },
     /// `None` if no peer could give one this time. The server asks again if it still needs one.
-    Fetched { log: LogId, checkpoint: Option<Checkpoint> },
+    Fetched {
+        log: LogId,
+        checkpoint: Option<Checkpoint>,
+    },
     /// Pieces are now durable or, with `None`, have been deleted or found damaged.
-    Pieces { shard: ShardId, changes: Vec<(PieceId, Option<Description>)> },
+    Pieces {
+        shard: ShardId,
+        changes: Vec<(PieceId, Option<Description>)>,
+    },
     /// `None` if no server that could be reached had what was needed.
-    Read { id: u64, found: Option<Found> },
+    Read {
+        id: u64,
+        found: Option<Found>,
+    },
+    Transferred {
+        shard: ShardId,
+        id: u64,
+        outcome: Transferred,
+    },
+    /// A sweep that fails says nothing.
+    Swept {
+        shard: ShardId,
+        damaged: Vec<Object>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -201,4 +229,8 @@ pub enum Found {
     Scanned { reports: Batch, stopped_after: Option<ReportKey> },
     /// What comes next was, or may have been, in a part that has been written off.
     Lost { segment: SegmentId, part: Piece },
+    /// What comes next is, or may be, in the archive, which was not asked or did not answer.
+    ArchiveUnavailable,
+    /// Likewise, in this object, which is missing or fails its checksums.
+    ArchiveDamaged(Object),
 }

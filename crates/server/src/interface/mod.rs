@@ -1,5 +1,6 @@
 //! What passes between a [`Server`](crate::Server) and whatever runs it: the daemon, or the simulation.
 
+mod archive;
 mod counters;
 mod disk;
 mod feed;
@@ -7,6 +8,7 @@ mod outbox;
 mod request;
 mod status;
 
+pub use archive::{ArchiveProgress, Sweep, Transfer, TransferStep, Transferred};
 pub use counters::{Counters, Dropped};
 pub use disk::{
     Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Recipe, Saved, SavedDirectory,

@@ -89,6 +89,8 @@ pub enum Request {
     },
     /// Sets how much each vehicle may save.
     SetQuota(directory::Quota),
+    /// Its epoch is ignored. The URL may change, or go, only while the archive is paused.
+    SetArchive(Option<directory::Archive>),
     /// `site` describes the member's site if it is a new one.
     Add {
         id: ServerId,
@@ -211,6 +213,17 @@ pub enum Refusal {
     Invalid(#[from] directory::Invalid),
     #[error("this server has yet to learn who has been revoked; try again, or ask another")]
     NotCurrent,
+    /// Worth retrying too, though not at once.
+    #[error("those reports are in the archive, which cannot be read just now; `wrenfield status` says why")]
+    ArchiveUnavailable,
+    #[error(
+        "those reports are in the archive, where {object} is missing or damaged; put it back from a backup"
+    )]
+    ArchiveDamaged { object: String },
+    #[error(
+        "the archive can be left only while it is paused; `wrenfield archive` does that, and checks the new one"
+    )]
+    ArchiveNotPaused,
     #[error(transparent)]
     Layout(#[from] LayoutError),
 }
@@ -218,6 +231,6 @@ pub enum Refusal {
 impl Refusal {
     /// Whether the same request is worth making again.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unavailable(_) | Self::NotCurrent)
+        matches!(self, Self::Unavailable(_) | Self::NotCurrent | Self::ArchiveUnavailable)
     }
 }

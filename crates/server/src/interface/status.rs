@@ -34,6 +34,7 @@ pub struct GroupStatus {
     /// When the last key that this server holds runs out.
     pub keys_until: Option<GroupTime>,
     pub layout: Layout,
+    pub archive: Option<directory::Archive>,
     /// The servers that have checked in with the control group lately. `None` if it did not answer.
     pub servers: Option<BTreeMap<ServerId, ServerStatus>>,
     /// Every log; `None` where no replica answered.
@@ -68,6 +69,7 @@ pub struct LogStatus {
     pub last_rekey: Option<u64>,
     /// It refuses new reports, because fewer than three of its live voters have room for them.
     pub out_of_space: bool,
+    pub archive: crate::ArchiveProgress,
     pub history: HistoryStatus,
 }
 

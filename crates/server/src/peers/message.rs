@@ -39,6 +39,8 @@ pub(crate) enum Message {
     Directory(Arc<Directory>, Vec<SeriesSecret>),
     /// For a member that has not checked in. All that it needs is the frame's header.
     Hail,
+    /// From a shard's leader, which is called with the outcome.
+    Transfer(crate::Transfer),
 }
 
 /// The process that asked. A later process of the same server must not take the answer for its own.
@@ -131,6 +133,10 @@ pub(crate) enum Call {
         id: u64,
     },
     WriteOffHistory,
+    Transferred {
+        id: u64,
+        outcome: crate::Transferred,
+    },
     Inventory(Box<Inventory>),
 
     // To the control group.
@@ -154,6 +160,7 @@ pub(crate) enum Change {
     Credentials(CredentialList),
     Retain { age_s: Option<u64> },
     Quota(directory::Quota),
+    Archive(Option<directory::Archive>),
 }
 
 #[derive(Serialize, Deserialize)]

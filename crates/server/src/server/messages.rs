@@ -5,7 +5,7 @@ use directory::{LogId, ServerId};
 
 use super::Server;
 use crate::{
-    Dropped, Outbox,
+    Dropped, Job, Outbox,
     peers::{Ask, Asked, Asker, Message, Reply, Tell, Told},
     shard::Forwarded,
 };
@@ -51,6 +51,7 @@ impl Server {
                 }
             }
             Message::Hail => {}
+            Message::Transfer(transfer) => out.jobs.push(Job::Transfer(transfer)),
             // For an earlier process of this server.
             Message::Tell(_) | Message::Time { .. } => {}
         }

@@ -179,7 +179,10 @@ impl Server {
                 return self.hosted.values_mut().for_each(|hosted| hosted.replica.synced(*batch));
             }
             Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
-            Done::Flushed { shard, .. } | Done::Pieces { shard, .. } => LogId::Shard(*shard),
+            Done::Flushed { shard, .. }
+            | Done::Pieces { shard, .. }
+            | Done::Transferred { shard, .. }
+            | Done::Swept { shard, .. } => LogId::Shard(*shard),
             Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
                 return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
             }

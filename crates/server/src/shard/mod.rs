@@ -37,7 +37,7 @@ use epochs::Epochs;
 pub(crate) use epochs::Offer;
 use feed::Feed;
 pub use history::manifest_at;
-use history::{Coordinator, Flushes, Holding};
+use history::{Archiver, Coordinator, Flushes, Holding};
 pub(crate) use history::{Inventory, Orders};
 use index::Index;
 use leader::{Grounds, Leader};
@@ -85,6 +85,7 @@ pub(crate) struct Shard {
     pub holding: Holding,
     /// Present along with `leader`.
     coordinator: Option<Coordinator>,
+    pub archiver: Option<Archiver>,
     /// The last that the disk was shown, and whether it was last given any tasks.
     manifest_on_disk: Option<Arc<Manifest>>,
     has_tasks: bool,
@@ -109,6 +110,7 @@ impl Shard {
             flushes: Flushes::new(id, local.me),
             holding: Holding::default(),
             coordinator: None,
+            archiver: None,
             manifest_on_disk: None,
             has_tasks: false,
             next_settled_report: Duration::ZERO,
@@ -175,6 +177,9 @@ impl Shard {
     }
 
     pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
+        if let (Some(Found::ArchiveDamaged(object)), Some(archiver)) = (&found, &mut self.archiver) {
+            archiver.note_damage(*object);
+        }
         self.reads.read_from_disk(id, found, &self.state, local);
     }
 
@@ -192,6 +197,7 @@ impl Shard {
             self.reads.abandon();
             self.leader = term.map(|term| Leader::new(term, &self.state, local));
             self.coordinator = term.map(|_| Coordinator::new(self.log(), local.now));
+            self.archiver = term.map(|_| Archiver::new(self.id));
             if self.leader.is_some() {
                 self.index.get_or_insert_with(|| Index::of(&self.recent));
             }
@@ -268,6 +274,12 @@ impl Shard {
                 self.compact(compaction, local)
                     .into_iter()
                     .for_each(|reply| local.reply(log, asker, id, reply));
+                return Ok(());
+            }
+            Call::Transferred { id, outcome } => {
+                if let Some(archiver) = &mut self.archiver {
+                    archiver.on_transferred(id, outcome, local.now);
+                }
                 return Ok(());
             }
             Call::WriteOffHistory => {
@@ -424,6 +436,7 @@ impl Shard {
         status.sessions = self.index.as_ref().map_or(as_of_last_cut, Index::sessions) as u64;
         status.out_of_space = self.shortage.refuses_reports;
         status.reports = self.state.reports;
+        status.archive = self.archive_progress(local);
         status.history = self.history_status(local);
         status.last_rekey = ledger.rekeys.back().copied();
     }

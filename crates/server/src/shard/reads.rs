@@ -218,7 +218,10 @@ impl Reads {
     }
 
     fn look_up(&mut self, lookup: Lookup, read: Read, on_disk: OnDisk, local: &mut Local, out: &mut Outbox) {
-        if self.on_disk.len() < MOST_ON_DISK {
+        // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
+        let is_repeat =
+            |(other, _): &(Read, _)| (other.asker.origin, other.call) == (read.asker.origin, read.call);
+        if self.on_disk.len() < MOST_ON_DISK && !self.on_disk.values().any(is_repeat) {
             let id = u64::from(self.shard.0) << 48 | rand::Rng::random::<u64>(&mut local.rng) >> 16;
             self.on_disk.insert(id, (read, on_disk));
             out.jobs.push(Job::Read { id, shard: self.shard, lookup, silent: self.silent.clone() });
@@ -247,6 +250,12 @@ impl Reads {
             }
             (OnDisk::Feed(window), Found::Scanned { reports, stopped_after }) => {
                 self.answer(read, Ok(Answer::Feed(window.page(reports, stopped_after))), local)
+            }
+            (_, Found::ArchiveUnavailable) => self.answer(read, Err(Refusal::ArchiveUnavailable), local),
+            // Otherwise it has expired and been deleted since, and the caller's next try is told so.
+            (_, Found::ArchiveDamaged(object)) if state.manifest.checksum_of(object).is_some() => {
+                let object = object.path(local.directory().group, self.shard);
+                self.answer(read, Err(Refusal::ArchiveDamaged { object }), local)
             }
             (_, Found::Lost { segment, part }) if segment.last < state.manifest.flushes() => {
                 self.answer(read, Err(Refusal::Lost(state.gap(self.shard, part, segment.flushes()))), local)

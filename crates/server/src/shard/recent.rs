@@ -99,6 +99,10 @@ impl Recent {
         self.writing.back().map_or(self.released, |cut| cut.end)
     }
 
+    pub fn opened(&self) -> Option<GroupTime> {
+        self.opened
+    }
+
     pub fn has_uncut_reports(&self) -> bool {
         self.pushed.reports > self.last_cut().reports
     }

@@ -415,5 +415,6 @@ pub fn directory(version: u64) -> Directory {
         cut_bytes: Directory::USUAL_CUT_BYTES,
         retention: None,
         quota: Default::default(),
+        archive: None,
     }
 }

@@ -13,11 +13,14 @@ pub struct Age {
     /// How many hours to spread them over. Each but the last ends in a cut
     #[arg(long, default_value_t = 30 * 24, value_parser = clap::value_parser!(u64).range(2..))]
     hours: u64,
+    /// Move all but the last day to an S3-compatible server, which is started for the run
+    #[arg(long)]
+    archive: bool,
 }
 
 impl Age {
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { out, reports, hours } = self;
-        drill::Age { reports, hours, out, program: env::current_exe()? }.run()
+        let Self { out, reports, hours, archive } = self;
+        drill::Age { reports, hours, archive, out, program: env::current_exe()? }.run()
     }
 }

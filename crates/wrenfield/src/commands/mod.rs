@@ -1,6 +1,7 @@
 //! One file for each command, or small family of them. `--help` lists them in this order.
 
 mod age;
+mod archive;
 mod bootstrap;
 mod compact;
 mod completions;
@@ -50,6 +51,7 @@ pub enum Command {
     Credential(credential::Credential),
     Retain(retain::Retain),
     Compact(compact::Compact),
+    Archive(archive::Archive),
     Quota(quota::Quota),
     Init(init::Init),
     Server(serve::Server),
@@ -84,6 +86,7 @@ impl Command {
             Self::Export(command) => command.run(paths),
             Self::Retain(command) => command.run(paths),
             Self::Compact(command) => command.run(paths),
+            Self::Archive(command) => command.run(paths),
             Self::Quota(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
             Self::Status(command) => command.run(paths),

@@ -38,6 +38,7 @@ const DEFAULT_SERVERS_PER_SITE: u16 = 2;
 const DEFAULT_REKEY_PERIOD_S: f64 = 3600.0;
 /// How long to hold out for a group with nothing at all amiss, when it can already acknowledge.
 const SETTLE: Duration = Duration::from_secs(10);
+const DEMO_ARCHIVE_AFTER: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
 
 /// Run a group on this machine: a router, every server, and some moving vehicles
@@ -58,6 +59,12 @@ pub struct Up {
     /// Demo vehicles, named demo-1 onwards, each making a report a second
     #[arg(long, value_name = "V", default_value_t = 100, value_parser = clap::value_parser!(u32).range(..=100_000))]
     vehicles: u32,
+    /// Move old history to this folder, or to s3://BUCKET/PREFIX, as `wrenfield archive set` does
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+    /// Move it once it is this old [default: as it is, or 30s, which is soon enough to watch]
+    #[arg(long, value_name = "AGE", requires = "archive", value_parser = crate::archiving::parse_age)]
+    archive_after: Option<Duration>,
     /// Where to serve the status page: a loopback address
     #[arg(long, value_name = "IP:PORT", default_value = page::ANY_PORT)]
     page: SocketAddr,
@@ -90,6 +97,7 @@ impl Up {
         running.processes.start(Role::Router)?;
         running.follow_plan()?;
         if running.wait_until_ready(&authority)? {
+            self.set_archive(paths)?;
             say(&format!(
                 "ready: {} in {}, behind {}, with {}",
                 count(running.started.len(), "server"),
@@ -104,6 +112,14 @@ impl Up {
         drop(running);
         say(&format!("stopped; `up` resumes this group from {}", paths.dir().display()));
         Ok(())
+    }
+
+    fn set_archive(&self, paths: &Paths) -> anyhow::Result<()> {
+        let Some(url) = &self.archive else { return Ok(()) };
+        let mut group = Target::default().connect(paths)?;
+        let is_new = group.ask(api::Client::directory)?.archive.is_none();
+        let after = self.archive_after.or(is_new.then_some(DEMO_ARCHIVE_AFTER));
+        super::archive::set_locally(&mut group, paths, url, after)
     }
 
     fn found_or_resume(&self, paths: &Paths) -> anyhow::Result<Authority> {

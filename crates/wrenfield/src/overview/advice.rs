@@ -22,6 +22,7 @@ impl Overview {
         advice.extend(self.servers.iter().filter_map(|server| self.about_catching_up(server)));
         advice.extend(self.about_history());
         advice.extend(self.about_disks());
+        advice.extend(self.about_the_archive());
         let keys_last = self.keys_last_s.map(Duration::from_secs).filter(|left| *left < KEYS_RUNNING_LOW);
         advice.extend(keys_last.map(|left| {
             format!(

@@ -11,7 +11,8 @@ use super::{Overview, Server};
 use crate::text;
 
 const DAY_S: f64 = 24.0 * 3600.0;
-const REMEDIES: &str = "Free some space, or run `wrenfield retain` or `wrenfield add`.";
+const REMEDIES: &str =
+    "Free some space, or run `wrenfield retain`, `wrenfield add` or `wrenfield archive set`.";
 
 #[derive(Serialize)]
 pub struct Disk {

@@ -2,6 +2,7 @@
 //! each server for itself, the router, and `up`. It is also the form of `status --json`.
 
 mod advice;
+mod archive;
 mod clocks;
 mod disks;
 mod history;
@@ -36,6 +37,7 @@ pub struct Overview {
     servers: Vec<Server>,
     control: Log,
     shards: Vec<Log>,
+    archive: Option<archive::Archive>,
     router: Option<Router>,
 }
 
@@ -93,6 +95,7 @@ struct Log {
     loss: Option<Loss>,
     /// It refuses new reports for want of disk space, but still answers queries and commands.
     out_of_space: bool,
+    archived_bytes: u64,
     epoch: Option<Epoch>,
     sessions: u64,
     reports: u64,
@@ -147,6 +150,7 @@ impl Overview {
             advice: Vec::new(),
             keys_last_s: status.keys_until.zip(status.time).map(|(until, now)| until.since(now).as_secs()),
             date_skew_ms,
+            archive: archive::Archive::new(&status, &servers),
             servers,
             control,
             shards,
@@ -224,6 +228,7 @@ impl Log {
             waiting_for: Vec::new(),
             catching_up: Vec::new(),
             blank: Vec::new(),
+            archived_bytes: seen.map_or(0, |seen| seen.archive.bytes),
             out_of_space: seen.is_some_and(|seen| seen.out_of_space),
             epoch: None,
             sessions: 0,

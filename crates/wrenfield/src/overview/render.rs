@@ -67,6 +67,7 @@ impl Overview {
             ("keys".into(), format!("epoch {epochs}{keys_last}")),
         ];
         lines.extend(self.disks_line().map(|line| ("disks".into(), line)));
+        lines.extend(self.archive_line().map(|line| ("archive".into(), line)));
         lines.extend(self.router.as_ref().map(|router| ("router".into(), router.line())));
         lines
     }

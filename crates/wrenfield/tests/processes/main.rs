@@ -3,6 +3,7 @@
 //! Nothing here asserts how fast anything is. Tests poll, and give up only after [`rig::DEADLINE`].
 
 mod anycast;
+mod archive;
 mod attacks;
 mod bad_input;
 mod bootstrap;

@@ -11,13 +11,16 @@
 //! A replica needs none of this in order to vote. It catches up from a checkpoint and the log, and its
 //! history follows as tasks.
 
+mod archiver;
 mod compaction;
 mod coordinator;
 mod flushes;
 mod inventory;
 mod survey;
 mod upkeep;
+mod upload;
 
+pub(crate) use archiver::Archiver;
 pub(crate) use coordinator::{Coordinator, Orders};
 pub(crate) use flushes::Flushes;
 pub(crate) use inventory::{Holding, Inventory};

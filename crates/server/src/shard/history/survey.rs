@@ -53,7 +53,7 @@ impl Survey {
             }
         }
         if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
-            let output = Segment { id, last_index: 0, seal: None, lost: Pieces::NONE };
+            let output = Segment { id, last_index: 0, seal: None, lost: Pieces::NONE, archived: None };
             survey.add_compaction(&Copies::of(&output, wanted, inventories), wanted, manifest);
         }
         for tasks in survey.tasks.values_mut() {

@@ -80,8 +80,10 @@ impl Shard {
 
     /// The answer to an operator's call to give up unreadable history, once there is none left.
     pub(in crate::shard) fn write_off_history(&mut self, replica: &Replica, local: &Local) -> Option<Reply> {
-        let losses =
-            |shard: &mut Self, local: &Local| shard.coordinator.as_mut()?.take_losses(local.layout());
+        let losses = |shard: &mut Self, local: &Local| match shard.unreadable_in_archive()[..] {
+            [(id, parts), ..] => shard.coordinator.as_mut()?.take_if_idle(ManifestChange::Lose(id, parts)),
+            [] => shard.coordinator.as_mut()?.take_losses(local.layout()),
+        };
         (self.change_manifest(replica, local, losses)? == 0).then_some(Reply::Done)
     }
 
@@ -132,9 +134,19 @@ impl Shard {
             segments: segments.len() as u64,
             segments_to_repair,
             spare_disks,
-            unreadable: self.gaps(coordinator.iter().flat_map(|it| it.unreadable(local.layout())).copied()),
+            unreadable: self.gaps(
+                coordinator
+                    .iter()
+                    .flat_map(|it| it.unreadable(local.layout()))
+                    .copied()
+                    .chain(self.unreadable_in_archive()),
+            ),
             lost: self.gaps(lost),
         }
+    }
+
+    fn unreadable_in_archive(&self) -> Vec<(SegmentId, Pieces)> {
+        self.archiver.as_ref().map(|archiver| archiver.unreadable(&self.state.manifest)).unwrap_or_default()
     }
 
     /// Says which reports those are, joining each part's consecutive segments.

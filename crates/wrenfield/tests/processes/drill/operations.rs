@@ -63,3 +63,16 @@ fn is_removed(duration_s: u32, keys: &str) {
     assert!(drill.api(1).directory().unwrap().layout.removed.contains(&ServerId(3)));
     drill.passes();
 }
+
+#[test]
+fn history_goes_to_the_drills_archive_and_the_run_outlasts_its_outage() {
+    let events = event("at_s = 8, do = 'archive_down', for_s = 12");
+    let mut drill = Running::start(20, &format!("archive = true\narchive_after_s = 1\n{events}"));
+    let api = drill.api(1);
+    drill.until("the archive stopped answering");
+    wait_until("a server to find it silent", || api.counters().unwrap().storage.archive.failure.is_some());
+    assert!(drill.wait().success());
+
+    let per_report = |key: &str| drill.result()["per_report"][key].as_f64().unwrap();
+    assert!(0.0 < per_report("archived_bytes") && per_report("archived_bytes") <= per_report("stored_bytes"));
+}

@@ -1,0 +1,280 @@
+//! A connection to a store. Every method blocks, and none for longer than its deadline.
+
+use std::{
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::{
+    ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3ConfigKey,
+    local::LocalFileSystem, path::Path as Key, prefix::PrefixStore,
+};
+use serde::{Deserialize, Serialize};
+use tokio::{runtime, sync::watch};
+use url::{Host, Url};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Error, Location, Upload, credentials};
+
+/// Somebody is waiting for a read, and will give up after 4 s. A good store takes a tenth of this.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// For each step of work that nobody waits for. One part of an upload must go in this time: 2 Mbit/s.
+pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+const LIST_PAGE_OBJECTS: u64 = 1000;
+
+pub struct Store {
+    location: Location,
+    credentials_file: PathBuf,
+    client: Mutex<Option<Client>>,
+    /// Taken only when this is dropped.
+    runtime: Option<runtime::Runtime>,
+    is_closed: watch::Sender<bool>,
+    pub(crate) counts: Counts,
+}
+
+struct Client {
+    objects: Arc<dyn ObjectStore>,
+    /// What the credentials file held when this was made.
+    credentials: String,
+    has_failed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Counts {
+    requests: AtomicU64,
+    failures: AtomicU64,
+    bytes_read: AtomicU64,
+    pub bytes_written: AtomicU64,
+}
+
+/// Since the store was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub requests: u64,
+    pub failures: u64,
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+}
+
+pub struct Listed {
+    /// Within the folder that was listed.
+    pub name: String,
+    pub bytes: u64,
+    /// By the store's clock.
+    pub modified: SystemTime,
+}
+
+impl Store {
+    /// Sends nothing yet. `credentials_file` need not exist, and is read again after any failure.
+    pub fn new(url: &str, credentials_file: &Path) -> Result<Self, Error> {
+        let mut runtime = runtime::Builder::new_multi_thread();
+        let runtime =
+            runtime.worker_threads(2).max_blocking_threads(32).thread_name("archive-io").enable_all().build();
+        Ok(Self {
+            location: url.parse()?,
+            credentials_file: credentials_file.to_owned(),
+            client: Mutex::default(),
+            runtime: Some(runtime.map_err(|error| Error::Unavailable(error.to_string()))?),
+            is_closed: watch::Sender::new(false),
+            counts: Counts::default(),
+        })
+    }
+
+    /// Makes every request fail at once, those under way included.
+    pub fn close(&self) {
+        self.is_closed.send_replace(true);
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let Counts { requests, failures, bytes_read, bytes_written } = &self.counts;
+        let [requests, failures, bytes_read, bytes_written] =
+            [requests, failures, bytes_read, bytes_written].map(|count| count.load(Relaxed));
+        Traffic { requests, failures, bytes_read, bytes_written }
+    }
+
+    /// May return fewer bytes than were asked for, if the object ends first.
+    pub fn read(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        let bytes = self.request(READ_TIMEOUT, self.objects()?.get_range(&name.into(), range))?;
+        self.counts.bytes_read.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(bytes)
+    }
+
+    /// Asks for an object that does not exist. A store that works says so.
+    pub fn ping(&self, timeout: Duration) -> Result<(), Error> {
+        self.head("ping", timeout).map(drop)
+    }
+
+    /// `None` if there is no such object.
+    pub fn size(&self, name: &str) -> Result<Option<u64>, Error> {
+        self.head(name, READ_TIMEOUT * 2)
+    }
+
+    fn head(&self, name: &str, timeout: Duration) -> Result<Option<u64>, Error> {
+        match self.request(timeout, self.objects()?.head(&name.into())) {
+            Err(Error::Missing(_)) => Ok(None),
+            found => Ok(Some(found?.size)),
+        }
+    }
+
+    /// Reads the whole object in one request, and returns its XXH3. `pace` is told of each piece.
+    pub fn checksum(&self, name: &str, mut pace: impl FnMut(u64)) -> Result<u64, Error> {
+        let mut body = self.request(TRANSFER_TIMEOUT, self.objects()?.get(&name.into()))?.into_stream();
+        let mut checksum = Xxh3::new();
+        while let Some(piece) = self.wait_for(TRANSFER_TIMEOUT, body.try_next())? {
+            checksum.update(&piece);
+            self.counts.bytes_read.fetch_add(piece.len() as u64, Relaxed);
+            pace(piece.len() as u64);
+        }
+        Ok(checksum.digest())
+    }
+
+    /// The object appears whole or not at all, and replaces any of the same name.
+    pub fn upload(&self, name: &str) -> Upload<'_> {
+        Upload::new(self, name.into())
+    }
+
+    pub fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
+        let (mut objects, mut listed) = (self.objects()?.list(Some(&folder.into())), Vec::new());
+        while let Some(object) = self.wait_for(TRANSFER_TIMEOUT, objects.try_next())? {
+            let name =
+                object.location.as_ref().strip_prefix(folder).unwrap_or_default().trim_start_matches('/');
+            listed.push(Listed {
+                name: name.into(),
+                bytes: object.size,
+                modified: object.last_modified.into(),
+            });
+        }
+        self.counts.requests.fetch_add(1 + listed.len() as u64 / LIST_PAGE_OBJECTS, Relaxed);
+        Ok(listed)
+    }
+
+    pub fn delete(&self, name: &str) -> Result<(), Error> {
+        match self.request(TRANSFER_TIMEOUT, self.objects()?.delete(&name.into())) {
+            Err(Error::Missing(_)) => Ok(()),
+            deleted => deleted,
+        }
+    }
+
+    /// Deletes what crashed uploads left in a folder `before` then. The library names those files `NAME#1`
+    /// and hides them. S3 has no such files, and a lifecycle rule of the bucket does the same there.
+    pub fn delete_unfinished_uploads(&self, folder: &str, before: SystemTime) {
+        let Location::Folder(root) = &self.location else { return };
+        for entry in fs::read_dir(root.join(folder)).into_iter().flatten().flatten() {
+            let is_old =
+                || entry.metadata().and_then(|it| it.modified()).is_ok_and(|modified| modified < before);
+            if entry.file_name().to_string_lossy().contains(".parquet#") && is_old() {
+                // It is tried again at the next sweep.
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+    }
+
+    pub(crate) fn request<T>(
+        &self,
+        timeout: Duration,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Error> {
+        self.counts.requests.fetch_add(1, Relaxed);
+        self.wait_for(timeout, request)
+    }
+
+    fn wait_for<T>(
+        &self,
+        timeout: Duration,
+        step: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Error> {
+        let mut is_closed = self.is_closed.subscribe();
+        let outcome = self.runtime.as_ref().expect("it has not been dropped").block_on(async {
+            tokio::select! {
+                outcome = step => outcome.map_err(Error::from),
+                () = tokio::time::sleep(timeout) => Err(Error::Unavailable(format!("no answer in {timeout:?}"))),
+                _ = is_closed.wait_for(|is_closed| *is_closed) => Err(Error::Unavailable("this server is stopping".into())),
+            }
+        });
+        if matches!(outcome, Err(Error::Unavailable(_) | Error::Denied(_))) {
+            self.counts.failures.fetch_add(1, Relaxed);
+            self.client.lock().expect(POISONED).iter_mut().for_each(|client| client.has_failed = true);
+        }
+        outcome
+    }
+
+    pub(crate) fn objects(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+        let mut client = self.client.lock().expect(POISONED);
+        if let Some(client) = client.as_ref().filter(|client| !client.has_failed) {
+            return Ok(client.objects.clone());
+        }
+        // An operator may have mended the file, and should not have to restart the server too.
+        let credentials = credentials::read(&self.credentials_file)?;
+        let objects = match client.take().filter(|client| client.credentials == credentials) {
+            Some(client) => client.objects,
+            None => connect(&self.location, &credentials)?,
+        };
+        *client = Some(Client { objects: objects.clone(), credentials, has_failed: false });
+        Ok(objects)
+    }
+}
+
+const POISONED: &str = "a panic on any thread stops the server";
+
+impl Drop for Store {
+    /// A thread that is stuck in a network filesystem must not keep the server from stopping.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(runtime::Runtime::shutdown_background);
+    }
+}
+
+fn connect(location: &Location, credentials: &str) -> Result<Arc<dyn ObjectStore>, Error> {
+    let (bucket, prefix, endpoint, region) = match location {
+        // It is not created, since a folder that is absent is most likely one that is not mounted.
+        Location::Folder(folder) => {
+            let absent =
+                |_| Error::Unavailable(format!("there is no folder {} on this machine", folder.display()));
+            return Ok(Arc::new(LocalFileSystem::new_with_prefix(folder).map_err(absent)?.with_fsync(true)));
+        }
+        Location::S3 { bucket, prefix, endpoint, region } => (bucket, prefix, endpoint, region),
+    };
+    let client = |key| AmazonS3ConfigKey::Client(key);
+    let mut builder = credentials::configure(credentials)?
+        .with_bucket_name(bucket)
+        // Our callers try again themselves, and set the deadlines.
+        .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() })
+        .with_config(client(ClientConfigKey::Timeout), "1day")
+        // Not every S3-compatible store has it, and we delete few objects.
+        .with_disable_bulk_delete(true);
+    if let Some(endpoint) = endpoint {
+        builder = builder
+            .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
+            .with_allow_http(endpoint.starts_with("http:"));
+    }
+    if endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http:")) {
+        // Or a machine with no trusted certificates could not even build the client.
+        builder = builder.with_config(client(ClientConfigKey::NoSystemCertificates), "true");
+    }
+    if endpoint.as_deref().is_some_and(is_on_this_machine) {
+        // The only way to ignore the environment's proxy is to name one, and then exclude everything from it.
+        builder =
+            builder.with_proxy_url("http://proxy.invalid").with_proxy_excludes("localhost,127.0.0.0/8,::1");
+    }
+    if let Some(region) = region {
+        builder = builder.with_region(region);
+    }
+    let bucket = builder.build().map_err(|error| Error::Invalid(error.to_string()))?;
+    let prefix = Key::from_url_path(prefix).map_err(|error| Error::Invalid(error.to_string()))?;
+    Ok(Arc::new(PrefixStore::new(bucket, prefix)))
+}
+
+fn is_on_this_machine(endpoint: &str) -> bool {
+    Url::parse(endpoint).is_ok_and(|url| match url.host() {
+        Some(Host::Ipv4(ip)) => ip.is_loopback(),
+        Some(Host::Ipv6(ip)) => ip.is_loopback(),
+        host => host == Some(Host::Domain("localhost")),
+    })
+}

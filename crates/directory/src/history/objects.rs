@@ -1,0 +1,94 @@
+//! The objects that archived segments become, and which of a store's objects may be deleted.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+use super::{Manifest, Piece, PieceId, Segment, SegmentId};
+
+/// One part of a segment, in the archive. Its name depends on its bytes, so two leaders that upload at once
+/// write the same thing, and nothing that is named in a manifest ever changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Object {
+    pub id: PieceId,
+    pub fingerprint: u64,
+}
+
+impl Object {
+    /// Where a shard's objects are, within the store. Several groups may share one.
+    pub fn folder(group: u64, shard: ShardId) -> String {
+        format!("group-{group:016x}/shard-{shard}")
+    }
+
+    pub fn path(self, group: u64, shard: ShardId) -> String {
+        format!("{}/{self}", Self::folder(group, shard))
+    }
+
+    /// `None` for anything that we did not put there.
+    pub fn from_name(name: &str) -> Option<Self> {
+        let fields = Vec::from_iter(name.strip_suffix(".parquet")?.split('-'));
+        let [first, last, term, piece, fingerprint] = fields[..] else { return None };
+        let segment =
+            SegmentId { first: first.parse().ok()?, last: last.parse().ok()?, term: term.parse().ok()? };
+        let id = PieceId { segment, piece: *Piece::PARTS.get(piece.parse::<usize>().ok()?)? };
+        let object = Self { id, fingerprint: u64::from_str_radix(fingerprint, 16).ok()? };
+        (object.to_string() == name && segment.first <= segment.last).then_some(object)
+    }
+}
+
+impl fmt::Display for Object {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let PieceId { segment: SegmentId { first, last, term }, piece } = self.id;
+        write!(f, "{first:010}-{last:010}-{term}-{}-{:016x}.parquet", piece.index(), self.fingerprint)
+    }
+}
+
+impl Segment {
+    /// The object that a part is, or would be, and its length. A part that is lost has none.
+    pub fn object(&self, part: Piece) -> Option<(Object, u64)> {
+        let description = *self.seal.filter(|_| !self.lost.contains(part))?.parts.get(part.index())?;
+        let id = PieceId { segment: self.id, piece: part };
+        Some((Object { id, fingerprint: description.fingerprint }, description.bytes))
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = (Object, u64)> {
+        Piece::PARTS.into_iter().filter_map(|part| self.object(part))
+    }
+}
+
+impl Manifest {
+    /// Segments are archived in order, so these are the oldest.
+    pub fn archived(&self) -> &[Segment] {
+        &self.segments()[..self.segments().partition_point(|segment| segment.archived.is_some())]
+    }
+
+    pub fn next_to_archive(&self) -> Option<&Segment> {
+        self.segments().get(self.archived().len())
+    }
+
+    /// Every object that the archive must hold, and its length.
+    pub fn objects(&self) -> impl Iterator<Item = (Object, u64)> {
+        self.archived().iter().flat_map(Segment::objects)
+    }
+
+    /// The XXH3 of an object's bytes, if the archive must hold it.
+    pub fn checksum_of(&self, object: Object) -> Option<u64> {
+        let (segment, part) = (self.holding(object.id.segment.last)?, object.id.piece);
+        (segment.object(part)?.0 == object).then_some(segment.archived?[part.index()])
+    }
+
+    pub fn has_expired(&self, object: Object) -> bool {
+        object.id.segment.last < self.segments().first().map_or(self.flushes(), |first| first.id.first)
+    }
+
+    /// Whether other objects hold all of this one's reports, as they do when a compaction overtook its upload.
+    /// Archived segments never change, so no later manifest can name it, however old this one is.
+    pub fn is_superseded(&self, object: Object) -> bool {
+        let PieceId { segment: id, piece } = object.id;
+        let stands_in = |segment: &Segment| {
+            segment.archived.is_some() && segment.object(piece).is_some_and(|(other, _)| other != object)
+        };
+        id.last < self.flushes() && self.overlapping(id.flushes()).iter().all(stands_in)
+    }
+}

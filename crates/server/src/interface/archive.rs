@@ -1,0 +1,61 @@
+//! What a server asks of the archive, and what it can say about a shard's place there.
+
+use std::sync::Arc;
+
+use directory::{Manifest, Object};
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+/// One step in archiving a part. It may be ordered many times, and is done once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Random for each attempt.
+    pub id: u64,
+    pub shard: ShardId,
+    pub object: Object,
+    /// Of the archive's settings. A server that has any others must refuse.
+    pub epoch: u64,
+    pub step: TransferStep,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferStep {
+    /// From this server's own file. Without `replace`, an object of the right length is left as it is.
+    /// Either way, a small receipt is put beside it, named by the transfer's id.
+    Upload { replace: bool },
+    /// Counts only if that upload's receipt is there too. The object alone could be one that this server
+    /// itself once wrote, to a folder that no other can see.
+    ReadBack { upload: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Transferred {
+    /// The XXH3 of the file that was uploaded, or of the object that was read back.
+    Checksum(u64),
+    /// There was no receipt, or no object to read back.
+    Missing,
+    Failed(String),
+}
+
+/// Compares a shard's objects with its manifest, and deletes those that have expired or been superseded.
+pub struct Sweep {
+    pub shard: ShardId,
+    pub epoch: u64,
+    pub manifest: Arc<Manifest>,
+    /// These are read whole. The rest are only checked to be there, and of the right length.
+    pub to_read: Vec<Object>,
+}
+
+/// How far a shard has got with the archive. Only its leader knows more than `epoch` and `bytes`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveProgress {
+    /// No upload that was begun under earlier settings will count.
+    pub epoch: u64,
+    pub bytes: u64,
+    /// How long ago its oldest local segment was due to be archived.
+    pub behind_s: u64,
+    /// Why the last attempt failed, until one succeeds.
+    pub obstacle: Option<String>,
+    /// The paths of some objects that are missing or damaged.
+    pub damaged: Vec<String>,
+}

@@ -1,0 +1,203 @@
+//! The leader's part in archiving: it decides what is due, has it uploaded, and looks after what is there.
+//!
+//! ```text
+//! old enough ──▶ flushed ──▶ compacted ──▶ uploaded ──▶ read back ──▶ in the log ──▶ local pieces deleted
+//! ```
+//!
+//! Nothing waits for any of these steps. While one cannot be taken, history simply stays where it is.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use context::GroupTime;
+use directory::{Archive, Manifest, ManifestChange, Object, Pieces, Segment, SegmentId, ServerId};
+use rand::seq::IteratorRandom;
+use replication::Replica;
+use wire::ShardId;
+
+use super::{compaction, upload::Upload};
+use crate::{
+    ArchiveProgress, Job, Outbox, Sweep, Transferred,
+    local::Local,
+    shard::{Command, Shard, State},
+};
+
+/// Sweeps are as far apart as the archive's age, within these. Each lists the shard's objects and reads one.
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// After one that failed or found damage, so that `status` soon shows a repair.
+const SWEEP_RETRY: Duration = Duration::from_secs(300);
+/// If there are more, the store itself has gone, and their names add nothing.
+const MAX_DAMAGED_SHOWN: usize = 16;
+
+pub(crate) struct Archiver {
+    shard: ShardId,
+    upload: Option<Upload>,
+    obstacle: Option<String>,
+    /// How many flushes the shard had when we last asked for one.
+    flush_asked_at: Option<u64>,
+    damaged: BTreeSet<Object>,
+    last_sweep: Option<LastSweep>,
+}
+
+struct LastSweep {
+    began: Duration,
+    /// The archive's epoch, and the first flush that had not expired. A change of either calls for a sweep.
+    as_of: (u64, Option<u64>),
+    was_clean: bool,
+}
+
+impl Shard {
+    /// Call on every tick.
+    pub fn archive(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        let directory = local.directory().clone();
+        let (Some(archive), Some(archiver), Some(coordinator), Some(leader), Some(stamp)) =
+            (&directory.archive, &mut self.archiver, &self.coordinator, &mut self.leader, local.stamp())
+        else {
+            return;
+        };
+        if !local.holds_lease(replica) || !replica.can_propose() || replica.is_short() {
+            return;
+        }
+        let (state, time) = (&self.state, stamp.time());
+        // Our directory may also be older than the last leader's.
+        let is_active = archive.epoch == state.manifest.archive_epoch && !archive.paused;
+        let change = if is_active {
+            let (flushes, is_old) = (state.manifest.flushes(), |opened| opened + archive.after() <= time);
+            if self.recent.has_uncut_reports()
+                && self.recent.opened().is_some_and(is_old)
+                && archiver.flush_asked_at.replace(flushes) != Some(flushes)
+            {
+                leader.command(Command::Cut, time);
+            }
+            archiver.sweep_if_due(archive, &state.manifest, local, out);
+            archiver.advance(archive, state, time, &coordinator.silent(local.layout()), local)
+        } else {
+            (archiver.upload, archiver.obstacle) = (None, None);
+            (archive.epoch > state.manifest.archive_epoch)
+                .then_some(ManifestChange::ArchiveEpoch(archive.epoch))
+        };
+        self.change_manifest(replica, local, |shard, _| shard.coordinator.as_mut()?.take_if_idle(change?));
+    }
+
+    pub(in crate::shard) fn archive_progress(&self, local: &Local) -> ArchiveProgress {
+        let (manifest, directory) = (&self.state.manifest, local.directory());
+        let behind = || {
+            let due = due_at(manifest.next_to_archive()?, directory.archive.as_ref()?, &self.state);
+            Some(local.stamp()?.time().since(due))
+        };
+        let damaged = self.archiver.iter().flat_map(|archiver| archiver.damaged(manifest));
+        ArchiveProgress {
+            epoch: manifest.archive_epoch,
+            bytes: manifest.objects().map(|(_, bytes)| bytes).sum(),
+            behind_s: behind().unwrap_or_default().as_secs(),
+            obstacle: self.archiver.as_ref().and_then(|archiver| archiver.obstacle.clone()),
+            damaged: damaged
+                .take(MAX_DAMAGED_SHOWN)
+                .map(|object| object.path(directory.group, self.id))
+                .collect(),
+        }
+    }
+}
+
+impl Archiver {
+    pub fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            upload: None,
+            obstacle: None,
+            flush_asked_at: None,
+            damaged: BTreeSet::new(),
+            last_sweep: None,
+        }
+    }
+
+    /// Takes the oldest local segment a step further, and returns the change to the manifest that this needs.
+    fn advance(
+        &mut self,
+        archive: &Archive,
+        state: &State,
+        time: GroupTime,
+        silent: &[ServerId],
+        local: &mut Local,
+    ) -> Option<ManifestChange> {
+        let manifest = &*state.manifest;
+        let due = manifest.next_to_archive().filter(|segment| due_at(segment, archive, state) <= time);
+        let ready =
+            due.filter(|segment| compaction::is_final(manifest, segment)).and_then(|it| Some((it, it.seal?)));
+        let Some((segment, seal)) = ready else {
+            self.upload = None;
+            self.obstacle.take_if(|_| due.is_none());
+            // One object for all that the shard has flushed so far, instead of one for each flush.
+            return due
+                .filter(|it| it.id.last >= manifest.compact_before)
+                .map(|_| ManifestChange::CompactBefore(manifest.flushes()));
+        };
+        self.upload.take_if(|upload| !upload.is_of(segment, archive.epoch));
+        let upload = self.upload.get_or_insert_with(|| Upload::new(self.shard, *segment, archive.epoch));
+        upload.advance(seal.holders, silent, local);
+        upload.commit().inspect(|_| self.obstacle = None)
+    }
+
+    pub fn on_transferred(&mut self, id: u64, outcome: Transferred, now: Duration) {
+        if let Some(why) = self.upload.as_mut().and_then(|upload| upload.on_outcome(id, outcome, now)) {
+            self.obstacle = Some(why);
+        }
+    }
+
+    fn sweep_if_due(
+        &mut self,
+        archive: &Archive,
+        manifest: &Arc<Manifest>,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let as_of = (archive.epoch, manifest.segments().first().map(|first| first.id.first));
+        let usual = archive.after().clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
+        let is_due = self.last_sweep.as_ref().is_none_or(|last| {
+            let interval = match last.was_clean && self.damaged.is_empty() {
+                _ if last.as_of != as_of => MIN_SWEEP_INTERVAL,
+                true => usual,
+                false => usual.min(SWEEP_RETRY),
+            };
+            local.now >= last.began + interval
+        });
+        if !is_due {
+            return;
+        }
+        // Not at a failover, when many leaders are new at once, nor at every step of retention.
+        let is_routine = self.last_sweep.as_ref().is_some_and(|last| local.now >= last.began + usual);
+        let sample = is_routine.then(|| manifest.objects().choose(&mut local.rng)).flatten();
+        let to_read = self.damaged(manifest).chain(sample.map(|(object, _)| object)).collect();
+        out.jobs.push(Job::Sweep(Sweep {
+            shard: self.shard,
+            epoch: archive.epoch,
+            manifest: manifest.clone(),
+            to_read,
+        }));
+        self.last_sweep = Some(LastSweep { began: local.now, as_of, was_clean: false });
+    }
+
+    pub fn on_swept(&mut self, damaged: Vec<Object>) {
+        self.damaged = damaged.into_iter().collect();
+        self.last_sweep.iter_mut().for_each(|last| last.was_clean = true);
+    }
+
+    pub fn note_damage(&mut self, object: Object) {
+        self.damaged.insert(object);
+    }
+
+    /// Those that have since expired, or been written off, no longer count.
+    fn damaged<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = Object> + 'a {
+        self.damaged.iter().copied().filter(|object| manifest.checksum_of(*object).is_some())
+    }
+
+    /// The parts that an operator may write off, if their objects cannot be put back.
+    pub fn unreadable(&self, manifest: &Manifest) -> Vec<(SegmentId, Pieces)> {
+        self.damaged(manifest).map(|Object { id, .. }| (id.segment, id.piece.into())).collect()
+    }
+}
+
+/// When its newest report will be old enough.
+fn due_at(segment: &Segment, archive: &Archive, state: &State) -> GroupTime {
+    state.timeline.end_of(segment.id.last) + archive.after()
+}

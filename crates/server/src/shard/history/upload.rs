@@ -1,0 +1,140 @@
+//! Takes one segment to the archive: each part is uploaded by a server that holds it, and read back by a
+//! server in another site. That shows the bytes to be intact, and the store to be one that sites share.
+//!
+//! None of this is in the log. A new leader starts again, and an object that is already there is not sent twice.
+
+use std::time::Duration;
+
+use directory::{Holders, ManifestChange, PARTS, Piece, Segment, ServerId};
+use rand::{Rng, seq::IteratorRandom};
+use wire::ShardId;
+
+use crate::{Transfer, TransferStep, Transferred, local::Local, peers::Message};
+
+/// Orders and answers can be lost.
+const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+/// A failure may have cost a whole upload, so the wait after one doubles, up to this.
+const MAX_BACKOFF: Duration = Duration::from_secs(8);
+/// A store that gives back other bytes than it was given will not soon stop, and each try is a whole upload.
+const MAX_BACKOFF_AFTER_MISMATCH: Duration = Duration::from_secs(300);
+
+pub(super) struct Upload {
+    shard: ShardId,
+    segment: Segment,
+    epoch: u64,
+    parts: [PartUpload; PARTS],
+}
+
+#[derive(Default)]
+struct PartUpload {
+    stage: Stage,
+    /// The transfer that is under way, and who was ordered to do it.
+    attempt: Option<(u64, ServerId)>,
+    send_at: Duration,
+    failures: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Unsent,
+    /// What is in the store is wrong.
+    Rejected,
+    Uploaded {
+        id: u64,
+        by: ServerId,
+        checksum: u64,
+    },
+    Verified {
+        checksum: u64,
+    },
+}
+
+impl Upload {
+    pub fn new(shard: ShardId, segment: Segment, epoch: u64) -> Self {
+        let begin = |part| match segment.object(part) {
+            Some(_) => PartUpload::default(),
+            None => PartUpload { stage: Stage::Verified { checksum: 0 }, ..PartUpload::default() },
+        };
+        Self { shard, segment, epoch, parts: Piece::PARTS.map(begin) }
+    }
+
+    pub fn is_of(&self, segment: &Segment, epoch: u64) -> bool {
+        self.epoch == epoch && self.segment.objects().eq(segment.objects()) && self.segment.id == segment.id
+    }
+
+    /// Sends the orders that are due, to those of `holders` that are not `silent`.
+    pub fn advance(&mut self, holders: Holders, silent: &[ServerId], local: &mut Local) {
+        let layout = &local.gossip.directory().layout;
+        let site = |server| layout.members.get(&server).map(|member| member.site);
+        for (part, upload) in Piece::PARTS.into_iter().zip(&mut self.parts) {
+            let Some((object, _)) = self.segment.object(part).filter(|_| local.now >= upload.send_at) else {
+                continue;
+            };
+            let (step, uploader) = match upload.stage {
+                Stage::Unsent => (TransferStep::Upload { replace: false }, None),
+                Stage::Rejected => (TransferStep::Upload { replace: true }, None),
+                Stage::Uploaded { id, by, .. } => (TransferStep::ReadBack { upload: id }, Some(by)),
+                Stage::Verified { .. } => continue,
+            };
+            let able = holders.iter().filter(|&(server, pieces)| {
+                let suits = uploader.map_or(pieces.contains(part), |uploader| site(uploader) != site(server));
+                suits && !silent.contains(&server) && !layout.removed.contains(&server)
+            });
+            let able = Vec::from_iter(able.map(|(server, _)| server));
+            // At random, so that one server with bad credentials holds nothing up for long.
+            let begin = || able.iter().choose(&mut local.rng).map(|&server| (local.rng.random(), server));
+            upload.attempt = upload.attempt.filter(|(_, server)| able.contains(server)).or_else(begin);
+            if let Some((id, server)) = upload.attempt {
+                let transfer = Transfer { id, shard: self.shard, object, epoch: self.epoch, step };
+                local.post.send(server, Message::Transfer(transfer));
+                upload.send_at = local.now + RESEND_INTERVAL;
+            }
+        }
+    }
+
+    /// Returns what went wrong, if anything did.
+    pub fn on_outcome(&mut self, id: u64, outcome: Transferred, now: Duration) -> Option<String> {
+        let upload = self.parts.iter_mut().find(|upload| upload.attempt.is_some_and(|(it, _)| it == id))?;
+        let (_, server) = upload.attempt.take()?;
+        upload.send_at = now;
+        let (why, max_backoff) = match (upload.stage, outcome) {
+            (_, Transferred::Failed(why)) => (format!("server {server} says: {why}"), MAX_BACKOFF),
+            (Stage::Unsent | Stage::Rejected, Transferred::Checksum(checksum)) => {
+                upload.stage = Stage::Uploaded { id, by: server, checksum };
+                return None;
+            }
+            (Stage::Uploaded { checksum, .. }, Transferred::Checksum(read)) if read == checksum => {
+                upload.stage = Stage::Verified { checksum };
+                return None;
+            }
+            (Stage::Uploaded { by, .. }, Transferred::Missing) => {
+                upload.stage = Stage::Unsent;
+                let why = format!(
+                    "server {server} cannot find what server {by} uploaded, so they may not share the store"
+                );
+                (why, MAX_BACKOFF)
+            }
+            _ => {
+                upload.stage = Stage::Rejected;
+                (
+                    format!("server {server} read back other bytes than were uploaded"),
+                    MAX_BACKOFF_AFTER_MISMATCH,
+                )
+            }
+        };
+        upload.send_at += max_backoff.min(RESEND_INTERVAL * (1 << upload.failures.min(16)));
+        upload.failures += 1;
+        Some(why)
+    }
+
+    /// The entry that lets the local copies go, once every part has been read back.
+    pub fn commit(&self) -> Option<ManifestChange> {
+        let [first, second, third] = self.parts.each_ref().map(|upload| match upload.stage {
+            Stage::Verified { checksum } => Some(checksum),
+            _ => None,
+        });
+        let (id, epoch, parts) = (self.segment.id, self.epoch, self.segment.seal?.parts);
+        Some(ManifestChange::Archived { id, epoch, parts, checksums: [first?, second?, third?] })
+    }
+}

@@ -1,0 +1,98 @@
+//! History moves to an archive, which fails in one way after another. At every deletion the world checks
+//! that each report is intact in the store, or else on enough disks.
+
+use std::time::Duration;
+
+use directory::{Archive, ServerId};
+use wrenfield_simulation::{Fault, OnDisk, Shape, StoreFault, World};
+
+const VEHICLES: usize = 8;
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn archiving(seed: u64) -> World {
+    let mut world = World::new(seed, Shape { cut_bytes: 16 << 10, ..Shape::calm(3, 2, VEHICLES) });
+    world.run_until_whole(seconds(10));
+    world.set_archive(Archive::new("first".into(), 3));
+    world.is_reporting = true;
+    world
+}
+
+fn acceptances(world: &World) -> usize {
+    (0..VEHICLES).map(|vehicle| world.acceptances(vehicle)).sum()
+}
+
+/// Stops reporting, and waits until every report is in the archive once, and in no server's history.
+fn drain(world: &mut World) {
+    world.is_reporting = false;
+    world.run_until_acked(seconds(20));
+    world.run_until(seconds(400), |world| {
+        let local = world.servers().into_iter().map(|server| world.pieces_on(server).len()).sum::<usize>();
+        let (archived, saved) = (world.reports_in_archive(), acceptances(world));
+        (local > 0 || archived != saved)
+            .then(|| format!("{archived} of {saved} reports are archived, and {local} files are local"))
+    });
+    world.audit();
+}
+
+#[test]
+fn all_history_ends_up_in_the_archive_uploaded_once_and_is_read_from_there() {
+    let mut world = archiving(1);
+    world.run_for(seconds(40));
+    drain(&mut world);
+
+    let (objects, uploads) = world.objects_and_uploads();
+    assert!(objects > 0 && objects as u64 == uploads, "{uploads} uploads made {objects} objects");
+    for server in [1, 4].map(ServerId) {
+        world.inflict(Fault::Restart(server, OnDisk::Empty));
+    }
+    world.run_until_whole(seconds(10));
+    world.audit();
+}
+
+#[test]
+fn while_the_store_is_of_no_use_acks_go_on_and_history_stays_local() {
+    let servers = || (1..=6).map(ServerId);
+    let faults = [
+        vec![StoreFault::Down],
+        vec![StoreFault::Garbles],
+        servers().map(StoreFault::Denies).collect(),
+        servers().map(StoreFault::Unshared).collect(),
+    ];
+    for (seed, faults) in (2..).zip(faults) {
+        let mut world = archiving(seed);
+        faults.iter().for_each(|fault| world.inflict(Fault::Store(*fault, seconds(60))));
+        for _ in 0..10 {
+            world.run_for(seconds(4));
+            world.run_until_acked(seconds(1));
+        }
+        assert!(world.reports_on_disks() >= acceptances(&world), "{faults:?}");
+        world.audit();
+        drain(&mut world);
+    }
+}
+
+#[test]
+fn uploads_that_are_under_way_when_the_archive_moves_strand_nothing() {
+    for seed in 10..14 {
+        let mut world = archiving(seed);
+        for url in ["second", "third", "fourth"] {
+            world.run_for(seconds(9));
+            world.move_archive(url, seconds(20));
+        }
+        drain(&mut world);
+    }
+}
+
+#[test]
+fn retention_empties_the_archive() {
+    let mut world = archiving(20);
+    world.run_for(seconds(20));
+    drain(&mut world);
+
+    world.retain(seconds(5));
+    world.run_until(seconds(60), |world| (world.reports_in_archive() > 0).then(|| "reports are left".into()));
+    world.audit();
+}

@@ -1,0 +1,185 @@
+//! This server's dealings with the archive.
+//!
+//! Every call to the store is made on a thread of its own, which no flush, repair or read of local history
+//! shares. So a store that is slow or silent delays only what needs it.
+
+mod cache;
+mod inspect;
+mod object;
+mod probe;
+mod sweep;
+mod transfer;
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use archive::{Error, Store, Traffic};
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+pub use self::{
+    inspect::{ArchiveInspection, ArchiveListing},
+    object::ObjectReader,
+    probe::{ArchiveProbe, ProbeStep, Probed, probe},
+    sweep::sweep,
+    transfer::transfer,
+};
+use crate::{Threads, lock, shared::Shared, throttle::Throttle};
+
+/// For uploads and read-backs together. It is a hundred times what a server of the full fleet needs.
+const TRANSFER_BYTES_PER_S: u64 = 64 << 20;
+/// So that `status` knows of a store's trouble, or of bad credentials, before a reader does.
+const CHECK_INTERVAL: Duration = Duration::from_secs(600);
+const CHECK_INTERVAL_WHILE_FAILING: Duration = Duration::from_secs(1);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const BRIEF_PING_TIMEOUT: Duration = Duration::from_millis(300);
+/// Each holds a thread. Further reads fail at once, and their callers ask again.
+const MAX_READS: usize = 32;
+const MAX_PROBES: usize = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// Why this server cannot use the store, until it can again.
+    pub failure: Option<String>,
+    pub traffic: Traffic,
+}
+
+pub struct ArchiveClient {
+    pub credentials_file: Mutex<PathBuf>,
+    connection: Mutex<Option<Arc<Connection>>>,
+    throttle: Throttle,
+    transfers: Mutex<transfer::Recent>,
+    running: Mutex<BTreeMap<Work, usize>>,
+    threads: Mutex<Threads>,
+}
+
+/// Lasts for as long as the archive's URL does.
+pub struct Connection {
+    url: String,
+    group: u64,
+    store: Store,
+    cache: Mutex<cache::Cache>,
+    failure: Mutex<Option<Error>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Work {
+    Read,
+    Probe,
+    Transfer(ShardId, directory::Piece),
+    Sweep(ShardId),
+}
+
+impl Default for ArchiveClient {
+    fn default() -> Self {
+        Self {
+            credentials_file: Mutex::default(),
+            connection: Mutex::default(),
+            throttle: Throttle::new(TRANSFER_BYTES_PER_S),
+            transfers: Mutex::default(),
+            running: Mutex::default(),
+            threads: Mutex::default(),
+        }
+    }
+}
+
+impl ArchiveClient {
+    pub fn status(&self) -> ArchiveStatus {
+        let Some(connection) = lock(&self.connection).clone() else { return ArchiveStatus::default() };
+        let failure = lock(&connection.failure).as_ref().map(Error::to_string);
+        ArchiveStatus { failure, traffic: connection.store.traffic() }
+    }
+
+    /// Abandons every request, and waits for the threads. Call once the storage has been told to stop.
+    pub fn close(&self) {
+        lock(&self.connection).iter().for_each(|connection| connection.store.close());
+        let threads = mem::take(&mut *lock(&self.threads));
+        drop(threads);
+    }
+}
+
+/// Does `job` on a new thread, unless too much such work is under way. Returns whether it began.
+pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send + 'static) -> bool {
+    let limit = match work {
+        Work::Read => MAX_READS,
+        Work::Probe => MAX_PROBES,
+        Work::Transfer(..) | Work::Sweep(_) => 1,
+    };
+    let (mut threads, mut running) = (lock(&shared.archive.threads), lock(&shared.archive.running));
+    let count = running.entry(work).or_default();
+    if *count == limit || shared.is_stopped() {
+        return false;
+    }
+    *count += 1;
+    let shared = shared.clone();
+    threads.spawn("archive", move || {
+        job(&shared);
+        lock(&shared.archive.running).entry(work).and_modify(|count| *count -= 1);
+    });
+    true
+}
+
+/// The store that this server's directory names. With `epoch`, only if it has those very settings.
+pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, Error> {
+    let directory = shared.directory();
+    let named = directory.as_ref().and_then(|directory| Some((directory.group, directory.archive.as_ref()?)));
+    let (group, archive) = named
+        .filter(|(_, archive)| epoch.is_none_or(|epoch| epoch == archive.epoch))
+        .ok_or_else(|| Error::Invalid("it has yet to hear of the archive's latest settings".into()))?;
+    let mut connection = lock(&shared.archive.connection);
+    if shared.is_stopped() {
+        return Err(Error::Unavailable("this server is stopping".into()));
+    }
+    if let Some(former) = connection.take_if(|connection| connection.url != archive.url) {
+        former.store.close();
+    }
+    if let Some(connection) = &*connection {
+        return Ok(connection.clone());
+    }
+    let store = Store::new(&archive.url, &lock(&shared.archive.credentials_file))?;
+    let (url, cache, failure) = (archive.url.clone(), Mutex::default(), Mutex::default());
+    Ok(connection.insert(Arc::new(Connection { url, group, store, cache, failure })).clone())
+}
+
+impl Connection {
+    /// While the store is failing, it first gets a brief chance to show that it is back. So readers get an
+    /// error instead of a long wait, and no error once the outage is over.
+    fn call<T>(&self, call: impl FnOnce(&Store) -> Result<T, Error>) -> Result<T, Error> {
+        let failure = lock(&self.failure).clone();
+        if let Some(failure) = failure {
+            self.store.ping(BRIEF_PING_TIMEOUT).map_err(|_| failure)?;
+            self.note(None);
+        }
+        call(&self.store).inspect_err(|error| self.note(Some(error)))
+    }
+
+    fn note(&self, error: Option<&Error>) {
+        if matches!(error, Some(Error::Missing(_))) {
+            return;
+        }
+        match (mem::replace(&mut *lock(&self.failure), error.cloned()), error) {
+            (None, Some(error)) => tracing::warn!("cannot use the archive: {error}"),
+            (Some(_), None) => tracing::info!("the archive can be used again"),
+            _ => {}
+        }
+    }
+}
+
+/// Finds out when a store that was failing works again, and now and then whether one still does.
+pub fn keep_checking(shared: &Shared) {
+    let mut checked: Option<(String, Instant)> = None;
+    while shared.rest(None, CHECK_INTERVAL_WHILE_FAILING) {
+        let Ok(connection) = connect(shared, None) else { continue };
+        let is_fresh =
+            checked.as_ref().is_some_and(|(url, at)| *url == connection.url && at.elapsed() < CHECK_INTERVAL);
+        if !is_fresh || lock(&connection.failure).is_some() {
+            connection.note(connection.store.ping(PING_TIMEOUT).err().as_ref());
+            checked = Some((connection.url.clone(), Instant::now()));
+        }
+    }
+}

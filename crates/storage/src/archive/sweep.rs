@@ -1,0 +1,77 @@
+//! Compares a shard's objects with its manifest: deletes those that are not needed, and finds any that are damaged.
+
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use archive::{Error, Listed, Store};
+use directory::{Manifest, Object};
+use server::{Done, Sweep};
+
+use super::{Work, connect, spawn, transfer::RECEIPT_SUFFIX};
+use crate::shared::Shared;
+
+/// The manifest alone makes deleting an orphan safe. This is slack for an outside reader that has just
+/// listed it, and for our own mistakes, so it does not matter if a clock is wrong.
+const ORPHAN_GRACE: Duration = Duration::from_secs(3600);
+
+pub fn sweep(shared: &Arc<Shared>, sweep: Sweep) {
+    let shard = sweep.shard;
+    spawn(shared, Work::Sweep(shard), move |shared| match carry_out(shared, &sweep) {
+        Ok(damaged) => shared.done(Done::Swept { shard, damaged }),
+        Err(error) => tracing::debug!("cannot sweep the archive of shard {shard}: {error}"),
+    });
+}
+
+fn carry_out(
+    shared: &Shared,
+    Sweep { shard, epoch, manifest, to_read }: &Sweep,
+) -> Result<Vec<Object>, Error> {
+    let connection = connect(shared, Some(*epoch))?;
+    let (group, late) = (connection.group, SystemTime::now() - ORPHAN_GRACE);
+    let folder = Object::folder(group, *shard);
+    let listed = connection.call(|store| store.list(&folder))?;
+    let mut damaged = lacking(manifest, &listed);
+    for &object in to_read {
+        let path = object.path(group, *shard);
+        let is_intact =
+            |store: &Store| match store.checksum(&path, |bytes| shared.archive.throttle.spend(bytes)) {
+                Err(Error::Missing(_)) => Ok(false),
+                read => Ok(Some(read?) == manifest.checksum_of(object)),
+            };
+        if !damaged.contains(&object) && !connection.call(is_intact)? {
+            damaged.push(object);
+        }
+    }
+    if let Some(first) = damaged.first() {
+        tracing::error!(
+            "{} objects are missing from the archive or damaged, such as {}",
+            damaged.len(),
+            first.path(group, *shard)
+        );
+    }
+
+    let is_garbage = |found: &&Listed| match Object::from_name(&found.name) {
+        Some(object) if manifest.has_expired(object) => true,
+        // An orphan may be the best that is left of a damaged object's reports.
+        Some(object) => found.modified < late && damaged.is_empty() && manifest.is_superseded(object),
+        // Whatever else is in the folder is not ours.
+        None => found.modified < late && found.name.ends_with(RECEIPT_SUFFIX),
+    };
+    for path in listed.iter().filter(is_garbage).map(|found| format!("{folder}/{}", found.name)) {
+        // The archive may have been paused since, to be copied.
+        let deleted = connect(shared, Some(*epoch))?.store.delete(&path);
+        deleted.inspect_err(|error| tracing::warn!("cannot delete {path} from the archive: {error}"))?;
+    }
+    connection.store.delete_unfinished_uploads(&folder, late);
+    Ok(damaged)
+}
+
+/// The objects of `manifest` that are absent from its shard's folder, or of the wrong length.
+pub fn lacking(manifest: &Manifest, listed: &[Listed]) -> Vec<Object> {
+    let found =
+        BTreeSet::from_iter(listed.iter().filter_map(|it| Some((Object::from_name(&it.name)?, it.bytes))));
+    manifest.objects().filter(|wanted| !found.contains(wanted)).map(|(object, _)| object).collect()
+}

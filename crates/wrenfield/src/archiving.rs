@@ -1,0 +1,165 @@
+//! The procedures that change a group's archive. None of them may leave history where servers cannot read it.
+
+use std::{collections::BTreeMap, thread, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use api::{ArchiveProbe, GroupStatus, ProbeStep, Progress};
+use archive::Location;
+use directory::{Archive, LogId, ServerId};
+
+use crate::{group::Group, text};
+
+/// A server that cannot reach the store takes up to 8 s to say so.
+const PROBES_AT_ONCE: usize = 64;
+
+pub fn parse_age(text: &str) -> anyhow::Result<Duration> {
+    let age = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))?;
+    ensure!(age.as_secs() > 0, "give a second or more");
+    Ok(age)
+}
+
+pub fn set(group: &mut Group, location: &Location, after: Option<Duration>) -> anyhow::Result<()> {
+    let (url, present) = (location.to_string(), group.ask(api::Client::status)?.archive);
+    let after_s = after.map(|after| after.as_secs()).or(present.as_ref().map(|it| it.after_s));
+    let wanted = Some(Archive::new(url.clone(), after_s.unwrap_or(Archive::DEFAULT_AFTER_S)));
+    if present.as_ref().is_some_and(|present| present.url == url) {
+        // Objects that have gone from the present store are no reason to stop putting more in it.
+        probe(group, &url)?;
+        return change(group, &wanted);
+    }
+    let holds_all = |group: &mut Group| ensure_holds_all(group, &url);
+    holds_all(group)?;
+    leave(group, present, holds_all, &wanted)
+}
+
+pub fn turn_off(group: &mut Group) -> anyhow::Result<()> {
+    let is_empty = |group: &mut Group| {
+        let bytes: u64 = leaders(&group.ask(api::Client::status)?)?
+            .values()
+            .map(|(_, archived_bytes)| archived_bytes)
+            .sum();
+        ensure!(
+            bytes == 0,
+            "that would strand {} of history, which is only in the archive; `wrenfield archive pause` stops uploads",
+            text::bytes(bytes)
+        );
+        Ok(())
+    };
+    is_empty(group)?;
+    let present = group.ask(api::Client::status)?.archive;
+    leave(group, present, is_empty, &None)
+}
+
+/// Returns once no shard can add to the store.
+pub fn pause(group: &mut Group) -> anyhow::Result<()> {
+    let present = group.ask(api::Client::status)?.archive.context("the group has no archive")?;
+    change(group, &Some(Archive { paused: true, ..present }))?;
+    group.finish(|server| {
+        let status = server.status()?;
+        let epoch = status.archive.filter(|archive| archive.paused).map_or(u64::MAX, |archive| archive.epoch);
+        let waiting = status.logs.into_iter().filter(|(log, seen)| {
+            *log != LogId::Control && seen.as_ref().is_none_or(|seen| seen.archive.epoch < epoch)
+        });
+        Ok(Progress { waiting_for: waiting.map(|(log, _)| log).collect() })
+    })
+}
+
+/// An upload could commit just after a check, so the check that counts is made during a pause.
+fn leave(
+    group: &mut Group,
+    present: Option<Archive>,
+    check: impl Fn(&mut Group) -> anyhow::Result<()>,
+    wanted: &Option<Archive>,
+) -> anyhow::Result<()> {
+    if present.is_some() {
+        pause(group)?;
+        if let Err(refusal) = check(group) {
+            change(group, &present)?;
+            return Err(refusal);
+        }
+    }
+    change(group, wanted)
+}
+
+fn change(group: &mut Group, archive: &Option<Archive>) -> anyhow::Result<()> {
+    group.finish(|server| server.set_archive(archive.as_ref()))
+}
+
+/// Each shard's leader, and how many bytes the shard has in the archive.
+fn leaders(status: &GroupStatus) -> anyhow::Result<BTreeMap<LogId, (ServerId, u64)>> {
+    let leader = |(log, seen): &(LogId, Option<api::LogStatus>)| match seen {
+        Some(seen) if seen.is_leading() => Ok((*log, (seen.seen_by, seen.archive.bytes))),
+        _ => bail!("{log} has no leader, so nobody can say what it has archived; see `wrenfield status`"),
+    };
+    status.logs.iter().filter(|(log, _)| *log != LogId::Control).map(leader).collect()
+}
+
+/// Goes by each shard's leader, since other replicas may be behind.
+fn ensure_holds_all(group: &mut Group, url: &str) -> anyhow::Result<()> {
+    let leaders = leaders(&group.ask(api::Client::status)?)?;
+    let (lacking, mut objects) = (probe(group, url)?, 0);
+    for (log, (leader, _)) in leaders {
+        let checked =
+            lacking.get(&leader).and_then(|shards| shards.iter().find(|(it, _)| LogId::Shard(*it) == log));
+        objects += checked.with_context(|| format!("server {leader} did not check {log}; try again"))?.1;
+    }
+    ensure!(
+        objects == 0,
+        "that would strand history: {url} lacks {} of the present archive. Run `wrenfield archive pause`, \
+         copy every object there, and try again",
+        text::count(objects, "object")
+    );
+    Ok(())
+}
+
+type Lacking = Vec<(wire::ShardId, u64)>;
+
+/// Has every server write an object, and read the one that the next server wrote. Returns, for each
+/// server that is up, how many archived objects of each of its shards the store lacks.
+fn probe(group: &mut Group, url: &str) -> anyhow::Result<BTreeMap<ServerId, Lacking>> {
+    let layout = group.ask(api::Client::status)?.layout;
+    let token = rand::random();
+    let at_each = |steps: &[(ServerId, ProbeStep)]| {
+        let call = |&(id, step): &(ServerId, ProbeStep)| {
+            (id, group.at(&layout.members[&id]).probe_archive(&ArchiveProbe { url: url.into(), token, step }))
+        };
+        let at_once = |steps: &[_]| {
+            thread::scope(|scope| {
+                let calls = Vec::from_iter(steps.iter().map(|step| scope.spawn(|| call(step))));
+                Vec::from_iter(calls.into_iter().map(|call| call.join().expect("a call does not panic")))
+            })
+        };
+        Vec::from_iter(steps.chunks(PROBES_AT_ONCE).flat_map(at_once))
+    };
+
+    let written = at_each(&Vec::from_iter(layout.servers().map(|(id, _)| (id, ProbeStep::Write))));
+    let (down, written): (Vec<_>, Vec<_>) =
+        written.into_iter().partition(|(_, outcome)| outcome.as_ref().is_err_and(api::Error::is_transient));
+    let writers = Vec::from_iter(written.iter().filter(|(_, outcome)| outcome.is_ok()).map(|(id, _)| *id));
+    let ring = writers.iter().zip(writers.iter().cycle().skip(1));
+    let read = at_each(&Vec::from_iter(ring.map(|(&id, &writer)| (id, ProbeStep::Read { writer }))));
+    at_each(&Vec::from_iter(writers.iter().map(|&id| (id, ProbeStep::Delete))));
+
+    let mut lacking = BTreeMap::new();
+    for (id, outcome) in written.into_iter().filter(|(_, outcome)| outcome.is_err()).chain(read) {
+        let outcome = outcome.map_err(|error| match error {
+            api::Error::Rejected { message, .. } => message,
+            other => other.to_string(),
+        });
+        lacking.insert(
+            id,
+            outcome.map_err(|why| anyhow::anyhow!("server {id} cannot use {url}: {why}"))?.lacking,
+        );
+    }
+    ensure!(
+        writers.len() > down.len(),
+        "most servers are down, so the store cannot be checked; see `wrenfield status`"
+    );
+    if !down.is_empty() {
+        eprintln!(
+            "not checked, because they are down: servers {}",
+            text::list(down.iter().map(|(id, _)| id))
+        );
+    }
+    Ok(lacking)
+}

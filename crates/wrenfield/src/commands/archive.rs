@@ -1,0 +1,97 @@
+//! `archive`: gives the group an object store for its old history, or shows the one that it has.
+
+use std::{fs, time::Duration};
+
+use anyhow::Context;
+use authority::Paths;
+
+use crate::{
+    archiving::{self, parse_age},
+    group::Target,
+    local::Pids,
+    overview::Overview,
+};
+
+/// Show or set the object store to which old history is moved; by default there is none
+#[derive(clap::Args)]
+pub struct Archive {
+    #[command(subcommand)]
+    verb: Option<Verb>,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Start or resume archiving, or move to a store that holds a copy of the present one
+    ///
+    /// Every server must reach the same store. For S3, each takes its credentials from archive.env beside
+    /// its other credentials, or else from its environment or its machine's role. Under `wrenfield up`, the
+    /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY of this command are written there for you.
+    Set {
+        /// A shared folder, or s3://BUCKET/PREFIX?endpoint=https://HOST:PORT&region=NAME
+        url: String,
+        /// Move history there once it is this old, such as 6h [default: as it is, or 1day]
+        #[arg(long, value_name = "AGE", value_parser = parse_age)]
+        after: Option<Duration>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Stop changing the store, so that it can be copied. It is still read, and new history stays local
+    Pause {
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Do without an archive. This is refused while it holds any history
+    Off {
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+impl Archive {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let target = match &self.verb {
+            Some(Verb::Set { target, .. } | Verb::Pause { target } | Verb::Off { target }) => target,
+            None => &self.target,
+        };
+        let group = &mut target.connect(paths)?;
+        match &self.verb {
+            None => {}
+            Some(Verb::Set { url, after, .. }) if Pids::read(paths).is_some() => {
+                set_locally(group, paths, url, *after)?
+            }
+            Some(Verb::Set { url, after, .. }) => {
+                archiving::set(group, &archive::Location::from_operator(url)?, *after)?
+            }
+            Some(Verb::Pause { .. }) => drop(archiving::pause(group)?),
+            Some(Verb::Off { .. }) => archiving::turn_off(group)?,
+        }
+        match Overview::gather(group, paths)?.archive_line() {
+            Some(line) => println!("{line}"),
+            None => println!("there is no archive, so all history is on the servers' own disks"),
+        }
+        Ok(())
+    }
+}
+
+/// For a group that runs on this machine, whose servers can be given this process's credentials.
+pub fn set_locally(
+    group: &mut crate::group::Group,
+    paths: &Paths,
+    url: &str,
+    after: Option<Duration>,
+) -> anyhow::Result<()> {
+    let location = archive::Location::from_operator(url)?;
+    if let archive::Location::Folder(folder) = &location {
+        fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    }
+    let credentials =
+        archive::credentials_in_environment().filter(|_| matches!(location, archive::Location::S3 { .. }));
+    let Some(credentials) = credentials else { return archiving::set(group, &location, after) };
+    let before = paths.archive_credentials()?;
+    paths.set_archive_credentials(Some(&credentials))?;
+    // Wrong ones must not take the place of those that the present store accepts.
+    archiving::set(group, &location, after)
+        .inspect_err(|_| drop(paths.set_archive_credentials(before.as_deref())))
+}

@@ -1,0 +1,109 @@
+//! How the archive is doing: how much it holds, how far behind it is, and what is in its way.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use api::GroupStatus;
+use directory::{LogId, ServerId};
+use serde::Serialize;
+
+use super::{Overview, Server};
+use crate::text;
+
+/// A compaction and an upload of the largest segment take a few minutes.
+const MAX_BEHIND: Duration = Duration::from_secs(15 * 60);
+
+#[derive(Serialize)]
+pub struct Archive {
+    url: String,
+    after_s: u64,
+    paused: bool,
+    /// Of history that is in the store.
+    bytes: u64,
+    /// How long ago the oldest history that is still on local disks was due to go.
+    behind_s: u64,
+    /// Objects that are missing from the store, or fail their checksums.
+    damaged: Vec<String>,
+    /// Why each of these servers cannot use the store.
+    failures: BTreeMap<ServerId, String>,
+    /// Why each of these shards' last upload did not finish.
+    obstacles: Vec<(LogId, String)>,
+}
+
+impl Archive {
+    pub(super) fn new(status: &GroupStatus, servers: &[Server]) -> Option<Self> {
+        let directory::Archive { url, after_s, paused, .. } = status.archive.clone()?;
+        let shards = || status.logs.iter().filter_map(|(log, seen)| Some((*log, &seen.as_ref()?.archive)));
+        let failure =
+            |server: &Server| Some((server.id, server.counters.as_ref()?.storage.archive.failure.clone()?));
+        Some(Self {
+            url,
+            after_s,
+            paused,
+            bytes: shards().map(|(_, shard)| shard.bytes).sum(),
+            behind_s: shards().map(|(_, shard)| shard.behind_s).max().unwrap_or(0),
+            damaged: shards().flat_map(|(_, shard)| shard.damaged.clone()).collect(),
+            failures: servers.iter().filter_map(failure).collect(),
+            obstacles: shards().filter_map(|(log, shard)| Some((log, shard.obstacle.clone()?))).collect(),
+        })
+    }
+
+    fn lag(&self) -> String {
+        match self.behind_s {
+            0 => "up to date".into(),
+            behind_s => format!("{} behind", text::span(Duration::from_secs(behind_s))),
+        }
+    }
+}
+
+impl Overview {
+    pub fn archive_line(&self) -> Option<String> {
+        let archive @ Archive { url, after_s, paused, bytes, .. } = self.archive.as_ref()?;
+        let (after, paused) = (
+            humantime::format_duration(Duration::from_secs(*after_s)),
+            if *paused { "paused and " } else { "" },
+        );
+        Some(format!(
+            "{url} takes history after {after}, holds {}, and is {paused}{}",
+            text::bytes(*bytes),
+            archive.lag()
+        ))
+    }
+
+    pub(super) fn about_the_archive(&self) -> Vec<String> {
+        let Some(archive) = &self.archive else {
+            let stranded = self.logs_where(|log| log.archived_bytes > 0);
+            let advice = format!(
+                "History is in an archive that the group has forgotten: {}. Run `wrenfield archive set` with its URL.",
+                text::logs(&stranded)
+            );
+            return Vec::from_iter((!stranded.is_empty()).then_some(advice));
+        };
+        let mut advice = Vec::new();
+        if !archive.damaged.is_empty() {
+            advice.push(format!(
+                "Missing from the archive, or damaged there: {}. Reads that need them fail. Put them back from \
+                 a backup, or from an earlier version in the bucket.",
+                text::list(&archive.damaged)
+            ));
+        }
+        let cause = if let Some(why) = archive.failures.values().next() {
+            let servers = if archive.failures.len() == 1 { "Server" } else { "Servers" };
+            let ids = text::list(archive.failures.keys());
+            format!("{servers} {ids} cannot use the archive, so reads that need it may fail: {why}")
+        } else if let Some((log, why)) = archive.obstacles.first() {
+            format!("The last upload of {log} failed: {why}")
+        } else if archive.paused {
+            "The archive is paused until `wrenfield archive set` is run".into()
+        } else if Duration::from_secs(archive.behind_s) > MAX_BEHIND {
+            "Uploads are slow, or are waiting for history to be repaired".into()
+        } else {
+            return advice;
+        };
+        let disks = self.shortest_forecast().unwrap_or("no disk is filling up".into());
+        advice.push(format!(
+            "{cause}. Meanwhile history stays on local disks: the archive is {}, and {disks}.",
+            archive.lag()
+        ));
+        advice
+    }
+}

@@ -1,0 +1,15 @@
+"""Summarises the reports in a folder that is a group's archive, with no help from the group."""
+
+import sys
+
+import duckdb
+
+reports = duckdb.read_parquet(f"{sys.argv[1]}/group-*/shard-*/*.parquet")
+# An upload that was overtaken may leave a second copy of some reports for an hour, so they are counted by seq.
+duckdb.sql("""
+    SELECT printf('%016x', session) AS session,
+           count(DISTINCT seq) AS reports,
+           epoch_ms(max(received_ms)) AS last_heard,
+           decode(arg_max(payload, seq)) AS last_report
+    FROM reports GROUP BY session ORDER BY reports DESC, session LIMIT 5
+""").show(max_width=200)
