@@ -58,6 +58,7 @@ class Faults:
         for server in servers:
             server.disk.lose_power()
             self._end(server)
+            server.lose_memory()
             server.disk.regain_power()
 
     def back_up(self, *servers):

@@ -1,7 +1,9 @@
 """A group whose servers are processes on this machine. It needs a network namespace of its own."""
 
+import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -18,6 +20,7 @@ class LocalGroup(Group):
     def __init__(self, binary, scratch, servers_by_site, period_s=3600, routed=False, can_lose_power=False):
         super().__init__(binary, scratch / "group", scratch)
         self.can_lose_power = can_lose_power
+        self.memory = Path(tempfile.mkdtemp(prefix="wrenfield-audit-", dir="/dev/shm"))
         self.sites = [f"s{site}" for site in range(1, len(servers_by_site) + 1)]
         self.router = ROUTER_HOST if routed else None
         sites = [site for site, count in enumerate(servers_by_site, 1) for _ in range(count)]
@@ -32,6 +35,10 @@ class LocalGroup(Group):
         self.command("bootstrap")
         if routed:
             self.spawn("router", "router")
+
+    def close(self):
+        super().close()
+        shutil.rmtree(self.memory, ignore_errors=True)
 
     def add(self, site):
         self._last_id += 1
@@ -76,6 +83,7 @@ class Server:
         self.host = f"127.0.{site}.{number}"
         self.folder = group.dir / "servers" / str(number)
         self.disk = Disk(group.scratch / "disks" / str(number), group.can_lose_power)
+        self.runtime_dir = group.memory / str(number)
         self.process = None
         self.frozen_at = None
         self._group = group
@@ -88,6 +96,8 @@ class Server:
             self.folder / "server.toml",
             "--data-dir",
             self.disk.data,
+            "--runtime-dir",
+            self.runtime_dir,
         )
 
     def freeze(self):
@@ -104,6 +114,9 @@ class Server:
         self.process.send_signal(how)
         self.process.wait()
         self.process = self.frozen_at = None
+
+    def lose_memory(self):
+        shutil.rmtree(self.runtime_dir, ignore_errors=True)
 
     def exited(self):
         return self.process is not None and self.process.poll() is not None

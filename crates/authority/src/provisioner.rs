@@ -141,6 +141,7 @@ impl Provisioner {
         let config = daemon::Config {
             id,
             data_dir: server.data_dir.clone().unwrap_or_else(|| DATA_DIR.into()),
+            runtime_dir: None,
             credentials_dir: ".".into(),
             founding_file: FOUNDING_FILE.into(),
             dial_from: server.dial_from,

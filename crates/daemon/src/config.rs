@@ -16,6 +16,9 @@ pub struct Config {
     pub id: ServerId,
     /// Created if missing. Relative paths start from the folder of the configuration file.
     pub data_dir: PathBuf,
+    /// A folder in a tmpfs, for the proof that lets a restarted process count at once. Left out, it is in `/dev/shm`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub runtime_dir: Option<PathBuf>,
     /// Holds `root.pem`, `cert.pem`, `key.pem` and, for a founding server, `group.secret`.
     pub credentials_dir: PathBuf,
     /// The directory to start from until a newer one is learnt.
@@ -97,7 +100,8 @@ impl Config {
         config.check().map_err(|problem| ConfigError::OutOfRange { file: file.into(), problem })?;
 
         let folder = file.parent().unwrap_or(Path::new(""));
-        for path in [&mut config.data_dir, &mut config.credentials_dir, &mut config.founding_file] {
+        let paths = [&mut config.data_dir, &mut config.credentials_dir, &mut config.founding_file];
+        for path in paths.into_iter().chain(&mut config.runtime_dir) {
             *path = folder.join(&path);
         }
         Ok(config)

@@ -14,8 +14,8 @@ use directory::Directory;
 use mio::{Token, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::SockRef;
-use storage::{DataDir, Failure, OpenError};
-use tracing::{error, info};
+use storage::{DataDir, Failure, OpenError, ProofFile};
+use tracing::{error, info, warn};
 
 use crate::{
     Config, Error, clock, http,
@@ -41,6 +41,7 @@ pub struct Process {
     pub disk_key: wire::Secret,
     pub founding: Directory,
     pub data_dir: DataDir,
+    pub proof_file: Option<ProofFile>,
     pub endpoint: Arc<Endpoint>,
     pub peer_listener: TcpListener,
     pub vehicles: VehicleSocket,
@@ -57,6 +58,8 @@ impl Process {
         // Before the ports, since it says more about a server that was started twice.
         let capacity_bytes = config.tuning.capacity_mib.map(|mib| mib.saturating_mul(1 << 20));
         let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
+        let runtime_dir = config.runtime_dir.clone().unwrap_or_else(ProofFile::default_folder);
+        let proof_file = ProofFile::open(&runtime_dir, &config.data_dir, founding.group, id);
 
         allow_many_files();
         let failed = |key, address| move |cause| Error::Listen { key, address, cause };
@@ -71,7 +74,11 @@ impl Process {
         let _api = http::Api::start(api_listener, &credentials, inbox.sender())?;
         let endpoint = Arc::new(Endpoint::new(id, &credentials, config.dial_from));
         info!(server = %id, vehicles = %listen.vehicles, peers = %listen.peers, api = %listen.api, "listening");
+        let unusable = |why: &io::Error| {
+            warn!(folder = %runtime_dir.display(), %why, "no proof of the disk can be kept, so a restart will be doubted");
+        };
         Ok(Self {
+            proof_file: proof_file.inspect_err(unusable).ok(),
             config,
             secret,
             disk_key,
@@ -101,6 +108,8 @@ impl Process {
                 Err(Error::Storage(error)) if has_served || may_pass(&error) => error.to_string(),
                 Err(error) => return Err(error),
             };
+            // After a failed write, what is read back may not be what is on the disk.
+            self.proof_file.iter().try_for_each(|file| file.replace(&Vec::new()))?;
             error!(%failure, "out of service; this server will rejoin by itself once its disk works");
             if self.sit_out(&failure)? == AfterOutage::Exit {
                 break;

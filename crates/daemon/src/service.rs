@@ -56,7 +56,8 @@ impl<'p> Service<'p> {
         let dial: storage::Dial = Arc::new(move |to, timeout| Ok(Box::new(for_storage.dial(to, timeout)?)));
         let notify = move |event| inbox.send(Input::Storage(event));
         let repair_bytes_per_s = tuning.repair_mib_per_s.saturating_mul(1 << 20);
-        let (storage, saved) = Storage::open(&process.data_dir, repair_bytes_per_s, dial, notify)?;
+        let (storage, mut saved) = Storage::open(&process.data_dir, repair_bytes_per_s, dial, notify)?;
+        process.proof_file.iter().for_each(|file| saved.add_proofs(&file.load()));
 
         storage.set_archive_credentials(process.config.credentials_dir.join(archive::CREDENTIALS_FILE));
 
@@ -128,6 +129,9 @@ impl<'p> Service<'p> {
 
         let now = clock::now();
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
+        if let (Some(proofs), Some(file)) = (self.out.proofs.take(), &self.process.proof_file) {
+            file.replace(&proofs)?;
+        }
         self.carry_out(now);
 
         let health = self.server.health();
@@ -207,7 +211,7 @@ impl<'p> Service<'p> {
 
     /// The disk goes first, so that it works while we send.
     fn carry_out(&mut self, now: Duration) {
-        let Outbox { replies, frames, log, jobs, handshakes, answers, directory } = &mut self.out;
+        let Outbox { proofs: _, replies, frames, log, jobs, handshakes, answers, directory } = &mut self.out;
         if let Some(directory) = directory.take() {
             self.revoked = Revoked::from(&directory.signed.credentials);
             self.mesh.set_members(Members::new(&directory.layout, &self.revoked), now);

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use directory::ServerId;
 use serde::{Deserialize, Serialize};
 
+use crate::Index;
+use crate::lineage::Vouch;
 use crate::membership::Membership;
-use crate::{Incarnation, Index};
 
 /// All that a replica needs in place of the log up to `index`.
 ///
@@ -20,6 +21,6 @@ pub struct Checkpointed {
     /// deposed before `index` was committed could count that replica as holding its own entries.
     pub(crate) replica_term: u64,
     pub(crate) membership: Membership,
-    /// The incarnation that the log last vouched for, for each member.
-    pub(crate) vouched: BTreeMap<ServerId, Incarnation>,
+    /// The log's last few vouches for each member, newest first.
+    pub(crate) vouched: BTreeMap<ServerId, Vec<Vouch>>,
 }

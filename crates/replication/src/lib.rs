@@ -15,6 +15,9 @@
 //!    (`quorum.rs`).
 //! 6. Blank replicas make no quorum, so a log begins only by [`Replica::found`] (`replica/trust.rs`).
 //!
+//! A replica that can prove that its disk is the one it last wrote counts as trusted meanwhile
+//! (`replica/proof.rs`, `lineage.rs`).
+//!
 //! `docs/architecture.md` states how many disks may be lost. With three of five lost the group stops,
 //! until an operator accepts the loss (`replica/write_off.rs`).
 //!
@@ -39,7 +42,7 @@ pub use command::proposal_in;
 pub use disk::{Discard, Entry, HardState, LogWrite, SavedLog};
 pub use message::{Malformed, Message};
 pub use quorum::Roster;
-pub use replica::{Event, FollowerStatus, Output, Replica, Setup, Status};
+pub use replica::{Event, FollowerStatus, Output, Proof, Replica, Setup, Status};
 
 /// How often [`Replica::tick`] must be called. A leader sends a heartbeat on each.
 pub const TICK: Duration = Duration::from_millis(100);

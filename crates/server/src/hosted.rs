@@ -98,6 +98,7 @@ impl Hosted {
         if let Machine::Shard(shard) = &mut hosted.machine {
             shard.holding.change(saved.pieces.into_iter().map(|(id, description)| (id, Some(description))));
         }
+        saved.proof.into_iter().for_each(|proof| hosted.replica.resume(proof));
         hosted.follow_layout(local.layout());
         hosted
     }

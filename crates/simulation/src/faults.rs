@@ -22,7 +22,7 @@ use crate::{
 pub enum Fault {
     /// Ends the process at once. The page cache survives.
     Kill(ServerId),
-    /// Also loses some or all of what was not synced.
+    /// Also loses the proofs, and some or all of what was not synced.
     CutPower(ServerId),
     /// Asks the process to stop.
     Terminate(ServerId),
@@ -30,6 +30,8 @@ pub enum Fault {
     Restart(ServerId, OnDisk),
     /// Copies the disk, for [`OnDisk::Backup`].
     BackUp(ServerId),
+    /// Stops it, and starts it on another machine from a copy of its disk.
+    Migrate(ServerId),
     Pause(ServerId),
     Resume(ServerId),
     SlowDisk(ServerId, Duration),
@@ -84,6 +86,8 @@ pub enum OnDisk {
     Kept,
     Empty,
     Backup,
+    /// On the machine that it left by [`Fault::Migrate`], whose disk still matches its proofs.
+    FormerMachine,
 }
 
 impl World {
@@ -97,6 +101,14 @@ impl World {
                 let lucky = self.rng.random_range(0..=self.machines[&id].disk.written.len());
                 self.sync(id, lucky);
                 self.machine(id).disk.written.clear();
+                self.machine(id).proofs.clear();
+            }
+            Fault::Migrate(id) => {
+                self.machine(id).kill();
+                self.sync(id, self.machines[&id].disk.written.len());
+                let machine = self.machine(id);
+                machine.former = Some((machine.disk.platter.clone(), std::mem::take(&mut machine.proofs)));
+                self.start(id);
             }
             Fault::Terminate(id) => {
                 self.machine(id).process.iter_mut().for_each(|process| process.server.stop())
@@ -108,6 +120,10 @@ impl World {
                 match on {
                     OnDisk::Kept => {}
                     OnDisk::Empty => machine.disk = Disk::default(),
+                    OnDisk::FormerMachine => {
+                        let (platter, proofs) = machine.former.take().unwrap_or_default();
+                        (machine.disk, machine.proofs) = (Disk { platter, ..Disk::default() }, proofs);
+                    }
                     OnDisk::Backup => {
                         machine.disk = Disk { platter: machine.backup.clone(), ..Disk::default() }
                     }

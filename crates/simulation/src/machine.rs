@@ -6,7 +6,8 @@ use bytes::Bytes;
 use directory::{LogId, ServerId, SiteId};
 use rand::Rng;
 use server::{
-    Done, Health, Job, LogChange, Outbox, Request, RequestId, ReturnPath, Server, Setup, WorkedHandshake,
+    Done, Health, Job, LogChange, Outbox, Proofs, Request, RequestId, ReturnPath, Server, Setup,
+    WorkedHandshake,
 };
 
 use crate::{
@@ -34,6 +35,10 @@ pub(crate) struct Machine {
     pub disk: Disk,
     /// A copy of the disk from some time before.
     pub backup: Platter,
+    /// In memory that outlives a process, but not a power cut.
+    pub proofs: Proofs,
+    /// The disk and the memory of the machine that this server last ran on, if it has moved.
+    pub former: Option<(Platter, Proofs)>,
     /// Added to every sync.
     pub disk_delay: Duration,
     pub small_disk: Option<SmallDisk>,
@@ -71,6 +76,8 @@ impl Machine {
             life: 0,
             disk,
             backup,
+            proofs: Proofs::new(),
+            former: None,
             disk_delay: Duration::ZERO,
             small_disk: None,
             uplink: Uplink::default(),
@@ -110,8 +117,10 @@ impl World {
         let setup = Setup { me, secret, disk_key, founding, seed: self.rng.random(), replace_after };
         let (now, uptime_offset) = (self.agenda.now, ms(self.rng.random_range(0..1 << 32)));
         let machine = self.machines.get_mut(&me).expect("it is a machine");
+        let mut saved = machine.disk.recover();
+        saved.add_proofs(&machine.proofs);
         machine.process = Some(Process {
-            server: Server::start(setup, machine.disk.recover(), now + uptime_offset),
+            server: Server::start(setup, saved, now + uptime_offset),
             out: Outbox::default(),
             uptime_offset,
             paused: None,
@@ -180,6 +189,9 @@ impl World {
 
         let (out, life, has_stopped) =
             (mem::take(&mut process.out), machine.life, process.server.has_stopped());
+        if let Some(proofs) = out.proofs {
+            machine.proofs = proofs;
+        }
         if let Some(batch) = out.log {
             process.unreported = Some(batch.number);
             machine.disk.written.push_back(batch);

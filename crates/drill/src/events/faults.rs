@@ -78,6 +78,9 @@ impl<'env> Stage<'env> {
             (&Action::Stop { how, .. }, Phase::Begin) => {
                 self.surveys.before_stop(run);
                 if how == StopHow::Term { machine.terminate() } else { machine.kill() }?;
+                if how == StopHow::Power {
+                    machine.lose_memory()?;
+                }
                 if undoes_unsynced_writes(event) {
                     machine.disk.lose_power()?;
                 }

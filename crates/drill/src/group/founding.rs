@@ -67,6 +67,8 @@ impl Founding<'_> {
         for ((name, disk), (id, member)) in named().zip(disks).zip(members) {
             let mut command = Command::new(self.program);
             command.arg("server").arg("--config").arg(authority.paths().server_config(id));
+            let runtime_dir = self.scratch.memory_dir().join(name.to_string());
+            command.arg("--runtime-dir").arg(&runtime_dir);
             let folder = authority.paths().server_folder(id);
             let dials = self.needs.dials.contains(&name).then(|| Dials::create(&folder)).transpose()?;
             dials.iter().for_each(|dials| dials.attach(&mut command));
@@ -76,7 +78,7 @@ impl Founding<'_> {
             let log = self.logs.join(format!("server-{name}.log"));
             File::create(&log)?;
             let (api, machine) =
-                (admin.at(&member.addresses.api), Mutex::new(Machine::new(disk, command, log)));
+                (admin.at(&member.addresses.api), Mutex::new(Machine::new(disk, runtime_dir, command, log)));
             servers.insert(name, Server { name, id, member, listen, api, dials, slowed, machine });
         }
         Ok((authority, servers))

@@ -9,13 +9,15 @@ use std::{
 };
 
 use super::disk::Disk;
-use crate::host::{Process, Scratch};
+use crate::host::{Process, Scratch, remove_if_present};
 
 /// How long a server has between SIGTERM and SIGKILL.
 const TERM_GRACE: Duration = Duration::from_secs(10);
 
 pub struct Machine {
     pub disk: Disk,
+    /// What the server keeps in the machine's memory.
+    runtime_dir: PathBuf,
     command: Command,
     log: PathBuf,
     process: Option<Process>,
@@ -66,9 +68,19 @@ impl Spent {
 }
 
 impl Machine {
-    pub fn new(disk: Disk, command: Command, log: PathBuf) -> Self {
+    pub fn new(disk: Disk, runtime_dir: PathBuf, command: Command, log: PathBuf) -> Self {
         let (spent, sent) = Default::default();
-        Self { disk, command, log, process: None, state: State::Stopped, spent, sent, unasked_exit: None }
+        Self {
+            disk,
+            runtime_dir,
+            command,
+            log,
+            process: None,
+            state: State::Stopped,
+            spent,
+            sent,
+            unasked_exit: None,
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -99,6 +111,11 @@ impl Machine {
         self.process.as_mut().map(Process::kill).transpose()?;
         self.bury();
         Ok(())
+    }
+
+    /// The process must have been killed.
+    pub fn lose_memory(&self) -> anyhow::Result<()> {
+        Ok(remove_if_present(&self.runtime_dir)?)
     }
 
     pub fn set_paused(&mut self, paused: bool) -> anyhow::Result<()> {

@@ -30,6 +30,7 @@ pub struct Scratch {
 
 struct Litter {
     dir: PathBuf,
+    memory_dir: PathBuf,
     /// `None` once swept, so that nothing can start afterwards.
     watchdog: RwLock<Option<Child>>,
 }
@@ -52,11 +53,20 @@ impl Scratch {
             .stderr(Stdio::null())
             .spawn()
             .context("cannot run `sh`")?;
-        Ok(Self { litter: Arc::new(Litter { dir, watchdog: RwLock::new(Some(watchdog)) }), _lock: lock })
+        let memory_dir = format!("/dev/shm/wrenfield-drill-{}", process::id()).into();
+        Ok(Self {
+            litter: Arc::new(Litter { dir, memory_dir, watchdog: RwLock::new(Some(watchdog)) }),
+            _lock: lock,
+        })
     }
 
     pub fn dir(&self) -> &Path {
         &self.litter.dir
+    }
+
+    /// In a tmpfs. It does not exist until something creates it.
+    pub fn memory_dir(&self) -> &Path {
+        &self.litter.memory_dir
     }
 
     /// Starts a process that cannot outlive the drill, and that a Ctrl-C does not reach first.
@@ -100,6 +110,7 @@ impl Litter {
             if sys::kill(group, libc::SIGKILL).is_ok() {
                 while sys::wait(group, 0).is_ok() {}
             }
+            remove_if_present(&self.memory_dir).ok();
             Volume::unmount_all_under(&self.dir);
             // After a signal, other threads may still be creating files.
             if (0..10).all(|_| remove_if_present(&self.dir).is_err()) {

@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Kind};
 use crate::disk::Span;
+use crate::lineage::Lineage;
 use crate::memory_log::EntryId;
 use crate::quorum::Trust;
 use crate::{Entry, Incarnation, Index};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// A message between two replicas of one group. It may be lost, delayed, reordered or repeated.
 #[derive(Clone, PartialEq)]
@@ -33,6 +34,8 @@ pub(crate) struct Header {
     pub to: Option<Incarnation>,
     /// The sender's, when it made this message.
     pub trust: Trust,
+    /// Set while the sender is doubtful, but has proved that it has the disk that it last wrote.
+    pub resumed: Option<Lineage>,
     pub term: u64,
     pub body: Body,
 }
@@ -169,13 +172,19 @@ mod tests {
 
     use super::*;
 
-    const APPEND: &[u8] = b"\x03\x07\x01\x08\x02\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
+    const APPEND: &[u8] = b"\x04\x07\x01\x08\x02\x00\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
 
     #[test]
     fn an_append_has_fixed_bytes_and_is_read_without_copying_its_data() {
         let body = Body::Append { after: EntryId { index: 10, term: 2 }, commit: 9 };
-        let header =
-            Header { from: Incarnation(7), to: Some(Incarnation(8)), trust: Trust::Trusted, term: 3, body };
+        let header = Header {
+            from: Incarnation(7),
+            to: Some(Incarnation(8)),
+            trust: Trust::Trusted,
+            resumed: None,
+            term: 3,
+            body,
+        };
         let commands = [Command::Application("hi".into()), Command::Vouch(ServerId(4), Incarnation(5))];
         let entries = (11..).zip(commands).map(|(index, it)| Entry { index, term: 3, ..it.into_entry() });
         let message = Message { header, entries: entries.collect() };

@@ -5,6 +5,7 @@ use directory::{Milestone, ServerId};
 
 use super::Replica;
 use crate::command::Command;
+use crate::lineage::{VOUCHES_KEPT, Vouch};
 use crate::membership::Membership;
 use crate::{Checkpointed, Incarnation, Index};
 
@@ -24,7 +25,9 @@ impl Replica {
                 Command::Nothing => {}
                 Command::Application(data) => return Some((self.applied.index, data)),
                 Command::Vouch(server, incarnation) => {
-                    self.applied.vouched.insert(server, incarnation);
+                    let vouches = self.applied.vouched.entry(server).or_default();
+                    vouches.insert(0, Vouch { index: self.applied.index, incarnation });
+                    vouches.truncate(VOUCHES_KEPT);
                     self.notice_vouch();
                     self.count_acks();
                 }

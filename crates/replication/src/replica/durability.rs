@@ -20,7 +20,7 @@ pub(super) struct Durability {
     pub discard: Option<Discard>,
     /// As last handed to the disk by this process.
     hard_state: HardState,
-    synced_term: u64,
+    pub synced_term: u64,
     pub synced_joined: bool,
     /// One for each write that we wait for, so bounded by the limits on unsynced bytes.
     unsynced: VecDeque<Unsynced>,
@@ -86,6 +86,7 @@ impl Replica {
         if mem::replace(&mut self.durability.synced_term, term) < term {
             self.on_term_synced();
         }
+        self.notice_vouch();
         self.count_grants();
         self.count_acks();
     }

@@ -51,7 +51,7 @@ pub(super) struct Election {
     term: u64,
     terms_without_leader: usize,
     pub campaigns: u64,
-    /// Who has granted our current request, and how far they were trusted.
+    /// Who has granted our current request, and what each counts for.
     grants: BTreeMap<ServerId, Trust>,
     /// The strongest claim that we have lately made or heard, and the ticks that it has left.
     backing: Option<(Standing, usize)>,
@@ -188,7 +188,8 @@ impl Replica {
         if is_first_founder && self.raft.state != StateRole::Candidate {
             return FOUNDING_TICKS;
         }
-        let ticks = self.election.timeout_ticks + if self.is_trusted() { 0 } else { DOUBTFUL_EXTRA_TICKS };
+        let ticks = self.election.timeout_ticks
+            + if self.lineage.is_some() || self.is_trusted() { 0 } else { DOUBTFUL_EXTRA_TICKS };
         // Patience is for votes that wait on a disk. Asking for pre-votes again spoils nothing.
         match self.raft.state {
             StateRole::PreCandidate => ticks,
@@ -240,7 +241,7 @@ impl Replica {
         if self.asking_for() == Some((pre_vote, header.term))
             && !(self.is_short() && self.would_overrule(committed))
         {
-            self.election.grants.insert(from, header.trust);
+            self.election.grants.insert(from, self.weigh(from, header.trust, header.resumed));
             self.count_grants();
         }
     }
@@ -250,7 +251,7 @@ impl Replica {
         let Some((pre_vote, term)) = self.asking_for() else { return };
         let claim_of = |voter| match self.election.grants.get(&voter) {
             Some(&trust) => Claim { reached: 1, trust },
-            None if voter == self.setup.me => Claim { reached: 1, trust: self.trust() },
+            None if voter == self.setup.me => Claim { reached: 1, trust: self.own_weight() },
             None => Claim::default(),
         };
         let is_on_disk = self.term_is_synced() && self.persisted() == self.log().last();

@@ -49,6 +49,8 @@ pub(super) struct Leadership {
 #[derive(Default)]
 pub(super) struct Follower {
     pub trust: Trust,
+    /// What it counts for in a quorum: its trust, or more if we accept its proof.
+    pub weight: Trust,
     /// What it has really acked. `raft` may have been told less.
     pub acked: Index,
     pub answered_round: u64,
@@ -145,27 +147,32 @@ impl Replica {
     }
 
     /// Proposes that each doubtful replica be trusted, ourselves included: being elected does not
-    /// prove that a vote which we have forgotten is not about to elect someone else.
+    /// prove that a vote which we have forgotten is not about to elect someone else. One that is trusted
+    /// already needs an entry too if it is not the last that the log names, or its proofs would be refused.
     fn vouch_for_the_doubtful(&mut self) {
         if self.raft.lead_transferee.is_some() {
             return;
         }
+        let own = (self.setup.me, self.setup.incarnation, self.vouched_at.is_some());
         let Some(leadership) = &mut self.leadership else { return };
-        let mut doubtful = Vec::new();
+        let mut newcomers = Vec::new();
         for (&server, follower) in &mut leadership.followers {
-            if follower.trust != Trust::Trusted && !mem::replace(&mut follower.is_vouched_for, true) {
-                doubtful.push(Command::Vouch(server, self.peers[&server].incarnation));
+            if !mem::replace(&mut follower.is_vouched_for, true) {
+                newcomers.push((server, self.peers[&server].incarnation, follower.trust == Trust::Trusted));
             }
         }
-        if self.vouched_at.is_none() && !mem::replace(&mut leadership.is_vouched_for, true) {
-            doubtful.push(Command::Vouch(self.setup.me, self.setup.incarnation));
-        }
-        for vouch in doubtful {
-            self.append(vouch);
+        newcomers.extend((!mem::replace(&mut leadership.is_vouched_for, true)).then_some(own));
+        for (server, incarnation, is_trusted) in newcomers {
+            if !is_trusted
+                || self.vouches_for(server).next().is_none_or(|last| last.incarnation != incarnation)
+            {
+                self.append(Command::Vouch(server, incarnation));
+            }
         }
     }
 
     pub(super) fn on_follower_reply(&mut self, from: ServerId, header: &Header) {
+        let weight = self.weigh(from, header.trust, header.resumed);
         let Some(leadership) = &mut self.leadership else { return };
         if header.term != self.raft.term || !self.applied.membership.has_member(from) {
             return;
@@ -174,8 +181,8 @@ impl Replica {
         follower.silent_ticks = 0;
         // Trust is believed only from a reply in our own term. A replica that a later leader has
         // vouched for would lend its weight to what it told us while it was doubtful.
-        let gained_trust = header.trust > follower.trust;
-        follower.trust = follower.trust.max(header.trust);
+        let gained_trust = weight > follower.weight;
+        (follower.trust, follower.weight) = (follower.trust.max(header.trust), follower.weight.max(weight));
         match header.body {
             Body::Appended { through } if through > follower.acked => {
                 (follower.acked, follower.stalled_ticks) = (through, 0);
@@ -198,9 +205,9 @@ impl Replica {
     /// safe, but `raft` sends a follower more only as it acks.
     pub(super) fn count_acks(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        let own = Claim { reached: self.persisted(), trust: self.trust() };
+        let own = Claim { reached: self.persisted(), trust: self.own_weight() };
         let claim_of = |server| match leadership.followers.get(&server) {
-            Some(follower) => Claim { reached: follower.acked, trust: follower.trust },
+            Some(follower) => Claim { reached: follower.acked, trust: follower.weight },
             None if server == self.setup.me => own,
             None => Claim::default(),
         };

@@ -9,6 +9,7 @@ mod durability;
 mod election;
 mod leadership;
 mod peers;
+mod proof;
 mod rounds;
 mod stall;
 mod status;
@@ -27,8 +28,10 @@ use self::durability::Durability;
 use self::election::Election;
 use self::leadership::Leadership;
 use self::peers::Peer;
+pub use self::proof::Proof;
 pub use self::status::{FollowerStatus, Status};
 use crate::command::Command;
+use crate::lineage::Lineage;
 use crate::membership::{Membership, raft_id, server_id};
 use crate::memory_log::{EntryId, MemoryLog};
 use crate::message::Body;
@@ -72,6 +75,9 @@ pub struct Replica {
     vouched_at: Option<Index>,
     /// Whether the log that we started from had been vouched for, and is whole as far as we can tell.
     had_joined: bool,
+    /// Set once we are trusted, or have shown that we have the disk of an incarnation that was.
+    lineage: Option<Lineage>,
+    inherited: Option<Proof>,
     /// The newest checkpoint on our disk.
     checkpointed: Index,
     durability: Durability,
@@ -106,6 +112,8 @@ impl Replica {
             checkpointed: applied.index,
             applied,
             vouched_at: None,
+            lineage: None,
+            inherited: None,
             had_joined: is_whole && log.hard_state.joined,
             election: Election::new(setup.seed),
             leadership: None,

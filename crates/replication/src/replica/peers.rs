@@ -76,6 +76,7 @@ impl Replica {
             from: self.setup.incarnation,
             to: self.peers.get(&to).map(|peer| peer.incarnation),
             trust: self.trust(),
+            resumed: self.resumed_lineage(),
             term,
             body,
         };

@@ -84,12 +84,12 @@ impl Replica {
 
     /// A doubtful replica may have forgotten electing our successor, so its answer is not enough.
     pub(super) fn count_rounds(&mut self) {
-        let trust = self.trust();
+        let trust = self.own_weight();
         let Some(leadership) = &mut self.leadership else { return };
         let rounds = &mut leadership.rounds;
         let answered = quorum::reached(self.applied.membership.halves(), &self.roster, |server| {
             match leadership.followers.get(&server) {
-                Some(follower) => Claim { reached: follower.answered_round, trust: follower.trust },
+                Some(follower) => Claim { reached: follower.answered_round, trust: follower.weight },
                 None if server == self.setup.me => Claim { reached: rounds.sent, trust },
                 None => Claim::default(),
             }

@@ -45,8 +45,8 @@ impl Replica {
 
     fn live_claim(&self, leadership: &Leadership, server: ServerId) -> Claim {
         match leadership.followers.get(&server) {
-            Some(follower) if follower.is_live() => Claim { reached: follower.acked, trust: follower.trust },
-            None if server == self.setup.me => Claim { reached: self.persisted(), trust: self.trust() },
+            Some(follower) if follower.is_live() => Claim { reached: follower.acked, trust: follower.weight },
+            None if server == self.setup.me => Claim { reached: self.persisted(), trust: self.own_weight() },
             _ => Claim::default(),
         }
     }

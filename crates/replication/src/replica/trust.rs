@@ -1,7 +1,11 @@
 //! How a replica comes to be trusted: by an entry that vouches for it, or by founding the log.
 
+use directory::ServerId;
+
 use super::Replica;
 use crate::Incarnation;
+use crate::command::Command;
+use crate::lineage::{Lineage, Vouch};
 use crate::quorum::Trust;
 
 impl Replica {
@@ -48,9 +52,25 @@ impl Replica {
         self.had_joined || self.vouched_at.is_some()
     }
 
+    /// Called whenever we may have applied or synced an entry that vouches for us.
     pub(super) fn notice_vouch(&mut self) {
-        if self.applied.vouched.get(&self.setup.me) == Some(&self.setup.incarnation) {
-            self.vouched_at.get_or_insert(self.applied.index);
+        let mut vouches = self.applied.vouched.get(&self.setup.me).into_iter().flatten();
+        let Some(&vouch) = vouches.find(|it| it.incarnation == self.setup.incarnation) else { return };
+        self.vouched_at.get_or_insert(vouch.index);
+        if self.is_trusted() && vouch.index <= self.persisted() {
+            self.lineage = Some(Lineage::of(vouch));
         }
+    }
+
+    /// Our log's vouches for `server`, newest first, committed or not.
+    pub(super) fn vouches_for(&self, server: ServerId) -> impl Iterator<Item = Vouch> {
+        let unapplied =
+            (self.applied.index + 1..=self.log().last()).rev().filter_map(move |index| match Command::parse(
+                self.log().get(index)?,
+            )? {
+                Command::Vouch(named, incarnation) if named == server => Some(Vouch { index, incarnation }),
+                _ => None,
+            });
+        unapplied.chain(self.applied.vouched.get(&server).into_iter().flatten().copied())
     }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use directory::ServerId;
-use wrenfield_replication::{Event, Incarnation, Message, Output, Replica, Roster, SavedLog, Setup, Status};
+use wrenfield_replication::{
+    Event, Incarnation, Message, Output, Proof, Replica, Roster, SavedLog, Setup, Status,
+};
 
 pub const ALL: [u16; 5] = [1, 2, 3, 4, 5];
 /// Only leases and `Status::waiting_for` read the clock.
@@ -66,10 +68,20 @@ impl Bench {
     }
 
     pub fn start(&mut self, id: u16, log: SavedLog) {
+        self.resume(id, (log, None));
+    }
+
+    /// What its machine would be left with if the process ended now.
+    pub fn machine(&self, id: u16) -> (SavedLog, Option<Proof>) {
+        (self.servers[&id].log.clone(), self.servers[&id].replica.proof())
+    }
+
+    pub fn resume(&mut self, id: u16, (log, proof): (SavedLog, Option<Proof>)) {
         self.starts += 1;
         let (incarnation, founders) = (Incarnation(self.starts), ALL.map(ServerId));
         let setup = Setup { me: ServerId(id), incarnation, founders, seed: self.starts };
-        let replica = Replica::new(setup, None, log.clone());
+        let mut replica = Replica::new(setup, None, log.clone());
+        proof.into_iter().for_each(|proof| replica.resume(proof));
         let server = Server { replica, log, applied: vec![], events: vec![], batch: 0, disk_is_stuck: false };
         self.servers.insert(id, server);
         self.end_turn(id);

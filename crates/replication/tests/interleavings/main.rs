@@ -2,6 +2,7 @@
 
 mod bench;
 mod former_voters;
+mod proofs;
 mod write_off;
 
 use bench::{ALL, Bench};

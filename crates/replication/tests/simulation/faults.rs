@@ -27,11 +27,15 @@ enum Fault {
     Move,
     HandOver,
     Removal,
+    Migration,
 }
 
-const FAULTS: [Fault; 11] = {
+const FAULTS: [Fault; 12] = {
     use Fault::*;
-    [Crash, Blackout, BadDisks, Pause, SlowDisk, Partition, BreakLinks, Ambush, Move, HandOver, Removal]
+    [
+        Crash, Blackout, BadDisks, Pause, SlowDisk, Partition, BreakLinks, Ambush, Move, HandOver, Removal,
+        Migration,
+    ]
 };
 
 impl World {
@@ -128,6 +132,7 @@ impl World {
                 }
             }
             Fault::Removal => self.condemn(victim),
+            Fault::Migration => self.migrate(victim),
         }
     }
 
@@ -146,6 +151,10 @@ impl World {
             voters.sort_by_key(|&id| Some(id) != leader);
         }
         let (behind, ahead) = voters.split_at(2);
+        if self.rng.random_bool(0.3) {
+            self.migrate(ahead[0]);
+            self.run_for(ms(500));
+        }
         self.back_up_disks();
         let until = self.within(500..3000);
         self.break_links(until, |from, to| behind.contains(&from) != behind.contains(&to));
@@ -171,13 +180,29 @@ impl World {
 
     /// Kills the process, cuts the power half of the time, and starts it again within `down_ms`.
     pub fn restart(&mut self, id: ServerId, down_ms: u64) {
+        if self.rng.random() { self.reboot(id, down_ms) } else { self.crash(id, down_ms) }
+    }
+
+    pub fn reboot(&mut self, id: ServerId, down_ms: u64) {
+        self.crash(id, down_ms);
+        let server = self.servers.get_mut(&id).unwrap();
+        server.disk.lose_power(self.rng.random_range(0..=server.disk.cached.len()));
+        server.proof = None;
+    }
+
+    pub fn crash(&mut self, id: ServerId, down_ms: u64) {
         self.log(format_args!("{id:?} stops"));
         let server = self.servers.get_mut(&id).unwrap();
         (server.process, server.paused_until) = (None, Duration::ZERO);
-        if self.rng.random() {
-            server.disk.lose_power(self.rng.random_range(0..=server.disk.cached.len()));
-        }
         self.schedule_within(0..down_ms, Happening::Start(id));
+    }
+
+    /// Starts it on another machine, from a copy of its disk.
+    fn migrate(&mut self, id: ServerId) {
+        self.crash(id, 100);
+        let server = self.server(id);
+        server.disk.sync(u64::MAX);
+        server.former_machine = Some((server.disk.durable.clone(), server.proof.take()));
     }
 
     pub fn kill_for_good(&mut self, id: ServerId) {
@@ -195,6 +220,13 @@ impl World {
     fn spoil_disk(&mut self, id: ServerId) {
         if !self.can_lose(&[id]) {
             return;
+        }
+        if let Some((contents, proof)) = self.server(id).former_machine.take() {
+            self.log(format_args!("{id:?} goes back to its former machine"));
+            self.checker.saw("stale proof");
+            self.replace_disk(id, contents);
+            self.server(id).proof = proof;
+            return self.crash(id, 20);
         }
         let disk = &self.servers[&id].disk;
         let any_backup = disk.backups.choose(&mut self.rng).cloned().unwrap_or_default();

@@ -21,7 +21,17 @@ const DEFAULT_SEEDS: u64 = 400;
 #[test]
 fn random_overlapping_faults_never_break_a_promise() {
     let seen = run_seeds(run);
-    for what in ["commit", "read", "election", "install", "old disk", "empty disk", "removal", "retirement"] {
+    for what in [
+        "commit",
+        "read",
+        "election",
+        "install",
+        "old disk",
+        "empty disk",
+        "stale proof",
+        "removal",
+        "retirement",
+    ] {
         assert!(
             seen.contains_key(what) || is_replay(),
             "no run saw any {what}, so they prove nothing about it"

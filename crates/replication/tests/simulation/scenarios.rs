@@ -123,11 +123,11 @@ fn a_lease_is_renewed_while_every_disk_is_stuck() {
 }
 
 #[test]
-fn a_dead_server_and_two_restarts_wait_for_the_operator_who_is_told_for_whom() {
+fn a_dead_server_and_two_reboots_wait_for_the_operator_who_is_told_for_whom() {
     let mut world = founded(0);
     let [dead, restarted @ .., witness] = FOLLOWERS;
     world.kill_for_good(dead);
-    restarted.into_iter().for_each(|id| world.restart(id, 100));
+    restarted.into_iter().for_each(|id| world.reboot(id, 100));
     world.run_for(secs(1));
     let applied = world.checker.applied;
 
@@ -138,6 +138,28 @@ fn a_dead_server_and_two_restarts_wait_for_the_operator_who_is_told_for_whom() {
     world.remove(dead);
     world.aim_at(FOUNDERS.map(|id| if id == dead { ServerId(6) } else { id }));
     world.expect_recovery(secs(15));
+}
+
+#[test]
+fn any_three_that_crash_and_restart_on_their_own_disks_go_on_without_the_other_two() {
+    for seed in 0..100 {
+        let mut world = founded(seed);
+        FOUNDERS[..2].iter().for_each(|&id| world.kill_for_good(id));
+        for _ in 0..3 {
+            // Twice, so that the second start comes before anyone has vouched for the first.
+            for _ in 0..2 {
+                FOUNDERS[2..].iter().for_each(|&id| world.crash(id, 100));
+                world.run_for(ms(200));
+            }
+            let made = world.proposals_made;
+            world.run_until("a commit", secs(5), |world| {
+                FOUNDERS[2..]
+                    .iter()
+                    .all(|id| world.servers[id].process.as_ref().unwrap().last_proposal > made)
+            });
+            world.run_for(secs(1));
+        }
+    }
 }
 
 #[test]
@@ -201,7 +223,7 @@ fn doubt_in_either_half_of_a_joint_membership_stops_commits() {
             .run_until("a joint change", secs(5), |world| !world.status(LEADER).unwrap().outgoing.is_empty());
         let [dead, restarted @ ..] = half.map(ServerId);
         world.kill_for_good(dead);
-        restarted.into_iter().for_each(|id| world.restart(id, 10));
+        restarted.into_iter().for_each(|id| world.reboot(id, 10));
         let proposals_made = world.proposals_made;
 
         world.run_for(secs(10));

@@ -9,7 +9,10 @@ use bytes::{Buf, Bytes};
 use directory::ServerId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use wrenfield_replication::{Event, Incarnation, Index, Message, Output, Replica, Roster, Setup, TICK};
+use wrenfield_replication::quorum::Trust;
+use wrenfield_replication::{
+    Event, Incarnation, Index, Message, Output, Proof, Replica, Roster, Setup, TICK,
+};
 
 use crate::disk::{Checkpoint, Contents, Disk};
 use crate::world::{FOUNDERS, Happening, SERVERS, World};
@@ -20,6 +23,10 @@ pub const SLOW_SYNC_MS: Range<u64> = 1000..2000;
 pub struct Server {
     pub process: Option<Process>,
     pub disk: Disk,
+    /// It outlives a process, whatever happens to the disk, but not a power cut.
+    pub proof: Option<Proof>,
+    /// The disk and the proof on the machine that it last ran on, if it has moved.
+    pub former_machine: Option<(Contents, Option<Proof>)>,
     pub sync_ms: Range<u64>,
     pub paused_until: Duration,
     /// False until it is given a replica, and again once that is deleted.
@@ -28,7 +35,7 @@ pub struct Server {
     pub is_condemned: bool,
     /// Never starts again.
     pub is_dead: bool,
-    /// It has lost what it synced, and is not yet trusted again.
+    /// It has lost what it synced, and is not yet trusted again. A founder is an empty disk until then too.
     pub has_forgotten: bool,
     /// What its disk held just before each such loss. An ack from then was honest.
     pub lost: Vec<Contents>,
@@ -62,12 +69,14 @@ impl Server {
         Self {
             process: None,
             disk: Disk::default(),
+            proof: None,
+            former_machine: None,
             sync_ms: FAST_SYNC_MS,
             paused_until: Duration::ZERO,
             has_replica,
             is_condemned: false,
             is_dead: false,
-            has_forgotten: false,
+            has_forgotten: has_replica,
             lost: Vec::new(),
             writes: 0,
         }
@@ -85,6 +94,7 @@ impl World {
         let (checkpoint, log) = (server.disk.durable.checkpoint.as_ref(), server.disk.read_log());
         self.log(format_args!("{me:?} starts as {incarnation:?} on {log:?}"));
         let mut replica = Replica::new(setup, checkpoint.map(|it| &it.replication), log);
+        server.proof.into_iter().for_each(|proof| replica.resume(proof));
         replica.set_roster(Roster { settled_at: server.disk.durable.settled_at, ..Roster::default() });
         let process = Process {
             replica,
@@ -188,6 +198,7 @@ impl World {
         self.apply(me);
         let (now, batch, mut out) = (self.now, self.servers[&me].writes + 1, Output::default());
         self.process(me).replica.drain(now, batch, &mut out);
+        self.server(me).proof = self.process(me).replica.proof();
         for (to, message) in out.messages {
             self.transmit(me, to, &message);
         }
@@ -199,7 +210,7 @@ impl World {
         for event in out.events {
             self.on_event(me, event);
         }
-        if self.servers[&me].has_forgotten && self.status(me).unwrap().trusted {
+        if self.process(me).replica.trust() == Trust::Trusted {
             self.server(me).has_forgotten = false;
         }
     }

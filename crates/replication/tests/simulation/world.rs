@@ -134,15 +134,16 @@ impl World {
         self.run_until("a whole and working group", limit, |world| world.has_recovered_since(proposals_made))
     }
 
-    /// Whether three founders were lost or restarted in the midst of the bootstrap, before any had led.
+    /// Whether three founders were lost or restarted in the midst of the bootstrap, before any commit.
     /// The operator is then told to create another group.
     pub fn has_lost_its_bootstrap(&self) -> bool {
         let can_found = |id: &ServerId| {
             let is_named = self.life_of(*id).is_some_and(|life| self.bootstrapped.contains(&life));
             !self.removed.contains(id) && (is_named || self.servers[id].disk.read_log().hard_state.joined)
         };
-        let has_led = self.checker.seen.contains_key("election");
-        !has_led && !self.bootstrapped.is_empty() && FOUNDERS.into_iter().filter(can_found).count() < 3
+        self.checker.applied == 0
+            && !self.bootstrapped.is_empty()
+            && FOUNDERS.into_iter().filter(can_found).count() < 3
     }
 
     pub fn has_recovered_since(&self, proposals_made: u64) -> bool {

@@ -7,7 +7,7 @@ use context::{GroupTime, WrappedSecret};
 use directory::{
     Description, Directory, LogId, Manifest, Object, PARTS, Piece, PieceId, Pieces, SegmentId, ServerId,
 };
-use replication::{Checkpointed, Index, LogWrite, SavedLog};
+use replication::{Checkpointed, Index, LogWrite, Proof, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
@@ -31,6 +31,19 @@ pub struct SavedReplica {
     pub checkpoint: Option<Checkpoint>,
     pub log: SavedLog,
     pub pieces: Vec<(PieceId, Description)>,
+    /// From the last process on this machine. It is not on the disk, and may be for another one.
+    pub proof: Option<Proof>,
+}
+
+/// What each replica last synced. It must be kept where it outlives the process but not the machine's boot.
+pub type Proofs = Vec<(LogId, Proof)>;
+
+impl Saved {
+    pub fn add_proofs(&mut self, proofs: &[(LogId, Proof)]) {
+        for (log, proof) in proofs {
+            self.replicas.entry(*log).and_modify(|replica| replica.proof = Some(*proof));
+        }
+    }
 }
 
 /// Stands in for a log up to some index. It lists a shard's history, but needs none of it to be here.

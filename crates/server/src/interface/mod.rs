@@ -11,7 +11,7 @@ mod status;
 pub use archive::{ArchiveProgress, Sweep, Transfer, TransferStep, Transferred};
 pub use counters::{Counters, Dropped};
 pub use disk::{
-    Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Recipe, Saved, SavedDirectory,
+    Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Recipe, Saved, SavedDirectory,
     SavedReplica, Scan, Task,
 };
 pub(crate) use feed::PartlyRead;

@@ -4,11 +4,14 @@ use std::{net::SocketAddr, sync::Arc};
 
 use directory::{Directory, ServerId};
 
-use crate::{Answer, Handshake, Job, LogBatch, Refusal, RequestId};
+use crate::{Answer, Handshake, Job, LogBatch, Proofs, Refusal, RequestId};
 
 /// The caller empties it after each turn, and keeps it for its buffers.
 #[derive(Default)]
 pub struct Outbox {
+    /// Set on the first turn, and whenever they change. They must replace the last ones before anything
+    /// else here is acted on.
+    pub proofs: Option<Proofs>,
     /// Datagrams for vehicles.
     pub replies: Replies,
     /// Usually one a peer. A frame must arrive whole or not at all, and may be lost or come late.

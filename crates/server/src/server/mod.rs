@@ -17,7 +17,7 @@ use rand_chacha::ChaCha12Rng;
 use wire::Secret;
 
 use crate::{
-    Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Request, RequestId,
+    Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Proofs, Request, RequestId,
     ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, WorkedHandshake,
     beat::Beat,
     clock::{self, Clock},
@@ -64,6 +64,8 @@ pub struct Server {
     /// The log write that has been begun.
     changes: Vec<(LogId, LogChange)>,
     last_batch: u64,
+    /// As last handed out.
+    proofs: Option<Proofs>,
     stopping_since: Option<Duration>,
     output: replication::Output,
 }
@@ -110,6 +112,7 @@ impl Server {
             beat: Beat::new(now),
             changes: Vec::new(),
             last_batch: 0,
+            proofs: None,
             stopping_since: None,
             output: replication::Output::default(),
         };
@@ -227,6 +230,8 @@ impl Server {
         // Verdicts for our own receiver go out in this turn.
         self.read_own_post(out);
 
+        self.update_proofs(out);
+
         let Local { post, gossip, counters, .. } = &mut self.local;
         for (to, frame) in
             post.take_frames().filter(|(to, _)| !gossip.directory().layout.removed.contains(to))
@@ -324,6 +329,14 @@ impl Server {
         if self.beat.writes(!self.changes.is_empty(), &self.local) {
             self.last_batch = number;
             out.log = Some(LogBatch { number, changes: std::mem::take(&mut self.changes) });
+        }
+    }
+
+    fn update_proofs(&mut self, out: &mut Outbox) {
+        let proofs = self.hosted.iter().filter_map(|(&log, hosted)| Some((log, hosted.replica.proof()?)));
+        if self.proofs.as_ref().is_none_or(|last| !proofs.clone().eq(last.iter().copied())) {
+            self.proofs = Some(proofs.collect());
+            out.proofs.clone_from(&self.proofs);
         }
     }
 

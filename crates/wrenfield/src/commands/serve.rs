@@ -15,6 +15,9 @@ pub struct Server {
     /// Keep its data here, rather than where the configuration says
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    /// A folder in a tmpfs, for the proof that its disk is current [default: in /dev/shm]
+    #[arg(long, value_name = "DIR", env = "RUNTIME_DIRECTORY")]
+    runtime_dir: Option<PathBuf>,
     /// Only check the configuration, the credentials and the founding file. This is safe while it runs
     #[arg(long)]
     check: bool,
@@ -26,6 +29,7 @@ impl Server {
     pub fn run(self) -> anyhow::Result<()> {
         let mut config = daemon::Config::load(&self.config)?;
         config.data_dir = self.data_dir.unwrap_or(config.data_dir);
+        config.runtime_dir = self.runtime_dir.or(config.runtime_dir);
         if self.check {
             daemon::check(&config)?;
             println!("{} is a valid configuration for server {}", self.config.display(), config.id);

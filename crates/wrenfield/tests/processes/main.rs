@@ -26,6 +26,7 @@ mod narrow_path;
 mod operators;
 mod outages;
 mod quota;
+mod restarts;
 mod rig;
 mod separate_machines;
 mod theft;

@@ -1,6 +1,7 @@
 //! What the tests share: running the binary, a group under `up`, and a vehicle steered by hand.
 
 mod group;
+mod manual_group;
 mod process;
 mod van;
 
@@ -11,6 +12,7 @@ use std::{
 };
 
 pub use group::Group;
+pub use manual_group::{FOUNDERS, ManualGroup};
 pub use process::{BINARY, Process, Shell, is_running, signal};
 pub use van::{Route, Van};
 

@@ -19,7 +19,11 @@ use super::{DEADLINE, wait_for};
 pub const BINARY: &str = env!("CARGO_BIN_EXE_wrenfield");
 
 /// A user's terminal, in an empty directory. Commands find the group in its default place.
-pub struct Shell(TempDir);
+pub struct Shell {
+    dir: TempDir,
+    /// Where its servers keep their proofs.
+    memory: TempDir,
+}
 
 /// Killed when dropped.
 pub struct Process {
@@ -31,11 +35,18 @@ pub struct Process {
 
 impl Shell {
     pub fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        let memory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir());
+        Self { dir: tempfile::tempdir().unwrap(), memory: memory.unwrap() }
     }
 
     pub fn path(&self, relative: impl AsRef<Path>) -> PathBuf {
-        self.0.path().join(relative)
+        self.dir.path().join(relative)
+    }
+
+    /// A reboot of that server's machine would lose this file.
+    pub fn proof_file(&self, server: u16) -> PathBuf {
+        let mut files = fs::read_dir(self.memory.path()).unwrap().map(|file| file.unwrap().path());
+        files.find(|file| file.to_string_lossy().ends_with(&format!(".server-{server}"))).unwrap()
     }
 
     /// `line` is the arguments, with spaces between them.
@@ -52,8 +63,9 @@ impl Shell {
             command.get_envs().filter_map(|(key, value)| Some((key.to_owned(), value?.to_owned()))).collect();
         let child = command
             .args(line.split_whitespace())
-            .current_dir(self.0.path())
+            .current_dir(self.dir.path())
             .env_clear()
+            .env("RUNTIME_DIRECTORY", self.memory.path())
             .envs(own_env)
             .stdin(stdin)
             .stdout(File::create(&stdout).unwrap())
@@ -76,7 +88,7 @@ impl Shell {
         let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
         let status = Command::new(BINARY)
             .args(line.split_whitespace())
-            .current_dir(self.0.path())
+            .current_dir(self.dir.path())
             .env_clear()
             .stdout(pty::ioctl_tiocgptpeer(&terminal, flags).unwrap())
             .status();

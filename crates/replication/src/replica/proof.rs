@@ -1,0 +1,63 @@
+//! Restarts that need no doubt.
+//!
+//! A restart is doubted because the disk may have been swapped. But memory that outlives the process and
+//! dies with the machine can say what was last synced. A replica whose log still holds that has forgotten
+//! nothing that it promised, and counts in quorums at once. It is vouched for afresh all the same, so
+//! that a copy of the proof is of no use later.
+//!
+//! No vote is noted, since a replica never votes in the term that it wakes up in.
+
+use directory::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use crate::lineage::Lineage;
+use crate::memory_log::EntryId;
+use crate::quorum::Trust;
+
+/// All that a replica may have promised. An entry's index and term name the whole log up to it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proof {
+    lineage: Lineage,
+    term: u64,
+    last: EntryId,
+}
+
+impl Replica {
+    /// It must replace the last one, even with `None`, before anything from this turn leaves the server.
+    /// It must never be kept where it could be rolled back together with the disk.
+    pub fn proof(&self) -> Option<Proof> {
+        let lineage = self.lineage?;
+        if !self.durability.synced_joined {
+            // We have yet to sync anything, and so to promise anything.
+            return self.inherited.map(|proof| Proof { lineage, ..proof });
+        }
+        let last = self.log().id_at(self.persisted().max(self.log().base()))?;
+        Some(Proof { lineage, term: self.durability.synced_term, last })
+    }
+
+    /// Takes up where the last process left off, if the disk is as `proof` says. Call it before all else.
+    pub fn resume(&mut self, proof: Proof) {
+        let Proof { lineage, term, last } = proof;
+        let holds_last = last.index < self.log().base() || self.log().id_at(last.index) == Some(last);
+        if self.had_joined && self.raft.term >= term && holds_last {
+            (self.lineage, self.inherited) =
+                (Some(lineage.continued_by(self.setup.incarnation)), Some(proof));
+        }
+    }
+
+    /// What we claim in place of trust, until we have been vouched for.
+    pub(super) fn resumed_lineage(&self) -> Option<Lineage> {
+        self.lineage.filter(|_| !self.is_trusted())
+    }
+
+    /// What a replica counts for in a quorum of ours, given what it says of itself.
+    pub(super) fn weigh(&self, server: ServerId, trust: Trust, resumed: Option<Lineage>) -> Trust {
+        let is_unbroken = resumed.is_some_and(|lineage| lineage.is_unbroken(self.vouches_for(server)));
+        if is_unbroken { Trust::Trusted } else { trust }
+    }
+
+    pub(super) fn own_weight(&self) -> Trust {
+        self.weigh(self.setup.me, self.trust(), self.resumed_lineage())
+    }
+}

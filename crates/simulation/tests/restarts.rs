@@ -1,0 +1,43 @@
+//! One server is away, and two others stop and start again on their own disks.
+
+use std::time::Duration;
+
+use directory::ServerId;
+use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Returns once they have started again, with a report due from each vehicle.
+fn restart_two(seed: u64, stop: fn(ServerId) -> Fault) -> (World, ServerId) {
+    let mut world = World::new(seed, Shape::calm(5, 1, 8));
+    world.is_reporting = true;
+    world.run_until_whole(MINUTE);
+    let [away, others @ ..] = [0, 1, 2].map(|nth| ServerId(1 + (seed as u16 + nth) % 5));
+    world.inflict(Fault::CutPower(away));
+    world.run_for(10 * SECOND);
+    others.into_iter().for_each(|id| world.inflict(stop(id)));
+    world.run_for(SECOND);
+    others.into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    (0..8).for_each(|vehicle| world.push_reports(vehicle, 1));
+    (world, away)
+}
+
+#[test]
+fn after_a_crash_or_a_planned_stop_acks_resume_without_the_one_that_is_away() {
+    for (seed, stop) in (0..10).zip([Fault::Kill, Fault::Terminate].into_iter().cycle()) {
+        restart_two(seed, stop).0.run_until_acked(5 * SECOND);
+    }
+}
+
+#[test]
+fn after_a_power_cut_they_wait_for_it() {
+    let (mut world, away) = restart_two(0, Fault::CutPower);
+    let acked = |world: &World| (0..8).map(|vehicle| world.acceptances(vehicle)).sum::<usize>();
+    let before = acked(&world);
+    world.run_for(20 * SECOND);
+    assert_eq!(acked(&world), before);
+
+    world.inflict(Fault::Restart(away, OnDisk::Kept));
+    world.run_until_acked(MINUTE);
+}

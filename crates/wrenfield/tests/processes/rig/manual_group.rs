@@ -1,0 +1,86 @@
+//! One server in each of five sites, started and stopped by hand, and a vehicle called "van".
+
+use std::{collections::BTreeMap, fs, net::Ipv4Addr};
+
+use authority::Paths;
+use directory::ServerId;
+use serde_json::Value;
+
+use super::{Process, Shell, wait_for, wait_until};
+
+pub const FOUNDERS: [u16; 5] = [1, 2, 3, 4, 5];
+
+pub struct ManualGroup {
+    servers: BTreeMap<u16, Process>,
+    network: u32,
+    pub paths: Paths,
+    pub shell: Shell,
+}
+
+impl ManualGroup {
+    pub fn init() -> Self {
+        let (network, shell) = (rand::random_range(0x7f40_0000..0x7f80_0000) & !0xff, Shell::new());
+        let paths = Paths::new(shell.path("wrenfield-group"));
+        let mut group = Self { servers: BTreeMap::new(), network, paths, shell };
+        let site = |id| format!("[[site]]\nname = 's{id}'\nlocation = [{id}, 0]\n");
+        let server = |id| {
+            let [vehicles, peers, api] = group.addresses(id);
+            format!(
+                "[[server]]\nsite = 's{id}'\nlisten = {{ vehicles = '{vehicles}', peers = '{peers}', api = '{api}' }}\n"
+            )
+        };
+        fs::write(
+            group.shell.path("plan.toml"),
+            FOUNDERS.map(site).concat() + &FOUNDERS.map(server).concat(),
+        )
+        .unwrap();
+        group.shell.run("init plan.toml");
+        group.shell.run("enroll van");
+        group.start(&FOUNDERS);
+        group
+    }
+
+    pub fn addresses(&self, id: u16) -> [String; 3] {
+        [17100, 17101, 17102]
+            .map(|port| format!("{}:{port}", Ipv4Addr::from_bits(self.network + u32::from(id))))
+    }
+
+    pub fn api(&self, id: u16) -> api::Client {
+        api::Client::new(&api::Credentials::load(&self.paths.admin()).unwrap(), &self.addresses(id)[2])
+    }
+
+    pub fn start(&mut self, ids: &[u16]) {
+        for &id in ids {
+            let line = format!("server --config wrenfield-group/servers/{id}/server.toml");
+            self.servers.insert(id, self.shell.start(&line, ""));
+        }
+        ids.iter().for_each(|&id| wait_until("a server to answer", || self.api(id).health().is_ok()));
+    }
+
+    pub fn kill(&mut self, ids: &[u16]) {
+        self.servers.retain(|id, _| !ids.contains(id));
+    }
+
+    pub fn restart_empty(&mut self, ids: &[u16]) {
+        self.kill(ids);
+        ids.iter().for_each(|&id| fs::remove_dir_all(self.paths.data_dir(ServerId(id))).unwrap());
+        self.start(ids);
+    }
+
+    pub fn send(&self, report: &str, through: u16, patience_s: u32) -> Process {
+        let to = &self.addresses(through)[0];
+        self.shell.start(&format!("send van --to {to} --patience {patience_s}"), &format!("{report}\n"))
+    }
+
+    /// The report stays in the vehicle's outbox.
+    pub fn assert_acknowledges_nothing(&self, report: &str) {
+        assert!(!self.send(report, 1, 4).wait().success());
+    }
+
+    pub fn wait_for_advice(&self, words: &str) {
+        wait_for(words, || {
+            let status: Value = serde_json::from_str(&self.shell.run("status --json")).unwrap();
+            status["advice"].to_string().contains(words).then_some(())
+        });
+    }
+}
