@@ -81,10 +81,17 @@ fn a_server_that_reaches_none_of_a_far_shards_replicas_goes_through_a_neighbour(
 fn a_vehicle_that_waits_for_each_ack_is_not_held_to_a_quiet_groups_slowest_beat() {
     const VEHICLES: usize = 12;
     let mut world = running(Shape::calm(5, 1, VEHICLES));
-    let (until, mut sent) = (world.now() + seconds(4), [1; VEHICLES]);
+    // Only a vehicle whose route leads to its own shard's leader is near enough to tell.
+    while !(0..VEHICLES).any(|it| world.route_of(it) == Some(world.founders_of(it)[0])) {
+        world.inflict(Fault::Flap);
+        (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 1));
+        world.run_until_acked(seconds(5));
+    }
+    let (until, before) = (world.now() + seconds(4), world.acceptances(0) - 1);
+    let mut sent = [1; VEHICLES];
     while world.now() < until {
         for (vehicle, sent) in sent.iter_mut().enumerate() {
-            if world.acceptances(vehicle) == *sent {
+            if world.acceptances(vehicle) == before + *sent {
                 world.push_reports(vehicle, 1);
                 *sent += 1;
             }
