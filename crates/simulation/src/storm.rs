@@ -4,6 +4,7 @@
 //! The faults stay within what the promises assume: at most two disks lost before the group is whole
 //! again, and always five members, counting two a site.
 
+mod ambush;
 mod generations;
 
 use std::{
@@ -176,7 +177,7 @@ const KINDS: &[Kind] = &[
     |spell| spell.restart(1..4, OnDisk::Backup),
     |spell| spell.restart(99..100, OnDisk::Backup),
     |spell| spell.back_up(),
-    |spell| spell.migrate_and_go_back(),
+    |spell| spell.ambush(),
     |spell| spell.pause(),
     |spell| spell.partition(),
     |spell| spell.partition(),
@@ -244,18 +245,6 @@ impl<'a> Spell<'a> {
             let down = shared.unwrap_or_else(|| self.up_to(15_000));
             self.down_until.insert(id, self.world.now() + down);
             self.later(down, Fault::Restart(id, on));
-        }
-    }
-
-    /// The proof that it goes back to is genuine, and stale.
-    fn migrate_and_go_back(&mut self) {
-        for id in self.some_up(1..3) {
-            self.world.inflict(Fault::Migrate(id));
-            if self.lose_disk() {
-                let away = self.up_to(10_000);
-                self.down_until.insert(id, self.world.now() + away);
-                self.later(away, Fault::Restart(id, OnDisk::FormerMachine));
-            }
         }
     }
 
