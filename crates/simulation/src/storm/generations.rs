@@ -6,10 +6,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use directory::{REPLICAS, ServerId};
+use directory::{LogId, REPLICAS, ServerId};
 use rand::{
     Rng,
-    seq::{IndexedRandom, IteratorRandom, SliceRandom},
+    seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -29,13 +29,18 @@ type Five = [ServerId; REPLICAS];
 pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng) -> u64 {
     let (mut fives, mut returns) = (Vec::new(), 0);
     for generations_left in (0..rng.random_range(1..=4)).rev() {
-        let five = world.directory().layout.placements().map(|(_, it)| it.target).choose(rng).expect("some");
+        // Only a log that somebody reads can be seen to go wrong.
+        let log = match world.fleet.choose(rng).filter(|_| rng.random_bool(0.8)) {
+            Some(van) => LogId::Shard(van.vehicle.session().shard()),
+            None => LogId::Control,
+        };
+        let five = world.directory().layout.placement(log).expect("it is a log").target;
         fives.push(five);
         let mut spell = Spell::new(world, rng);
         spell.replace_some_of(five);
         spell.heal();
         if generations_left == 0 || rng.random_bool(0.7) {
-            let five = *fives.choose(rng).expect("some");
+            let five = if rng.random() { five } else { *fives.choose(rng).expect("some") };
             let mut spell = Spell::new(world, rng);
             returns += spell.reunite(five);
             spell.heal();
@@ -85,12 +90,13 @@ impl Spell<'_> {
         self.later(late, partition);
         self.later(late + lasts, Fault::Heal);
 
-        let mut returns = 0;
+        // At worst, those that missed the move keep their disks, and those that saw it lose theirs.
+        let (mut returns, mildness) = (0, *[0.0, 0.0, 0.3].choose(self.rng).expect("some"));
         for id in returning {
             let (delay, is_member) = (self.up_to(3000), members.contains(&id));
             let is_absent = self.world.machines[&id].running().is_none();
-            let is_wiped =
-                self.rng.random_bool(if is_absent { 0.2 } else { 0.8 }) && (!is_member || self.lose_disk());
+            let is_wiped = self.rng.random_bool(if is_absent { mildness } else { 1.0 - mildness })
+                && (!is_member || self.lose_disk());
             let is_paused = is_absent && self.world.machines[&id].process.is_some();
             let fault = match is_wiped {
                 true => Fault::Restart(id, OnDisk::Empty),
