@@ -57,5 +57,5 @@ Each now has a scripted test that its patch fails, five of them in `tests/interl
 
 ## The limit
 
-At most two of **any five that have been voters together** may be removed or on a bad disk. So two servers restored from backups older than a
-move, directories included, are outside the promise if another of those old five has been removed. Nothing detects that.
+The limit that we wrote here counted any five that had ever been voters together, while the guides counted only the present five. The simulation
+was held to this one, and so hid a bug: see [former voters](former-voters.md). The limit is now stated only in [`docs/limits.md`](../docs/limits.md#lost-disks).

@@ -92,7 +92,7 @@ impl Scenario {
         server.incarnation += u8::from(self.has_proofs());
     }
 
-    /// The limit, as `docs/architecture.md` states it. At most two of the log's voters are lost or removed.
+    /// The limit, as `docs/limits.md` states it. At most two of the log's voters are lost or removed.
     /// A five that the log has left does not count, unless one of them runs on a copy from before it left.
     pub fn is_within_the_limit(&self, state: &State) -> bool {
         let newest = state.entries.iter().map(|entry| entry.stage).max().unwrap_or(0);

@@ -18,7 +18,7 @@
 //! A replica that can prove that its disk is the one it last wrote counts as trusted meanwhile
 //! (`replica/proof.rs`, `lineage.rs`).
 //!
-//! `docs/architecture.md` states how many disks may be lost. With three of five lost the group stops,
+//! `docs/limits.md` states how many disks may be lost. With three of five lost the group stops,
 //! until an operator accepts the loss (`replica/write_off.rs`).
 //!
 //! Time, randomness and the disk are inputs, so a seed replays a run.

@@ -2,7 +2,7 @@
 //! In one run of four, a long history of membership takes the first spell's place.
 //!
 //! The faults stay within what the promises assume: at most two disks lost before the group is whole
-//! again, and always five members, counting two a site.
+//! again, and always five members, counting two a site. `docs/limits.md` lists all that is left out.
 
 mod ambush;
 mod generations;
