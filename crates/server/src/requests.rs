@@ -143,6 +143,8 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
                 directory.layout.write_offs = directory.signed.write_offs();
                 (directory.version, directory.retention, directory.quota) =
                     (version, None, Default::default());
+                // A thief may have named a store of their own. `status` asks for the real one.
+                directory.archive = None;
             })
         }
         Request::Credentials(list) => {

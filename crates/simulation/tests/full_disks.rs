@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{DiskLevel, DiskSpace, ServerId, SiteId};
+use directory::{Archive, DiskLevel, DiskSpace, ServerId, SiteId};
 use server::Dropped;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
@@ -72,6 +72,17 @@ fn a_group_that_fills_up_resumes_once_servers_are_added() {
         (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
         world.run_until_acked(seconds(120));
         (4..=5).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+        finish(world);
+    }
+}
+
+#[test]
+fn a_group_that_fills_up_resumes_once_it_has_an_archive() {
+    for seed in 1..=3 {
+        let mut world = with_small_disks(seed, 5, 1..=5);
+        fill(&mut world);
+
+        world.set_archive(Archive::new("lake".into(), 5));
         finish(world);
     }
 }

@@ -185,9 +185,9 @@ impl Manifest {
             ManifestChange::Archived { id, epoch, parts, checksums } => {
                 let is_next =
                     |next: &Segment| next.id == id && next.seal.is_some_and(|seal| seal.parts == parts);
-                let is_input = self.compacting.is_some_and(|output| output.flushes().contains(&id.first));
-                if epoch == self.archive_epoch && self.next_to_archive().is_some_and(is_next) && !is_input {
+                if epoch == self.archive_epoch && self.next_to_archive().is_some_and(is_next) {
                     self.change(id, |segment| segment.archived = Some(checksums));
+                    self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
                 }
             }
             // The seal names the objects of its other parts.

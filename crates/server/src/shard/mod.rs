@@ -387,7 +387,8 @@ impl Shard {
 
     /// Whether some of the history is on `server`, and has yet to be sealed anywhere else.
     pub fn relies_on(&self, server: directory::ServerId) -> bool {
-        let mut seals = self.state.manifest.segments().iter().filter_map(|segment| segment.seal.as_ref());
+        let local = self.state.manifest.segments().iter().filter(|segment| segment.archived.is_none());
+        let mut seals = local.filter_map(|segment| segment.seal.as_ref());
         seals.any(|seal| !seal.holders.of(server).is_empty())
     }
 

@@ -17,6 +17,9 @@ pub struct Archive {
     url: String,
     after_s: u64,
     paused: bool,
+    /// Some shard has acted on later settings than these, so the control group must have lost them.
+    #[serde(skip)]
+    is_outdated: bool,
     /// Of history that is in the store.
     bytes: u64,
     /// How long ago the oldest history that is still on local disks was due to go.
@@ -31,7 +34,7 @@ pub struct Archive {
 
 impl Archive {
     pub(super) fn new(status: &GroupStatus, servers: &[Server]) -> Option<Self> {
-        let directory::Archive { url, after_s, paused, .. } = status.archive.clone()?;
+        let directory::Archive { url, after_s, paused, epoch } = status.archive.clone()?;
         let shards = || status.logs.iter().filter_map(|(log, seen)| Some((*log, &seen.as_ref()?.archive)));
         let failure =
             |server: &Server| Some((server.id, server.counters.as_ref()?.storage.archive.failure.clone()?));
@@ -39,6 +42,7 @@ impl Archive {
             url,
             after_s,
             paused,
+            is_outdated: shards().any(|(_, shard)| shard.epoch > epoch),
             bytes: shards().map(|(_, shard)| shard.bytes).sum(),
             behind_s: shards().map(|(_, shard)| shard.behind_s).max().unwrap_or(0),
             damaged: shards().flat_map(|(_, shard)| shard.damaged.clone()).collect(),
@@ -92,6 +96,9 @@ impl Overview {
             format!("{servers} {ids} cannot use the archive, so reads that need it may fail: {why}")
         } else if let Some((log, why)) = archive.obstacles.first() {
             format!("The last upload of {log} failed: {why}")
+        } else if archive.is_outdated {
+            "Shards know of later settings for the archive. If that lasts, run `wrenfield archive set` again"
+                .into()
         } else if archive.paused {
             "The archive is paused until `wrenfield archive set` is run".into()
         } else if Duration::from_secs(archive.behind_s) > MAX_BEHIND {

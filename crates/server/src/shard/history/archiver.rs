@@ -26,6 +26,10 @@ const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// After one that failed or found damage, so that `status` soon shows a repair.
 const SWEEP_RETRY: Duration = Duration::from_secs(300);
+/// A compaction takes a minute or two. One that has no room never ends, and it is the archive that would make
+/// room. So after as long as the archive's age, within these, small segments are uploaded as they are.
+const MIN_COMPACTION_WAIT: Duration = Duration::from_secs(10);
+const MAX_COMPACTION_WAIT: Duration = Duration::from_secs(600);
 /// If there are more, the store itself has gone, and their names add nothing.
 const MAX_DAMAGED_SHOWN: usize = 16;
 
@@ -35,6 +39,7 @@ pub(crate) struct Archiver {
     obstacle: Option<String>,
     /// How many flushes the shard had when we last asked for one.
     flush_asked_at: Option<u64>,
+    awaiting_compaction_since: Option<Duration>,
     damaged: BTreeSet<Object>,
     last_sweep: Option<LastSweep>,
 }
@@ -106,6 +111,7 @@ impl Archiver {
             upload: None,
             obstacle: None,
             flush_asked_at: None,
+            awaiting_compaction_since: None,
             damaged: BTreeSet::new(),
             last_sweep: None,
         }
@@ -122,8 +128,12 @@ impl Archiver {
     ) -> Option<ManifestChange> {
         let manifest = &*state.manifest;
         let due = manifest.next_to_archive().filter(|segment| due_at(segment, archive, state) <= time);
-        let ready =
-            due.filter(|segment| compaction::is_final(manifest, segment)).and_then(|it| Some((it, it.seal?)));
+        let is_awaiting = due.is_some_and(|it| it.seal.is_some() && !compaction::is_final(manifest, it));
+        self.awaiting_compaction_since =
+            is_awaiting.then(|| self.awaiting_compaction_since.unwrap_or(local.now));
+        let max_wait = archive.after().clamp(MIN_COMPACTION_WAIT, MAX_COMPACTION_WAIT);
+        let may_go = self.awaiting_compaction_since.is_none_or(|since| local.now >= since + max_wait);
+        let ready = due.filter(|_| may_go).and_then(|it| Some((it, it.seal?)));
         let Some((segment, seal)) = ready else {
             self.upload = None;
             self.obstacle.take_if(|_| due.is_none());
