@@ -34,10 +34,16 @@ predict doom. The alert watches both.
 
 Check-ins carry free space and each replica's size. The planner counts the copies that are under way, or five repairs would each see the same
 free space. It moves a replica off a disk with under 10% free only to one that will keep 20%, and never onto one that it would crowd, so
-nothing moves back and forth. A repair is less choosy: it takes any disk that keeps six reserves, since a fifth copy is worth more than tidiness.
+nothing moves back and forth. A repair is less choosy: it takes any disk that keeps seven reserves, since a fifth copy is worth more than tidiness.
+
+At first the planner and the copier had the same threshold, six reserves. More seeds of the simulation found the gap: a disk just above it had no
+room for the file that it lacked, and yet was not crowded, so its replica was never repaired and never moved. The planner now acts a reserve earlier.
 
 ## A test that was wrong
 
 The story in which a full group is mended by `add` first added three servers, and then demanded five current copies. With only three disks
 that have room, that holds only if the old ones happen to stop short of full: 4 seeds in 24 failed. It now demands every ack after three are
 added, within the same time, and five copies after two more. A second reader agreed that it is no weaker.
+
+The story of a repair that waits for room gave disks half as much again as they held. In some seeds that left no room for even the small shards,
+so one added server could not be enough. They now have room for those, and still none for the largest.

@@ -113,8 +113,9 @@ impl<'a> Planner<'a> {
                 || self.layout.members[&id].draining
                 || self.away.contains(&id)
                 || self.disks.get(&id).is_some_and(|disk| disk.space.level() == DiskLevel::Full)
+                || placement.is_moving() && self.cannot_finish_copy(log, id)
             {
-                let fits = |to| self.space_with(log, to).is_none_or(|space| space.can_spare(0));
+                let fits = |to| self.space_with(log, to).is_none_or(DiskSpace::has_headroom);
                 target[slot] = self.best_for(placement.home, &target, slot, fits).unwrap_or(id);
             }
         }
@@ -140,7 +141,7 @@ impl<'a> Planner<'a> {
             // Nothing may move to a disk from which it would only be moved off again.
             let fits = |to| {
                 self.space_with(log, to)
-                    .is_none_or(|space| !space.is_crowded() || is_crowded && space.can_spare(0))
+                    .is_none_or(|space| !space.is_crowded() || is_crowded && space.has_headroom())
             };
             let to = relief.or_else(|| self.best_for(home, &target, slot, fits))?;
             let [was, would_be] = [from, to].map(|id| self.site_cost(home, &target, slot, self.site(id)));
@@ -178,6 +179,12 @@ impl<'a> Planner<'a> {
     fn bytes_to_copy(&self, log: LogId, to: ServerId) -> u64 {
         let held = self.disks.get(&to).and_then(|disk| disk.replica_bytes.get(&log));
         self.bytes_of(log) - held.copied().unwrap_or(0)
+    }
+
+    /// A shard may have grown since it was aimed at a disk, and the move would then never end.
+    fn cannot_finish_copy(&self, log: LogId, to: ServerId) -> bool {
+        let bytes = self.bytes_to_copy(log, to);
+        self.disks.get(&to).is_some_and(|disk| !disk.space.after(bytes).has_headroom())
     }
 
     fn expect_copy(&mut self, log: LogId, to: ServerId) {

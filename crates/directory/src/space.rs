@@ -4,6 +4,7 @@
 //!
 //! | Reserves free | Below this |
 //! |---|---|
+//! | 7 | Replicas are moved away, and none is moved here |
 //! | 6 | Nothing that can wait is written here: no compaction, and no copy of another replica |
 //! | 4 | [`DiskLevel::Low`]: a shard without three voters above this refuses new reports |
 //! | 2 | [`DiskLevel::Full`]: its shards go on without it, if they can |
@@ -86,14 +87,19 @@ impl DiskSpace {
         self.level() < DiskLevel::Full
     }
 
+    /// Whether a replica can be kept whole here: repairs can still write a file, and not merely a byte.
+    pub fn has_headroom(self) -> bool {
+        self.can_spare(self.reserve_bytes())
+    }
+
     /// Worth moving a replica away from. A move takes hours, so this comes long before the disk is low.
     pub(crate) fn is_crowded(self) -> bool {
-        self.free_bytes < self.total_bytes / 10 || !self.can_spare(0)
+        self.free_bytes < self.total_bytes / 10 || !self.has_headroom()
     }
 
     /// So far from crowded that a replica moved here will not soon have to move again.
     pub(crate) fn is_roomy(self) -> bool {
-        self.free_bytes >= self.total_bytes / 5 && self.can_spare(self.reserve_bytes())
+        self.free_bytes >= self.total_bytes / 5 && self.after(self.reserve_bytes()).has_headroom()
     }
 }
 

@@ -47,7 +47,7 @@ struct Leader {
     planned_for: Option<PlanInputs>,
 }
 
-type PlanInputs = (u64, BTreeSet<ServerId>, BTreeSet<ServerId>, Vec<(u64, Option<u32>)>);
+type PlanInputs = (u64, BTreeSet<ServerId>, BTreeSet<ServerId>, Vec<(u64, Option<u32>, bool)>);
 
 impl Control {
     pub fn new(checkpoint: Option<&Checkpoint>, replace_after: Duration, local: &mut Local) -> Self {
@@ -281,8 +281,12 @@ impl Leader {
 }
 
 /// Changes whenever free space crosses one of the planner's thresholds, and seldom otherwise.
-fn roughly(space: DiskSpace) -> (u64, Option<u32>) {
-    (space.free_bytes / (space.total_bytes / 40).max(1), space.free_bytes.checked_ilog2())
+fn roughly(space: DiskSpace) -> (u64, Option<u32>, bool) {
+    (
+        space.free_bytes / (space.total_bytes / 40).max(1),
+        space.free_bytes.checked_ilog2(),
+        space.has_headroom(),
+    )
 }
 
 /// Settings from an earlier series are made afresh, since a thief may have given shards a higher epoch.

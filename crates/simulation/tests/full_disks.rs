@@ -122,10 +122,10 @@ fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
     run_for(&mut world, seconds(120));
     world.is_reporting = false;
     world.run_until_acked(seconds(5));
-    // Each has room for what it holds and for its reserves, but not for much more.
+    // Each has room for what it holds and for its reserves, and for a small shard but not the largest.
     for id in world.servers() {
         let held_bytes: u64 = world.disk_usage(id).replica_bytes.values().sum();
-        let total_bytes = held_bytes * 3 / 2;
+        let total_bytes = held_bytes * 3 / 2 + 30_000;
         world.inflict(Fault::ResizeDisk(id, Some(DiskSpace { total_bytes, free_bytes: total_bytes })));
     }
     run_for(&mut world, seconds(5));
