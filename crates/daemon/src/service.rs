@@ -207,6 +207,9 @@ impl<'p> Service<'p> {
         for (from, frame) in self.frames.drain(..) {
             self.server.on_frame(now, from, frame, &mut self.out);
         }
+        for peer in self.mesh.take_hung_up() {
+            self.server.on_connection_closed(now, peer);
+        }
     }
 
     /// The disk goes first, so that it works while we send.

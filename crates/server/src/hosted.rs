@@ -3,7 +3,7 @@
 //! Shards and the control group differ in what they decide. They are elected, checkpointed, copied
 //! and moved in the same way, and that part is here.
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use directory::{DiskLevel, Layout, LogId, Placement, ReplicaState, ServerId};
 use rand::Rng;
@@ -13,7 +13,7 @@ use crate::{
     Checkpoint, Done, Job, LogChange, LogStatus, Outbox, SavedReplica,
     control::Control,
     local::Local,
-    peers::{Asked, Asker, Call, Reply, Told},
+    peers::{Asked, Asker, Call, Message, Reply, Told},
     shard::{Orders, Shard},
 };
 
@@ -37,6 +37,10 @@ pub(crate) struct Hosted {
     pub has_left: bool,
     next_discard_ask: Duration,
     known_leader: Option<ServerId>,
+    /// The leader that can take asks, as far as we know, and its term.
+    working_leader: Option<(ServerId, u64)>,
+    /// Those who have asked us anything since we last told of a new one.
+    askers: BTreeSet<ServerId>,
     hand_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
     steady_since: Duration,
@@ -91,6 +95,8 @@ impl Hosted {
             has_left: false,
             next_discard_ask: local.now,
             known_leader: None,
+            working_leader: None,
+            askers: BTreeSet::new(),
             hand_back_after: HAND_BACK_AFTER,
             steady_since: local.now,
             next_expiry_poll: local.now,
@@ -139,8 +145,29 @@ impl Hosted {
         let leader = self.replica.leader();
         if leader != self.known_leader {
             (self.known_leader, self.steady_since) = (leader, local.now);
-            leader.into_iter().for_each(|leader| local.leaders.elected(self.log, leader));
         }
+        let is_working = |leader: &ServerId| {
+            *leader != local.me || local.holds_lease(&self.replica) && self.replica.can_propose()
+        };
+        let working = leader.filter(is_working).map(|leader| (leader, self.replica.term()));
+        if mem::replace(&mut self.working_leader, working) != working {
+            working.into_iter().for_each(|(leader, term)| self.announce(leader, term, local));
+        }
+    }
+
+    /// Tells the receivers that may be waiting on an earlier leader. Most reports come by way of the
+    /// log's home site, whose servers may have been asking nobody but that leader.
+    fn announce(&mut self, leader: ServerId, term: u64, local: &mut Local) {
+        let mut receivers = mem::take(&mut self.askers);
+        receivers.insert(local.me);
+        if leader == local.me {
+            let home = local.layout().placement(self.log).map(|placement| placement.home);
+            let at_home = local.layout().servers().filter(|(_, member)| Some(member.site) == home);
+            receivers.extend(at_home.map(|(id, _)| id));
+        }
+        receivers
+            .into_iter()
+            .for_each(|to| local.post.send(to, Message::Leader { log: self.log, leader, term }));
     }
 
     /// Gives the question back if it is for another replica, or none can answer it now.
@@ -152,6 +179,7 @@ impl Hosted {
         out: &mut Outbox,
     ) -> Result<(), Asked> {
         self.catch_up(local, out);
+        self.askers.insert(asker.origin.server);
         if let (Asked::Call { id, call: Call::Status }, None) = (&asked, self.other_leader(local)) {
             self.tell_status(asker, *id, local);
             return Ok(());

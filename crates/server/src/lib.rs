@@ -16,6 +16,7 @@ mod encoding;
 pub mod fuzzing;
 mod hosted;
 mod interface;
+mod isolation;
 mod local;
 mod peers;
 mod prefetch;

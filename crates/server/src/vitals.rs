@@ -8,6 +8,7 @@ use wire::ShardId;
 use crate::{
     Health, ServerStatus, clock,
     control::CHECK_IN_EVERY,
+    isolation::Isolation,
     local::Local,
     peers::{Call, Message},
 };
@@ -17,6 +18,8 @@ const ASK_TIME_EVERY: Duration = Duration::from_millis(200);
 const PING_EVERY: Duration = Duration::from_millis(600);
 /// Outlasts a failover, so that a dead leader does not move its neighbours' routes too.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(2500);
+/// Routes come back after this even to a server that is still behind, since it can receive all the same.
+const MAX_CATCH_UP_TICKS: u32 = 50;
 const MOST_SHARDS_WATCHED: usize = 8;
 /// By then no deposed control leader can still be vouching for a directory older than our disk.
 const SETTLE_AFTER_START: Duration = Duration::from_secs(10);
@@ -25,6 +28,9 @@ pub(crate) struct Vitals {
     started: Duration,
     /// The shards that this site's vehicles are enrolled in.
     pub nearby: Vec<ShardId>,
+    pub isolation: Isolation,
+    /// For how much longer it may stay out of the routes in order to catch up.
+    catch_up_ticks: u32,
     next_ping: Duration,
     next_check_in: Duration,
     next_time_ask: Duration,
@@ -39,6 +45,8 @@ impl Vitals {
         Self {
             started: now,
             nearby: Vec::new(),
+            isolation: Isolation::default(),
+            catch_up_ticks: 0,
             next_ping: now,
             next_check_in: now,
             next_time_ask: now,
@@ -52,7 +60,12 @@ impl Vitals {
         self.nearby.truncate(MOST_SHARDS_WATCHED);
     }
 
-    pub fn tick(&mut self, status: ServerStatus, local: &mut Local) {
+    pub fn tick(&mut self, status: ServerStatus, is_behind: bool, local: &mut Local) {
+        self.catch_up_ticks = match status.health {
+            Health::NoTime | Health::NoNonces | Health::CutOff => MAX_CATCH_UP_TICKS,
+            _ if is_behind => self.catch_up_ticks.saturating_sub(1),
+            _ => 0,
+        };
         let now = local.now;
         let is_due = |next: &mut Duration, every| (now >= *next).then(|| *next = now + every).is_some();
         if local.stamp().is_none() {
@@ -60,6 +73,7 @@ impl Vitals {
             peers.extend(self.has_time);
             self.ask_time(&peers, local);
         }
+        self.isolation.tick(&self.nearby, local);
         if is_due(&mut self.next_ping, PING_EVERY) {
             for log in self.nearby.iter().copied().map(LogId::Shard) {
                 if !local.leaders.answered_within(log, PING_EVERY / 2, now) {
@@ -94,9 +108,11 @@ impl Vitals {
             Some(stamp) if !directory.seeds.covers(&directory.schedule, stamp.time()) => Health::NoKeys,
             _ if local.gossip.secret_of(directory.seeds.handshake_key()).is_none() => Health::NoKeys,
             _ if !has_nonces => Health::NoNonces,
+            _ if self.isolation.is_isolated() => Health::CutOff,
             _ if self.nearby.iter().filter(is_reachable).count() * 2 < self.nearby.len().max(1) => {
                 Health::CutOff
             }
+            _ if self.catch_up_ticks > 0 => Health::CatchingUp,
             _ if directory.layout.members.get(&local.me).is_some_and(|me| me.draining) => Health::Draining,
             _ => Health::Healthy,
         }

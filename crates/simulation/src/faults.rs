@@ -20,9 +20,9 @@ use crate::{
 
 #[derive(Clone, Debug)]
 pub enum Fault {
-    /// Ends the process at once. The page cache survives.
+    /// Ends the process at once. The page cache survives, and the kernel closes its connections.
     Kill(ServerId),
-    /// Also loses the proofs, and some or all of what was not synced.
+    /// Loses the proofs, and some or all of what was not synced, and tells nobody.
     CutPower(ServerId),
     /// Asks the process to stop.
     Terminate(ServerId),
@@ -54,6 +54,8 @@ pub enum Fault {
         one_way: bool,
         stalls: bool,
     },
+    /// Closes the connection between two servers, which open another at once.
+    Reset(ServerId, ServerId),
     /// Lifts the partitions whose time is up.
     Heal,
     /// Befalls the archive for this long.
@@ -95,7 +97,7 @@ impl World {
         self.trace(format_args!("{fault:?}"));
         let now = self.agenda.now;
         match fault {
-            Fault::Kill(id) => self.machine(id).kill(),
+            Fault::Kill(id) => self.end_process(id),
             Fault::CutPower(id) => {
                 self.machine(id).kill();
                 let lucky = self.rng.random_range(0..=self.machines[&id].disk.written.len());
@@ -164,6 +166,9 @@ impl World {
                 self.agenda.after(lasts, Event::Fault(Fault::Heal));
             }
             Fault::Store(fault, lasts) => self.stores.faults.push((fault, now + lasts)),
+            Fault::Reset(a, b) => {
+                [(a, b), (b, a)].into_iter().for_each(|(from, to)| self.send_close(from, to))
+            }
             Fault::Heal => self.network.cuts.retain(|cut| cut.until > now),
 
             Fault::Add(at) => {

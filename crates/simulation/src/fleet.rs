@@ -19,9 +19,6 @@ use crate::{
     promises::{Captured, report},
 };
 
-/// How late routes learn that a server has gone.
-const CONVERGE: Duration = Duration::from_secs(1);
-
 pub(crate) struct Van {
     pub vehicle: Vehicle<MemoryOutbox>,
     pub period: Duration,
@@ -127,7 +124,8 @@ impl World {
     /// Routes lead to servers that were healthy a moment ago or, if none was, to any that is up.
     fn route(&mut self, index: usize) -> Option<ServerId> {
         let (route, now) = (&mut self.fleet[index].route, self.agenda.now);
-        let is_announced = |id: &ServerId| self.machines[id].healthy_at.is_some_and(|at| now < at + CONVERGE);
+        let is_announced =
+            |id: &ServerId| self.machines[id].healthy_at.is_some_and(|at| now < at + self.shape.converge);
         if !route.as_ref().is_some_and(is_announced) || self.rng.random_bool(self.shape.route_churn) {
             let servers = || self.machines.keys().copied();
             let up = servers().filter(|id| self.machines[id].running().is_some());

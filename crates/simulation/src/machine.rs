@@ -22,6 +22,7 @@ use crate::{
 
 pub(crate) enum Input {
     Frame(ServerId, Bytes),
+    Closed(ServerId),
     Datagram(ReturnPath, Vec<u8>),
     Request(RequestId, Request),
     Done(Done),
@@ -151,6 +152,7 @@ impl World {
         let now = true_now + process.uptime_offset;
         match input {
             Input::Frame(from, frame) => server.on_frame(now, from, frame, out),
+            Input::Closed(peer) => server.on_connection_closed(now, peer),
             Input::Datagram(path, datagram) => server.on_datagram(now, path, &datagram, out),
             Input::Request(id, request) => server.on_request(now, id, request, out),
             Input::Done(done) => server.on_done(now, done),
@@ -211,8 +213,13 @@ impl World {
             self.machine(id).healthy_at = Some(now);
         }
         if has_stopped {
-            self.machine(id).kill();
+            self.end_process(id);
         }
+    }
+
+    pub(crate) fn end_process(&mut self, id: ServerId) {
+        self.machine(id).kill();
+        Vec::from_iter(self.machines.keys().copied()).into_iter().for_each(|to| self.send_close(id, to));
     }
 
     pub(crate) fn machine(&mut self, id: ServerId) -> &mut Machine {

@@ -6,12 +6,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::ServerId;
+use directory::{ServerId, SiteId};
 use rand::Rng;
 
 use crate::{
     World,
     agenda::{Event, ms},
+    machine::Input,
 };
 
 /// Nothing gets from `from` to `to` for a while.
@@ -69,6 +70,23 @@ impl World {
         std::mem::take(&mut self.network.traffic)
     }
 
+    /// One way. No site is further than 35 ms, unless neighbours are.
+    fn delay_between(&self, a: SiteId, b: SiteId) -> Duration {
+        (self.shape.delay_a_site * a.0.abs_diff(b.0).into()).min(self.shape.delay_a_site.max(ms(35)))
+    }
+
+    /// The end of a connection comes after all that was sent on it, and crosses no partition.
+    pub(crate) fn send_close(&mut self, from: ServerId, to: ServerId) {
+        if from == to || self.network.cut(from, to).is_some() {
+            return;
+        }
+        let arrives =
+            self.agenda.now + self.delay_between(self.machines[&from].site, self.machines[&to].site);
+        let last_frame = self.network.busy_until.get(&(from, to)).copied().unwrap_or_default();
+        let (life, input) = (self.machines[&to].life, Input::Closed(from));
+        self.agenda.at(arrives.max(last_frame), Event::Input { server: to, life, input });
+    }
+
     pub(crate) fn send_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {
         let now = self.agenda.now;
         let leaves = match self.network.cut(from, to) {
@@ -80,8 +98,7 @@ impl World {
         let uplink = &mut self.machines.get_mut(&from).expect("it is a machine").uplink;
         let Some(late) = uplink.send_frame(frame.len(), now, &mut self.rng) else { return };
         let Some(destination) = self.machines.get(&to) else { return };
-        let sites_apart = destination.site.0.abs_diff(self.machines[&from].site.0);
-        let delay = (self.shape.delay_a_site * sites_apart.into()).min(ms(35));
+        let delay = self.delay_between(self.machines[&from].site, destination.site);
         let arrives = leaves + late + delay + Duration::from_micros(self.rng.random_range(50..500));
 
         if self.rng.random_bool(self.shape.frame_mishaps) {

@@ -280,6 +280,11 @@ impl Promises {
         self.sessions[&session].due[seq as usize]
     }
 
+    /// From when each acknowledged report fell due until its ack.
+    pub fn waits(&self) -> impl Iterator<Item = Range<Duration>> {
+        self.acked_at.iter().map(|(&(session, seq), &acked)| self.due_at(session, seq)..acked)
+    }
+
     pub fn fell_due(&mut self, session: SessionId, now: Duration) {
         self.sessions.entry(session).or_default().due.push(now);
     }

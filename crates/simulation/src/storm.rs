@@ -152,6 +152,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         frame_mishaps: pick(rng, &[0.0, 0.0, 0.001, 0.02]),
         datagram_mishaps: pick(rng, &[0.0, 0.01, 0.1]),
         route_churn: pick(rng, &[0.0, 0.05, 1.0]),
+        converge: ms(pick(rng, &[200, 1000])),
         trace,
     }
 }
@@ -181,6 +182,7 @@ const KINDS: &[Kind] = &[
     |spell| spell.pause(),
     |spell| spell.partition(),
     |spell| spell.partition(),
+    |spell| spell.reset_connections(),
     |spell| spell.slow_disks(),
     |spell| spell.fill_disks(),
     |spell| spell.slow_networks(),
@@ -294,6 +296,13 @@ impl<'a> Spell<'a> {
         if self.world.operator.commands.len() < 4 {
             self.world.command(Request::Compact { id: self.rng.random() });
         }
+    }
+
+    /// To the others, each of these looks like the crash of a server that is in fact well.
+    fn reset_connections(&mut self) {
+        let others = self.some_up(2..6);
+        let Some((&first, others)) = others.split_first() else { return };
+        others.iter().for_each(|&other| self.world.inflict(Fault::Reset(first, other)));
     }
 
     fn slow_disks(&mut self) {

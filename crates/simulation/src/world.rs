@@ -50,6 +50,8 @@ pub struct Shape {
     pub datagram_mishaps: f64,
     /// The chance that a vehicle's route moves before each datagram.
     pub route_churn: f64,
+    /// How late routes learn that a server has gone.
+    pub converge: Duration,
     pub trace: Trace,
 }
 
@@ -81,6 +83,7 @@ impl Shape {
             frame_mishaps: 0.0,
             datagram_mishaps: 0.0,
             route_churn: 0.0,
+            converge: ms(1000),
             trace: Trace::default(),
         }
     }
@@ -402,6 +405,26 @@ impl World {
         let began = self.now();
         self.run_for(Duration::from_secs(2));
         self.promises.clocks_right.push(began..self.now());
+    }
+
+    /// Until a server sent the ack, in no order. Reports that have had none are left out.
+    pub fn waits_of_reports_due(&self, due: std::ops::Range<Duration>) -> Vec<Duration> {
+        self.promises
+            .waits()
+            .filter(|wait| due.contains(&wait.start))
+            .map(|wait| wait.end - wait.start)
+            .collect()
+    }
+
+    /// The sum of every log's latest term.
+    pub fn elections(&self) -> u64 {
+        let mut terms = BTreeMap::new();
+        let processes = self.machines.values().flat_map(|machine| &machine.process);
+        for (log, status) in processes.flat_map(|process| process.server.logs()) {
+            let term = terms.entry(log).or_default();
+            *term = status.replica.term.max(*term);
+        }
+        terms.values().sum()
     }
 
     pub fn route_of(&self, vehicle: usize) -> Option<ServerId> {

@@ -12,6 +12,9 @@ use crate::scene::Scene;
 /// queue would be no yardstick: a group that is behind from start to finish would pass for recovered at once.
 const NORMAL_WAIT: Duration = Duration::from_millis(250);
 
+/// Long enough for a server that has come back to be handed its leaderships again.
+const AFTERMATH_S: f64 = 10.0;
+
 #[derive(Clone, Debug, Serialize)]
 pub struct Fault {
     /// Which of the file's events it is a run of, from 1.
@@ -25,6 +28,8 @@ pub struct Fault {
     /// How long after the heal the queue was first seen to be normal, to the next whole second of the run.
     /// `None` if it was not healed, or the queue never was.
     pub queue_normal_after_s: Option<f64>,
+    /// Among the reports due from its start until [`AFTERMATH_S`] after its last change.
+    pub worst_second_p99_ms: Option<f64>,
 }
 
 pub(super) fn list(scene: &Scene, seconds: &[Second]) -> Vec<Fault> {
@@ -37,7 +42,10 @@ pub(super) fn list(scene: &Scene, seconds: &[Second]) -> Vec<Fault> {
         let after = &seconds[(until_s as usize).min(seconds.len().saturating_sub(1))..];
         let recovered =
             after.iter().find(|second| online_queue(second) <= normal).filter(|_| event.lasts.is_some());
+        let felt = scene.seconds(span.start) as usize..(until_s + AFTERMATH_S) as usize;
+        let p99s = seconds.iter().filter(|it| felt.contains(&it.second)).filter_map(|it| it.p99_ms);
         Fault {
+            worst_second_p99_ms: p99s.reduce(f64::max),
             event: run.event + 1,
             what: describe(event, run),
             from_s: scene.seconds(span.start),

@@ -100,10 +100,17 @@ impl Verdict {
     }
 
     fn heals(&self) -> Table {
-        let mut rows = vec![["Heal", "at, s", "queue normal after, s"].map(String::from).into()];
+        let mut rows = vec![
+            ["Heal", "at, s", "queue normal after, s", "worst second's p99, ms"].map(String::from).into(),
+        ];
         rows.extend(self.figures.faults.iter().filter(|fault| fault.healed).map(|fault| {
             let after = fault.queue_normal_after_s.map_or("never".to_owned(), |after| format!("{after:.1}"));
-            vec![fault.what.clone(), format!("{:.1}", fault.until_s), after]
+            vec![
+                fault.what.clone(),
+                format!("{:.1}", fault.until_s),
+                after,
+                number(fault.worst_second_p99_ms),
+            ]
         }));
         Table { rows }
     }

@@ -67,6 +67,7 @@ pub struct Mesh {
     /// What this turn has to visit, so that its cost does not grow with the group.
     ready: Vec<LinkKey>,
     unflushed: Vec<ServerId>,
+    hung_up: Vec<ServerId>,
 
     scratch: Box<[u8]>,
     sweep_at: Duration,
@@ -98,6 +99,7 @@ impl Mesh {
             peers: BTreeMap::new(),
             ready: Vec::new(),
             unflushed: Vec::new(),
+            hung_up: Vec::new(),
             scratch: vec![0; BATCH_BYTES].into(),
             sweep_at: Duration::ZERO,
             warm_at: Duration::ZERO,
@@ -146,9 +148,14 @@ impl Mesh {
         self.ready.dedup();
         for key in mem::take(&mut self.ready) {
             if let Err(error) = self.visit(key, now, &mut deliver) {
-                self.close(key, &error, now);
+                self.on_failure(key, &error, now);
             }
         }
+    }
+
+    /// The peers whose last link has been closed from the far end since the last call.
+    pub fn take_hung_up(&mut self) -> Vec<ServerId> {
+        mem::take(&mut self.hung_up)
     }
 
     /// Whether peers have sent more than the last turn could read.
@@ -226,7 +233,9 @@ impl Mesh {
         while let Some(id) = self.unflushed.pop() {
             match self.peers[&id].link() {
                 None => self.dial(id, now),
-                Some(key) => self.write(id, key, now).unwrap_or_else(|error| self.close(key, &error, now)),
+                Some(key) => {
+                    self.write(id, key, now).unwrap_or_else(|error| self.on_failure(key, &error, now))
+                }
             }
         }
     }
@@ -272,6 +281,16 @@ impl Mesh {
         while let Some(key) = self.peers.get(&id).and_then(Peer::link) {
             self.links[key].discard_unsent();
             self.close(key, &io::Error::other(why), now);
+        }
+    }
+
+    fn on_failure(&mut self, key: LinkKey, why: &io::Error, now: Duration) {
+        let stage = self.links.get(key).map(|link| link.stage);
+        self.close(key, why, now);
+        if let Some(Stage::Open(id)) = stage
+            && self.peers[&id].link().is_none()
+        {
+            self.hung_up.push(id);
         }
     }
 

@@ -130,6 +130,20 @@ fn servers_that_dial_each_other_at_once_lose_nothing() {
 }
 
 #[test]
+fn only_the_end_that_did_not_hang_up_reports_it() {
+    let (mut one, mut two) = connected_pair(&TestGroup::found());
+    let mut hung_up = Vec::new();
+
+    one.removes(2);
+    run_until(&mut one, &mut two, |_, two| {
+        hung_up = two.mesh.take_hung_up();
+        !hung_up.is_empty()
+    });
+
+    assert_eq!((hung_up, one.mesh.take_hung_up()), (vec![ServerId(1)], vec![]));
+}
+
+#[test]
 fn a_peer_is_found_by_its_host_name() {
     let (mut one, mut two) = pair(&TestGroup::found());
     one.knows(2, &two.address.replace("127.0.0.1", "localhost"));

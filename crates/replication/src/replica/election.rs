@@ -11,14 +11,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Replica;
-use crate::membership::{raft_id, server_id};
+use crate::membership::raft_id;
 use crate::memory_log::EntryId;
 use crate::message::{Ballot, Body, Header};
 use crate::quorum::{self, Claim, MAJORITY, Trust};
 
-/// A voter ignores candidates for this long after it has heard from its leader.
-pub(super) const LOYAL_TICKS: usize = 5;
-/// The first tick may come at once, so this is 600 to 1,000 ms: always beyond others' loyalty.
+/// For a candidate, and a follower that knows of no leader. It outlasts two long round trips and a sync.
 const TIMEOUT_TICKS: RangeInclusive<usize> = 7..=10;
 /// A doubtful replica waits longer, because its own vote is worth less.
 const DOUBTFUL_EXTRA_TICKS: usize = 4;
@@ -126,12 +124,6 @@ impl Election {
 }
 
 impl Replica {
-    /// Ourselves if we lead, or else a leader that we have heard from within an election timeout.
-    pub fn leader(&self) -> Option<ServerId> {
-        let is_recent = self.raft.election_elapsed < *TIMEOUT_TICKS.start();
-        (is_recent && self.raft.leader_id != raft::INVALID_ID).then(|| server_id(self.raft.leader_id))
-    }
-
     pub(super) fn tick_election(&mut self) {
         if self.leader().is_some() {
             (self.election.terms_without_leader, self.election.heard) = (0, None);
@@ -139,24 +131,36 @@ impl Replica {
         self.raft.election_elapsed += 1;
         let backing = &mut self.election.backing;
         *backing = backing.and_then(|(standing, ticks)| Some((standing, ticks.checked_sub(1)?)));
-        if backing.is_none() && self.raft.election_elapsed >= self.timeout_ticks() && self.may_campaign() {
-            self.raft.election_elapsed = 0;
-            self.election.backing = Some((self.standing(), BACKING_TICKS));
-            let heard = self.election.heard.replace(BTreeSet::new());
-            self.election.is_long_shot = heard.is_some_and(|others| others.len() + 1 < MAJORITY);
-            self.election.start_over();
-            self.election.campaigns += 1;
-            let hup = RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() };
-            self.raft.step(hup).expect("raft refuses only proposals");
-            self.collect();
-            // The last voter left has nobody to wait for.
-            self.count_grants();
-        } else if self.trust() == Trust::Blank && self.raft.election_elapsed.is_multiple_of(HELLO_TICKS) {
+        self.answer_deferred();
+        if self.campaign_if_due() {
+            return;
+        }
+        if self.trust() == Trust::Blank && self.raft.election_elapsed.is_multiple_of(HELLO_TICKS) {
             // It may never campaign, and status must tell a voter that is blank from one that is down.
             self.electors().into_iter().for_each(|elector| self.send(elector, 0, Body::Hello, Vec::new()));
         } else if self.raft.election_elapsed.is_multiple_of(ASK_AGAIN_TICKS) {
             self.ask_again();
         }
+    }
+
+    /// Returns whether it did.
+    pub(super) fn campaign_if_due(&mut self) -> bool {
+        let is_due = self.election.backing.is_none() && self.raft.election_elapsed >= self.timeout_ticks();
+        if !is_due || !self.may_campaign() {
+            return false;
+        }
+        self.raft.election_elapsed = 0;
+        self.election.backing = Some((self.standing(), BACKING_TICKS));
+        let heard = self.election.heard.replace(BTreeSet::new());
+        self.election.is_long_shot = heard.is_some_and(|others| others.len() + 1 < MAJORITY);
+        self.election.start_over();
+        self.election.campaigns += 1;
+        let hup = RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() };
+        self.raft.step(hup).expect("raft refuses only proposals");
+        self.collect();
+        // The last voter left has nobody to wait for.
+        self.count_grants();
+        true
     }
 
     /// When it takes all five, one lost request or grant would otherwise waste the whole term.
@@ -188,8 +192,11 @@ impl Replica {
         if is_first_founder && self.raft.state != StateRole::Candidate {
             return FOUNDING_TICKS;
         }
-        let ticks = self.election.timeout_ticks
-            + if self.lineage.is_some() || self.is_trusted() { 0 } else { DOUBTFUL_EXTRA_TICKS };
+        let extra = if self.lineage.is_some() || self.is_trusted() { 0 } else { DOUBTFUL_EXTRA_TICKS };
+        if let Some(ticks) = self.first_timeout_ticks() {
+            return ticks + extra;
+        }
+        let ticks = self.election.timeout_ticks + extra;
         // Patience is for votes that wait on a disk. Asking for pre-votes again spoils nothing.
         match self.raft.state {
             StateRole::PreCandidate => ticks,
@@ -220,6 +227,12 @@ impl Replica {
     pub(super) fn on_vote_request(&mut self, from: ServerId, header: &Header, ballot: Ballot, last: EntryId) {
         if !self.could_lead(last) {
             return;
+        }
+        if matches!(ballot, Ballot::PreVote | Ballot::LongShot)
+            && header.term > self.raft.term
+            && self.is_loyal()
+        {
+            return self.detector.defer(from, *header);
         }
         // Two replicas that time out together would both pass the pre-vote, and then split the real
         // one. After a blackout, when it takes all five, any second candidate spoils the term.

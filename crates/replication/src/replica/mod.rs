@@ -7,6 +7,7 @@ mod applying;
 mod compaction;
 mod durability;
 mod election;
+mod failure_detector;
 mod leadership;
 mod peers;
 mod proof;
@@ -26,6 +27,7 @@ use raft::{Raft, StateRole};
 
 use self::durability::Durability;
 use self::election::Election;
+use self::failure_detector::FailureDetector;
 use self::leadership::Leadership;
 use self::peers::Peer;
 pub use self::proof::Proof;
@@ -82,12 +84,15 @@ pub struct Replica {
     checkpointed: Index,
     durability: Durability,
     election: Election,
+    detector: FailureDetector,
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     peers: BTreeMap<ServerId, Peer>,
     roster: Roster,
     /// The heartbeat round that we are sending or answering.
     round: u64,
+    /// As the last append that we were sent gave it.
+    leaders_commit: Index,
     messages: Vec<(ServerId, Message)>,
     events: Vec<Event>,
 }
@@ -116,10 +121,12 @@ impl Replica {
             inherited: None,
             had_joined: is_whole && log.hard_state.joined,
             election: Election::new(setup.seed),
+            detector: FailureDetector::default(),
             leadership: None,
             peers: BTreeMap::new(),
             roster: Roster::default(),
             round: 0,
+            leaders_commit: 0,
             messages: Vec::new(),
             events: Vec::new(),
         };
@@ -143,6 +150,10 @@ impl Replica {
             // From a leader that was deposed before the last move, even if our own term is too old to show it.
             Body::Append { .. } | Body::Heartbeat { .. } if header.term < self.roster.settled_at.term => {}
             Body::Append { .. } if self.unsynced_bytes() > MAX_UNSYNCED_BYTES => {}
+            Body::Append { commit, .. } => {
+                self.leaders_commit = commit;
+                self.step_raft(from, header.term, header.body, entries);
+            }
             Body::Offer { base } => {
                 self.step_raft(from, header.term, header.body, entries);
                 if header.term == self.raft.term && self.commit() < base.index {
@@ -159,6 +170,7 @@ impl Replica {
 
     /// Call every [`TICK`](crate::TICK). After a pause call it once, not once per missed tick.
     pub fn tick(&mut self, now: Duration) {
+        self.detector.tick();
         if self.leadership.is_some() {
             self.tick_leadership(now);
         } else {
@@ -170,7 +182,7 @@ impl Replica {
     /// Call at the end of every turn. `batch` numbers the log write that will hold `out.write`.
     pub fn drain(&mut self, now: Duration, batch: u64, out: &mut Output) {
         self.send_proposals();
-        self.send_round_for_reads(now);
+        self.send_round_if_awaited(now);
         self.release_durable_replies();
         if let Some(write) = self.take_write(batch) {
             assert!(out.write.replace(write).is_none(), "the last drain's write was not taken");
@@ -216,6 +228,15 @@ impl Replica {
         }
     }
 
+    /// Whether our leader has committed entries that we have yet to be sent.
+    pub fn is_catching_up(&self) -> bool {
+        self.leaders_commit > self.log().last()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
     /// Gives up leading or campaigning.
     fn stand_down(&mut self) {
         let term = self.raft.term;
@@ -246,7 +267,7 @@ fn start_raft(me: ServerId, log: MemoryLog, checkpoint: &Checkpointed, saved: Ha
         id: raft_id(me),
         heartbeat_tick: 1,
         // We run every timer ourselves. To `raft` this is only how long a voter stays loyal.
-        election_tick: election::LOYAL_TICKS,
+        election_tick: failure_detector::LOYAL_TICKS,
         check_quorum: true,
         pre_vote: true,
         skip_bcast_commit: true,

@@ -48,7 +48,9 @@ impl Replica {
         // costs a round trip: the live one answers our next message with a hello.
         let known =
             self.peers.insert(from, Peer { incarnation: header.from, trust: header.trust, heard_at: now });
-        if known.is_none_or(|known| known.incarnation != header.from) {
+        if let Some(known) = known.filter(|known| known.incarnation == header.from) {
+            self.detector.hear(header.body, now.saturating_sub(known.heard_at));
+        } else {
             self.forget_voter(from);
             self.forget_follower(from);
         }

@@ -60,8 +60,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn send_round_for_reads(&mut self, now: Duration) {
-        if self.leadership.as_ref().is_some_and(|leadership| leadership.rounds.next_read.is_some()) {
+    /// Neither a read nor a new leader's lease waits for the next tick.
+    pub(super) fn send_round_if_awaited(&mut self, now: Duration) {
+        if self.leadership.as_ref().is_some_and(|it| it.rounds.next_read.is_some() || it.rounds.sent == 0) {
             self.send_round(now);
         }
     }

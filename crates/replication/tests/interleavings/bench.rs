@@ -119,7 +119,7 @@ impl Bench {
 
     /// Enough ticks to end loyalty, but too few to campaign.
     pub fn forget_leader(&mut self, ids: &[u16]) {
-        ids.iter().for_each(|&id| self.tick(id, 5));
+        ids.iter().for_each(|&id| self.tick(id, 3));
     }
 
     /// Loses all mail, and ticks `id` until it asks for pre-votes.

@@ -85,6 +85,28 @@ fn one_lost_vote_after_a_blackout_does_not_waste_the_term() {
 }
 
 #[test]
+fn a_pre_vote_that_overtakes_the_news_of_a_crash_is_answered_when_that_comes() {
+    let mut bench = Bench::founded();
+    // Time enough to stop backing the founder's campaign.
+    for _ in 0..4 {
+        ALL.into_iter().for_each(|id| bench.tick(id, 1));
+        bench.round_trip(1, &ALL);
+    }
+    let hear_of_the_crash = |bench: &mut Bench, id| {
+        bench.server(id).replica.leader_lost(ServerId(1));
+        bench.end_turn(id);
+    };
+    hear_of_the_crash(&mut bench, 2);
+    (0..2).for_each(|_| bench.round_trip(2, &[3, 4]));
+    assert_eq!(bench.status(2).term, 1, "one voter's word deposes nobody");
+
+    [3, 4].into_iter().for_each(|id| hear_of_the_crash(&mut bench, id));
+    (0..2).for_each(|_| bench.round_trip(2, &[3, 4]));
+
+    assert!(bench.leads(2));
+}
+
+#[test]
 fn being_elected_does_not_make_a_replica_trusted() {
     let mut bench = Bench::leaderless();
     let old_disk = bench.server(2).log.clone();

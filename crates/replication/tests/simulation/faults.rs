@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use crate::disk::{Contents, Disk};
-use crate::server::{FAST_SYNC_MS, SLOW_SYNC_MS};
+use crate::server::{FAST_SYNC_MS, Input, SLOW_SYNC_MS};
 use crate::world::{Happening, SERVERS, World, ms};
 
 #[derive(Clone, Copy, Debug)]
@@ -26,15 +26,17 @@ enum Fault {
     Ambush,
     Move,
     HandOver,
+    /// Some replicas are told that a server's connections have closed, whether or not it has stopped.
+    Alarm,
     Removal,
     Migration,
 }
 
-const FAULTS: [Fault; 12] = {
+const FAULTS: [Fault; 13] = {
     use Fault::*;
     [
         Crash, Blackout, BadDisks, Pause, SlowDisk, Partition, BreakLinks, Ambush, Move, HandOver, Removal,
-        Migration,
+        Migration, Alarm,
     ]
 };
 
@@ -131,6 +133,11 @@ impl World {
                     self.process(leader).replica.hand_over(to);
                 }
             }
+            Fault::Alarm => {
+                let told = self.rng.random_range(1..=SERVERS.len());
+                let told = Vec::from_iter(SERVERS.choose_multiple(&mut self.rng, told).copied());
+                told.into_iter().for_each(|id| self.close_connection(victim, id));
+            }
             Fault::Removal => self.condemn(victim),
             Fault::Migration => self.migrate(victim),
         }
@@ -203,6 +210,13 @@ impl World {
         let server = self.server(id);
         server.disk.sync(u64::MAX);
         server.former_machine = Some((server.disk.durable.clone(), server.proof.take()));
+    }
+
+    pub fn close_connection(&mut self, from: ServerId, to: ServerId) {
+        let (Some(life), now) = (self.life_of(to), self.now) else { return };
+        for at in self.network.arrivals(from, to, now, &mut self.rng) {
+            self.schedule(at, Happening::Local(to, life, Input::Closed(from)));
+        }
     }
 
     pub fn kill_for_good(&mut self, id: ServerId) {

@@ -54,14 +54,26 @@ fn a_group_that_has_run_is_not_founded_again_on_empty_disks() {
 }
 
 #[test]
-fn a_dead_leader_is_replaced_in_about_a_second() {
+fn a_silent_leader_is_replaced_in_about_two_thirds_of_a_second() {
     let failovers = (0..500).map(|seed| {
         let mut world = founded(seed);
         world.kill_for_good(LEADER);
         wait_for_new_leader(&mut world, secs(5))
     });
     let (median, p99) = print_spread("failover", failovers.collect());
-    assert!(median <= secs(1) && p99 <= ms(1200));
+    assert!(median <= ms(650) && p99 <= ms(1000));
+}
+
+#[test]
+fn a_leader_whose_connections_close_is_replaced_in_three_round_trips() {
+    let failovers = (0..500).map(|seed| {
+        let mut world = founded(seed);
+        world.kill_for_good(LEADER);
+        FOLLOWERS.into_iter().for_each(|id| world.close_connection(LEADER, id));
+        wait_for_new_leader(&mut world, secs(5))
+    });
+    let (median, p99) = print_spread("failover after a crash", failovers.collect());
+    assert!(median <= ms(300) && p99 <= ms(700));
 }
 
 #[test]

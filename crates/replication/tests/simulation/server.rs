@@ -55,6 +55,7 @@ pub struct Process {
 }
 
 pub enum Input {
+    Closed(ServerId),
     Tick,
     EndOfTurn,
     Message { from: ServerId, bytes: Bytes },
@@ -145,6 +146,7 @@ impl World {
                     self.later(me, 0..50, Input::Install(checkpoint));
                 }
             }
+            Input::Closed(peer) => self.process(me).replica.leader_lost(peer),
             Input::Install(checkpoint) => {
                 if self.process(me).replica.install(&checkpoint.replication) {
                     self.log(format_args!("{me:?} installs {:?}", checkpoint.replication));

@@ -17,8 +17,10 @@ pub enum Health {
     NoKeys,
     /// No shard has granted it a range of nonces yet.
     NoNonces,
-    /// It cannot reach most of the shards around it.
+    /// It cannot reach any other site, or most of the shards around it.
     CutOff,
+    /// It has just started or got back in touch, and verdicts would queue behind the entries that it missed.
+    CatchingUp,
     Stopping,
     Removed,
     /// It works, but its peers will fall silent when it is removed, and routes should have left by then.

@@ -1,16 +1,23 @@
-//! Whom to ask about each log. A wrong guess costs one extra hop, or one retry by the vehicle.
+//! Whom to ask about each log. A wrong guess costs one extra hop, or a resend.
+//!
+//! Asks are sent again only when there is reason to think that they were lost: a new leader, a refusal or
+//! a closed connection. Silence is no such reason, or an overloaded leader would get everything twice.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use directory::{LogId, Placement, ServerId};
+use directory::{Layout, LogId, Placement, ServerId};
 
-/// Longer than a far round trip and a commit, and shorter than a vehicle's first retry, so that the
-/// retry of a packet that went to a dead server takes another way.
-const PATIENCE: Duration = Duration::from_millis(300);
+/// Longer than a far round trip and a commit, and no longer than it takes replicas to miss their leader.
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long to keep going through another replica to a leader that we could not reach ourselves.
 const DETOUR: Duration = Duration::from_secs(3);
 /// Likewise through a neighbour. It is longer, because finding that way again takes several timeouts.
 const LONG_DETOUR: Duration = Duration::from_secs(30);
+
+/// For this long after a change of leader, late messages from before it are not believed.
+const STALE_MESSAGES_LAST: Duration = Duration::from_secs(3);
+/// A log that refuses asks for longer than this is not just changing its leader.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Leaders(BTreeMap<LogId, Route>);
@@ -27,6 +34,41 @@ struct Route {
     given_up: usize,
     /// A server of our own site that is being asked in place of `to`, and since when.
     neighbour: Option<(ServerId, Duration)>,
+
+    /// The last that we heard of.
+    leader: Option<ServerId>,
+    /// The one before it, and when that changed.
+    deposed: Option<(ServerId, Duration)>,
+    /// The term of the last hint, and when it came.
+    hinted: Option<(u64, Duration)>,
+    /// When an ask was first refused for want of a leader, if nothing has been heard of one since.
+    refused_since: Option<Duration>,
+}
+
+impl Route {
+    /// Gives up on `from`, and returns the log's next replica.
+    fn move_on(&mut self, from: ServerId, placement: &Placement, now: Duration) -> ServerId {
+        if self.avoided.is_none_or(|(_, since)| now >= since + DETOUR) {
+            self.avoided = Some((from, now));
+        }
+        self.waiting_since = Some(now);
+        self.given_up = (self.given_up + 1) % (placement.holders.len() / 2 + 1);
+        // The target comes first because it is in order of distance.
+        let leaving = placement.holders.iter().filter(|id| !placement.target.contains(id));
+        let in_turn = placement.target.iter().chain(leaving).cycle();
+        *in_turn.skip_while(|id| **id != from).nth(1).expect("the cycle is endless")
+    }
+
+    /// Returns whether earlier asks may have gone to someone who will never answer them.
+    fn follow(&mut self, leader: ServerId, now: Duration) -> bool {
+        let previous = self.leader.replace(leader);
+        if let Some(previous) = previous.filter(|previous| *previous != leader) {
+            self.deposed = Some((previous, now));
+        }
+        let has_changed = previous.map_or(self.given_up > 0, |previous| previous != leader);
+        (self.waiting_since, self.given_up) = (None, 0);
+        self.refused_since.take().is_some() || has_changed
+    }
 }
 
 impl Leaders {
@@ -41,19 +83,11 @@ impl Leaders {
     ) -> ServerId {
         let route = self.0.entry(log).or_default();
         let mut to = route.to.filter(|to| placement.holders.contains(to)).unwrap_or(placement.target[0]);
-        let is_silent = now >= *route.waiting_since.get_or_insert(now) + PATIENCE;
+        let is_silent = now >= *route.waiting_since.get_or_insert(now) + ASK_TIMEOUT;
         if route.neighbour.take_if(|(_, since)| is_silent || now >= *since + LONG_DETOUR).is_some() {
             route.waiting_since = Some(now);
         } else if is_silent {
-            if route.avoided.is_none_or(|(_, since)| now >= since + DETOUR) {
-                route.avoided = Some((to, now));
-            }
-            // The target comes first because it is in order of distance.
-            let leaving = placement.holders.iter().filter(|id| !placement.target.contains(id));
-            let in_turn = placement.target.iter().chain(leaving).cycle();
-            to = *in_turn.skip_while(|id| **id != to).nth(1).expect("the cycle is endless");
-            route.waiting_since = Some(now);
-            route.given_up = (route.given_up + 1) % (placement.holders.len() / 2 + 1);
+            to = route.move_on(to, placement, now);
             if route.given_up == 0 {
                 route.neighbour = neighbour().map(|neighbour| (neighbour, now));
             }
@@ -62,21 +96,45 @@ impl Leaders {
         route.neighbour.map_or(to, |(neighbour, _)| neighbour)
     }
 
-    /// `leader` has answered, directly or `through` another server.
-    pub fn answered(&mut self, log: LogId, leader: ServerId, through: ServerId, now: Duration) {
+    /// `leader` has answered, directly or `through` another server. Returns whether to resend.
+    pub fn answered(&mut self, log: LogId, leader: ServerId, through: ServerId, now: Duration) -> bool {
         let route = self.0.entry(log).or_default();
+        route.answered_at = Some(now);
+        if route.deposed.is_some_and(|(deposed, at)| deposed == leader && now < at + STALE_MESSAGES_LAST) {
+            return false;
+        }
         let unreachable =
             route.avoided.is_some_and(|(avoided, since)| avoided == leader && now < since + DETOUR);
         route.to = Some(if unreachable { through } else { leader });
         route.neighbour.take_if(|(neighbour, _)| *neighbour != through);
-        (route.waiting_since, route.given_up) = (None, 0);
-        route.answered_at = Some(now);
+        route.follow(leader, now)
     }
 
-    /// Our own replica of the log has a new leader.
-    pub fn elected(&mut self, log: LogId, leader: ServerId) {
+    /// A replica says that `leader` leads in `term`. Returns whether to resend.
+    pub fn hinted(&mut self, log: LogId, leader: ServerId, term: u64, now: Duration) -> bool {
         let route = self.0.entry(log).or_default();
-        *route = Route { to: Some(leader), answered_at: route.answered_at, ..Route::default() };
+        if route.hinted.is_some_and(|(later, at)| term < later && now < at + STALE_MESSAGES_LAST) {
+            return false;
+        }
+        let is_new_term = route.hinted.replace((term, now)).is_none_or(|(known, _)| known != term);
+        (route.to, route.avoided, route.neighbour) = (Some(leader), None, None);
+        route.follow(leader, now) || is_new_term
+    }
+
+    /// A replica knew of no leader that could take an ask. Returns whether there may yet be one soon.
+    pub fn refused(&mut self, log: LogId, now: Duration) -> bool {
+        now < *self.0.entry(log).or_default().refused_since.get_or_insert(now) + FAILOVER_TIMEOUT
+    }
+
+    /// Moves every route off `peer`, whose connection has closed. Returns the logs to resend to.
+    pub fn disconnected(&mut self, peer: ServerId, layout: &Layout, now: Duration) -> Vec<LogId> {
+        let affected = self.0.iter_mut().filter(|(_, route)| route.to == Some(peer));
+        let move_on = |(&log, route): (&LogId, &mut Route)| {
+            let placement = layout.placement(log).filter(|placement| placement.holders.contains(&peer))?;
+            route.to = Some(route.move_on(peer, placement, now));
+            Some(log)
+        };
+        affected.filter_map(move_on).collect()
     }
 
     pub fn answered_within(&self, log: LogId, span: Duration, now: Duration) -> bool {

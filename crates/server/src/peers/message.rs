@@ -41,6 +41,15 @@ pub(crate) enum Message {
     Hail,
     /// From a shard's leader, which is called with the outcome.
     Transfer(crate::Transfer),
+    /// Whom to ask about a log from now on. It is only a hint: the asks themselves will show.
+    Leader {
+        log: LogId,
+        leader: ServerId,
+        term: u64,
+    },
+    /// Asks whether we are being heard.
+    Probe,
+    ProbeReply,
 }
 
 /// The process that asked. A later process of the same server must not take the answer for its own.
@@ -186,7 +195,7 @@ pub(crate) enum Reply {
 }
 
 impl Told {
-    /// Asks the vehicles behind these forwarded packets to try again shortly.
+    /// The receiver holds on to these packets or, if this lasts, asks their vehicles to try again.
     pub fn no_leader(ids: impl Iterator<Item = u64>) -> Self {
         Self::Verdicts { offer: Offer::default(), verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect() }
     }

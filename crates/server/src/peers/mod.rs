@@ -9,5 +9,5 @@ mod message;
 pub(crate) use disks::{DiskLevels, Shortage};
 pub(crate) use frame::{Frame, Header, Post};
 pub(crate) use gossip::Gossip;
-pub(crate) use leaders::Leaders;
+pub(crate) use leaders::{ASK_TIMEOUT, Leaders};
 pub(crate) use message::{Ask, Asked, Asker, Call, Change, Message, Origin, Reply, Tell, Told};

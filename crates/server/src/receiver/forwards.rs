@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use directory::LogId;
 use wire::ShardId;
 
+use super::unanswered::Unanswered;
 use crate::{encoding, local::Local, peers::Asked, shard::Forwarded};
 
 /// There is no gain in batching more, so an ask this long goes at once.
@@ -23,6 +24,7 @@ pub(super) struct Forwards(BTreeMap<ShardId, Batch>);
 struct Batch {
     is_near: bool,
     bytes: Vec<u8>,
+    last_id: u64,
 }
 
 impl Forwards {
@@ -31,8 +33,9 @@ impl Forwards {
         let batch = self.0.entry(shard).or_insert_with(|| {
             let home = local.layout().placement(LogId::Shard(shard)).map(|placement| placement.home);
             let here = local.layout().members.get(&local.me).map(|me| me.site);
-            Batch { is_near: home == here, bytes: Vec::new() }
+            Batch { is_near: home == here, bytes: Vec::new(), last_id: 0 }
         });
+        batch.last_id = forwarded.id();
         encoding::put(forwarded, &mut batch.bytes);
     }
 
@@ -41,12 +44,14 @@ impl Forwards {
         Reach { near: any(true), far: any(false) }
     }
 
-    pub fn send(&mut self, going: Reach, local: &mut Local) {
+    pub fn send(&mut self, going: Reach, unanswered: &mut Unanswered, local: &mut Local) {
         let goes = |_: &ShardId, batch: &mut Batch| {
             (if batch.is_near { going.near } else { going.far }) || batch.bytes.len() >= FULL_ASK_BYTES
         };
         for (shard, batch) in self.0.extract_if(.., goes) {
-            local.ask(LogId::Shard(shard), Asked::Verdicts(batch.bytes.into()));
+            let bytes = batch.bytes.into();
+            unanswered.push(shard, &bytes, batch.last_id, local.now);
+            local.ask(LogId::Shard(shard), Asked::Verdicts(bytes));
         }
     }
 }

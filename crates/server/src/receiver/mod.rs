@@ -8,22 +8,25 @@ mod forwards;
 mod greeter;
 mod nonces;
 mod pending;
+mod unanswered;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use context::{Keyring, Opened, Responder, Sighting, Unopened, Window};
-use directory::Directory;
+use directory::{Directory, LogId};
 use forwards::Forwards;
 pub(crate) use forwards::Reach;
 use greeter::Greeter;
 pub use greeter::{Handshake, WorkedHandshake};
 use nonces::Nonces;
 use pending::{About, Pending, SHARE_FOR, Slot, ToAnswer};
+use unanswered::Unanswered;
 use wire::{Buffer, Datagram, Fingerprint, Malformed, Reply, SealedPacket};
 
 use crate::{
-    Dropped, Outbox, ReturnPath,
+    Dropped, Outbox, ReturnPath, encoding,
     local::Local,
+    peers::{ASK_TIMEOUT, Asked, Call},
     shard::{Forwarded, Offer, Packet, Run, Verdict},
 };
 
@@ -43,6 +46,7 @@ pub(crate) struct Receiver {
     /// By the id of the original, then in order of arrival.
     copies: BTreeMap<(u64, u64), ReturnPath>,
     forwards: Forwards,
+    unanswered: Unanswered,
     plaintext: Box<Buffer>,
     run: Vec<u8>,
 }
@@ -57,6 +61,7 @@ impl Receiver {
             pending: Pending::default(),
             copies: BTreeMap::new(),
             forwards: Forwards::default(),
+            unanswered: Unanswered::default(),
             plaintext: Box::new([0; _]),
             run: Vec::new(),
         }
@@ -200,7 +205,35 @@ impl Receiver {
     }
 
     pub fn forward(&mut self, going: Reach, local: &mut Local) {
-        self.forwards.send(going, local);
+        self.forwards.send(going, &mut self.unanswered, local);
+    }
+
+    /// Asks again about all that `log` has yet to answer.
+    pub fn resend(&self, log: LogId, local: &mut Local) {
+        let LogId::Shard(shard) = log else { return };
+        for waiting in self.unanswered.of(shard, &self.pending) {
+            let mut batch = Vec::new();
+            waiting.for_each(|forwarded| encoding::put(&forwarded, &mut batch));
+            if !batch.is_empty() {
+                local.ask(log, Asked::Verdicts(batch.into()));
+            }
+        }
+    }
+
+    pub fn tick(&mut self, is_isolated: bool, local: &mut Local, out: &mut Outbox) {
+        self.unanswered.forget_the_old(&self.pending, local.now);
+        if is_isolated {
+            // A vehicle that is refused tries again sooner than one that times out, and by then routes will
+            // have moved.
+            let shards = self.unanswered.owed_since(local.now.saturating_sub(replication::TICK));
+            let waiting = shards.flat_map(|shard| self.unanswered.of(shard, &self.pending).flatten());
+            let refusals = waiting.map(|forwarded| (forwarded.id(), Verdict::NO_LEADER)).collect();
+            self.on_verdicts(refusals, Offer::default(), local, out);
+        }
+        // If no other report comes for a silent shard, this is what finds its new leader.
+        for shard in self.unanswered.owed_since(local.now.saturating_sub(ASK_TIMEOUT)) {
+            local.notify(LogId::Shard(shard), Call::Ping);
+        }
     }
 
     pub fn forget_the_old(&mut self, local: &mut Local) {

@@ -76,6 +76,12 @@ impl Pending {
         self.slots.get_mut(usize::try_from(id.checked_sub(self.first_id)?).ok()?)
     }
 
+    /// Whether a verdict for `id` would still be of use.
+    pub fn is_waiting(&self, id: u64) -> bool {
+        let slot = id.checked_sub(self.first_id).and_then(|nth| self.slots.get(nth as usize));
+        slot.is_some_and(|slot| !slot.is_answered())
+    }
+
     pub fn prefetch(&mut self, id: u64) {
         if let Some(slot) = self.get_mut(id) {
             prefetch(slice::from_ref(slot));

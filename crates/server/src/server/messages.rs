@@ -23,8 +23,8 @@ impl Server {
             Message::Ask(ask) => self.on_ask(from, ask, out),
             Message::Tell(tell) if tell.origin == local.origin() => self.on_tell(from, tell, out),
             Message::Tell(tell) if tell.origin.server != local.me => {
-                tell.leader.inspect(|&leader| local.leaders.answered(tell.log, leader, from, local.now));
-                local.post.send(tell.origin.server, Message::Tell(tell))
+                tell.leader.inspect(|&leader| self.on_leader_heard(tell.log, leader, from));
+                self.local.post.send(tell.origin.server, Message::Tell(tell))
             }
             Message::WhatTime { run, asked_at } => {
                 let date = local.clock.date(local.now).map(|date| date.since(WallTime(0)));
@@ -52,6 +52,13 @@ impl Server {
             }
             Message::Hail => {}
             Message::Transfer(transfer) => out.jobs.push(Job::Transfer(transfer)),
+            Message::Leader { log, leader, term } => {
+                if local.leaders.hinted(log, leader, term, local.now) {
+                    self.receiver.resend(log, local);
+                }
+            }
+            Message::Probe => local.post.send(from, Message::ProbeReply),
+            Message::ProbeReply => self.vitals.isolation.on_probe_reply(),
             // For an earlier process of this server.
             Message::Tell(_) | Message::Time { .. } => {}
         }
@@ -86,10 +93,9 @@ impl Server {
 
     fn on_tell(&mut self, from: ServerId, Tell { log, leader, told, .. }: Tell, out: &mut Outbox) {
         let local = &mut self.local;
-        if let Some(leader) = leader {
-            local.leaders.answered(log, leader, from, local.now);
-        }
         match (told, log) {
+            // They will be sent again as soon as there is a leader, which is sooner than vehicles would.
+            (Told::Verdicts { .. }, _) if leader.is_none() && local.leaders.refused(log, local.now) => {}
             (Told::Verdicts { offer, verdicts }, _) => self.receiver.on_verdicts(verdicts, offer, local, out),
             (Told::Reply { id, reply: Reply::Nonces { grant } }, LogId::Shard(shard)) => {
                 self.receiver.nonces.granted(id, NonceRange { shard, grant });
@@ -108,6 +114,13 @@ impl Server {
                 }
             }
             (Told::Reply { id, reply }, _) => self.requests.on_reply(log, id, reply, local, out),
+        }
+        leader.into_iter().for_each(|leader| self.on_leader_heard(log, leader, from));
+    }
+
+    fn on_leader_heard(&mut self, log: LogId, leader: ServerId, through: ServerId) {
+        if self.local.leaders.answered(log, leader, through, self.local.now) {
+            self.receiver.resend(log, &mut self.local);
         }
     }
 }

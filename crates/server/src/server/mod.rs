@@ -161,6 +161,7 @@ impl Server {
             }
             self.vitals.has_time = Some(from);
         }
+        self.vitals.isolation.on_frame(from, local);
         local.disk_levels.set(from, frame.header.disk_level);
         if local.gossip.should_ask(&frame.header, now) {
             local.post.send(from, Message::WantDirectory);
@@ -172,6 +173,17 @@ impl Server {
         }
         for message in frame.messages {
             self.on_message(from, message, out);
+        }
+    }
+
+    /// `peer` has closed its last connection, as a process does when it ends. It comes after that
+    /// connection's frames, and may be a false alarm.
+    pub fn on_connection_closed(&mut self, now: Duration, peer: ServerId) {
+        let local = &mut self.local;
+        local.now = now;
+        self.hosted.values_mut().for_each(|hosted| hosted.replica.leader_lost(peer));
+        for log in local.leaders.disconnected(peer, &local.gossip.directory().layout, now) {
+            self.receiver.resend(log, local);
         }
     }
 
@@ -349,7 +361,9 @@ impl Server {
         if local.stamp().is_none() && knows_a_leader() {
             local.clock.try_to_found(&clock::timekeepers(&local.gossip.directory().layout), local.now);
         }
-        self.vitals.tick(status, local);
+        let is_behind = self.hosted.values().any(|hosted| hosted.replica.is_catching_up());
+        self.vitals.tick(status, is_behind, local);
+        self.receiver.tick(self.vitals.isolation.is_isolated(), local, out);
         self.receiver.nonces.tick(&self.vitals.nearby, local);
         self.requests.tick(local, out);
         for hosted in self.hosted.values_mut() {

@@ -88,7 +88,7 @@ pub(crate) enum Verdict {
 }
 
 impl Verdict {
-    /// An election takes about a second, and is under way by the time that anyone is refused.
+    /// Vehicles get this only when a failover is overdue, or when routes are about to take them elsewhere.
     pub const NO_LEADER: Self = Self::Busy { retry_ms: 150 };
     /// Long enough for the vehicle's next report to join the retry, more often than not under load.
     pub const OVERLOADED: Self = Self::Busy { retry_ms: 500 };

@@ -89,7 +89,7 @@ impl Overview {
         let advise = |(awaited, logs): (Vec<ServerId>, Vec<LogId>)| {
             let logs = text::logs(&logs);
             let (servers, them) = match awaited[..] {
-                [] => return format!("Electing a leader: {logs}. That takes about a second."),
+                [] => return format!("Electing a leader: {logs}. That takes under a second."),
                 [only] => (format!("server {only}"), "it"),
                 _ => (format!("servers {}", text::list(&awaited)), "them"),
             };
@@ -179,7 +179,8 @@ pub fn ailment(health: Health) -> Option<&'static str> {
             "has no current keys, and needs a peer that has them, or else `wrenfield rekey --fresh`"
         }
         Health::NoNonces => "has yet to be granted nonces by any shard",
-        Health::CutOff => "cannot reach most of the shards around it",
+        Health::CutOff => "cannot reach other sites, or most of the shards around it",
+        Health::CatchingUp => "is catching up on what it missed",
         Health::Stopping => "is stopping",
         Health::Draining => "is draining",
         Health::Removed => "has been removed, and can be stopped",

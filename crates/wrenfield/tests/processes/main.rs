@@ -13,6 +13,7 @@ mod credentials;
 mod data;
 mod disks;
 mod drill;
+mod failover;
 mod feed;
 mod floods;
 mod full_disks;

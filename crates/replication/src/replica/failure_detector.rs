@@ -1,0 +1,108 @@
+//! When a follower gives up on its leader. Safety never depends on it: a wrong guess costs an election.
+//!
+//! The timeout is short, and the same for all: weaker candidates give way in the pre-vote, so they need not
+//! take turns. Once that try has failed, `election.rs` falls back on long and random timeouts.
+
+use std::time::Duration;
+
+use directory::ServerId;
+use raft::StateRole;
+
+use super::Replica;
+use crate::TICK;
+use crate::membership::{raft_id, server_id};
+use crate::message::{Body, Header};
+
+/// A voter ignores candidates for this long after it has heard from its leader. It is a tick less than
+/// the timeout, since a voter that is further from the leader heard it later.
+pub(super) const LOYAL_TICKS: usize = 3;
+/// The first tick may come at once, so this is 300 to 400 ms, or three missed heartbeats.
+const SILENT_TICKS: usize = 4;
+
+/// A leader that falls silent for such a span and then goes on shows that machines or links stall. A longer
+/// silence was an outage, which no timeout of ours should wait out.
+const NEAR_MISS: std::ops::Range<Duration> = Duration::from_millis(250)..Duration::from_secs(1);
+const MAX_SLACK_TICKS: usize = 4;
+const SLACK_FADES_EVERY_TICKS: usize = 150;
+/// A pre-vote is of use only while its candidate is still being backed.
+const DEFER_TICKS: usize = 3;
+
+#[derive(Default)]
+pub(super) struct FailureDetector {
+    /// Counts down after a near miss. Each [`SLACK_FADES_EVERY_TICKS`] of it adds a tick to the timeout and to loyalty.
+    slack: usize,
+    /// A pre-vote that came while we were loyal, and the ticks that it has left. Its candidate may just
+    /// have noticed a moment before we did, and would otherwise wait a whole timeout to ask again.
+    deferred: Option<(ServerId, Header, usize)>,
+}
+
+impl FailureDetector {
+    /// `gap` is the time since the last message from the same process.
+    pub fn hear(&mut self, body: Body, gap: Duration) {
+        if NEAR_MISS.contains(&gap) && matches!(body, Body::Heartbeat { .. } | Body::Append { .. }) {
+            let ticks = gap.as_millis().div_ceil(TICK.as_millis()) as usize + 2 - SILENT_TICKS;
+            self.slack = self.slack.max(ticks.min(MAX_SLACK_TICKS) * SLACK_FADES_EVERY_TICKS);
+        }
+    }
+
+    pub fn defer(&mut self, from: ServerId, request: Header) {
+        self.deferred = Some((from, request, DEFER_TICKS));
+    }
+
+    pub fn tick(&mut self) {
+        self.slack = self.slack.saturating_sub(1);
+        self.deferred =
+            self.deferred.and_then(|(from, request, ticks)| Some((from, request, ticks.checked_sub(1)?)));
+    }
+
+    fn timeout_ticks(&self) -> usize {
+        SILENT_TICKS + self.slack_ticks()
+    }
+
+    fn slack_ticks(&self) -> usize {
+        self.slack.div_ceil(SLACK_FADES_EVERY_TICKS)
+    }
+}
+
+impl Replica {
+    /// Ourselves if we lead, or else a leader that we have not given up on.
+    pub fn leader(&self) -> Option<ServerId> {
+        let is_recent = self.raft.election_elapsed < self.detector.timeout_ticks();
+        (is_recent && self.raft.leader_id != raft::INVALID_ID).then(|| server_id(self.raft.leader_id))
+    }
+
+    /// If `server` is our leader, acts as if it had been silent for a whole timeout. A false alarm costs one
+    /// round of pre-votes, which the voters that still hear it ignore.
+    pub fn leader_lost(&mut self, server: ServerId) {
+        if self.follows_a_leader() && self.raft.leader_id == raft_id(server) {
+            self.raft.election_elapsed = self.raft.election_elapsed.max(self.detector.timeout_ticks());
+            self.answer_deferred();
+            self.campaign_if_due();
+        }
+    }
+
+    pub(super) fn is_loyal(&self) -> bool {
+        self.follows_a_leader() && self.raft.election_elapsed < LOYAL_TICKS + self.detector.slack_ticks()
+    }
+
+    pub(super) fn answer_deferred(&mut self) {
+        if !self.is_loyal()
+            && let Some((from, header, _)) = self.detector.deferred.take()
+            && let Body::VoteRequest { ballot, last, .. } = header.body
+        {
+            self.on_vote_request(from, &header, ballot, last);
+        }
+    }
+
+    /// `None` unless we have yet to campaign since we last heard from a leader, or since a restart that
+    /// left our vote its weight. The others may have been waiting for just that.
+    pub(super) fn first_timeout_ticks(&self) -> Option<usize> {
+        let has_just_resumed = self.resumed_lineage().is_some() && self.election.campaigns == 0;
+        let is_first = self.follows_a_leader() || has_just_resumed && self.raft.state == StateRole::Follower;
+        is_first.then(|| self.detector.timeout_ticks())
+    }
+
+    fn follows_a_leader(&self) -> bool {
+        self.raft.state == StateRole::Follower && self.raft.leader_id != raft::INVALID_ID
+    }
+}

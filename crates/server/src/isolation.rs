@@ -1,0 +1,70 @@
+//! Whether this server has lost touch with every other site, without which nothing can be saved.
+//!
+//! It is judged much sooner than whether shards answer, because no failover can be mistaken for it.
+//! Time is counted in ticks, so that a pause of this process is not taken for the others' silence.
+
+use directory::{LogId, ServerId};
+use rand::seq::IteratorRandom;
+use wire::ShardId;
+
+use crate::{local::Local, peers::Message};
+
+/// Heartbeats come every tick. If they stop, the first probe has 300 ms to be answered.
+const SILENCE: Limits = Limits { probe_from_ticks: 2, isolated_from_ticks: 5 };
+/// Hearing others does not show that they hear us. This allows for round trips of 700 ms.
+const NO_REPLY: Limits = Limits { probe_from_ticks: 5, isolated_from_ticks: 12 };
+/// Beside the peer that was heard last, which may be the very one that has failed.
+const OTHERS_PROBED: usize = 2;
+
+struct Limits {
+    probe_from_ticks: u32,
+    isolated_from_ticks: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Isolation {
+    last_heard: Option<ServerId>,
+    silent_ticks: u32,
+    unanswered_ticks: u32,
+}
+
+impl Isolation {
+    pub fn is_isolated(&self) -> bool {
+        self.silent_ticks >= SILENCE.isolated_from_ticks
+            || self.unanswered_ticks >= NO_REPLY.isolated_from_ticks
+    }
+
+    pub fn on_frame(&mut self, from: ServerId, local: &Local) {
+        if self.silent_ticks > 0 && is_in_another_site(from, local) {
+            (self.last_heard, self.silent_ticks) = (Some(from), 0);
+        }
+    }
+
+    pub fn on_probe_reply(&mut self) {
+        self.unanswered_ticks = 0;
+    }
+
+    pub fn tick(&mut self, nearby: &[ShardId], local: &mut Local) {
+        self.silent_ticks = self.silent_ticks.saturating_add(1);
+        self.unanswered_ticks = self.unanswered_ticks.saturating_add(1);
+        let is_overdue = self.silent_ticks >= SILENCE.probe_from_ticks
+            || self.unanswered_ticks > NO_REPLY.probe_from_ticks;
+        if is_overdue {
+            let layout = local.layout();
+            let placements = nearby.iter().filter_map(|&shard| layout.placement(LogId::Shard(shard)));
+            let holders = placements.flat_map(|placement| placement.holders.iter().copied());
+            let remote = Vec::from_iter(holders.filter(|&id| is_in_another_site(id, local)));
+            for peer in remote.into_iter().choose_multiple(&mut local.rng, OTHERS_PROBED) {
+                local.post.send(peer, Message::Probe);
+            }
+        }
+        if is_overdue || self.unanswered_ticks >= NO_REPLY.probe_from_ticks {
+            self.last_heard.into_iter().for_each(|peer| local.post.send(peer, Message::Probe));
+        }
+    }
+}
+
+fn is_in_another_site(id: ServerId, local: &Local) -> bool {
+    let site_of = |id| local.layout().members.get(&id).map(|member| member.site);
+    site_of(id) != site_of(local.me)
+}
