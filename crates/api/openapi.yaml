@@ -366,10 +366,24 @@ paths:
         content: { application/json: { schema: { type: array, items: { type: object } } } }
       responses: *command
 
+  /v1/sessions/{session}/key:
+    put:
+      operationId: replaceKey
+      summary: Give a session to a new device
+      description: The old key stops at once, and any revocation ends. A session that the group does not know is answered with 404.
+      parameters:
+        - $ref: "#/components/parameters/session"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: string, description: "The new X25519 public key, in hex.", pattern: "^[0-9a-f]{64}$" }
+      responses: *command
+
   /v1/sessions/{session}/revoke:
     post:
       operationId: revoke
-      summary: Save no more of a vehicle's reports, ever
+      summary: Save no more of a vehicle's reports, until its key is replaced
       description: A session that the group does not know is answered with 404.
       parameters:
         - $ref: "#/components/parameters/session"

@@ -206,6 +206,11 @@ impl Client {
         self.call(self.request(Method::POST, "vehicles").json(vehicles))
     }
 
+    /// Lets only `public` open a session from now on, and ends every ticket that it has.
+    pub fn replace_key(&self, session: SessionId, public: wire::PublicKey) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, &format!("sessions/{session}/key")).json(&public))
+    }
+
     /// A session that the group does not know is refused.
     pub fn revoke(&self, session: SessionId) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, &format!("sessions/{session}/revoke")))

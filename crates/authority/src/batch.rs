@@ -3,7 +3,7 @@
 use api::Registration;
 use directory::SiteId;
 use rayon::prelude::*;
-use wire::{PublicKey, Secret};
+use wire::{PublicKey, Secret, SessionId};
 use zeroize::Zeroizing;
 
 use crate::{Enroller, Error, Name, Paths, enroller::check_public_key, files, ledger::Ledger};
@@ -44,11 +44,33 @@ impl Batch {
 
     /// Enrols one vehicle, and writes [`Paths::vehicle_credentials`].
     pub fn enroll_one(mut self, paths: &Paths, applicant: Applicant) -> Result<Registration, Error> {
-        let file = paths.vehicle_credentials(&applicant.name);
-        let Enrolled { registration, credentials } = self.add(&[applicant])?.remove(0);
+        let name = applicant.name.clone();
+        let enrolled = self.add(&[applicant])?.remove(0);
+        self.hand_out(paths, &name, enrolled)
+    }
+
+    /// Certifies a new key for a vehicle's session. `tell_group` runs first, so that credentials which
+    /// work are never overwritten by some that do not.
+    pub fn replace_key<E: From<Error>>(
+        mut self,
+        paths: &Paths,
+        (name, session): (&Name, SessionId),
+        public_key: Option<PublicKey>,
+        tell_group: impl FnOnce(PublicKey) -> Result<(), E>,
+    ) -> Result<(), E> {
+        check_public_key(name, public_key)?;
+        let enrolled = certify(&self.enroller, name, session, public_key);
+        tell_group(enrolled.registration.public_key)?;
+        self.ledger.record_key(name, session, enrolled.registration.public_key);
+        self.hand_out(paths, name, enrolled)?;
+        Ok(())
+    }
+
+    fn hand_out(self, paths: &Paths, name: &Name, enrolled: Enrolled) -> Result<Registration, Error> {
         self.commit()?;
-        files::write_secret(&file, &Zeroizing::new(format!("{}\n", *credentials)))?;
-        Ok(registration)
+        let text = Zeroizing::new(format!("{}\n", *enrolled.credentials));
+        files::write_secret(&paths.vehicle_credentials(name), &text)?;
+        Ok(enrolled.registration)
     }
 
     pub fn commit(self) -> Result<(), Error> {
@@ -66,8 +88,11 @@ impl Enrolled {
 }
 
 fn enroll(enroller: &Enroller, Applicant { name, home, public_key }: &Applicant) -> Enrolled {
-    let session = enroller.session(name.as_str(), *home);
-    let (public_key, credentials) = match *public_key {
+    certify(enroller, name, enroller.session(name.as_str(), *home), *public_key)
+}
+
+fn certify(enroller: &Enroller, name: &Name, session: SessionId, public_key: Option<PublicKey>) -> Enrolled {
+    let (public_key, credentials) = match public_key {
         Some(public) => (public, serde_json::to_string(&enroller.certify(session, public))),
         None => {
             let credentials = enroller.credentials(session, Secret::random(&mut rand::rng()));

@@ -30,9 +30,13 @@ pub(crate) struct Ledger {
     unwritten: String,
 }
 
-/// All that a ledger, or a copy of one, lists.
+/// All that a ledger, or a copy of one, lists. A session whose key was replaced has the last one.
 pub fn read_ledger(path: &Path) -> Result<Vec<Registration>, Error> {
-    parse(path, whole_lines(&files::read(path)?))
+    let (mut entries, mut seen) = (parse(path, whole_lines(&files::read(path)?))?, HashSet::new());
+    entries.reverse();
+    entries.retain(|entry| seen.insert(entry.session));
+    entries.reverse();
+    Ok(entries)
 }
 
 /// A line torn by a crash was never synced, so its credentials were never handed out.
@@ -96,9 +100,14 @@ impl Ledger {
         if self.sessions.contains_key(&in_any_shard(session)) || self.names_like_ids.contains(&session) {
             return Err(Error::SessionTaken(name.clone(), session));
         }
+        self.record_key(name, session, key);
+        Ok(())
+    }
+
+    /// Likewise, but the name may be here already.
+    pub(crate) fn record_key(&mut self, name: &Name, session: SessionId, key: PublicKey) {
         self.unwritten += &format!("{name},{session},{}\n", hex::encode(key.0));
         self.index(name.to_string(), session);
-        Ok(())
     }
 
     pub(crate) fn commit(mut self) -> Result<(), Error> {

@@ -126,6 +126,9 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             let logs = vehicles.iter().map(|&(session, _)| log_of(session)).collect::<Result<_, _>>()?;
             Ok((Call::Register(vehicles), logs))
         }
+        Request::ReplaceKey { session, public_key } => {
+            to_shard(session, Call::ReplaceKey { session, public_key })
+        }
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
         Request::Founders | Request::Bootstrap { .. } => unreachable!("a server answers these by itself"),
         Request::Status => Ok((Call::Status, layout.placements().map(|(log, _)| log).collect())),

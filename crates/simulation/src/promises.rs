@@ -140,10 +140,13 @@ impl Promises {
             &self.captured[self.deliveries[delivery].datagram];
         match (Datagram::parse(reply), packet) {
             (Ok(Datagram::Welcome(_)), _) => drop(self.welcomes.insert(reply.into(), time)),
-            (Ok(Datagram::Expired { series, .. }), Some((Header { epoch, .. }, ..)))
+            (Ok(Datagram::Expired { series, .. }), Some((Header { epoch, ticket, .. }, ..)))
                 if series == epoch.series =>
             {
-                let (period, seed) = (schedule.period_at(time), schedule.seed_at(*welcomed_at));
+                // The welcome was dated at the end of its turn, which may have been in the next seed.
+                let (period, dated) = (schedule.period_at(time), schedule.seed_at(*welcomed_at));
+                let seed = dated
+                    .saturating_sub(dated.wrapping_sub(ticket.seed.into()) % u32::from(Ticket::SEED_NUMBERS));
                 let is_near = (epoch.period.saturating_sub(3)..=epoch.period + 11).contains(&period);
                 let is_alive = (seed..seed + Schedule::TICKET_SEEDS).contains(&schedule.seed_at(time))
                     // A blackout may put the time back to before a seed was erased.

@@ -121,5 +121,5 @@ fn a_second_process_and_an_unknown_version_are_refused() {
     let _first = DiskOutbox::open(&directory, 1).unwrap();
 
     assert!(matches!(DiskOutbox::open(&directory, 1), Err(OpenError::InUse(_))));
-    assert!(matches!(boot(b"wrenfield outbox\x02"), Err(OpenError::UnknownFormat(_))));
+    assert!(matches!(boot(b"wrenfield outbox\x03"), Err(OpenError::UnknownFormat(_))));
 }

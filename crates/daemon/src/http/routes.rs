@@ -115,6 +115,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ("/v1/recover", post(recover).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
         ("/v1/credentials", post(publish).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
         ("/v1/vehicles", post(register).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
+        ("/v1/sessions/{session}/key", put(replace_key)),
         ("/v1/sessions/{session}/revoke", post(revoke)),
         ("/v1/cut", post(async |api| ask(api, Request::Cut).await)),
         ("/v1/compact", post(async |api, Json(Compact { id })| ask(api, Request::Compact { id }).await)),
@@ -172,6 +173,14 @@ async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
     }
     let vehicles = vehicles.iter().map(|it| (it.session, Fingerprint::of(it.session, it.public_key)));
     ask(api, Request::Register { vehicles: vehicles.collect() }).await
+}
+
+async fn replace_key(api: Api, Session(session): Session, Json(public): Json<wire::PublicKey>) -> Reply {
+    let look_up = |responder| Call::Ask(Request::Summary { session }, responder);
+    if matches!(api.call(look_up).await??, Answer::Summary(None)) {
+        return Err(Refusal::UnknownSession(session).into());
+    }
+    ask(api, Request::ReplaceKey { session, public_key: Fingerprint::of(session, public) }).await
 }
 
 async fn revoke(api: Api, Session(session): Session, Query(query): Query<RevokeQuery>) -> Reply {

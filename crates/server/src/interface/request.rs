@@ -71,6 +71,11 @@ pub enum Request {
     Register {
         vehicles: Vec<(SessionId, Fingerprint)>,
     },
+    /// Gives a session to a new device. Every ticket of the old one ends, as does any revocation.
+    ReplaceKey {
+        session: SessionId,
+        public_key: Fingerprint,
+    },
     /// It need not be a session that the group knows.
     Revoke {
         session: SessionId,

@@ -133,6 +133,10 @@ pub(crate) enum Call {
     ReachSeries(u8),
     /// Each shard takes the vehicles that are its own.
     Register(Vec<(SessionId, Fingerprint)>),
+    ReplaceKey {
+        session: SessionId,
+        public_key: Fingerprint,
+    },
     Revoke {
         session: SessionId,
     },

@@ -36,6 +36,7 @@ const OPEN: u8 = 1;
 const REVOKE: u8 = 2;
 const COMMAND: u8 = 3;
 const REGISTER: u8 = 4;
+const REPLACE_KEY: u8 = 5;
 const KIND_SHIFT: u8 = 5;
 const SEVERAL_REPORTS: u8 = 1 << 4;
 const SESSION_BYTES_MASK: u8 = 0x0f;
@@ -58,6 +59,11 @@ pub(crate) enum Record<'a> {
     },
     /// A vehicle has been enrolled with this public key.
     Register {
+        session: SessionId,
+        public_key: Fingerprint,
+    },
+    /// A new device has taken over the session, with this public key.
+    ReplaceKey {
         session: SessionId,
         public_key: Fingerprint,
     },
@@ -87,6 +93,10 @@ impl<'a> Record<'a> {
             OPEN => Record::Open { session, generation: Generation(rest.try_get_u64_le().ok()?) },
             REVOKE => Record::Revoke { session },
             REGISTER => Record::Register {
+                session,
+                public_key: Fingerprint(rest.try_get_u64_le().ok()?.try_into().ok()?),
+            },
+            REPLACE_KEY => Record::ReplaceKey {
                 session,
                 public_key: Fingerprint(rest.try_get_u64_le().ok()?.try_into().ok()?),
             },
@@ -126,7 +136,8 @@ impl<'a> Record<'a> {
             Self::Reports { session, .. }
             | Self::Open { session, .. }
             | Self::Revoke { session }
-            | Self::Register { session, .. } => Some(*session),
+            | Self::Register { session, .. }
+            | Self::ReplaceKey { session, .. } => Some(*session),
             Self::Command(_) => None,
         }
     }
@@ -211,6 +222,10 @@ impl Draft {
             Record::Register { public_key, .. } => {
                 out.put_u64_le(public_key.0.get());
                 REGISTER << KIND_SHIFT
+            }
+            Record::ReplaceKey { public_key, .. } => {
+                out.put_u64_le(public_key.0.get());
+                REPLACE_KEY << KIND_SHIFT
             }
             Record::Command(command) => {
                 encoding::put(command, out);

@@ -147,6 +147,7 @@ impl Leader {
             Call::Rekey { id } => self.rekey(id, grounds, local),
             Call::ReachSeries(series) if local.directory().seeds.series() >= series => {}
             Call::Revoke { session } => self.revoke(session, grounds),
+            Call::ReplaceKey { session, public_key } => self.replace_key(session, public_key, grounds),
             Call::Cut => self.command(Command::Cut, grounds.time),
             _ => return None,
         }
@@ -178,6 +179,17 @@ impl Leader {
             }
         }
         Reply::Done
+    }
+
+    /// A repeat changes nothing, so it neither fences off the new device nor undoes a later revocation.
+    fn replace_key(&mut self, id: SessionId, public_key: Fingerprint, grounds: &Grounds<'_>) {
+        let mut session = self.session(id, grounds);
+        if { session.public_key } != Some(public_key) {
+            let record = Record::ReplaceKey { session: id, public_key };
+            session.apply(&record, grounds.time);
+            self.draft.push(&record, grounds.time);
+            self.change(id, session);
+        }
     }
 
     fn revoke(&mut self, id: SessionId, grounds: &Grounds<'_>) {

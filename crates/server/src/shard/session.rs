@@ -43,6 +43,10 @@ impl Session {
             Record::Open { generation, .. } => self.open(generation),
             Record::Revoke { .. } => self.revoked = true,
             Record::Register { public_key, .. } => self.public_key = Some(public_key),
+            Record::ReplaceKey { public_key, .. } => {
+                (self.public_key, self.revoked) = (Some(public_key), false);
+                self.open(self.generation.beyond_every_ticket());
+            }
             Record::Command(_) => unreachable!("a command is about no session"),
         }
     }

@@ -79,10 +79,11 @@ fn a_vehicle_whose_clock_stopped_or_raced_is_put_right() {
     for (periods_behind, hellos) in
         [(1, 0), (11, 0), (12, 1), (16, 1), (40, 1), (-1, 0), (-4, 0), (-5, 1), (-16, 1)]
     {
-        let mut world = World::new(1, HOUR);
-        world.group.time_offset_ms = 3_600_000 * 20 + 60_000;
+        let mut world = World::new(1, secs(60));
+        // It is the group's time that moves here, so all of this stays within one hour's seed.
+        world.group.time_offset_ms = 60_000 * 17 + 1_000;
         world.report_every(secs(5), 1);
-        world.group.time_offset_ms += 3_600_000 * periods_behind;
+        world.group.time_offset_ms += 60_000 * periods_behind;
         world.report_every(secs(5), 2);
 
         world.assert_all_saved_once();

@@ -19,8 +19,8 @@ use wire::PublicKey;
 use super::register::{register, register_if_reachable};
 use crate::{
     draft::Draft,
-    group::{Group, Target},
-    text::count,
+    group::{Group, Target, unknown_vehicle},
+    text::{self, count},
 };
 
 /// Signed side by side, and then written.
@@ -42,6 +42,10 @@ pub struct Enroll {
     /// Certify this X25519 key, so that the private one never leaves the vehicle
     #[arg(long, value_name = "HEX", value_parser = public_key)]
     public_key: Option<PublicKey>,
+    /// Give an enrolled vehicle's session and history to a new device. The old key stops at once, and any
+    /// revocation ends. This needs the root key and the group
+    #[arg(long, conflicts_with_all = ["csv", "home"])]
+    replace: bool,
     /// Enrol every vehicle in this file, or none. Its header is `name`, and if you like `home` and `public_key`
     #[arg(long, value_name = "FILE", requires = "out", conflicts_with_all = ["name", "public_key"])]
     csv: Option<PathBuf>,
@@ -66,6 +70,9 @@ fn public_key(hex: &str) -> anyhow::Result<PublicKey> {
 
 impl Enroll {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        if self.replace {
+            return self.replace_key(paths);
+        }
         if let Some(delegate) = Delegate::open(&self.target.credentials(paths))? {
             let mut group = self.target.connect(paths)?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
@@ -88,6 +95,33 @@ impl Enroll {
         register_if_reachable(&self.target, paths, enrolled)
     }
 
+    fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
+        let name = self.name.as_ref().expect("it is required without --csv");
+        let (authority, mut group) = (Authority::open(paths.dir())?, self.target.connect(paths)?);
+        let session =
+            group.ask(|server| server.look_up(name.as_str()))?.with_context(|| unknown_vehicle(name))?;
+        authority.begin_batch()?.replace_key(paths, (name, session), self.public_key, |public| {
+            let progress = group.ask(|server| server.replace_key(session, public))?;
+            let silent = text::logs(&progress.waiting_for);
+            ensure!(
+                progress.is_done(),
+                "{silent} did not answer, so the old key may still work; run this again"
+            );
+            Ok(())
+        })?;
+        println!(
+            "replaced the key of {name}; session {session} and its history stay, and the old key has stopped"
+        );
+        self.say_where_credentials_are(paths, name);
+        Ok(())
+    }
+
+    fn say_where_credentials_are(&self, paths: &Paths, name: &Name) {
+        let lacking =
+            if self.public_key.is_some() { ", to which the vehicle adds its `private_key`" } else { "" };
+        println!("its credentials are {}{lacking}", paths.vehicle_credentials(name).display());
+    }
+
     fn check_name_is_free(&self, group: &mut Group) -> anyhow::Result<()> {
         let Some(name) = &self.name else { return Ok(()) };
         let taken = group.ask(|server| server.look_up(name.as_str()))?;
@@ -104,8 +138,7 @@ impl Enroll {
         let session = enrolled.session;
 
         println!("enrolled {name} as session {session}, in shard {}", session.shard());
-        let lacking = if public_key.is_some() { ", to which the vehicle adds its `private_key`" } else { "" };
-        println!("its credentials are {}{lacking}", paths.vehicle_credentials(name).display());
+        self.say_where_credentials_are(paths, name);
         Ok(vec![enrolled])
     }
 }

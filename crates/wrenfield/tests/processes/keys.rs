@@ -72,6 +72,40 @@ fn a_revoked_vehicle_saves_nothing_more_with_its_key_or_a_new_one() {
     assert_eq!(group.query("van"), van.acknowledged());
 }
 
+#[test]
+fn a_replaced_key_stops_at_once_and_the_new_tracker_carries_on_the_session() {
+    let group = Group::new();
+    let mut old = group.enroll("van");
+    old.report(group.router());
+    // The same device, rebooted: it holds a ticket that it has not used yet.
+    let mut offered = group.van("van");
+    offered.vehicle.connect();
+    wait_until("a welcome", || {
+        offered.step(group.router());
+        offered.hellos_answered > 0
+    });
+    let (unused, live) = (offered.transmit().unwrap().0, old.capture());
+
+    assert_mentions(&group.run("enroll van --replace"), &["replaced"]);
+
+    // Were this accepted, it would commit its generation and revive the old device.
+    assert!(offered.exchange(group.server(2), &unused).len() < wire::LONG_ACK_BYTES);
+    assert_eq!(live.open(&old.exchange(group.server(3), &live.bytes)).unwrap().outcome, Outcome::Superseded);
+    wait_until("the old device to be turned away", || {
+        old.step(group.router());
+        old.vehicle.is_revoked()
+    });
+    group.start("send van", "from the new tracker\n").succeeds();
+
+    // A stolen tracker is revoked first, and replaced when a new one has been fitted.
+    group.run("revoke van");
+    group.run("enroll van --replace");
+    group.run("register");
+    group.start("send van", "from the third\n").succeeds();
+    assert_eq!(group.query("van"), ["report 0", "from the new tracker", "from the third"]);
+    assert_mentions(&group.refuse("enroll bike --replace"), &["no vehicle"]);
+}
+
 /// Whether the files in a server's folder open a packet.
 fn stolen_files_open(group: &Group, server: ServerId, packet: &[u8]) -> bool {
     let folder = group.paths.server_folder(server);
