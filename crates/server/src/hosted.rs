@@ -385,9 +385,9 @@ impl Hosted {
             (Done::Transferred { id, outcome, .. }, _) => {
                 local.notify(self.log, Call::Transferred { id, outcome })
             }
-            (Done::Swept { damaged, .. }, Machine::Shard(shard)) => {
+            (Done::Swept { damaged, undeleted, .. }, Machine::Shard(shard)) => {
                 if let Some(archiver) = &mut shard.archiver {
-                    archiver.on_swept(damaged);
+                    archiver.on_swept(damaged, undeleted);
                 }
             }
             (Done::Read { id, found }, Machine::Shard(shard)) => shard.read_from_disk(id, found, local),

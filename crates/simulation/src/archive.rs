@@ -159,7 +159,7 @@ impl World {
                     of != shard || !(manifest.has_expired(object) || manifest.is_superseded(object))
                 });
                 self.check_copies(shard);
-                Done::Swept { shard, damaged }
+                Done::Swept { shard, damaged, undeleted: None }
             }
             _ => unreachable!("no other job is for the archive"),
         };

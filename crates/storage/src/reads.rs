@@ -176,9 +176,12 @@ impl<'a> Reader<'a> {
         let is_searched = |segment: &Segment| self.archive.is_none() || segment.archived.is_some();
         let (mut start, mut end, mut stride, mut after_earlier) =
             (0, self.segments.partition_point(is_searched), 1, 0);
+        // The first two looks are at neighbours, since a session's latest reports often straddle them.
+        let mut next_stride: usize = 1;
         'search: while start < end {
             let probe = end.saturating_sub(stride).max(start.midpoint(end));
-            stride = stride.saturating_mul(2);
+            stride = next_stride;
+            next_stride = next_stride.saturating_mul(2);
             for place in (start..=probe).rev() {
                 let Ok(part) = self.open(place)? else { continue };
                 match part.whereabouts(key)? {

@@ -18,7 +18,13 @@ pub fn parse_age(text: &str) -> anyhow::Result<Duration> {
     Ok(age)
 }
 
-pub fn set(group: &mut Group, location: &Location, after: Option<Duration>) -> anyhow::Result<()> {
+/// With `may_strand`, the new store need not hold what the present one does.
+pub fn set(
+    group: &mut Group,
+    location: &Location,
+    after: Option<Duration>,
+    may_strand: bool,
+) -> anyhow::Result<()> {
     let (url, present) = (location.to_string(), group.ask(api::Client::status)?.archive);
     let after_s = after.map(|after| after.as_secs()).or(present.as_ref().map(|it| it.after_s));
     let wanted = Some(Archive::new(url.clone(), after_s.unwrap_or(Archive::DEFAULT_AFTER_S)));
@@ -27,7 +33,9 @@ pub fn set(group: &mut Group, location: &Location, after: Option<Duration>) -> a
         probe(group, &url)?;
         return change(group, &wanted);
     }
-    let holds_all = |group: &mut Group| ensure_holds_all(group, &url);
+    let holds_all = |group: &mut Group| {
+        if may_strand { probe(group, &url).map(drop) } else { ensure_holds_all(group, &url) }
+    };
     holds_all(group)?;
     leave(group, present, holds_all, &wanted)
 }
@@ -106,7 +114,7 @@ fn ensure_holds_all(group: &mut Group, url: &str) -> anyhow::Result<()> {
     ensure!(
         objects == 0,
         "that would strand history: {url} lacks {} of the present archive. Run `wrenfield archive pause`, \
-         copy every object there, and try again",
+         copy every object there, and try again. If they are gone for good, see --accept-data-loss",
         text::count(objects, "object")
     );
     Ok(())

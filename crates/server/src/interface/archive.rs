@@ -54,7 +54,7 @@ pub struct ArchiveProgress {
     pub bytes: u64,
     /// How long ago its oldest local segment was due to be archived.
     pub behind_s: u64,
-    /// Why the last attempt failed, until one succeeds.
+    /// Why the last upload or deletion failed, until one succeeds.
     pub obstacle: Option<String>,
     /// The paths of some objects that are missing or damaged.
     pub damaged: Vec<String>,

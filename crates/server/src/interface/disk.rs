@@ -229,6 +229,8 @@ pub enum Done {
     Swept {
         shard: ShardId,
         damaged: Vec<Object>,
+        /// Why some garbage is still there.
+        undeleted: Option<String>,
     },
 }
 

@@ -20,15 +20,12 @@ const ORPHAN_GRACE: Duration = Duration::from_secs(3600);
 pub fn sweep(shared: &Arc<Shared>, sweep: Sweep) {
     let shard = sweep.shard;
     spawn(shared, Work::Sweep(shard), move |shared| match carry_out(shared, &sweep) {
-        Ok(damaged) => shared.done(Done::Swept { shard, damaged }),
+        Ok(swept) => shared.done(swept),
         Err(error) => tracing::debug!("cannot sweep the archive of shard {shard}: {error}"),
     });
 }
 
-fn carry_out(
-    shared: &Shared,
-    Sweep { shard, epoch, manifest, to_read }: &Sweep,
-) -> Result<Vec<Object>, Error> {
+fn carry_out(shared: &Shared, Sweep { shard, epoch, manifest, to_read }: &Sweep) -> Result<Done, Error> {
     let connection = connect(shared, Some(*epoch))?;
     let (group, late) = (connection.group, SystemTime::now() - ORPHAN_GRACE);
     let folder = Object::folder(group, *shard);
@@ -60,13 +57,15 @@ fn carry_out(
         // Whatever else is in the folder is not ours.
         None => found.modified < late && found.name.ends_with(RECEIPT_SUFFIX),
     };
-    for path in listed.iter().filter(is_garbage).map(|found| format!("{folder}/{}", found.name)) {
+    let delete = |path: String| {
         // The archive may have been paused since, to be copied.
-        let deleted = connect(shared, Some(*epoch))?.store.delete(&path);
-        deleted.inspect_err(|error| tracing::warn!("cannot delete {path} from the archive: {error}"))?;
-    }
+        let deleted = connect(shared, Some(*epoch)).ok()?.store.delete(&path);
+        deleted.err().map(|error| format!("{path} is no longer needed, and cannot be deleted: {error}"))
+    };
+    let undeleted =
+        listed.iter().filter(is_garbage).map(|found| format!("{folder}/{}", found.name)).find_map(delete);
     connection.store.delete_unfinished_uploads(&folder, late);
-    Ok(damaged)
+    Ok(Done::Swept { shard: *shard, damaged, undeleted })
 }
 
 /// The objects of `manifest` that are absent from its shard's folder, or of the wrong length.

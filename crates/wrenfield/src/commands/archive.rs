@@ -3,11 +3,12 @@
 use std::{fs, time::Duration};
 
 use anyhow::Context;
+use archive::Location;
 use authority::Paths;
 
 use crate::{
     archiving::{self, parse_age},
-    group::Target,
+    group::{Group, Target},
     local::Pids,
     overview::Overview,
 };
@@ -34,6 +35,9 @@ enum Verb {
         /// Move history there once it is this old, such as 6h [default: as it is, or 1day]
         #[arg(long, value_name = "AGE", value_parser = parse_age)]
         after: Option<Duration>,
+        /// Leave the present store even though the new one lacks some of its history, which is then unreadable
+        #[arg(long)]
+        accept_data_loss: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -58,11 +62,8 @@ impl Archive {
         let group = &mut target.connect(paths)?;
         match &self.verb {
             None => {}
-            Some(Verb::Set { url, after, .. }) if Pids::read(paths).is_some() => {
-                set_locally(group, paths, url, *after)?
-            }
-            Some(Verb::Set { url, after, .. }) => {
-                archiving::set(group, &archive::Location::from_operator(url)?, *after)?
+            Some(Verb::Set { url, after, accept_data_loss, .. }) => {
+                set(group, paths, url, *after, *accept_data_loss)?
             }
             Some(Verb::Pause { .. }) => drop(archiving::pause(group)?),
             Some(Verb::Off { .. }) => archiving::turn_off(group)?,
@@ -75,23 +76,26 @@ impl Archive {
     }
 }
 
-/// For a group that runs on this machine, whose servers can be given this process's credentials.
-pub fn set_locally(
-    group: &mut crate::group::Group,
+/// Under `up`, the servers are on this machine, so a folder can be made for them and credentials handed over.
+pub fn set(
+    group: &mut Group,
     paths: &Paths,
     url: &str,
     after: Option<Duration>,
+    may_strand: bool,
 ) -> anyhow::Result<()> {
-    let location = archive::Location::from_operator(url)?;
-    if let archive::Location::Folder(folder) = &location {
-        fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
-    }
-    let credentials =
-        archive::credentials_in_environment().filter(|_| matches!(location, archive::Location::S3 { .. }));
-    let Some(credentials) = credentials else { return archiving::set(group, &location, after) };
+    let (location, is_local) = (Location::from_operator(url)?, Pids::read(paths).is_some());
+    let credentials = match &location {
+        Location::Folder(folder) if is_local => {
+            fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+            None
+        }
+        _ => archive::credentials_in_environment().filter(|_| is_local),
+    };
+    let Some(credentials) = credentials else { return archiving::set(group, &location, after, may_strand) };
     let before = paths.archive_credentials()?;
     paths.set_archive_credentials(Some(&credentials))?;
     // Wrong ones must not take the place of those that the present store accepts.
-    archiving::set(group, &location, after)
+    archiving::set(group, &location, after, may_strand)
         .inspect_err(|_| drop(paths.set_archive_credentials(before.as_deref())))
 }

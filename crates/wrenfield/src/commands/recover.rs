@@ -16,7 +16,7 @@ use crate::{
 ///
 /// It is for when `remove --now` or `rekey --fresh` fails, or `status` shows servers, addresses or removals that
 /// are not yours. It takes the servers from the records beside the root key, and each log's place from its own
-/// replicas. It is also a `rekey --fresh`. Retention and the quota go back to their defaults, and drains stop.
+/// replicas. It is also a `rekey --fresh`. Retention, the archive and the quota go back to their defaults, and drains stop.
 #[derive(clap::Args)]
 pub struct Recover {
     /// The ids or names of stolen servers that have not been removed from here yet
@@ -89,6 +89,12 @@ impl Recover {
         );
         if latest.retention.is_some() {
             println!("retention is now off; `wrenfield retain` sets it again");
+        }
+        if let Some(archive) = &latest.archive {
+            println!(
+                "the archive was {}, and is forgotten; if that is yours, run `wrenfield archive set`",
+                archive.url.escape_debug()
+            );
         }
         println!("repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair");
         Ok(())

@@ -28,7 +28,7 @@ pub struct Archive {
     damaged: Vec<String>,
     /// Why each of these servers cannot use the store.
     failures: BTreeMap<ServerId, String>,
-    /// Why each of these shards' last upload did not finish.
+    /// Why each of these shards' last upload or deletion failed.
     obstacles: Vec<(LogId, String)>,
 }
 
@@ -95,7 +95,7 @@ impl Overview {
             let ids = text::list(archive.failures.keys());
             format!("{servers} {ids} cannot use the archive, so reads that need it may fail: {why}")
         } else if let Some((log, why)) = archive.obstacles.first() {
-            format!("The last upload of {log} failed: {why}")
+            format!("The archive of {log} is held up: {why}")
         } else if archive.is_outdated {
             "Shards know of later settings for the archive. If that lasts, run `wrenfield archive set` again"
                 .into()

@@ -272,4 +272,7 @@ fn a_store_that_is_not_shared_or_lacks_history_is_refused_and_a_copy_is_accepted
     send(&group, &mut saved, 10);
     wait_until_archived(&group, &saved);
     assert!(group.query("lorry") == saved);
+
+    group.run("archive set third --accept-data-loss");
+    assert_mentions(&group.refuse("query lorry"), &["missing or damaged"]);
 }

@@ -37,6 +37,8 @@ pub(crate) struct Archiver {
     shard: ShardId,
     upload: Option<Upload>,
     obstacle: Option<String>,
+    /// Why the last sweep left objects that it should have deleted.
+    undeleted: Option<String>,
     /// How many flushes the shard had when we last asked for one.
     flush_asked_at: Option<u64>,
     awaiting_compaction_since: Option<Duration>,
@@ -81,7 +83,9 @@ impl Shard {
             (archive.epoch > state.manifest.archive_epoch)
                 .then_some(ManifestChange::ArchiveEpoch(archive.epoch))
         };
-        self.change_manifest(replica, local, |shard, _| shard.coordinator.as_mut()?.take_if_idle(change?));
+        self.change_manifest(replica, local, |shard, _| {
+            shard.coordinator.as_mut()?.take_if_idle(vec![change?])
+        });
     }
 
     pub(in crate::shard) fn archive_progress(&self, local: &Local) -> ArchiveProgress {
@@ -95,7 +99,10 @@ impl Shard {
             epoch: manifest.archive_epoch,
             bytes: manifest.objects().map(|(_, bytes)| bytes).sum(),
             behind_s: behind().unwrap_or_default().as_secs(),
-            obstacle: self.archiver.as_ref().and_then(|archiver| archiver.obstacle.clone()),
+            obstacle: self
+                .archiver
+                .as_ref()
+                .and_then(|archiver| archiver.obstacle.clone().or(archiver.undeleted.clone())),
             damaged: damaged
                 .take(MAX_DAMAGED_SHOWN)
                 .map(|object| object.path(directory.group, self.id))
@@ -110,6 +117,7 @@ impl Archiver {
             shard,
             upload: None,
             obstacle: None,
+            undeleted: None,
             flush_asked_at: None,
             awaiting_compaction_since: None,
             damaged: BTreeSet::new(),
@@ -187,9 +195,10 @@ impl Archiver {
         self.last_sweep = Some(LastSweep { began: local.now, as_of, was_clean: false });
     }
 
-    pub fn on_swept(&mut self, damaged: Vec<Object>) {
+    pub fn on_swept(&mut self, damaged: Vec<Object>, undeleted: Option<String>) {
         self.damaged = damaged.into_iter().collect();
-        self.last_sweep.iter_mut().for_each(|last| last.was_clean = true);
+        self.last_sweep.iter_mut().for_each(|last| last.was_clean = undeleted.is_none());
+        self.undeleted = undeleted;
     }
 
     pub fn note_damage(&mut self, object: Object) {

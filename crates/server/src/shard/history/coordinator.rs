@@ -164,9 +164,9 @@ impl Coordinator {
         is_sure.then(|| self.losses(layout)).map(|losses| self.proposing(losses))
     }
 
-    /// For a change that does not depend on the survey.
-    pub fn take_if_idle(&mut self, change: ManifestChange) -> Option<Vec<ManifestChange>> {
-        (self.changes_in_flight == 0).then(|| self.proposing(vec![change]))
+    /// For changes that do not depend on the survey.
+    pub fn take_if_idle(&mut self, changes: Vec<ManifestChange>) -> Option<Vec<ManifestChange>> {
+        (self.changes_in_flight == 0).then(|| self.proposing(changes))
     }
 
     fn proposing(&mut self, changes: Vec<ManifestChange>) -> Vec<ManifestChange> {

@@ -13,6 +13,8 @@ use crate::{
     shard::{Command, Shard, State},
 };
 
+const MAX_LOSSES_IN_AN_ENTRY: usize = 256;
+
 impl Shard {
     /// Call at the end of every turn.
     pub fn keep_history(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
@@ -80,9 +82,12 @@ impl Shard {
 
     /// The answer to an operator's call to give up unreadable history, once there is none left.
     pub(in crate::shard) fn write_off_history(&mut self, replica: &Replica, local: &Local) -> Option<Reply> {
-        let losses = |shard: &mut Self, local: &Local| match shard.unreadable_in_archive()[..] {
-            [(id, parts), ..] => shard.coordinator.as_mut()?.take_if_idle(ManifestChange::Lose(id, parts)),
-            [] => shard.coordinator.as_mut()?.take_losses(local.layout()),
+        let losses = |shard: &mut Self, local: &Local| {
+            let in_archive = shard.unreadable_in_archive().into_iter().take(MAX_LOSSES_IN_AN_ENTRY);
+            match Vec::from_iter(in_archive.map(|(id, parts)| ManifestChange::Lose(id, parts))) {
+                none if none.is_empty() => shard.coordinator.as_mut()?.take_losses(local.layout()),
+                losses => shard.coordinator.as_mut()?.take_if_idle(losses),
+            }
         };
         (self.change_manifest(replica, local, losses)? == 0).then_some(Reply::Done)
     }
