@@ -87,3 +87,12 @@ tests:
           - { labels: '{alertname="WrenfieldArchiveUnusable"}', value: 1 }
           - { labels: '{alertname="WrenfieldArchiveBehind"}', value: 1 }
           - { labels: '{alertname="WrenfieldArchiveDamaged", log="1"}', value: 1 }
+
+  - name: a server that keeps falling slow, but not one that did so once
+    interval: 1m
+    input_series:
+      - { series: 'wrenfield_slow{instance="a", cause="network"}', values: 0x20 1 0 1 0 1 0 1 0 1 0 }
+      - { series: 'wrenfield_slow{instance="b", cause="cpu"}', values: 0x27 1 0 0 }
+    promql_expr_test:
+      - *quiet
+      - { expr: *firing, eval_time: 30m, exp_samples: [{ labels: '{alertname="WrenfieldServerSlow"}', value: 1 }] }

@@ -42,6 +42,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or unhealthy. `wrenfield status` says why."
 
+      # A server that keeps falling slow is in service between times, so this goes by the share of the time.
+      - alert: WrenfieldServerSlow
+        expr: avg_over_time(wrenfield_slow[10m]) > 0.25
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers. Look at its {{ $labels.cause }}, or run `wrenfield remove`."
+
       - alert: WrenfieldRefusingReports
         expr: sum(rate(wrenfield_dropped_total{reason=~"busy|unanswered"}[5m])) > 0.01 * sum(rate(wrenfield_acks_total[5m]))
         for: 10m

@@ -211,7 +211,7 @@ paths:
           description: Only `healthy` means yes.
           content:
             application/json:
-              schema: { enum: [healthy, no_time, no_keys, no_nonces, cut_off, catching_up, stopping, removed, draining] }
+              schema: { enum: [healthy, no_time, no_keys, no_nonces, cut_off, catching_up, stopping, removed, draining, slow_network, slow_disk, slow_cpu] }
         default: { $ref: "#/components/responses/Problem" }
 
   /metrics:

@@ -15,6 +15,11 @@ pub fn cpu() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("time spent is not negative")
 }
 
+/// Of the calling thread alone.
+pub fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("time spent is not negative")
+}
+
 /// Since 1970. It may be wrong, and may step.
 pub fn wall() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()

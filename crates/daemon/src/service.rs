@@ -22,6 +22,8 @@ use crate::{
 
 /// How long a stopping server gets to hand its leaderships over.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(3);
+/// It takes a system call, so not every turn does it.
+const READ_CPU_EVERY: Duration = Duration::from_millis(100);
 
 pub enum Ended {
     Stopped,
@@ -43,6 +45,7 @@ pub struct Service<'p> {
     unanswered: HashMap<RequestId, Responder<Result<Answer, Refusal>>>,
     requests: u64,
     turns: u64,
+    cpu_read_at: Duration,
     health: Option<Health>,
     stop_by: Option<Duration>,
     failure: Option<storage::Failure>,
@@ -89,6 +92,7 @@ impl<'p> Service<'p> {
             unanswered: HashMap::new(),
             requests: 0,
             turns: 0,
+            cpu_read_at: Duration::ZERO,
             health: None,
             stop_by: None,
             failure: None,
@@ -128,6 +132,10 @@ impl<'p> Service<'p> {
         })?;
 
         let now = clock::now();
+        if now >= self.cpu_read_at + READ_CPU_EVERY {
+            self.cpu_read_at = now;
+            self.server.on_cpu_time(now, clock::thread_cpu());
+        }
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
         if let (Some(proofs), Some(file)) = (self.out.proofs.take(), &self.process.proof_file) {
             file.replace(&proofs)?;
@@ -184,6 +192,7 @@ impl<'p> Service<'p> {
             }
             Call::Look(responder) => responder.answer(Snapshot {
                 health: self.server.health(),
+                slow: self.server.slowness(),
                 time: self.server.time(),
                 date: self.server.date(),
                 logs: self.server.logs(),

@@ -17,6 +17,7 @@ use crate::{
     Answer, Checkpoint, Dropped, Health, Job, Outbox, Refusal, ServerStatus, encoding,
     local::Local,
     peers::{Asked, Asker, Call, Change, Message, Reply},
+    slow::Cap,
     wall_clocks::{self, Reading},
 };
 
@@ -41,6 +42,7 @@ struct Leader {
     check_ins: BTreeMap<ServerId, (Duration, ServerStatus)>,
     /// What most of their wall clocks said at the last plan.
     date: Option<Reading>,
+    slow_cap: Cap,
     next_plan: Duration,
     /// What the last plan was made from: the draft's version, and who was present and away, and roughly
     /// how much space each had.
@@ -92,6 +94,7 @@ impl Control {
                 proposed: 0,
                 check_ins: BTreeMap::new(),
                 date: None,
+                slow_cap: Cap::default(),
                 // Time for everyone to check in, so that a replacement is chosen from all of them.
                 next_plan: local.now + 2 * CHECK_IN_EVERY,
                 planned_for: None,
@@ -114,8 +117,10 @@ impl Control {
         let Asked::Call { id, call } = asked else { return Ok(()) };
         let reply = match call {
             Call::CheckIn(status) => {
+                let may_leave_routes =
+                    leader.slow_cap.admits(asker.origin.server, &status, &committed.layout);
                 leader.check_ins.insert(asker.origin.server, (local.now, status));
-                Reply::CheckedIn { directory_version: committed.version, date: leader.date }
+                Reply::CheckedIn { directory_version: committed.version, may_leave_routes, date: leader.date }
             }
             Call::Settled { shard, revision, at } => {
                 if let Some(placement) = leader.draft.layout.placement_mut(LogId::Shard(shard)) {
@@ -157,6 +162,8 @@ impl Control {
         if local.now >= leader.next_plan {
             leader.next_plan = local.now + PLAN_EVERY;
             leader.plan(self.replace_after, local.now);
+            let present = leader.check_ins.iter().filter(|(_, (at, _))| local.now < *at + PRESENT_WITHIN);
+            leader.slow_cap.review(present.map(|(&id, (_, status))| (id, status)), &leader.draft.layout);
             leader.hail_the_absent(local);
             local.stamp().into_iter().for_each(|stamp| leader.poll_wall_clocks(stamp.time(), local.now));
         }

@@ -15,6 +15,7 @@ use crate::{
     local::Local,
     peers::{Asked, Asker, Call, Message, Reply, Told},
     shard::{Orders, Shard},
+    slow::{SlowServers, Takeover},
 };
 
 /// A leader waits this long before it hands back to the preferred one, which may be on its way out.
@@ -41,6 +42,7 @@ pub(crate) struct Hosted {
     working_leader: Option<(ServerId, u64)>,
     /// Those who have asked us anything since we last told of a new one.
     askers: BTreeSet<ServerId>,
+    takeover: Takeover,
     hand_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
     steady_since: Duration,
@@ -97,6 +99,7 @@ impl Hosted {
             known_leader: None,
             working_leader: None,
             askers: BTreeSet::new(),
+            takeover: Takeover::default(),
             hand_back_after: HAND_BACK_AFTER,
             steady_since: local.now,
             next_expiry_poll: local.now,
@@ -121,9 +124,18 @@ impl Hosted {
     }
 
     pub fn step(&mut self, from: ServerId, message: replication::Message, local: &Local) {
+        if self.takeover.ignores(from, &self.replica, local.now) {
+            return;
+        }
         let swamped = matches!(&self.machine, Machine::Shard(shard) if shard.is_swamped(local));
         if !swamped || self.replica.leading().is_some() {
             self.replica.step(from, message, local.now);
+        }
+    }
+
+    pub fn replace_a_slow_leader(&mut self, slow: &SlowServers, local: &Local) {
+        if let Some(leader) = self.other_leader(local).filter(|&leader| slow.is_outvoted(leader, self.log)) {
+            self.takeover.begin(leader, &mut self.replica, local.now);
         }
     }
 
@@ -291,6 +303,7 @@ impl Hosted {
             self.hand_back_after = HAND_BACK_AFTER;
         }
         if preferred != local.me
+            && !local.slow_peers.contains(&preferred)
             && !self.is_left_behind(preferred)
             && steady_for >= self.hand_back_after
             && self.replica.hand_over(Some(preferred))

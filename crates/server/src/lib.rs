@@ -24,6 +24,7 @@ mod receiver;
 mod requests;
 mod server;
 mod shard;
+mod slow;
 mod vitals;
 mod wall_clocks;
 

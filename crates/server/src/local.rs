@@ -1,6 +1,6 @@
 //! What every part of a server shares: who it is, what it knows of the group, and its post.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use directory::{Directory, Layout, LogId, ServerId};
 use rand::seq::IteratorRandom;
@@ -29,6 +29,8 @@ pub(crate) struct Local {
     pub leaders: Leaders,
     pub disk_levels: DiskLevels,
     pub post: Post,
+    /// The neighbours that this server suspects of being slow, or that say they are.
+    pub slow_peers: BTreeSet<ServerId>,
     pub counters: Counters,
     /// By all of this process's replicas: the measure of its load.
     pub reports_applied: u64,

@@ -33,6 +33,7 @@ pub(crate) struct Vitals {
     catch_up_ticks: u32,
     next_ping: Duration,
     next_check_in: Duration,
+    was_slow: bool,
     next_time_ask: Duration,
     /// The last peer whose frames showed that it has the time.
     pub has_time: Option<ServerId>,
@@ -49,6 +50,7 @@ impl Vitals {
             catch_up_ticks: 0,
             next_ping: now,
             next_check_in: now,
+            was_slow: false,
             next_time_ask: now,
             has_time: None,
             current_version: None,
@@ -83,7 +85,9 @@ impl Vitals {
         }
         // The first answer lets this server give out reports.
         let every = if self.current_version.is_some() { CHECK_IN_EVERY } else { ASK_TIME_EVERY };
-        if is_due(&mut self.next_check_in, every) {
+        // The control group must hear of slowness at once, to keep to its cap.
+        let is_news = std::mem::replace(&mut self.was_slow, status.slow.is_some()) != self.was_slow;
+        if is_due(&mut self.next_check_in, every) || is_news {
             local.notify(LogId::Control, Call::CheckIn(status));
         }
     }

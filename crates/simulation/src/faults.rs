@@ -44,6 +44,8 @@ pub enum Fault {
     SlowNet(ServerId, SlowNet),
     /// After each turn the process waits this long for a core.
     SlowCpu(ServerId, Duration),
+    /// Whether the process is using all of a core.
+    Busy(ServerId, bool),
     WallClock(ServerId, i64),
     /// Moves the monotonic clock forward, and group time with it, as a broken timer or hypervisor might.
     ClockLeap(ServerId, Duration),
@@ -149,6 +151,7 @@ impl World {
             Fault::ResizeDisk(id, space) => self.resize_disk(id, space),
             Fault::SlowNet(id, slow) => self.machine(id).uplink.slow = slow,
             Fault::SlowCpu(id, stall) => self.machine(id).cpu_stall = stall,
+            Fault::Busy(id, is_busy) => self.machine(id).is_busy = is_busy,
             Fault::WallClock(id, offset_s) => {
                 self.machine(id).wall_offset_s = offset_s;
                 self.promises.clock_stepped(id, offset_s, now);

@@ -142,6 +142,13 @@ impl World {
         (0..copies).map(|_| ms(self.rng.random_range(20..=most_ms))).collect()
     }
 
+    /// Gives a server this many datagrams of junk.
+    pub fn flood(&mut self, server: ServerId, datagrams: usize) {
+        let nowhere = SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0));
+        let path = ReturnPath { vehicle: nowhere, to: nowhere, router: None };
+        (0..datagrams).for_each(|_| self.feed(server, Input::Datagram(path, Vec::new())));
+    }
+
     pub(crate) fn deliver(&mut self, server: ServerId, datagram: usize, replayed: bool) {
         let (delivery, captured) = self.promises.delivered(datagram, replayed, self.agenda.now);
         // The address that it was sent to comes back with the reply, so it can name the delivery.

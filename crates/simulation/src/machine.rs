@@ -46,6 +46,7 @@ pub(crate) struct Machine {
     pub uplink: Uplink,
     /// After each turn, the process gets no CPU for this long.
     pub cpu_stall: Duration,
+    pub is_busy: bool,
     pub wall_offset_s: i64,
     /// Two builds of the server write different files for the same reports.
     pub build: u64,
@@ -83,6 +84,7 @@ impl Machine {
             small_disk: None,
             uplink: Uplink::default(),
             cpu_stall: Duration::ZERO,
+            is_busy: false,
             wall_offset_s: 0,
             build: 0,
             healthy_at: None,
@@ -183,6 +185,7 @@ impl World {
             return;
         };
         let wall = Duration::from_secs(FOUNDED.as_secs().saturating_add_signed(machine.wall_offset_s)) + now;
+        process.server.on_cpu_time(now + process.uptime_offset, now * u32::from(machine.is_busy));
         let due = process.server.end_turn(now + process.uptime_offset, wall, &mut process.out)
             - process.uptime_offset;
         (process.last_turn, process.stalled_until) = (now + machine.cpu_stall, now + machine.cpu_stall);

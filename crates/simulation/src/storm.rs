@@ -149,6 +149,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         turn: ms(pick(rng, &[1, 2, 10])),
         longest_sync_ms: pick(rng, &[1, 5, 60]),
         delay_a_site: ms(pick(rng, &[0, 3, 12])),
+        far_site_delay: Duration::ZERO,
         frame_mishaps: pick(rng, &[0.0, 0.0, 0.001, 0.02]),
         datagram_mishaps: pick(rng, &[0.0, 0.01, 0.1]),
         route_churn: pick(rng, &[0.0, 0.05, 1.0]),

@@ -45,6 +45,8 @@ pub struct Shape {
     pub longest_sync_ms: u64,
     /// One way, between neighbouring sites.
     pub delay_a_site: Duration,
+    /// One way, and on top of that, between the first site and every other.
+    pub far_site_delay: Duration,
     /// The chances that a frame or a datagram is lost, doubled or very late.
     pub frame_mishaps: f64,
     pub datagram_mishaps: f64,
@@ -80,6 +82,7 @@ impl Shape {
             turn: ms(2),
             longest_sync_ms: 3,
             delay_a_site: ms(3),
+            far_site_delay: Duration::ZERO,
             frame_mishaps: 0.0,
             datagram_mishaps: 0.0,
             route_churn: 0.0,

@@ -5,7 +5,7 @@ use context::WallTime;
 use directory::LogId;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
 use serde::Serialize;
-use server::{Dropped, Health, LogStatus};
+use server::{Dropped, Health, LogStatus, Slowness};
 
 use super::Snapshot;
 use crate::clock;
@@ -23,7 +23,7 @@ pub fn render(seen: &Snapshot) -> String {
 struct Page(Registry);
 
 impl Page {
-    fn condition(&self, Snapshot { health, directory, counters, time, date, .. }: &Snapshot) {
+    fn condition(&self, Snapshot { health, slow, directory, counters, time, date, .. }: &Snapshot) {
         self.gauges("build_info", "Always 1.", "version", [(env!("CARGO_PKG_VERSION").into(), 1.0)]);
         let healthy = [(word(health), f64::from(*health == Health::Healthy))];
         self.gauges(
@@ -32,6 +32,9 @@ impl Page {
             "health",
             healthy,
         );
+        let causes = [Slowness::Network, Slowness::Disk, Slowness::Cpu];
+        let causes = causes.map(|cause| (word(&cause), f64::from(*slow == Some(cause))));
+        self.gauges("slow", "1 while its neighbours find it slow for this cause.", "cause", causes);
         self.gauge("directory_version", "Of this server's copy of the directory.", directory.version as f64);
         self.gauge("key_series", "How many fresh rekeys it knows of.", directory.seeds.series().into());
         if let Some((until, now)) = directory.seeds.last_until(&directory.schedule).zip(*time) {

@@ -19,4 +19,4 @@ pub use feed::{BadCursor, Batch, BatchedReport, Cursor, FeedPage, ReportKey};
 pub use outbox::{Outbox, Replies, ReturnPath};
 pub use replication::Incarnation;
 pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Start, Summary};
-pub use status::{Gap, GroupStatus, Health, HistoryStatus, LogStatus, ServerStatus};
+pub use status::{Gap, GroupStatus, Health, HistoryStatus, LogStatus, ServerStatus, Slowness};

@@ -25,6 +25,31 @@ pub enum Health {
     Removed,
     /// It works, but its peers will fall silent when it is removed, and routes should have left by then.
     Draining,
+    /// It works, but far more slowly than the servers around it.
+    SlowNetwork,
+    SlowDisk,
+    SlowCpu,
+}
+
+/// What makes a server slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Slowness {
+    /// Its link is late, narrow or lossy.
+    Network,
+    Disk,
+    /// Its process is starved of CPU, or keeps being frozen.
+    Cpu,
+}
+
+impl From<Slowness> for Health {
+    fn from(cause: Slowness) -> Self {
+        match cause {
+            Slowness::Network => Self::SlowNetwork,
+            Slowness::Disk => Self::SlowDisk,
+            Slowness::Cpu => Self::SlowCpu,
+        }
+    }
 }
 
 /// What one server could find out within about a second.
@@ -48,6 +73,8 @@ pub struct ServerStatus {
     pub health: Health,
     /// The latest series whose secret is on its disk.
     pub saved_series: u8,
+    /// Set even while it stays in the routes because too many are out.
+    pub slow: Option<Slowness>,
     /// The logs that it is copying from peers.
     pub fetching: Vec<LogId>,
     /// Reports are dated by what most of these agree on.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Message;
 use crate::{clock::Stamp, encoding};
 
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 const RAFT: u8 = 0;
 const MESSAGE: u8 = 1;
 /// A catch-up is split at about this size, so that a link never has to hold one huge frame.
@@ -111,6 +111,10 @@ impl Post {
         if frame.len() >= FULL_BYTES {
             self.full.extend(self.open.remove_entry(&to));
         }
+    }
+
+    pub fn has_frame_for(&self, server: ServerId) -> bool {
+        self.open.contains_key(&server)
     }
 
     pub fn take_frames(&mut self) -> impl Iterator<Item = (ServerId, Vec<u8>)> {

@@ -16,6 +16,7 @@ use crate::{
     Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
     clock::Stamp,
     shard::{Inventory, Offer, Orders, Verdict},
+    slow::{Pulse, Suspicion},
     wall_clocks::Reading,
 };
 
@@ -50,6 +51,11 @@ pub(crate) enum Message {
     /// Asks whether we are being heard.
     Probe,
     ProbeReply,
+
+    Pulse(Pulse),
+    Suspicion(Suspicion),
+    /// Loads the link of a slow server that is on trial.
+    Padding(Bytes),
 }
 
 /// The process that asked. A later process of the same server must not take the answer for its own.
@@ -193,6 +199,8 @@ pub(crate) enum Reply {
     NotAMember,
     CheckedIn {
         directory_version: u64,
+        /// Whether the caller may leave the routes, or stay out of them, for being slow.
+        may_leave_routes: bool,
         /// `None` unless most wall clocks agree.
         date: Option<Reading>,
     },

@@ -50,7 +50,6 @@ impl Server {
                     local.counters.count(Dropped::InvalidDirectory);
                 }
             }
-            Message::Hail => {}
             Message::Transfer(transfer) => out.jobs.push(Job::Transfer(transfer)),
             Message::Leader { log, leader, term } => {
                 if local.leaders.hinted(log, leader, term, local.now) {
@@ -59,6 +58,12 @@ impl Server {
             }
             Message::Probe => local.post.send(from, Message::ProbeReply),
             Message::ProbeReply => self.vitals.isolation.on_probe_reply(),
+            Message::Pulse(pulse) => self.slow.on_pulse(from, pulse, local.now),
+            Message::Suspicion(suspicion) => {
+                self.slow.on_suspicion(from, suspicion, local);
+                self.hosted.values_mut().for_each(|hosted| hosted.replace_a_slow_leader(&self.slow, local));
+            }
+            Message::Hail | Message::Padding(_) => {}
             // For an earlier process of this server.
             Message::Tell(_) | Message::Time { .. } => {}
         }
@@ -100,8 +105,12 @@ impl Server {
             (Told::Reply { id, reply: Reply::Nonces { grant } }, LogId::Shard(shard)) => {
                 self.receiver.nonces.granted(id, NonceRange { shard, grant });
             }
-            (Told::Reply { reply: Reply::CheckedIn { directory_version, date }, .. }, _) => {
+            (
+                Told::Reply { reply: Reply::CheckedIn { directory_version, may_leave_routes, date }, .. },
+                _,
+            ) => {
                 date.into_iter().for_each(|agreed| local.clock.set_date(agreed, local.now));
+                self.slow.may_leave_routes = may_leave_routes;
                 self.vitals.current_version = Some(directory_version);
                 local.gossip.confirm(directory_version);
             }

@@ -18,7 +18,7 @@ use wire::Secret;
 
 use crate::{
     Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Proofs, Request, RequestId,
-    ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, WorkedHandshake,
+    ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, Slowness, WorkedHandshake,
     beat::Beat,
     clock::{self, Clock},
     hosted::Hosted,
@@ -27,6 +27,7 @@ use crate::{
     receiver::Receiver,
     requests::Requests,
     shard::Reads,
+    slow::SlowServers,
     vitals::Vitals,
 };
 
@@ -56,6 +57,7 @@ pub struct Server {
     hosted: BTreeMap<LogId, Hosted>,
     requests: Requests,
     vitals: Vitals,
+    slow: SlowServers,
     replace_after: Duration,
     /// The wall clock as of the last turn, and when that was.
     wall: Option<(Duration, Duration)>,
@@ -91,6 +93,7 @@ impl Server {
             leaders,
             disk_levels: Default::default(),
             post,
+            slow_peers: Default::default(),
             counters,
             reports_applied: 0,
             bytes_applied: 0,
@@ -106,6 +109,7 @@ impl Server {
             hosted: BTreeMap::new(),
             requests: Requests::default(),
             vitals: Vitals::new(now),
+            slow: SlowServers::new(now),
             replace_after,
             wall: None,
             disk: None,
@@ -191,6 +195,7 @@ impl Server {
         self.local.now = now;
         let log = match &done {
             Done::Synced(batch) => {
+                self.slow.checks.synced(*batch, now);
                 return self.hosted.values_mut().for_each(|hosted| hosted.replica.synced(*batch));
             }
             Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
@@ -216,6 +221,11 @@ impl Server {
         self.disk = Some(usage);
     }
 
+    /// Takes a fresh reading of all the CPU time that the calling thread has used. Ten a second are enough.
+    pub fn on_cpu_time(&mut self, now: Duration, cpu: Duration) {
+        self.slow.checks.used_cpu(cpu, now);
+    }
+
     /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
     /// time since 1970, by a clock that may be wrong.
     pub fn end_turn(&mut self, now: Duration, wall: Duration, out: &mut Outbox) -> Duration {
@@ -239,6 +249,7 @@ impl Server {
         }
         self.replicate(out);
         self.local.cuts_unwritten = self.hosted.values().map(Hosted::memtables_flushing).sum();
+        self.slow.end_turn(&self.hosted, &mut self.local);
         // Verdicts for our own receiver go out in this turn.
         self.read_own_post(out);
 
@@ -253,7 +264,9 @@ impl Server {
             out.frames.push((to, frame));
         }
         self.beat.plan_proposal(self.has_proposal(), &self.local);
-        self.beat.next_turn(self.receiver.waiting())
+        let due = self.beat.next_turn(self.receiver.waiting());
+        self.slow.checks.ended_turn(due, now);
+        due
     }
 
     /// A datagram that arrives before this would only wait, so it need not wake anyone.
@@ -267,10 +280,21 @@ impl Server {
     }
 
     pub fn health(&self) -> Health {
-        match self.stopping_since {
-            Some(_) => Health::Stopping,
-            None => self.vitals.health(self.receiver.nonces.sealer.is_some(), &self.local),
+        let health = self.vitals.health(self.receiver.nonces.sealer.is_some(), &self.local);
+        match (health, self.slowness()) {
+            _ if self.stopping_since.is_some() => Health::Stopping,
+            (Health::Healthy | Health::CutOff | Health::CatchingUp, Some(cause))
+                if self.slow.may_leave_routes =>
+            {
+                cause.into()
+            }
+            _ => health,
         }
+    }
+
+    /// Why its neighbours find it slow, if they do. It may be in the routes all the same, if too many are out.
+    pub fn slowness(&self) -> Option<Slowness> {
+        self.slow.slowness()
     }
 
     pub fn counters(&self) -> &Counters {
@@ -318,6 +342,7 @@ impl Server {
         let wall_clock = WallTime::from_unix(wall.unwrap_or_default());
         ServerStatus {
             health,
+            slow: self.slowness(),
             saved_series: self.saved_series,
             fetching: fetching.collect(),
             wall_clock,
@@ -340,6 +365,7 @@ impl Server {
         }
         if self.beat.writes(!self.changes.is_empty(), &self.local) {
             self.last_batch = number;
+            self.slow.checks.wrote(number, self.local.now);
             out.log = Some(LogBatch { number, changes: std::mem::take(&mut self.changes) });
         }
     }
@@ -366,6 +392,7 @@ impl Server {
         self.receiver.tick(self.vitals.isolation.is_isolated(), local, out);
         self.receiver.nonces.tick(&self.vitals.nearby, local);
         self.requests.tick(local, out);
+        self.slow.tick(&self.hosted, local);
         for hosted in self.hosted.values_mut() {
             hosted.tick(self.stopping_since.is_some(), local, out);
         }
@@ -385,6 +412,7 @@ impl Server {
         // An idle group's logs hold no recent time to come back to after a blackout.
         directory.time_reached().into_iter().for_each(|time| self.local.clock.recall(time));
         self.receiver.use_keys_of(&self.local);
+        self.slow.follow_layout(self.local.me, &directory.layout, self.local.now);
         self.vitals.watch(self.local.me, &directory.layout);
         for hosted in self.hosted.values_mut() {
             hosted.follow_layout(&directory.layout);

@@ -143,7 +143,15 @@ impl Remove {
         let (id, member) = look_up(&mut group, &self.server)?;
         group.avoid(&member);
         let health = || group.at(&member).with_timeout(PROBE_TIMEOUT).health();
-        let retires = !self.now && matches!(health(), Ok(Health::Healthy | Health::Draining));
+        let retires = !self.now
+            && matches!(
+                health(),
+                Ok(Health::Healthy
+                    | Health::Draining
+                    | Health::SlowNetwork
+                    | Health::SlowDisk
+                    | Health::SlowCpu)
+            );
         if retires {
             group.finish(|server| server.drain(id))?;
         }

@@ -152,12 +152,14 @@ impl Server {
         let replicas = self.counters.iter().flat_map(|counters| &counters.storage.replicas);
         let repairs: Vec<_> =
             replicas.filter(|it| repairing.contains(&it.log)).filter_map(repair_of).collect();
+        let slowness = self.slow.and_then(|cause| ailment(cause.into())).filter(|_| !self.draining);
         let trouble = match (self.health.map(ailment), &self.complaint) {
             (_, Some(complaint)) => format!("says: {complaint}"),
             (None, _) => {
                 format!("does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`")
             }
             (Some(Some(ailment)), _) if self.health != Some(Health::Draining) => ailment.into(),
+            _ if slowness.is_some() => format!("{}. It stays in the routes, as too many are out", slowness?),
             _ if !repairs.is_empty() => text::list(repairs),
             _ if !self.fetching.is_empty() => {
                 format!("is copying {} from its peers", text::logs(&self.fetching))
@@ -181,6 +183,9 @@ pub fn ailment(health: Health) -> Option<&'static str> {
         Health::NoNonces => "has yet to be granted nonces by any shard",
         Health::CutOff => "cannot reach other sites, or most of the shards around it",
         Health::CatchingUp => "is catching up on what it missed",
+        Health::SlowNetwork => "is slow: its network is late, narrow or lossy, compared with its peers'",
+        Health::SlowDisk => "is slow: its disk takes far longer to sync than its peers' disks",
+        Health::SlowCpu => "is slow: it is starved of CPU, or keeps being frozen",
         Health::Stopping => "is stopping",
         Health::Draining => "is draining",
         Health::Removed => "has been removed, and can be stopped",

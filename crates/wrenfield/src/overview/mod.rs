@@ -61,6 +61,8 @@ struct Server {
     health: Option<Health>,
     /// What it answered instead of its health, as it does while its disk is failing.
     complaint: Option<String>,
+    /// Set even while it stays in the routes because too many are out.
+    slow: Option<api::Slowness>,
     draining: bool,
     /// How far its wall clock is ahead of the dates that reports are given.
     clock_skew_ms: Option<i64>,
@@ -197,6 +199,7 @@ impl Server {
             addresses: member.addresses.clone(),
             health,
             complaint,
+            slow: checked_in.and_then(|server| server.slow),
             draining: member.draining,
             clock_skew_ms: status.clock_skew_ms(id),
             pid: pids.servers.get(&id).copied(),

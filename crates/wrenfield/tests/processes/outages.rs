@@ -1,5 +1,11 @@
 //! A server's process lives on while it cannot work, and goes back to work unaided.
 
+use std::{
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::Duration,
+};
+
 use api::Health;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
@@ -40,6 +46,34 @@ fn a_server_whose_disk_fails_steps_out_says_why_and_rejoins_once_it_works() {
     wait_until("routes to return", || is_announced(&group, 1));
     van.report(group.server(1));
     assert_eq!(group.query("van --server 1"), van.reports);
+}
+
+#[test]
+fn a_server_that_keeps_freezing_is_named_and_routed_round_and_comes_back_by_itself() {
+    let group = Group::with("--sites 5 --servers-per-site 1 --vehicles 20");
+    let pid = pid_of(&group, 1);
+    group.under_load(|_| {
+        thread::scope(|scope| {
+            // Dropped when this scope returns or panics.
+            let (_freezing, ended) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while ended.recv_timeout(Duration::from_millis(300)) == Err(RecvTimeoutError::Timeout) {
+                    signal(pid, Signal::STOP);
+                    thread::sleep(Duration::from_millis(200));
+                    signal(pid, Signal::CONT);
+                }
+            });
+            let status = wait_for("it to be named, and to lead nothing", || {
+                let status = group.status();
+                let server = &status["servers"][0];
+                (server["health"] == "slow_cpu" && server["leads"] == 0).then_some(status)
+            });
+            assert_mentions(&status["advice"].to_string(), &["Server 1", "is slow", "CPU"]);
+            wait_until("routes to leave it", || !is_announced(&group, 1));
+        });
+        wait_until("routes to return", || is_announced(&group, 1));
+        wait_until("it to lead again", || group.of_each_server("/leads")[0] > 0);
+    });
 }
 
 #[test]

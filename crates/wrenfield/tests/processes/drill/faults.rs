@@ -117,6 +117,19 @@ fn no_ack_is_quicker_than_the_late_frames_and_datagram_that_it_takes() {
 }
 
 #[test]
+fn a_server_with_a_slow_network_or_disk_says_which_and_leaves_the_routes() {
+    let events = event("at_s = 1, do = 'slow_net', servers = 'server:1.1', delay_ms = 300")
+        + &event("at_s = 1, do = 'slow_disk', servers = 'server:2.1', sync_ms = 800");
+    let mut drill = Running::start(10, &events);
+    for (id, health) in [(1, api::Health::SlowNetwork), (3, api::Health::SlowDisk)] {
+        let (api, mut router) = (drill.api(id), drill.router());
+        wait_until("it to say why", || api.health().unwrap() == health);
+        wait_until("routes to leave it", || !router.status().unwrap().servers[usize::from(id) - 1].announced);
+    }
+    drill.passes();
+}
+
+#[test]
 fn a_stepped_clock_stays_stepped_across_a_restart() {
     const YEAR_S: i64 = 31_556_952;
     let events =

@@ -1,0 +1,101 @@
+//! When a server that its neighbours find slow leaves the routes, and when it comes back.
+//!
+//! ```text
+//! in service ──suspected──▶ out ──clear for a while──▶ on trial ──still clear──▶ in service
+//!                            ▲──────────suspected───────────┘
+//! ```
+//!
+//! Once it is out it sends very little, and a narrow link then looks as good as any. So on trial it
+//! pads its links to what it used to send, while no vehicle depends on it.
+
+use std::time::Duration;
+
+use super::rate::Rate;
+use crate::{Counters, Slowness};
+
+/// It must be clear for this long before a trial. Each relapse doubles that, up to the limit.
+const MIN_WAIT: Duration = Duration::from_secs(5);
+const MAX_WAIT: Duration = Duration::from_secs(320);
+/// To fall slow this soon after coming back is a relapse.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
+const TRIAL: Duration = Duration::from_secs(3);
+/// A link that could only just carry the load would fail under it again.
+const TRIAL_HEADROOM: f32 = 1.25;
+/// Each failed trial asks for this share of the last, in case the server was ejected at a peak.
+const NEXT_TRIAL_SHARE: f32 = 0.97;
+/// Over ten times what a server sends at the brief's load.
+const MAX_PADDING_BYTES_PER_S: f32 = 8e6;
+/// Its output is averaged over about this long.
+const OUTPUT_WINDOW: Duration = Duration::from_secs(5);
+/// With its UDP and IP headers.
+const ACK_BYTES: u64 = 76;
+
+/// What its neighbours say of a server.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Standing {
+    /// At most one suspects it, which may be the fault of their link.
+    Clear,
+    /// Too few to eject it, and too many to let it back.
+    Doubted,
+    Slow(Slowness),
+}
+
+pub(super) struct Ejection {
+    out: Option<Out>,
+    /// When it last came back, and the wait that it had been given.
+    returned: Option<(Duration, Duration)>,
+    /// What it sends while it is in service.
+    bytes: Rate,
+}
+
+struct Out {
+    cause: Slowness,
+    wait: Duration,
+    clear_since: Duration,
+    is_on_trial: bool,
+}
+
+impl Ejection {
+    pub fn new() -> Self {
+        Self { out: None, returned: None, bytes: Rate::over(OUTPUT_WINDOW) }
+    }
+
+    pub fn cause(&self) -> Option<Slowness> {
+        self.out.as_ref().map(|out| out.cause)
+    }
+
+    pub fn follow(&mut self, standing: Standing, now: Duration) {
+        match (&mut self.out, standing) {
+            (None, Standing::Slow(cause)) => {
+                let relapse = self.returned.filter(|(at, _)| now < *at + RELAPSE_WITHIN);
+                let wait = relapse.map_or(MIN_WAIT, |(_, wait)| MAX_WAIT.min(2 * wait));
+                self.out = Some(Out { cause, wait, clear_since: now, is_on_trial: false });
+            }
+            (None, _) => {}
+            (Some(out), Standing::Clear) if now >= out.clear_since + out.wait + TRIAL => {
+                self.returned = Some((now, out.wait));
+                self.out = None;
+            }
+            (Some(out), Standing::Clear) => out.is_on_trial = now >= out.clear_since + out.wait,
+            (Some(out), _) => {
+                out.clear_since = now;
+                if std::mem::take(&mut out.is_on_trial) {
+                    self.bytes.per_s *= NEXT_TRIAL_SHARE;
+                }
+            }
+        }
+    }
+
+    /// Returns how many bytes of padding to send.
+    pub fn tick(&mut self, counters: &Counters, now: Duration) -> usize {
+        let total = counters.frame_bytes_sent + ACK_BYTES * counters.acks;
+        let Some(out) = &self.out else {
+            self.bytes.update(total, now);
+            return 0;
+        };
+        self.bytes.skip(total, now);
+        let bytes_per_s = (self.bytes.per_s * TRIAL_HEADROOM).min(MAX_PADDING_BYTES_PER_S);
+        let is_padding = out.is_on_trial && out.cause == Slowness::Network;
+        if is_padding { (bytes_per_s * replication::TICK.as_secs_f32()) as usize } else { 0 }
+    }
+}

@@ -1,0 +1,256 @@
+//! What one server can measure of one neighbour: how late its round trips are, and what it says of its disk.
+//!
+//! Only what arrives is evidence. Silence is left to failover, so a dead server is never called slow.
+
+use std::time::Duration;
+
+use directory::SiteId;
+use serde::{Deserialize, Serialize};
+
+use super::self_checks::SelfChecks;
+
+const fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+/// A pulse rides on a frame that is going anyway, at most this often.
+const PULSE_INTERVAL: Duration = ms(40);
+/// A link with no traffic gets a frame for its pulse this often.
+const IDLE_PULSE_INTERVAL: Duration = Duration::from_secs(1);
+/// An older measurement may date from before everything became slow.
+const FRESH_FOR: Duration = ms(250);
+
+/// A report crosses a leader's link twice, so less lag than this leaves a near one's wait under 250 ms.
+const MIN_LAG: Duration = ms(75);
+/// At this lag, evidence gathers as fast as time passes. At twice the lag it gathers twice as fast.
+const SERIOUS_LAG: Duration = ms(150);
+/// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.
+const OUTAGE: Duration = Duration::from_secs(1);
+/// Syncs this slow are beyond any busy disk. They delay no commit at first, so there is time to be sure.
+const MIN_SYNC_LAG: Duration = ms(200);
+const SYNC_EVIDENCE_IS_SLOWER_BY: u32 = 5;
+
+/// A link's worst lag is remembered for one to two such spans.
+const WORST_LAG_SPAN: Duration = Duration::from_secs(15);
+
+/// The least round trip rises by 1 ms a minute. So a new route becomes distance within hours.
+const DISTANCE_AGES_SLOWER_BY: u32 = 60_000;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    /// By the sender's monotonic clock, which the receiver only echoes.
+    sent_us: u64,
+    /// Of the pulses that the sender has read since its last, the `sent_us` of the one that took longest,
+    /// and how long it has held it. Any other could hide a stall, during which that one waited unread.
+    echo: Option<(u64, u32)>,
+    sync_lag_ms: u16,
+    is_busy: bool,
+    is_slow: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Symptom {
+    RoundTrips,
+    Syncs,
+}
+
+pub(super) struct Link {
+    pub site: SiteId,
+    began: Duration,
+    sent_at: Duration,
+    /// The last pulse, and when it came.
+    heard: Option<(Pulse, Duration)>,
+    unechoed: Option<(u64, Duration)>,
+    /// The least round trip, which is the distance. Lag is what a round trip takes beyond it.
+    distance: Duration,
+    timed_at: Duration,
+    /// The worst lag since it was last judged, and in the span before that.
+    lags: [Duration; 2],
+    /// The worst lag in the present [`WORST_LAG_SPAN`] and in the one before, and when the present one ends.
+    worst: ([Duration; 2], Duration),
+    /// What the lags since then amount to, if they turn out to be unusual.
+    pending: Duration,
+    round_trips: Evidence,
+    syncs: Evidence,
+}
+
+/// The medians that a link is compared with.
+#[derive(Clone, Copy)]
+pub(super) struct Usual {
+    lag: Duration,
+    worst_lag: Duration,
+    sync_lag: Duration,
+}
+
+impl Usual {
+    /// `None` if too few have been measured lately to tell.
+    pub fn among<'a>(
+        links: impl Iterator<Item = &'a Link>,
+        own_sync_lag: Duration,
+        now: Duration,
+    ) -> Option<Self> {
+        let fresh = Vec::from_iter(links.filter(|link| now < link.timed_at + FRESH_FOR));
+        (fresh.len() >= 2).then(|| Self {
+            lag: median(fresh.iter().map(|link| link.lag())),
+            worst_lag: median(fresh.iter().map(|Link { worst: ([this, last], _), .. }| *this.max(last))),
+            sync_lag: median(fresh.iter().map(|link| link.sync_lag(now)).chain([own_sync_lag])),
+        })
+    }
+}
+
+fn median(values: impl Iterator<Item = Duration>) -> Duration {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values[values.len() / 2]
+}
+
+impl Link {
+    pub fn new(site: SiteId, now: Duration) -> Self {
+        let (heard, unechoed, timed_at, lags, worst, pending, round_trips, syncs) = Default::default();
+        let (began, sent_at, distance) = (now, now, Duration::MAX);
+        Self {
+            site,
+            began,
+            sent_at,
+            heard,
+            unechoed,
+            distance,
+            timed_at,
+            lags,
+            worst,
+            pending,
+            round_trips,
+            syncs,
+        }
+    }
+
+    pub fn is_owed_a_pulse(&self, now: Duration) -> bool {
+        now >= self.sent_at + PULSE_INTERVAL
+    }
+
+    /// Even if the pulse is all that the frame holds.
+    pub fn is_owed_a_frame(&self, is_urgent: bool, now: Duration) -> bool {
+        now >= self.sent_at
+            + if is_urgent && self.is_heard(now) { PULSE_INTERVAL } else { IDLE_PULSE_INTERVAL }
+    }
+
+    pub fn pulse(&mut self, own: &SelfChecks, is_slow: bool, now: Duration) -> Pulse {
+        self.sent_at = now;
+        let held_us = |since: Duration| u32::try_from((now - since).as_micros()).ok();
+        Pulse {
+            sent_us: now.as_micros() as u64,
+            echo: self.unechoed.take().and_then(|(sent_us, since)| Some((sent_us, held_us(since)?))),
+            sync_lag_ms: own.sync_lag(now).as_millis().try_into().unwrap_or(u16::MAX),
+            is_busy: own.is_busy(now),
+            is_slow,
+        }
+    }
+
+    pub fn on_pulse(&mut self, pulse: Pulse, now: Duration) {
+        // A frame that was overtaken, on a connection since replaced, held nothing up. A rebooted
+        // neighbour's clock may go back too, but only after a silence.
+        if self.heard.is_some_and(|(last, _)| pulse.sent_us <= last.sent_us) && self.is_heard(now) {
+            return;
+        }
+        self.heard = Some((pulse, now));
+        // The two clocks differ by a constant, which a comparison cancels.
+        let transit =
+            |&(sent_us, read_at): &(u64, Duration)| read_at.as_micros() as i128 - i128::from(sent_us);
+        self.unechoed = self.unechoed.into_iter().chain([(pulse.sent_us, now)]).max_by_key(transit);
+        let round_trip = pulse.echo.and_then(|(sent_us, held_us)| {
+            // An earlier one was sent by another process.
+            let sent = Some(Duration::from_micros(sent_us)).filter(|sent| *sent >= self.began)?;
+            now.checked_sub(sent + Duration::from_micros(held_us.into()))
+        });
+        let Some(round_trip) = round_trip else { return };
+
+        let gap = now - std::mem::replace(&mut self.timed_at, now);
+        self.distance = self.distance.saturating_add(gap / DISTANCE_AGES_SLOWER_BY).min(round_trip);
+        let lag = round_trip - self.distance;
+        self.lags[0] = self.lags[0].max(lag);
+        if lag > MIN_LAG {
+            // Weighed by the gap, so that the frames which one stall released together count once.
+            let evidence = gap.min(OUTAGE).mul_f32(lag.min(OUTAGE).div_duration_f32(SERIOUS_LAG)).min(lag);
+            self.pending += if gap < OUTAGE { evidence } else { evidence.min(Evidence::ENOUGH / 2) };
+        }
+    }
+
+    pub fn needs_judging(&self) -> bool {
+        self.is_lagging() || self.heard.is_some_and(|(pulse, _)| ms(pulse.sync_lag_ms.into()) > MIN_SYNC_LAG)
+    }
+
+    /// Call it at least every tick. With nothing `usual` to go by, nothing counts against the neighbour.
+    pub fn judge(&mut self, usual: Option<Usual>, elapsed: Duration, now: Duration) {
+        // To take work from a server that is late because it is flat out would only move the overload on.
+        let is_busy = self.heard.is_some_and(|(pulse, _)| pulse.is_busy);
+        let lags = usual.is_some_and(|usual| self.lags[0] > MIN_LAG + 2 * usual.lag) && !is_busy;
+        let syncs_lag = usual.is_some_and(|usual| self.sync_lag(now) > MIN_SYNC_LAG + 3 * usual.sync_lag);
+        // Where every machine stalls now and then, one stall singles nobody out.
+        let is_common = usual.is_some_and(|usual| self.lags[0] < 2 * usual.worst_lag);
+        let evidence = if is_common { self.pending.min(Evidence::ENOUGH * 2 / 3) } else { self.pending };
+        self.round_trips.update(lags.then_some(evidence), elapsed);
+        self.syncs.update(syncs_lag.then_some(elapsed / SYNC_EVIDENCE_IS_SLOWER_BY), elapsed);
+
+        let (worst, span_ends) = &mut self.worst;
+        if now >= *span_ends {
+            (*worst, *span_ends) = ([Duration::ZERO, worst[0]], now + WORST_LAG_SPAN);
+        }
+        worst[0] = worst[0].max(self.lags[0]);
+        (self.lags, self.pending) = ([Duration::ZERO, self.lags[0]], Duration::ZERO);
+    }
+
+    /// Why the neighbour is suspected, if it is.
+    pub fn symptom(&self) -> Option<Symptom> {
+        let round_trips = self.round_trips.is_enough.then_some(Symptom::RoundTrips);
+        round_trips.or(self.syncs.is_enough.then_some(Symptom::Syncs))
+    }
+
+    pub fn is_about_to_be_suspected(&self) -> bool {
+        !self.round_trips.is_enough && self.round_trips.level + self.pending >= Evidence::ENOUGH
+    }
+
+    pub fn says_it_is_slow(&self) -> bool {
+        self.heard.is_some_and(|(pulse, _)| pulse.is_slow)
+    }
+
+    pub fn is_heard(&self, now: Duration) -> bool {
+        self.heard.is_some_and(|(_, at)| now < at + 2 * IDLE_PULSE_INTERVAL)
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.lag() > MIN_LAG
+    }
+
+    fn lag(&self) -> Duration {
+        self.lags[0].max(self.lags[1])
+    }
+
+    fn sync_lag(&self, now: Duration) -> Duration {
+        self.heard
+            .filter(|_| self.is_heard(now))
+            .map_or(Duration::ZERO, |(pulse, _)| ms(pulse.sync_lag_ms.into()))
+    }
+}
+
+/// A leaky bucket of time spent lagging. It is enough from when it passes a mark until it is empty.
+#[derive(Default)]
+struct Evidence {
+    level: Duration,
+    is_enough: bool,
+}
+
+impl Evidence {
+    /// One stall this long has already cost the neighbour its leaderships, and seldom comes alone.
+    const ENOUGH: Duration = ms(300);
+    const FULL: Duration = ms(500);
+    /// So a neighbour that lags for a tenth of the time is suspected in the end, and is for 5 s after.
+    const LEAKS_SLOWER_BY: u32 = 10;
+
+    fn update(&mut self, more: Option<Duration>, elapsed: Duration) {
+        self.level = match more {
+            Some(more) => (self.level + more).min(Self::FULL),
+            None => self.level.saturating_sub(elapsed / Self::LEAKS_SLOWER_BY),
+        };
+        self.is_enough = self.level >= Self::ENOUGH || self.is_enough && !self.level.is_zero();
+    }
+}

@@ -1,0 +1,207 @@
+//! Finds the servers that are slow but not dead, so that leaderships and routes can leave them.
+//!
+//! A server is a poor judge of itself, so its *neighbours* judge it: those with which it shares a log.
+//!
+//! 1. Each neighbour times its round trips ([`link`]), and *suspects* a server that lags far more than
+//!    its other neighbours do. If most lag alike, or the judge is itself the slow one, nobody stands out.
+//! 2. Three voters that suspect their leader elect another, without a word from it ([`takeover`]).
+//! 3. A server that enough neighbours suspect leaves the routes, until it has passed a trial ([`ejection`]).
+//! 4. The control group limits how many may be out at once ([`cap`]).
+//!
+//! All that it can do is drop Raft messages and change a server's health, so no promise rests on it.
+
+mod cap;
+mod ejection;
+mod link;
+mod rate;
+mod self_checks;
+mod takeover;
+
+use std::{collections::BTreeMap, time::Duration};
+
+pub(crate) use cap::Cap;
+use directory::{Layout, LogId, ServerId};
+use ejection::{Ejection, Standing};
+pub(crate) use link::Pulse;
+use link::{Link, Symptom, Usual};
+use replication::quorum::Trust;
+use self_checks::SelfChecks;
+use serde::{Deserialize, Serialize};
+pub(crate) use takeover::Takeover;
+
+use crate::{Slowness, hosted::Hosted, local::Local, peers::Message};
+
+/// A suspicion is repeated at every tick, and lapses this long after the last.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A majority of five: those that can elect a leader by themselves.
+const QUORUM: usize = directory::REPLICAS / 2 + 1;
+
+/// "I find this server slow." It goes to that server, and to the other voters of the logs that it leads.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Suspicion {
+    server: ServerId,
+    symptom: Symptom,
+    /// The logs that it leads in which the sender's vote counts.
+    logs: Vec<LogId>,
+}
+
+pub(crate) struct SlowServers {
+    links: BTreeMap<ServerId, Link>,
+    /// By who is suspected and by whom. Both are neighbours or this server, which bounds them.
+    suspicions: BTreeMap<(ServerId, ServerId), (Suspicion, Duration)>,
+    pub checks: SelfChecks,
+    ejection: Ejection,
+    /// The control group's last word on whether the cap has room for this server.
+    pub may_leave_routes: bool,
+    compared_at: Duration,
+}
+
+impl SlowServers {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            links: BTreeMap::new(),
+            suspicions: BTreeMap::new(),
+            checks: SelfChecks::new(),
+            ejection: Ejection::new(),
+            may_leave_routes: true,
+            compared_at: now,
+        }
+    }
+
+    /// Why this server is slow, if it is.
+    pub fn slowness(&self) -> Option<Slowness> {
+        self.ejection.cause()
+    }
+
+    pub fn follow_layout(&mut self, me: ServerId, layout: &Layout, now: Duration) {
+        let shared = layout.placements().filter(|(_, placement)| placement.holders.contains(&me));
+        let mut before = std::mem::take(&mut self.links);
+        for &id in shared.flat_map(|(_, placement)| &placement.holders) {
+            if let Some(member) =
+                layout.members.get(&id).filter(|_| id != me && !layout.removed.contains(&id))
+            {
+                self.links
+                    .entry(id)
+                    .or_insert_with(|| before.remove(&id).unwrap_or(Link::new(member.site, now)));
+            }
+        }
+    }
+
+    pub fn on_pulse(&mut self, from: ServerId, pulse: Pulse, now: Duration) {
+        if let Some(link) = self.links.get_mut(&from) {
+            link.on_pulse(pulse, now);
+        }
+    }
+
+    pub fn on_suspicion(&mut self, from: ServerId, suspicion: Suspicion, local: &Local) {
+        let is_known = |id| id == local.me || self.links.contains_key(&id);
+        if is_known(from) && is_known(suspicion.server) && from != suspicion.server {
+            self.suspicions.insert((suspicion.server, from), (suspicion, local.now));
+            self.judge_self(local);
+        }
+    }
+
+    /// Whether enough of `log`'s voters suspect `server` to do without it.
+    pub fn is_outvoted(&self, server: ServerId, log: LogId) -> bool {
+        self.suspicions_of(server).filter(|(_, suspicion)| suspicion.logs.contains(&log)).count() >= QUORUM
+    }
+
+    fn suspicions_of(&self, server: ServerId) -> impl Iterator<Item = (ServerId, &Suspicion)> {
+        let of_server = self.suspicions.range((server, ServerId(0))..=(server, ServerId(u16::MAX)));
+        of_server.map(|(&(_, by), (suspicion, _))| (by, suspicion))
+    }
+
+    pub fn tick(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
+        let now = local.now;
+        self.checks.count_work(local);
+        self.suspicions.retain(|_, (_, heard_at)| now < *heard_at + SUSPICION_TIMEOUT);
+        self.judge_neighbours(hosted, local);
+        self.judge_self(local);
+
+        let padding = self.ejection.tick(&local.counters, now);
+        let heard = || self.links.iter().filter(|(_, link)| link.is_heard(now));
+        if let Some(bytes @ 1..) = padding.checked_div(heard().count()) {
+            heard().for_each(|(&to, _)| local.post.send(to, Message::Padding(vec![0; bytes].into())));
+        }
+        // A lagging link is judged against the others, so all of them must then be timed afresh.
+        let is_urgent = self.links.values().any(Link::is_lagging);
+        self.send_pulses(local, |link, _| link.is_owed_a_frame(is_urgent, now));
+    }
+
+    /// Adds pulses to the frames that are about to go.
+    pub fn end_turn(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
+        // On a narrow link the queue grows faster than time passes, so a verdict does not wait for the tick.
+        if self.links.values().any(Link::is_about_to_be_suspected) {
+            self.judge_neighbours(hosted, local);
+        }
+        let now = local.now;
+        self.send_pulses(local, |link, has_frame| has_frame && link.is_owed_a_pulse(now));
+    }
+
+    fn judge_neighbours(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
+        self.compare_links(local.now);
+        local.slow_peers.clear();
+        for (&server, link) in &self.links {
+            if link.symptom().is_some() || link.says_it_is_slow() {
+                local.slow_peers.insert(server);
+            }
+            if let Some(symptom) = link.symptom() {
+                let led = hosted.iter().filter(|(_, it)| {
+                    it.replica.leader() == Some(server) && it.replica.trust() == Trust::Trusted
+                });
+                announce(Suspicion { server, symptom, logs: led.map(|(&log, _)| log).collect() }, local);
+            }
+        }
+    }
+
+    fn send_pulses(&mut self, local: &mut Local, is_due: impl Fn(&Link, bool) -> bool) {
+        let (now, is_slow) = (local.now, self.slowness().is_some());
+        for (&to, link) in &mut self.links {
+            if is_due(link, local.post.has_frame_for(to)) {
+                local.post.send(to, Message::Pulse(link.pulse(&self.checks, is_slow, now)));
+            }
+        }
+    }
+
+    /// Each is compared with those outside its own site, so that a whole slow site stands out too.
+    fn compare_links(&mut self, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.compared_at, now);
+        let usual_for = |link: &Link| {
+            let others = self.links.values().filter(|other| other.site != link.site);
+            link.needs_judging().then(|| Usual::among(others, self.checks.sync_lag(now), now)).flatten()
+        };
+        let usual = Vec::from_iter(self.links.values().map(usual_for));
+        self.links.values_mut().zip(usual).for_each(|(link, usual)| link.judge(usual, elapsed, now));
+    }
+
+    /// Only other sites have a say: a site's own servers cannot see that its way out is slow.
+    fn judge_self(&mut self, local: &Local) {
+        let Some(me) = local.layout().members.get(&local.me) else { return };
+        let is_elsewhere = |link: &Link| link.site != me.site;
+        let suspicions =
+            || self.suspicions_of(local.me).filter(|(by, _)| self.links.get(by).is_some_and(is_elsewhere));
+        let suspecting = suspicions().count();
+        let heard = self.links.values().filter(|link| is_elsewhere(link) && link.is_heard(local.now)).count();
+        // Not a majority, since half of a server's neighbours may only follow the same leaders, and seldom speak.
+        let enough = heard.div_ceil(3).max(heard.clamp(2, QUORUM));
+        let standing = match suspecting {
+            0 | 1 => Standing::Clear,
+            _ if suspecting < enough => Standing::Doubted,
+            _ if self.checks.is_starved(local.now) => Standing::Slow(Slowness::Cpu),
+            _ if 2 * suspicions().filter(|(_, it)| it.symptom == Symptom::Syncs).count() > suspecting => {
+                Standing::Slow(Slowness::Disk)
+            }
+            _ => Standing::Slow(Slowness::Network),
+        };
+        self.ejection.follow(standing, local.now);
+    }
+}
+
+fn announce(suspicion: Suspicion, local: &mut Local) {
+    let placements = suspicion.logs.iter().filter_map(|&log| local.layout().placement(log));
+    let mut concerned =
+        Vec::from_iter(placements.flat_map(|it| &it.holders).chain([&suspicion.server]).copied());
+    concerned.sort_unstable();
+    concerned.dedup();
+    concerned.into_iter().for_each(|to| local.post.send(to, Message::Suspicion(suspicion.clone())));
+}

@@ -1,0 +1,91 @@
+//! What a server can measure of itself. None of it is a verdict: its neighbours compare, and decide.
+
+use std::{collections::VecDeque, time::Duration};
+
+use directory::REPLICAS;
+
+use super::rate::Rate;
+use crate::local::Local;
+
+/// A finished sync is reported for this long, which spans the gap until the next is as old.
+const SYNC_REMEMBERED_FOR: Duration = Duration::from_secs(1);
+/// A loop that uses this much of a core is late because of its load. A starved one uses little.
+const BUSY_SHARE: f32 = 0.75;
+const CPU_WINDOW: Duration = Duration::from_millis(100);
+/// An overloaded loop that shares its core never gets that much. So one that runs late is also busy if it has
+/// this many datagrams and reports to handle each second, which is six times the brief's share of a server.
+const HEAVY_WORK_PER_S: f32 = 10_000.0;
+/// A turn this late is no mere jitter of the scheduler.
+const STARVED_AFTER: Duration = Duration::from_millis(50);
+/// Both outlast the time that neighbours take to notice.
+const BUSY_FOR: Duration = Duration::from_secs(2);
+const STARVED_FOR: Duration = Duration::from_secs(1);
+
+pub(crate) struct SelfChecks {
+    /// When each log write that is not yet synced was begun. Replicas bound how many there can be.
+    unsynced: VecDeque<(u64, Duration)>,
+    /// How long the last sync took, and when it ended.
+    last_sync: (Duration, Duration),
+    /// When the present window began, and the CPU time then.
+    cpu_window: Option<(Duration, Duration)>,
+    busy_until: Duration,
+    work: Rate,
+    turn_due: Option<Duration>,
+    starved_until: Duration,
+}
+
+impl SelfChecks {
+    pub fn new() -> Self {
+        let (unsynced, last_sync, cpu_window, busy_until, turn_due, starved_until) = Default::default();
+        let work = Rate::over(Duration::from_secs(1));
+        Self { unsynced, last_sync, cpu_window, busy_until, work, turn_due, starved_until }
+    }
+
+    pub fn wrote(&mut self, batch: u64, now: Duration) {
+        self.unsynced.push_back((batch, now));
+    }
+
+    pub fn synced(&mut self, batch: u64, now: Duration) {
+        if let Some(&(_, began)) = self.unsynced.front().filter(|(oldest, _)| *oldest <= batch) {
+            self.last_sync = (now - began, now);
+            self.unsynced.retain(|(unsynced, _)| *unsynced > batch);
+        }
+    }
+
+    /// `cpu` is all that the thread which drives the server has used.
+    pub fn used_cpu(&mut self, cpu: Duration, now: Duration) {
+        let (began, cpu_then) = *self.cpu_window.get_or_insert((now, cpu));
+        if now >= began + CPU_WINDOW {
+            self.cpu_window = Some((now, cpu));
+            if cpu.saturating_sub(cpu_then) >= (now - began).mul_f32(BUSY_SHARE) {
+                self.busy_until = now + BUSY_FOR;
+            }
+        }
+    }
+
+    /// Call it every tick.
+    pub(super) fn count_work(&mut self, local: &Local) {
+        self.work.update(local.counters.datagrams + local.reports_applied / REPLICAS as u64, local.now);
+    }
+
+    pub fn ended_turn(&mut self, next_due: Duration, now: Duration) {
+        if self.turn_due.replace(next_due.max(now)).is_some_and(|due| now > due + STARVED_AFTER) {
+            self.starved_until = now + STARVED_FOR;
+        }
+    }
+
+    pub(super) fn sync_lag(&self, now: Duration) -> Duration {
+        let (took, ended) = self.last_sync;
+        let waiting = self.unsynced.front().map_or(Duration::ZERO, |(_, began)| now - *began);
+        if now < ended + SYNC_REMEMBERED_FOR { waiting.max(took) } else { waiting }
+    }
+
+    pub(super) fn is_busy(&self, now: Duration) -> bool {
+        now < self.busy_until || self.work.per_s >= HEAVY_WORK_PER_S && self.is_starved(now)
+    }
+
+    /// Its loop has lately run late, or is doing so now.
+    pub(super) fn is_starved(&self, now: Duration) -> bool {
+        now < self.starved_until || self.turn_due.is_some_and(|due| now > due + STARVED_AFTER)
+    }
+}

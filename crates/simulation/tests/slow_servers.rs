@@ -1,0 +1,228 @@
+//! Servers that are slow but not dead. Times here are simulated, so they are the same on any machine.
+
+use std::time::Duration;
+
+use directory::ServerId;
+use server::{Health, Slowness};
+use wrenfield_simulation::{Fault, Shape, SlowNet, World};
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+const fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+const LATE: SlowNet = SlowNet { delay: ms(300), bytes_per_s: None, loss: 0.0 };
+const LOSSY: SlowNet = SlowNet { delay: Duration::ZERO, bytes_per_s: None, loss: 0.2 };
+/// It leads a shard and not the control group, in a site at one end of the row.
+const VICTIM: ServerId = ServerId(1);
+
+/// Five sites of three, with about 300 reports a second.
+fn running() -> World {
+    running_as(Shape::calm(5, 3, 150))
+}
+
+fn running_as(shape: Shape) -> World {
+    let vehicles = shape.vehicles;
+    let mut world = World::new(1, shape);
+    world.run_until_whole(seconds(20));
+    // A first report waits for a handshake too.
+    (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
+    world.run_until_acked(seconds(5));
+    world.is_reporting = true;
+    world.run_for(seconds(15));
+    world
+}
+
+fn out_of_routes(world: &World) -> Vec<ServerId> {
+    world.servers().into_iter().filter(|&id| world.health_of(id) != Some(Health::Healthy)).collect()
+}
+
+/// Runs for `span`, and holds the world to `check` ten times a second.
+fn throughout(world: &mut World, span: Duration, mut check: impl FnMut(&World)) {
+    let until = world.now() + span;
+    while world.now() < until {
+        world.run_for(ms(100));
+        check(world);
+    }
+}
+
+/// `servers` leave within 3 s, stay out for as long as the fault lasts, cost nothing meanwhile, and return.
+fn are_routed_round(
+    mut world: World,
+    servers: &[ServerId],
+    why: Health,
+    fault: impl Fn(ServerId, bool) -> Fault,
+) {
+    servers.iter().for_each(|&id| world.inflict(fault(id, true)));
+    world.run_for(seconds(3));
+    let settled = world.now() + seconds(2);
+    throughout(&mut world, seconds(45), |world| {
+        assert_eq!(out_of_routes(world), servers, "at {:?}", world.now());
+        for &id in servers {
+            assert_eq!(world.health_of(id), Some(why));
+            assert!(world.now() < settled || world.logs_led_by(id) == 0, "{id} leads at {:?}", world.now());
+        }
+    });
+    let waits = world.p99_by_second(settled);
+    assert!(waits.iter().all(|&p99| p99 <= ms(250)), "{waits:?}");
+
+    servers.iter().for_each(|&id| world.inflict(fault(id, false)));
+    world.run_until(seconds(30), |world| {
+        let is_back = |&id: &ServerId| world.is_healthy(id) && world.logs_led_by(id) > 0;
+        servers.iter().find(|id| !is_back(id)).map(|id| format!("server {id} is not back"))
+    });
+    throughout(&mut world, seconds(10), |world| assert_eq!(out_of_routes(world), []));
+    world.run_until_acked(seconds(5));
+    world.audit();
+}
+
+fn network(slow: SlowNet) -> impl Fn(ServerId, bool) -> Fault {
+    move |id, is_on| Fault::SlowNet(id, if is_on { slow } else { SlowNet::default() })
+}
+
+#[test]
+fn a_server_that_sends_late_is_routed_round() {
+    are_routed_round(running(), &[VICTIM], Health::SlowNetwork, network(LATE));
+}
+
+#[test]
+fn a_server_that_loses_packets_is_routed_round() {
+    are_routed_round(running(), &[VICTIM], Health::SlowNetwork, network(LOSSY));
+}
+
+/// Out of the routes it sends so little that its link looks well.
+#[test]
+fn a_server_on_a_narrow_link_is_routed_round_and_does_not_come_back_to_it() {
+    let mut world = running();
+    world.take_traffic();
+    world.run_for(seconds(10));
+    let needs = world.take_traffic()[&VICTIM].bytes_sent / 10;
+    let narrow = SlowNet { bytes_per_s: Some(needs as u32 * 3 / 4), ..SlowNet::default() };
+    are_routed_round(world, &[VICTIM], Health::SlowNetwork, network(narrow));
+}
+
+#[test]
+fn a_server_with_a_slow_disk_is_routed_round() {
+    let fault = |id, is_on| Fault::SlowDisk(id, ms(800) * u32::from(is_on));
+    are_routed_round(running(), &[VICTIM], Health::SlowDisk, fault);
+}
+
+#[test]
+fn a_server_starved_of_cpu_is_routed_round() {
+    let fault = |id, is_on| Fault::SlowCpu(id, ms(200) * u32::from(is_on));
+    are_routed_round(running(), &[VICTIM], Health::SlowCpu, fault);
+}
+
+#[test]
+fn a_whole_slow_site_is_routed_round() {
+    are_routed_round(running(), &[7, 8, 9].map(ServerId), Health::SlowNetwork, network(LATE));
+}
+
+/// Each of its shards has two voters there, and needs all three others.
+#[test]
+fn a_slow_site_is_routed_round_in_a_group_of_only_three_sites() {
+    let world = running_as(Shape::calm(3, 2, 60));
+    are_routed_round(world, &[1, 2].map(ServerId), Health::SlowNetwork, network(LATE));
+}
+
+/// Nobody leaves the routes, and every server goes on leading what it led.
+fn nothing_moves(mut world: World, fault: impl Fn(ServerId) -> Option<Fault>) {
+    let leads = |world: &World| Vec::from_iter(world.servers().into_iter().map(|id| world.logs_led_by(id)));
+    let before = leads(&world);
+    world.servers().into_iter().filter_map(fault).for_each(|fault| world.inflict(fault));
+    throughout(&mut world, seconds(20), |world| {
+        assert_eq!(out_of_routes(world), [], "at {:?}", world.now());
+        assert_eq!(leads(world), before, "at {:?}", world.now());
+    });
+}
+
+#[test]
+fn servers_that_are_all_slow_alike_are_left_alone() {
+    nothing_moves(running(), |id| Some(Fault::SlowNet(id, SlowNet { delay: ms(120), ..LATE })));
+    nothing_moves(running(), |id| Some(Fault::SlowDisk(id, ms(500))));
+    nothing_moves(running(), |id| Some(Fault::SlowCpu(id, ms(100))));
+}
+
+#[test]
+fn a_server_that_is_late_because_it_is_busy_keeps_its_work() {
+    let mut world = running();
+    world.inflict(Fault::Busy(VICTIM, true));
+    nothing_moves(world, |id| (id == VICTIM).then_some(Fault::SlowCpu(id, ms(200))));
+}
+
+/// It shares its core, so it never gets enough of it to look busy by that measure.
+#[test]
+fn a_server_that_is_late_under_a_heavy_load_keeps_its_work() {
+    let mut world = running();
+    let load = |world: &mut World| {
+        world.flood(VICTIM, 2_000);
+        world.run_for(ms(100));
+    };
+    (0..20).for_each(|_| load(&mut world));
+    world.inflict(Fault::SlowCpu(VICTIM, ms(200)));
+    for _ in 0..100 {
+        load(&mut world);
+        assert_eq!(out_of_routes(&world), [], "at {:?}", world.now());
+    }
+}
+
+#[test]
+fn a_far_site_is_not_slow() {
+    nothing_moves(running_as(Shape { far_site_delay: ms(70), ..Shape::calm(5, 3, 150) }), |_| None);
+}
+
+#[test]
+fn one_short_stall_or_long_outage_is_not_slowness_but_stalls_that_keep_coming_are() {
+    let mut world = running();
+    let stall = |world: &mut World, lasts| {
+        world.inflict(Fault::Pause(VICTIM));
+        world.run_for(lasts);
+        world.inflict(Fault::Resume(VICTIM));
+    };
+    let is_slow = |world: &World| world.health_of(VICTIM) == Some(Health::SlowCpu);
+    for lasts in [ms(200), seconds(5)] {
+        stall(&mut world, lasts);
+        throughout(&mut world, seconds(10), |world| assert!(!is_slow(world), "after {lasts:?}"));
+    }
+
+    for _ in 0..4 {
+        stall(&mut world, ms(200));
+        world.run_for(ms(500));
+    }
+    assert!(is_slow(&world));
+}
+
+#[test]
+fn no_more_than_the_cap_leave_the_routes_but_all_are_named() {
+    let mut world = running();
+    // Three may leave. No log has more than two of these.
+    let slow = [1, 5, 9, 10, 14].map(ServerId);
+    for id in slow {
+        world.inflict(Fault::SlowNet(id, LATE));
+        throughout(&mut world, seconds(4), |world| assert!(out_of_routes(world).len() <= 3));
+    }
+    world.run_for(seconds(2));
+
+    assert_eq!(out_of_routes(&world), slow[..3]);
+    let named =
+        world.status().servers.unwrap().into_iter().filter(|(_, it)| it.slow == Some(Slowness::Network));
+    assert_eq!(Vec::from_iter(named.map(|(id, _)| id)), slow);
+}
+
+#[test]
+fn a_server_that_keeps_falling_slow_stays_out_for_longer_each_time() {
+    let mut world = running();
+    let stays_out = [(); 3].map(|()| {
+        world.inflict(Fault::SlowNet(VICTIM, LATE));
+        world.run_for(seconds(2));
+        world.inflict(Fault::SlowNet(VICTIM, SlowNet::default()));
+        world.run_until(seconds(60), |world| (!world.is_healthy(VICTIM)).then(|| "it is out".into()))
+    });
+    assert!(
+        stays_out[0] + seconds(3) < stays_out[1] && stays_out[1] + seconds(6) < stays_out[2],
+        "{stays_out:?}"
+    );
+}
