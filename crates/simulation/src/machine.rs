@@ -47,6 +47,8 @@ pub(crate) struct Machine {
     /// After each turn, the process gets no CPU for this long.
     pub cpu_stall: Duration,
     pub is_busy: bool,
+    /// Added to every save of the directory.
+    pub directory_delay: Duration,
     pub wall_offset_s: i64,
     /// Two builds of the server write different files for the same reports.
     pub build: u64,
@@ -85,6 +87,7 @@ impl Machine {
             uplink: Uplink::default(),
             cpu_stall: Duration::ZERO,
             is_busy: false,
+            directory_delay: Duration::ZERO,
             wall_offset_s: 0,
             build: 0,
             healthy_at: None,
@@ -260,6 +263,7 @@ impl World {
             None => return,
         };
         let delay = machine.disk_delay * syncs + ms(self.rng.random_range(0..=most_ms));
+        let delay = if queue == Queue::Directory { delay + machine.directory_delay } else { delay };
         self.agenda.after(delay, Event::Disk { server, life: machine.life, work: DiskWork::Job(queue) });
     }
 

@@ -1,6 +1,6 @@
 //! A thief who runs a stolen server with a directory of their own, and the operator who undoes it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Directory, Layout, Recovery, ServerId, Signed};
 use server::Request;
@@ -30,6 +30,11 @@ impl World {
         let request = Request::Recover { secret, recovery, layout: Box::new(layout) };
         self.servers().into_iter().for_each(|id| self.command_once_at(id, request.clone()));
         self.command(request);
+    }
+
+    /// The secret is saved with the directory, which may wait behind other files while the log goes on.
+    pub fn delay_saving_directories(&mut self, delay: Duration) {
+        self.machines.values_mut().for_each(|machine| machine.directory_delay = delay);
     }
 
     pub fn forget_commands(&mut self) {

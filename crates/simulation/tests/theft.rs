@@ -144,7 +144,7 @@ fn recovery_undoes_any_lie_and_any_mixture_even_after_the_control_group_has_adop
 
 #[test]
 fn no_clock_can_take_group_time_to_where_a_fresh_rekey_leaves_no_room() {
-    for years in [49, 500] {
+    for years in [49, 560] {
         let mut world = running(1);
         world.inflict(Fault::ClockLeap(THIEF, YEAR * years));
         world.run_for(Duration::from_secs(4));
@@ -153,6 +153,11 @@ fn no_clock_can_take_group_time_to_where_a_fresh_rekey_leaves_no_room() {
         world.inflict(Fault::Remove(THIEF));
         world.inflict(Fault::FreshRekey);
         assert_serves_through_a_blackout(&mut world);
+
+        world.run_until_whole(PATIENCE);
+        let before = world.status().time.unwrap();
+        world.run_for(PATIENCE);
+        assert!(world.status().time.unwrap().since(before) >= PATIENCE, "time stands still, so no key ends");
     }
 }
 
@@ -191,12 +196,9 @@ fn a_removed_thief_cannot_undo_the_cure_through_a_server_that_starts_empty() {
 
 #[test]
 fn a_new_series_waits_until_its_secret_would_survive_a_power_cut() {
-    for after_ms in (0..3000).step_by(200) {
+    for after_ms in (0..5000).step_by(500) {
         let mut world = running(after_ms);
-        world
-            .servers()
-            .into_iter()
-            .for_each(|id| world.inflict(Fault::SlowDisk(id, Duration::from_millis(100))));
+        world.delay_saving_directories(Duration::from_secs(2));
         world.inflict(Fault::FreshRekey);
         world.run_for(Duration::from_millis(after_ms));
         // The operator's machine is in the same blackout, and does not repeat the command.
