@@ -30,7 +30,7 @@ const FORGERIES: [Lie; 9] = [
 ];
 
 /// Each could have come from an honest control group, and so spreads.
-const LIES: [Lie; 9] = [
+const LIES: [Lie; 10] = [
     |it| it.version = Directory::first_version_of(1) - 1,
     |it| it.layout.removed.extend((1..=3).map(ServerId)),
     |it| it.layout.removed.extend((1..=7).map(ServerId)),
@@ -45,6 +45,8 @@ const LIES: [Lie; 9] = [
         })
     },
     |it| it.seeds = Seeds::new(it.seeds.handshake().clone(), &it.schedule, GroupTime(u64::MAX), &mut rng()),
+    // Servers recall the time from the oldest seed.
+    |it| it.seeds = Seeds::new(it.seeds.handshake().clone(), &it.schedule, it.schedule.founded + YEAR * 40, &mut rng()),
     |it| {
         let mut retention = Retention::new(0);
         (retention.expire_before.0, retention.dated_before.0) = (u64::MAX, u64::MAX);
