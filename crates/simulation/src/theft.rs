@@ -13,7 +13,7 @@ impl World {
     pub fn steal(&mut self, stolen: ServerId, lie: impl FnOnce(&mut Directory)) {
         let mut directory = self.directory().clone();
         lie(&mut directory);
-        self.gone.insert(stolen);
+        self.disks_lost += usize::from(self.gone.insert(stolen));
         self.machine(stolen).kill();
         self.machine(stolen).disk = Disk::default();
         self.start_from(stolen, directory);
