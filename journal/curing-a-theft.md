@@ -30,7 +30,7 @@ furthest replica and not from a majority, since former voters remember old ones.
 removed from another machine looks just like one that a thief did.
 
 A false placement used to make all five holders delete a shard, which no key brings back. A replica is now deleted only when the log's own leader
-also says that it is no member.
+also says that it is no member, and holds no history that is needed.
 
 ## The group secret
 
@@ -53,6 +53,9 @@ If every server's certificate is replaced and all are then restarted together, n
   series now counts only with its secret, and an earlier one's removals count for nothing.
 - **Time looked safe,** since the clock takes no number from the directory. But a server recalls time from the oldest seed and from retention, so
   an edited file reached it after all. That is why the ceiling is in the clock and not in the directory's rules.
+
+- **The leader's word against deletion first looked only at sealed segments.** Mixtures of simulated lies found the gap: a false target and a
+  false list of holders together made a shard move honestly, while its old holders deleted the only copies of a segment that was not yet sealed.
 
 ## What is left
 

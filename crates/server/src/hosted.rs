@@ -199,8 +199,10 @@ impl Hosted {
         if let (Asked::Call { id, call: Call::MayDiscard }, true) = (&asked, local.holds_lease(&self.replica))
         {
             let ReplicaState { voters, others, .. } = self.state(local.now);
-            let keeps_history =
-                matches!(&self.machine, Machine::Shard(shard) if shard.relies_on(asker.origin.server));
+            let keeps_history = match &mut self.machine {
+                Machine::Shard(shard) => shard.relies_on(asker.origin.server, &self.replica),
+                Machine::Control(_) => false,
+            };
             if !(&voters | &others).contains(&asker.origin.server) && !keeps_history {
                 local.reply(self.log, asker, *id, Reply::NotAMember);
             }

@@ -46,7 +46,14 @@ const LIES: [Lie; 10] = [
     },
     |it| it.seeds = Seeds::new(it.seeds.handshake().clone(), &it.schedule, GroupTime(u64::MAX), &mut rng()),
     // Servers recall the time from the oldest seed.
-    |it| it.seeds = Seeds::new(it.seeds.handshake().clone(), &it.schedule, it.schedule.founded + YEAR * 40, &mut rng()),
+    |it| {
+        it.seeds = Seeds::new(
+            it.seeds.handshake().clone(),
+            &it.schedule,
+            it.schedule.founded + YEAR * 40,
+            &mut rng(),
+        )
+    },
     |it| {
         let mut retention = Retention::new(0);
         (retention.expire_before.0, retention.dated_before.0) = (u64::MAX, u64::MAX);

@@ -385,11 +385,17 @@ impl Shard {
         }
     }
 
-    /// Whether some of the history is on `server`, and has yet to be sealed anywhere else.
-    pub fn relies_on(&self, server: directory::ServerId) -> bool {
-        let local = self.state.manifest.segments().iter().filter(|segment| segment.archived.is_none());
-        let mut seals = local.filter_map(|segment| segment.seal.as_ref());
-        seals.any(|seal| !seal.holders.of(server).is_empty())
+    /// Whether `server`, which is no member, may hold history that is needed. Nobody knows who holds a segment
+    /// that is not sealed, so that counts until the last move is complete.
+    pub fn relies_on(&mut self, server: directory::ServerId, replica: &Replica) -> bool {
+        let manifest = &self.state.manifest;
+        let mut local = manifest.segments().iter().filter(|segment| segment.archived.is_none());
+        if local.all(|segment| segment.seal.is_some_and(|seal| seal.holders.of(server).is_empty())) {
+            return false;
+        }
+        let Some(Aim { target, .. }) = self.state.ledger.aim else { return false };
+        let coordinator = self.coordinator.as_mut().filter(|_| replica.settled_on(target));
+        !coordinator.is_some_and(|it| it.has_moved_to(target, manifest, replica.applied()))
     }
 
     /// Whether [`Self::propose`] would send anything.
