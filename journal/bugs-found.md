@@ -38,3 +38,7 @@
 | Asking whether a failure of the write-off simulation was really its own | Nothing seen outside it. A survivor could have installed a lost server's checkpoint just after a write-off, and differed from the others for good | A fetch saves a checkpoint, and then asks each peer for a later one. While it waited on the dead, it showed as no copy at all | It shows as a fetch, and `write-off` refuses until it ends. The first is tested, and the refusal is not |
 | 480 servers on separate machines | A few vehicles waited out a whole flap | Very likely, their server could reach none of their shard's five replicas, and had no other way to try | It then goes through a neighbour. See [the full size](the-full-size.md) |
 | [The audit](audit.md), repeated | In a quiet group, a vehicle with one packet in flight could send only ten a second, and never drained a backlog | Leaders there had just been made to propose every 100 ms | They propose every 25 ms while any session reports twice in a second |
+
+**A bootstrap could found nothing.** A server makes its replicas in its first turn, and answered a call that was already waiting before that. It
+then offered no founders, and a shard with three such servers never began. One calm simulated world in 300 met this, when a start fell on the very
+millisecond of the operator's call. The first call now makes the replicas.

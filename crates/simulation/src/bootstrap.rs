@@ -15,7 +15,14 @@ pub(crate) struct Bootstrap {
 }
 
 impl World {
-    pub(crate) fn bootstrap(&mut self) {
+    /// In place of the staggered starts that a new world has planned.
+    pub fn start_all_now(&mut self) {
+        self.agenda = Default::default();
+        self.operate();
+        self.servers().into_iter().for_each(|id| self.start(id));
+    }
+
+    pub fn bootstrap(&mut self) {
         let servers = self.founding.layout.members.keys().copied();
         let unknown =
             Vec::from_iter(servers.clone().filter(|id| !self.operator.bootstrap.founders.contains_key(id)));

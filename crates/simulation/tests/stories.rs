@@ -405,3 +405,11 @@ fn a_vehicle_over_its_quota_goes_at_that_rate_through_replays_and_a_rekey() {
     world.run_until_acked(seconds(35));
     world.audit();
 }
+
+#[test]
+fn a_bootstrap_that_reaches_servers_before_their_first_turn_founds_their_replicas() {
+    let mut world = World::new(1, Shape::calm(5, 1, 1));
+    world.start_all_now();
+    world.bootstrap();
+    world.run_until_whole(seconds(30));
+}

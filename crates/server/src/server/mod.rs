@@ -145,7 +145,11 @@ impl Server {
     pub fn on_request(&mut self, now: Duration, id: RequestId, request: Request, out: &mut Outbox) {
         self.local.now = now;
         match request {
-            Request::Founders => out.answers.push((id, self.offer_founders())),
+            Request::Founders => {
+                // A call can come before the first turn has made the replicas, and none would then be founded.
+                self.follow_directory(out);
+                out.answers.push((id, self.offer_founders()));
+            }
             Request::Bootstrap { founders } => out.answers.push((id, self.found(&founders))),
             request => self.requests.begin(id, request, &mut self.local, out),
         }
