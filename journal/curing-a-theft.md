@@ -46,6 +46,13 @@ It never changed, so an earlier thief who later got any data disk had the seeds,
 It is in no log, so the control group begins a series only once three servers have saved the secret. That adds up to a second to the command.
 If every server's certificate is replaced and all are then restarted together, none can unwrap it, and `rekey --fresh` is the way on.
 
+## Evidence
+
+`simulation/tests/theft.rs` runs the real server as the thief, with nine forgeries and ten lies, alone and in threes, and then holds the cured group to
+every promise through a blackout. It passed on 300 seeds, of which the usual run takes 30. We took out the validity check, the leader's word before a
+deletion, the need for a series' secret, the empty server's dropping of removals, the clock's ceiling and the wait for three saved secrets, and a test
+failed for each. The tests of the last two passed without their fixes at first, and were sharpened. `processes/theft.rs` does the same to real processes.
+
 ## Wrong guesses
 
 - **The first design took a root-signed series as proof of a directory.** Reading it as an attacker showed that the signed key is public: any old
