@@ -145,6 +145,11 @@ impl Paths {
 
     /// A folder that has been moved to its machine is left out.
     fn archive_credentials_files(&self) -> Result<Vec<PathBuf>, Error> {
+        // A provisioner adds servers where the authority's plan is not.
+        if !self.authority().exists() {
+            let folders = self.dir.join("servers").read_dir().into_iter().flatten().flatten();
+            return Ok(folders.map(|folder| folder.path().join(archive::CREDENTIALS_FILE)).collect());
+        }
         let plan = self.read_plan()?;
         let folders =
             plan.in_service().map(|(id, _)| self.server_folder(id)).filter(|folder| folder.exists());
