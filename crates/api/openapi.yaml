@@ -241,6 +241,15 @@ paths:
               properties: { age_s: { type: [integer, "null"], minimum: 1, description: Null keeps them for ever. } }
       responses: &command { "200": { $ref: "#/components/responses/Progress" }, default: { $ref: "#/components/responses/Problem" } }
 
+  /v1/redundancy:
+    put:
+      operationId: setRedundancy
+      summary: Set how history is protected. Every shard then converts what it has, which status shows as repair
+      requestBody:
+        required: true
+        content: { application/json: { schema: { enum: [coded, three_copies, five_copies] } } }
+      responses: *command
+
   /v1/quota:
     put:
       operationId: setQuota

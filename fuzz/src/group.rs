@@ -56,6 +56,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         retention: None,
         quota: Default::default(),
         archive: None,
+ redundancy: Default::default(),
     };
     Founding { secret, directory, vehicle }
 });

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, num::NonZeroU64};
 use bytes::Bytes;
 use context::{Schedule, SeriesSecret, WallTime};
 use directory::{
-    Archive, Directory, Layout, LogId, Member, Quota, Recovery, ReplicaState, Retention, ServerId, Signed,
-    Site, Statements, WriteOffs,
+    Archive, Directory, Layout, LogId, Member, Quota, Recovery, Redundancy, ReplicaState, Retention,
+    ServerId, Signed, Site, Statements, WriteOffs,
 };
 use serde::{Deserialize, Serialize};
 use server::{Incarnation, Refusal, Start};
@@ -129,6 +129,7 @@ pub struct PublicDirectory {
     pub retention: Option<Retention>,
     pub quota: Quota,
     pub archive: Option<Archive>,
+    pub redundancy: Redundancy,
 }
 
 impl From<&Directory> for PublicDirectory {
@@ -145,6 +146,7 @@ impl From<&Directory> for PublicDirectory {
             retention: directory.retention,
             quota: directory.quota,
             archive: directory.archive.clone(),
+            redundancy: directory.redundancy.scheme,
         }
     }
 }

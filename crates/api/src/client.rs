@@ -232,6 +232,10 @@ impl Client {
         self.call(self.request(Method::POST, "compact").json(&Compact { id }))
     }
 
+    pub fn set_redundancy(&self, scheme: directory::Redundancy) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "redundancy").json(&scheme))
+    }
+
     /// Gives up the history that no server has any longer.
     pub fn write_off_history(&self) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, "write-off/history"))

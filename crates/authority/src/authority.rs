@@ -209,5 +209,6 @@ fn first_directory(root: &Root, layout: Layout, rekey_period_s: f64) -> Director
         retention: None,
         quota: Default::default(),
         archive: None,
+        redundancy: Default::default(),
     }
 }

@@ -6,7 +6,7 @@ use context::{GroupTime, Schedule, Seeds};
 use serde::{Deserialize, Serialize};
 use wire::{RootPublic, SignedHandshakeKey};
 
-use crate::{Archive, Layout, Quota, Retention, Statements};
+use crate::{Archive, Layout, Quota, RedundancySetting, Retention, Statements};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
@@ -28,12 +28,13 @@ pub struct Directory {
     /// `None` keeps every report for ever.
     pub retention: Option<Retention>,
     pub quota: Quota,
+    pub redundancy: RedundancySetting,
     /// `None` keeps all history on the servers' own disks.
     pub archive: Option<Archive>,
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 7;
+    pub const FORMAT: u32 = 8;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
 

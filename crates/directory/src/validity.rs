@@ -57,6 +57,7 @@ impl Directory {
 
         let is_within = other.version >> VERSION_BITS <= series.into()
             && other.layout.placements().all(|(_, it)| it.revision >> REVISION_BITS <= series.into())
+            && other.redundancy.version >> VERSION_BITS <= series.into()
             && other.archive.iter().all(|archive| archive.epoch >> VERSION_BITS <= series.into());
         require(is_within, Invalid::OverCeiling)?;
         require(other.layout.is_well_formed(), Invalid::Malformed)

@@ -24,6 +24,7 @@ mod host;
 mod logbook;
 mod needs;
 mod network;
+mod redundancy;
 mod run;
 mod s3;
 mod survey;

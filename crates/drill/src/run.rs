@@ -129,10 +129,10 @@ impl Drill {
                 "the archive held {mib} MiB after {before} requests, and the audit made {by_audit} more"
             );
         }
-        compact_history(group);
+        let is_repaired = compact_history(group);
         // Work that was put off beyond the drain is no saving, so what is written counts until now.
         let at_rest = group.spent();
-        let histories = surveys.finish(group, &logbook)?;
+        let histories = surveys.finish(group, is_repaired, &logbook)?;
         for (nth, &server) in group.servers.keys().enumerate() {
             let Spent { cpu, peak_rss_bytes, sent, .. } = at_end[nth].since(at_zero[nth]);
             let history = histories.get(&server).copied().unwrap_or_default();

@@ -4,7 +4,7 @@
 //! event stops nearly every server, their disks are copied as they lie, and those are read too.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     mem,
     path::PathBuf,
     sync::{Mutex, OnceLock},
@@ -13,6 +13,7 @@ use std::{
 };
 
 use check::record::{Note, Time};
+use directory::SPARE_REPLICAS;
 use rayon::prelude::*;
 use storage::ArchiveListing;
 use workload::{Action, Disk, ServerName, StopHow, Timeline};
@@ -22,6 +23,7 @@ use crate::{
     group::{Group, Machine},
     logbook::Logbook,
     needs::Needs,
+    redundancy,
 };
 
 /// Three disks that were not read could hold all the copies that the promise asks for.
@@ -34,9 +36,12 @@ const COMPACTION_TIMEOUT: Duration = Duration::from_secs(600);
 const COMPACTION_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPACTION_POLL: Duration = Duration::from_millis(100);
 
-/// For each run whose disks are worth a look, the time just before its first server stopped, and
-/// what the archive held once its last had.
-pub struct Surveys(BTreeMap<usize, (OnceLock<Time>, Mutex<ArchiveListing>)>);
+pub struct Surveys {
+    /// For each run whose disks are worth a look, the time just before its first server stopped, and
+    /// what the archive held once its last had.
+    runs: BTreeMap<usize, (OnceLock<Time>, Mutex<ArchiveListing>)>,
+    loses_disks: bool,
+}
 
 /// How much history a disk holds.
 #[derive(Clone, Copy, Default)]
@@ -60,23 +65,29 @@ impl Surveys {
                 && first_loss.is_none_or(|loss| timeline.last_change(run) <= loss)
         };
         let runs = (0..timeline.runs.len()).filter(is_worth_it).take(MOST_SURVEYS);
-        Self(runs.map(|run| (run, Default::default())).collect())
+        Self { runs: runs.map(|run| (run, Default::default())).collect(), loses_disks: first_loss.is_some() }
     }
 
     pub fn before_stop(&self, run: usize) {
-        self.0.get(&run).map(|(began, _)| began.get_or_init(Time::now));
+        self.runs.get(&run).map(|(began, _)| began.get_or_init(Time::now));
     }
 
     pub fn after_stop(&self, run: usize, machine: &mut Machine, group: &Group) -> anyhow::Result<()> {
-        let Some((_, archive)) = self.0.get(&run) else { return Ok(()) };
+        let Some((_, archive)) = self.runs.get(&run) else { return Ok(()) };
         let mut archive = archive.locked();
         *archive = list_archive(group)?;
         drop(archive);
         machine.copy_disk(&label(run))
     }
 
-    /// Kills every server, and reads their disks and the copies.
-    pub fn finish(&self, group: &Group, logbook: &Logbook) -> anyhow::Result<BTreeMap<ServerName, History>> {
+    /// Kills every server, and reads their disks and the copies. If disks were lost and the group has not
+    /// been seen to be repaired, history need only be readable.
+    pub fn finish(
+        &self,
+        group: &Group,
+        is_repaired: bool,
+        logbook: &Logbook,
+    ) -> anyhow::Result<BTreeMap<ServerName, History>> {
         let at = Time::now();
         group.servers.par_iter().try_for_each(|(_, server)| server.machine.locked().kill())?;
         group.watch(logbook)?;
@@ -86,31 +97,35 @@ impl Surveys {
                 group.servers.iter().map(|(&name, server)| (name, of(&server.machine.locked()))),
             )
         };
-        for (survey, (&run, (began, archive))) in (1..).zip(&self.0) {
+        for (survey, (&run, (began, archive))) in (1..).zip(&self.runs) {
             if let Some(&began) = began.get() {
                 read(
                     survey,
                     began,
                     disks(&|machine| machine.disk.copy_dir(&label(run))),
                     &archive.locked(),
+                    SPARE_REPLICAS,
                     logbook,
                 );
             }
         }
         let mut last = disks(&|machine| machine.disk.data_dir());
         last.retain(|_, data_dir| data_dir.exists());
-        Ok(read(0, at, last, &list_archive(group)?, logbook))
+        let spare = if self.loses_disks && !is_repaired { 0 } else { SPARE_REPLICAS };
+        Ok(read(0, at, last, &list_archive(group)?, spare, logbook))
     }
 }
 
-/// Puts every report in its long-term form, so that all that it costs can be measured.
-pub fn compact_history(group: &Group) {
+/// Puts every report in its long-term form, so that all that it costs can be measured. Returns whether
+/// that finished, which it does only once history needs no repair.
+pub fn compact_history(group: &Group) -> bool {
     let (servers, id, began) = (group.running(), rand::random(), Instant::now());
     // With a server down it cannot finish, so it is given up once no disk has changed for a while.
     let (mut disks, mut changed_at) = (Vec::new(), began);
     for server in servers.iter().cycle() {
         if server.api.compact(id).is_ok_and(|progress| progress.is_done()) {
-            return eprintln!("history was compacted in {:.0?}", began.elapsed());
+            eprintln!("history was compacted in {:.0?}", began.elapsed());
+            return true;
         }
         let counters = servers.par_iter().filter_map(|server| server.api.counters().ok());
         let now: Vec<_> = counters.flat_map_iter(|counters| counters.storage.replicas).collect();
@@ -125,6 +140,7 @@ pub fn compact_history(group: &Group) {
         thread::sleep(COMPACTION_POLL);
     }
     eprintln!("not every shard finished compacting, so bytes written and stored may be understated");
+    false
 }
 
 fn list_archive(group: &Group) -> anyhow::Result<ArchiveListing> {
@@ -140,17 +156,20 @@ fn label(run: usize) -> String {
     format!("survey-{run}")
 }
 
-/// A disk that is missing was not copied. One that cannot be read counts as holding nothing. What is in the
-/// archive need be on no disk.
+/// A disk that is missing was not copied. One that cannot be read counts as holding nothing. So does
+/// every disk of a shard whose history could not lose `spare` more, less those that were not copied.
+/// What is in the archive need be on no disk.
 fn read(
     survey: u32,
     at: Time,
     disks: BTreeMap<ServerName, PathBuf>,
     archive: &ArchiveListing,
+    spare: usize,
     logbook: &Logbook,
 ) -> BTreeMap<ServerName, History> {
     let (present, missing): (BTreeMap<_, _>, BTreeMap<_, _>) =
         disks.into_iter().partition(|(_, dir)| dir.exists());
+    let spare = spare.saturating_sub(missing.len());
     logbook.note(Note::Survey { survey, at, unread: missing.into_keys().collect() });
     let archived = archive.inspect(&Vec::from_iter(present.values().cloned()));
     let archived = archived.inspect_err(|error| eprintln!("the archive: {error}")).unwrap_or_default();
@@ -160,17 +179,35 @@ fn read(
     }
     let inspect = |(server, dir): (ServerName, PathBuf)| {
         let found = storage::inspect_after(&dir, &archived.positions)
-            .inspect_err(|error| eprintln!("server {server}'s disk: {error}"))
-            .ok()?;
-        logbook.disk(survey, server, found.sessions);
-        Some((
+            .inspect_err(|error| eprintln!("server {server}'s disk: {error}"));
+        Some((server, found.ok()?))
+    };
+    let found: BTreeMap<_, _> = present.into_par_iter().filter_map(inspect).collect();
+
+    let mut shards = BTreeMap::<_, redundancy::Disks>::new();
+    for (server, disk) in &found {
+        disk.shards
+            .iter()
+            .for_each(|(shard, held)| _ = shards.entry(*shard).or_default().insert(*server, held));
+    }
+    let weak = BTreeSet::from_iter(shards.into_iter().filter_map(|(shard, disks)| {
+        let (flush, lost) =
+            redundancy::weakness(&disks, archived.pieces.get(&shard).map_or(&[], Vec::as_slice), spare)?;
+        let lost = Vec::from_iter(lost.iter().map(ServerName::to_string)).join(", ");
+        eprintln!("flush {flush} of shard {shard} would not survive the loss of [{lost}]");
+        Some(shard)
+    }));
+    let record = |(server, mut disk): (ServerName, storage::Inspection)| {
+        disk.sessions.retain(|(session, _)| !weak.contains(&session.shard()));
+        logbook.disk(survey, server, disk.sessions);
+        (
             server,
             History {
-                bytes: found.history_bytes,
-                reports: found.history_reports,
-                stored_bytes: found.stored_bytes,
+                bytes: disk.history_bytes,
+                reports: disk.history_reports,
+                stored_bytes: disk.stored_bytes,
             },
-        ))
+        )
     };
-    present.into_par_iter().filter_map(inspect).collect()
+    found.into_par_iter().map(record).collect()
 }

@@ -173,7 +173,8 @@ fn open_piece(folder: &Path, shard: ShardId, id: PieceId) -> Result<CheckedPiece
 }
 
 pub fn file_name(PieceId { segment: SegmentId { first, last, term }, piece }: PieceId) -> String {
-    format!("{first:010}-{last:010}-{term}-{}.parquet", piece.index())
+    let kind = if piece.is_part() { "parquet" } else { "parity" };
+    format!("{first:010}-{last:010}-{term}-{}.{kind}", piece.index())
 }
 
 fn id_of(name: &str) -> Option<PieceId> {

@@ -1,7 +1,8 @@
 //! A shard's saved reports, as immutable files.
 //!
 //! The shard's [manifest](directory::Manifest) lists its segments. Each has three [`Part`]s, which are
-//! Parquet files sorted by session. A server's [`Folder`] holds its share of them, named by their first
+//! Parquet files sorted by session, and two pieces of parity can be [derived](derive()) from those.
+//! A server's [`Folder`] holds its share of them, named by their first
 //! and last flush, the term of the last, and the number of the piece.
 //!
 //! ```text
@@ -13,6 +14,7 @@ mod export;
 mod folder;
 mod merge;
 mod new_file;
+mod parity;
 mod piece;
 mod segment;
 mod source;
@@ -22,9 +24,10 @@ pub use export::Export;
 pub use folder::{Folder, OnChange, file_name, pieces_in, source_at, source_in};
 pub use merge::interleave;
 pub use new_file::{NewFile, create_folder, sync_folder};
+pub use parity::derive;
 pub use piece::CheckedPiece;
 pub use segment::{Part, Sink, Whereabouts, Writer};
-pub use source::{ReadAt, Source};
+pub use source::{ReadAhead, ReadAt, Source};
 use wire::SessionId;
 
 /// What segments are sorted by: a session, and a sequence number.

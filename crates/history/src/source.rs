@@ -1,11 +1,13 @@
 //! Where the bytes of a piece come from: a file here, or anywhere else that can give a range of them.
 
 use std::{
+    collections::VecDeque,
     fs::File,
     io::{self, ErrorKind},
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Mutex,
 };
 
 use bytes::Bytes;
@@ -14,7 +16,7 @@ use directory::PieceId;
 use crate::Error;
 
 /// Nothing that this gives is trusted: its readers check every byte.
-pub trait ReadAt {
+pub trait ReadAt: Sync {
     /// The length of the whole piece.
     fn bytes(&self) -> u64;
 
@@ -28,6 +30,58 @@ pub trait ReadAt {
 }
 
 pub type Source<'a> = Box<dyn ReadAt + 'a>;
+
+impl ReadAt for Bytes {
+    fn bytes(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        Ok(self.slice(offset as usize..offset as usize + len))
+    }
+}
+
+/// Saves round trips to a distant source. A lookup's small reads come in runs, such as a page of each
+/// column, and this serves a run with one larger read.
+pub struct ReadAhead<'a> {
+    source: Source<'a>,
+    /// Where each began, newest last.
+    reads: Mutex<VecDeque<(u64, Bytes)>>,
+}
+
+impl<'a> ReadAhead<'a> {
+    const MIN_READ_BYTES: u64 = 64 << 10;
+    /// One for each level of the index, and two for the columns.
+    const READS_KEPT: usize = 5;
+
+    pub fn of(source: Source<'a>) -> Source<'a> {
+        Box::new(Self { source, reads: Mutex::default() })
+    }
+}
+
+impl ReadAt for ReadAhead<'_> {
+    fn bytes(&self) -> u64 {
+        self.source.bytes()
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        let mut reads = self.reads.lock().expect("a panic on any thread stops the server");
+        let within = |(start, bytes): &(u64, Bytes)| {
+            let skipped = offset.checked_sub(*start)? as usize;
+            (skipped + len <= bytes.len()).then(|| bytes.slice(skipped..skipped + len))
+        };
+        if let Some(bytes) = reads.iter().find_map(within) {
+            return Ok(bytes);
+        }
+        let ahead = Self::MIN_READ_BYTES.min(self.bytes() - offset) as usize;
+        let bytes = self.source.read_at(offset, len.max(ahead))?;
+        if reads.len() == Self::READS_KEPT {
+            reads.pop_front();
+        }
+        reads.push_back((offset, bytes.clone()));
+        Ok(bytes.slice(..len))
+    }
+}
 
 /// It stays readable even if the file is deleted.
 pub(crate) struct LocalFile {

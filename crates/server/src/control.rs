@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use context::{GroupTime, Seeds};
-use directory::{Archive, Directory, DiskSpace, LogId, REPLICAS, Retention, ServerId};
+use directory::{Archive, Directory, DiskSpace, LogId, REPLICAS, RedundancySetting, Retention, ServerId};
 use replication::{Index, Replica};
 
 use crate::{
@@ -271,6 +271,10 @@ impl Leader {
             Change::WriteOff(_) | Change::FreshRekey | Change::Credentials(_) => {}
             Change::Retain { age_s } if retained_s(draft) == *age_s => {}
             Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
+            Change::Redundancy(scheme) if draft.redundancy.scheme == *scheme => {}
+            Change::Redundancy(scheme) => {
+                draft.redundancy = RedundancySetting { scheme: *scheme, version: draft.version + 1 };
+            }
             Change::Quota(quota) => draft.quota = *quota,
             Change::Archive(archive) if has_archive(draft, archive.as_ref()) => {}
             Change::Archive(archive) => {
@@ -326,6 +330,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         }
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
         Change::Archive(archive) if has_archive(committed, archive.as_ref()) => Vec::new(),
+        Change::Redundancy(scheme) if committed.redundancy.scheme == *scheme => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
         // A fresh rekey is the shards' business once the asker's own directory has the new seeds.

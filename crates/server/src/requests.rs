@@ -160,6 +160,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::SetArchive(archive) => to_control(Change::Archive(archive)),
+        Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::Remove { id } => {

@@ -79,6 +79,10 @@ impl Platter {
         logged(log, &entries[entries.partition_point(|entry| entry.index <= base)..])
     }
 
+    pub fn has_any_of(&self, shard: ShardId) -> bool {
+        self.logs.contains_key(&LogId::Shard(shard)) || self.pieces.keys().any(|(of, _)| *of == shard)
+    }
+
     pub fn save_checkpoint(&mut self, log: LogId, checkpoint: &Checkpoint) {
         if self.checkpoints.get(&log).is_none_or(|held| held.at.index < checkpoint.at.index) {
             self.checkpoints.insert(log, checkpoint.clone());

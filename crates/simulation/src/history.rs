@@ -10,7 +10,8 @@ use std::{
 use bytes::Bytes;
 use directory::{Description, LogId, Manifest, PARTS, Piece, PieceId, Pieces, Segment, SegmentId, ServerId};
 use server::{
-    Batch, Checkpoint, Cut, Done, Found, LoggedReport, Lookup, Recipe, Report, ReportKey, Scan, Task,
+    Batch, Checkpoint, Cut, Done, Found, LogStatus, LoggedReport, Lookup, Recipe, Report, ReportKey, Scan,
+    Task,
 };
 use wire::{SessionId, ShardId};
 
@@ -26,7 +27,10 @@ pub(crate) struct Part {
 #[derive(Clone)]
 pub(crate) struct File {
     pub description: Description,
+    /// Empty in a file of parity.
     pub part: Arc<Part>,
+    /// What a file of parity was made from, which is given only to whoever has three pieces of it.
+    stripe: Option<Arc<[File; PARTS]>>,
 }
 
 impl File {
@@ -38,7 +42,19 @@ impl File {
             .into_iter()
             .fold(0, |hash: u64, word| (hash ^ word).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         let description = Description { bytes: 1 + reports.len() as u64, fingerprint };
-        Self { description, part: Arc::new(Part { reports, seqs }) }
+        Self { description, part: Arc::new(Part { reports, seqs }), stripe: None }
+    }
+
+    fn piece_of(parts: &[File; PARTS], piece: Piece) -> Self {
+        let description = piece.description(&parts.each_ref().map(|part| part.description));
+        let parity = || Self { description, part: Arc::default(), stripe: Some(Arc::new(parts.clone())) };
+        parts.get(piece.index()).cloned().unwrap_or_else(parity)
+    }
+
+    /// Only payloads take room.
+    pub fn bytes(&self) -> u64 {
+        let longest_part = self.stripe.iter().flat_map(|parts| parts.iter()).map(File::bytes).max();
+        longest_part.unwrap_or_else(|| self.part.reports.values().map(|it| it.payload.len() as u64).sum())
     }
 }
 
@@ -61,7 +77,7 @@ pub(crate) fn flush(
         .map(|piece| File::of(PieceId { segment, piece }, std::mem::take(&mut parts[piece.index()]), build));
     (
         checkpoint,
-        pieces.iter().map(|piece| (PieceId { segment, piece }, parts[piece.index()].clone())).collect(),
+        pieces.iter().map(|piece| (PieceId { segment, piece }, File::piece_of(&parts, piece))).collect(),
     )
 }
 
@@ -74,7 +90,24 @@ struct Sources<'a> {
 }
 
 impl Sources<'_> {
+    /// A copy of the piece, or else what three others give.
     fn file(&self, id: PieceId, parts: Option<[Description; PARTS]>) -> Option<File> {
+        self.copy_of(id, parts).or_else(|| {
+            let lost = File { description: Description::default(), part: Arc::default(), stripe: None };
+            let find = |piece: Piece| match piece.description(&parts?) == lost.description {
+                true => Some(lost.clone()),
+                false => self.copy_of(PieceId { piece, ..id }, parts),
+            };
+            let known = Vec::from_iter(Pieces::ALL.iter().filter_map(find));
+            let three = known.first_chunk()?;
+            Some(File::piece_of(
+                known.iter().find_map(|file| file.stripe.as_deref()).unwrap_or(three),
+                id.piece,
+            ))
+        })
+    }
+
+    fn copy_of(&self, id: PieceId, parts: Option<[Description; PARTS]>) -> Option<File> {
         let mut files = self.disks.iter().filter_map(|disk| disk.pieces.get(&(self.shard, id)));
         files.find(|file| parts.is_none_or(|parts| file.description == id.piece.description(&parts))).cloned()
     }
@@ -200,9 +233,8 @@ impl World {
         let made = self.sources(me, shard, silent).and_then(|(sources, manifest)| {
             sources.make(manifest, task, self.machines[&me].build).filter(|_| manifest.keeps(me, task.piece))
         });
-        let bytes = |file: &File| file.part.reports.values().map(|report| report.payload.len() as u64).sum();
         let has_room = |file: &File| {
-            self.machines[&me].small_disk.is_none() || self.disk_usage(me).space.can_spare(bytes(file))
+            self.machines[&me].small_disk.is_none() || self.disk_usage(me).space.can_spare(file.bytes())
         };
         if let Some(file) = made.filter(has_room) {
             self.change_piece(me, shard, task.piece, Some(file));
@@ -219,6 +251,19 @@ impl World {
         self.feed(me, Input::Done(Done::Pieces { shard, changes }));
     }
 
+    /// Checks that from now on any two more disks could be lost.
+    pub fn assume_repaired(&mut self) {
+        self.disks_lost = 0;
+        self.founding.layout.shard_ids().for_each(|shard| self.check_copies(shard));
+    }
+
+    /// As its leader has it.
+    pub fn status_of(&self, log: LogId) -> LogStatus {
+        let logs = self.machines.values().flat_map(|it| it.running()).flat_map(|it| it.server.logs());
+        let mut logs = logs.filter(|(id, status)| *id == log && status.is_leading());
+        logs.next().expect("it has a leader").1
+    }
+
     /// Every file of history on a server's disk.
     pub fn pieces_on(&self, server: ServerId) -> Vec<(ShardId, PieceId)> {
         self.machines[&server].disk.platter.pieces.keys().copied().collect()
@@ -229,12 +274,11 @@ impl World {
     /// archive needs no disk.
     pub(crate) fn check_copies(&self, shard: ShardId) {
         let Some(spare) = 2usize.checked_sub(self.disks_lost) else { return };
-        let disks = self.machines.iter().filter(|(id, _)| !self.gone.contains(id));
-        let disks = Vec::from_iter(
-            disks
-                .map(|(id, it)| (*id, Holdings::of(&it.disk.platter, shard)))
-                .filter(|(_, it)| !it.0.is_empty()),
-        );
+        let disks = self
+            .machines
+            .iter()
+            .filter(|(id, it)| !self.gone.contains(id) && it.disk.platter.has_any_of(shard));
+        let disks = Vec::from_iter(disks.map(|(id, it)| (*id, Holdings::of(&it.disk.platter, shard))));
         let mut losses = vec![BTreeSet::new()];
         for (one, _) in disks.iter().filter(|_| spare > 0) {
             losses.extend(
@@ -249,9 +293,11 @@ impl World {
                 .filter(|id| self.machines[id].site == self.machines[one].site);
             losses.extend((spare > 1).then(|| site.collect()));
         }
+        let stripes = self.stripes(shard, disks.iter().map(|(id, _)| *id));
         for session in self.fleet.iter().map(|van| van.vehicle.session()).filter(|it| it.shard() == shard) {
-            // A report can have fewer copies than the one before it only where some disk's run ends.
+            // A report can have fewer copies than the one before it only where some run ends.
             let runs = disks.iter().flat_map(|(_, holdings)| holdings.0.get(&session)).flatten();
+            let runs = runs.chain(stripes.iter().filter_map(|stripe| stripe.run_of(session)));
             let archived =
                 Vec::from_iter(self.archived_files(shard).filter_map(|file| file.part.seqs.get(&session)));
             let runs = runs.chain(archived.iter().copied());
@@ -261,16 +307,61 @@ impl World {
                 if archived.iter().any(|run| run.contains(&seq)) {
                     continue;
                 }
-                let holders =
-                    disks.iter().filter(|(_, holdings)| holdings.has(session, seq)).map(|(id, _)| *id);
-                let holders = BTreeSet::from_iter(holders);
-                if let Some(lost) = losses.iter().find(|lost| holders.is_subset(lost)) {
+                let whole = disks.iter().filter(|(_, holdings)| holdings.has(session, seq));
+                let whole = BTreeSet::from_iter(whole.map(|(id, _)| *id));
+                let coded =
+                    stripes.iter().filter(|it| it.run_of(session).is_some_and(|run| run.contains(&seq)));
+                let coded = Vec::from_iter(coded.map(|stripe| &stripe.holders));
+                let is_fatal = |lost: &&BTreeSet<ServerId>| {
+                    let left = |holders: &[(ServerId, Piece)]| -> Pieces {
+                        holders.iter().filter(|(id, _)| !lost.contains(id)).map(|(_, piece)| *piece).collect()
+                    };
+                    whole.is_subset(lost) && !coded.iter().any(|holders| left(holders).suffice())
+                };
+                if let Some(lost) = losses.iter().find(is_fatal) {
                     panic!(
-                        "report {seq} of {session} is only on {holders:?}, and would not survive the loss of {lost:?}"
+                        "report {seq} of {session} is whole on {whole:?} and coded on {coded:?}, \
+                         and would not survive the loss of {lost:?}"
                     );
                 }
             }
         }
+    }
+
+    /// Each set of parts that any of `servers` has parity for.
+    fn stripes(&self, shard: ShardId, servers: impl Iterator<Item = ServerId>) -> Vec<Stripe<'_>> {
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        for server in servers {
+            let held = self.machines[&server].disk.platter.pieces.iter().filter(|((of, _), _)| *of == shard);
+            held.for_each(|((_, id), file)| {
+                files.entry(id.segment).or_default().push((server, id.piece, file))
+            });
+        }
+        let mut stripes = Vec::new();
+        for files in files.values() {
+            for parts in files.iter().filter_map(|(.., file)| file.stripe.as_deref()) {
+                let descriptions = parts.each_ref().map(|part| part.description);
+                let fitting = files
+                    .iter()
+                    .filter(|(_, piece, file)| file.description == piece.description(&descriptions));
+                stripes.push(Stripe {
+                    parts,
+                    holders: fitting.map(|(server, piece, _)| (*server, *piece)).collect(),
+                });
+            }
+        }
+        stripes
+    }
+}
+
+struct Stripe<'a> {
+    parts: &'a [File; PARTS],
+    holders: Vec<(ServerId, Piece)>,
+}
+
+impl Stripe<'_> {
+    fn run_of(&self, session: SessionId) -> Option<&Range<u64>> {
+        self.parts[Piece::of(session).index()].part.seqs.get(&session)
     }
 }
 

@@ -44,6 +44,11 @@ impl World {
         for (session, _, payload) in machine.disk.platter.reports() {
             *replica_bytes.entry(LogId::Shard(session.shard())).or_default() += payload.len() as u64;
         }
+        for ((shard, _), file) in
+            machine.disk.platter.pieces.iter().filter(|((_, id), _)| !id.piece.is_part())
+        {
+            *replica_bytes.entry(LogId::Shard(*shard)).or_default() += file.bytes();
+        }
         let empty = machine.small_disk.as_ref().map_or(UNLIMITED, |disk| disk.empty);
         DiskUsage { space: empty.after(replica_bytes.values().sum()), replica_bytes }
     }

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{Archive, DiskSpace, ServerId, SiteId};
+use directory::{Archive, DiskSpace, Redundancy, ServerId, SiteId};
 use rand::{
     Rng, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
@@ -191,6 +191,7 @@ const KINDS: &[Kind] = &[
     |spell| spell.damage_history(),
     |spell| spell.upgrade(),
     |spell| spell.compact(),
+    |spell| spell.change_redundancy(),
     |spell| spell.step_clocks(),
     |spell| spell.add(),
     |spell| spell.lose_server(),
@@ -289,6 +290,14 @@ impl<'a> Spell<'a> {
         for id in self.some_up(1..4) {
             self.world.inflict(Fault::Upgrade(id, 1));
             self.later(lasts, Fault::Upgrade(id, 0));
+        }
+    }
+
+    /// One at a time, since two that were repeated together would undo each other for ever.
+    fn change_redundancy(&mut self) {
+        let schemes = [Redundancy::Coded, Redundancy::ThreeCopies, Redundancy::FiveCopies];
+        if self.world.has_done_all_commands() {
+            self.world.command(Request::SetRedundancy(*schemes.choose(self.rng).expect("some")));
         }
     }
 

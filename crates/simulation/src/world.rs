@@ -190,6 +190,7 @@ impl World {
                 retention: None,
                 quota: Default::default(),
                 archive: None,
+                redundancy: Default::default(),
             },
             promises: Promises::default(),
             agenda: Agenda::default(),

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use directory::{Description, PARTS, Piece, PieceId, Pieces, SegmentId};
-use history::{Folder, NewFile, WriteError, Writer};
+use history::{Folder, NewFile, Source, WriteError, Writer};
 use server::{Checkpoint, Cut, LoggedReport, reports_in};
 
 use crate::{strain::Strain, throttle::Throttle};
@@ -53,27 +53,44 @@ pub fn bytes_per_s(entries: &[Bytes]) -> u64 {
 }
 
 /// Saves `pieces` of the flush, and returns its checkpoint. A crash leaves some of them, each whole.
+///
+/// A holder of parity encodes all three parts for itself, so nothing crosses the network. If its build
+/// encodes them differently from their holders', the leader sees that and has the parity made again.
 pub fn write(
     folder: &Folder,
     cut: &Cut,
     segment: SegmentId,
     pieces: Pieces,
     pace: impl Fn(u64),
-) -> Result<Checkpoint, WriteError> {
-    let (checkpoint, parts) = encode(folder, cut, segment, pieces)?;
+) -> Result<Checkpoint, history::Error> {
+    let needed = if Pieces::PARTS.contains(pieces) { pieces } else { Pieces::PARTS };
+    let (checkpoint, parts) = encode(folder, cut, segment, needed)?;
+    let descriptions = parts.each_ref().map(|(_, description)| *description);
+    let part = |part: Piece| Box::new(parts[part.index()].0.clone()) as Source;
     for piece in pieces.iter() {
-        let (bytes, description) = &parts[piece.index()];
+        let id = PieceId { segment, piece };
+        let source = match piece.is_part() {
+            true => part(piece),
+            false => history::derive(
+                folder.shard(),
+                id,
+                &descriptions,
+                Piece::PARTS.map(|it| (it, part(it))),
+                false,
+            ),
+        };
         let mut file = NewFile::create(folder.path())?;
-        for bytes in bytes.chunks(WRITE_BYTES) {
-            file.append(bytes)?;
+        for offset in (0..source.bytes()).step_by(WRITE_BYTES) {
+            let bytes = source.read_at(offset, WRITE_BYTES.min((source.bytes() - offset) as usize))?;
+            file.append(&bytes)?;
             pace(bytes.len() as u64);
         }
-        folder.add(PieceId { segment, piece }, *description, file)?;
+        folder.add(id, piece.description(&descriptions), file)?;
     }
     Ok(checkpoint)
 }
 
-type Encoded = (Vec<u8>, Description);
+type Encoded = (Bytes, Description);
 
 /// Makes the flush, with the parts that are `wanted` in memory and the others empty.
 fn encode(
@@ -94,7 +111,8 @@ fn encode(
     let mut parts: [Encoded; PARTS] = Default::default();
     for (piece, writer) in Piece::PARTS.into_iter().zip(writers) {
         if let Some(writer) = writer {
-            parts[piece.index()] = writer.finish(folder.shard(), PieceId { segment, piece })?;
+            let (bytes, description) = writer.finish(folder.shard(), PieceId { segment, piece })?;
+            parts[piece.index()] = (bytes.into(), description);
         }
     }
     Ok((checkpoint, parts))

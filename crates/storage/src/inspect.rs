@@ -1,27 +1,67 @@
-//! What a stopped server's disk really holds, worked out from the reports' own bytes.
+//! What a stopped server's disk really holds, worked out from the reports' own bytes where it has them.
 
-use std::{cmp::Reverse, collections::HashMap, convert::Infallible, ops::ControlFlow, path::Path};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    convert::Infallible,
+    ops::ControlFlow,
+    path::Path,
+    sync::Arc,
+};
 
-use directory::LogId;
-use history::{FIRST_KEY, Part, Report};
+use directory::{Description, LogId, Manifest, Piece, PieceId};
+use history::{CheckedPiece, FIRST_KEY, Part, Report};
+use replication::Index;
 use server::Checkpoint;
 use wire::{Position, SessionId, ShardId};
 
 use crate::{Failure, OpenError, data_dir, flush::for_history, log::Log, replica::CHECKPOINT, sealed};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Inspection {
-    /// Sorted. Each position ends the session's unbroken run from its first report, through the
-    /// segments and then the log, whose last entries may never have been committed.
+    /// Sorted. Each position ends the session's unbroken run from its first report, through history and
+    /// then the log, whose last entries may never have been committed. Where this disk lacks some of the
+    /// session's part of history, the run starts from its checkpoint, and `shards` must show that the other
+    /// disks have the rest.
     pub sessions: Vec<(SessionId, Position)>,
+    pub shards: BTreeMap<ShardId, ShardOnDisk>,
     pub history_bytes: u64,
     pub history_reports: u64,
     /// Of every file that holds a needed report: history, and the log unless history has all that it has.
     pub stored_bytes: u64,
 }
 
-/// Changes nothing. It takes a checkpoint's word only for a shard whose first reports have expired, since
-/// their hash cannot be worked out again. Damage is an error, bar a torn log.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ShardOnDisk {
+    /// Every byte of each has been checked.
+    pub pieces: BTreeMap<PieceId, Description>,
+    /// As of its checkpoint.
+    pub manifest: Arc<Manifest>,
+    /// Its log has every entry from its checkpoint to this one.
+    pub last_logged: Index,
+}
+
+impl ShardOnDisk {
+    /// Whether it has some piece of every flush that its checkpoint lists and has not archived.
+    pub fn has_a_share(&self) -> bool {
+        self.covers(|_| true)
+    }
+
+    fn covers(&self, counts: impl Fn(Piece) -> bool) -> bool {
+        let first = self
+            .manifest
+            .segments()
+            .iter()
+            .find(|it| it.archived.is_none())
+            .map_or(self.manifest.flushes(), |it| it.id.first);
+        let segments = self.pieces.keys().filter(|id| counts(id.piece)).map(|id| id.segment.flushes());
+        let end = segments
+            .fold(first, |end, flushes| if flushes.start <= end { end.max(flushes.end) } else { end });
+        end >= self.manifest.flushes()
+    }
+}
+
+/// Changes nothing. Damage is an error, bar a torn log.
 pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
     inspect_after(path, &HashMap::new())
 }
@@ -29,65 +69,107 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
 /// Likewise, for a disk that need only hold what follows the `archived` positions.
 pub fn inspect_after(path: &Path, archived: &HashMap<SessionId, Position>) -> Result<Inspection, OpenError> {
     let _lock = data_dir::lock_for_reading(path)?;
-    let mut inspection = Inspection::default();
-    let mut positions = HashMap::<SessionId, Position>::new();
+    let (mut inspection, mut positions) = (Inspection::default(), Positions::default());
     for log in data_dir::replica_folders(path)? {
-        positions.extend(archived.iter().filter(|(session, _)| LogId::Shard(session.shard()) == log));
-        let checkpoint = sealed::peek::<Checkpoint>(&data_dir::replica_folder(path, log).join(CHECKPOINT));
-        let past_expiry = checkpoint.filter(|checkpoint| {
-            server::manifest_at(checkpoint).is_some_and(|it| it.covering(0..checkpoint.cuts).is_none())
-        });
-        positions.extend(past_expiry.iter().flat_map(server::positions_at));
+        if let LogId::Shard(shard) = log {
+            positions.0.extend(archived.iter().filter(|(session, _)| session.shard() == shard));
+            let folder = data_dir::replica_folder(path, log);
+            let on_disk = inspection.read_history(&folder, shard, &mut positions).map_err(Failure::from)?;
+            inspection.shards.insert(shard, on_disk);
+        }
     }
-    let mut follow = |report: Report<&[u8]>| {
-        let position = positions.entry(report.session).or_default();
+    let mut needs_log = false;
+    for (log, saved) in Log::peek(&data_dir::log_folder(path))? {
+        let LogId::Shard(shard) = log else { continue };
+        for entry in saved.entries.iter().filter_map(replication::proposal_in).filter_map(server::decompress)
+        {
+            server::reports_in(&entry).for_each(|report| needs_log |= positions.follow(for_history(report)));
+        }
+        let on_disk = inspection.shards.entry(shard).or_default();
+        let follows = saved.entries.first().is_some_and(|first| first.index <= on_disk.last_logged + 1);
+        on_disk.last_logged = saved.entries.last().filter(|_| follows).map_or(0, |last| last.index);
+    }
+    let log_bytes = if needs_log { bytes_in(&data_dir::log_folder(path)) } else { 0 };
+    inspection.stored_bytes = inspection.history_bytes + log_bytes;
+    inspection.sessions = positions.0.into_iter().collect();
+    inspection.sessions.sort_unstable_by_key(|(session, _)| *session);
+    Ok(inspection)
+}
+
+#[derive(Default)]
+struct Positions(HashMap<SessionId, Position>);
+
+impl Positions {
+    /// Returns whether it was the session's next report.
+    fn follow(&mut self, report: Report<&[u8]>) -> bool {
+        let position = self.0.entry(report.session).or_default();
         let is_next = report.seq == position.next;
         if is_next {
             *position = position.after(report.payload);
         }
         is_next
-    };
-    for log in data_dir::replica_folders(path)? {
-        let LogId::Shard(shard) = log else { continue };
-        let scanned = scan(&data_dir::replica_folder(path, log), shard, |report| {
-            inspection.history_reports += 1;
-            follow(report);
-        });
-        inspection.history_bytes += scanned.map_err(Failure::from)?;
     }
-    let mut needs_log = false;
-    for (log, saved) in Log::peek(&data_dir::log_folder(path))? {
-        if log != LogId::Control {
-            for entry in
-                saved.entries.iter().filter_map(replication::proposal_in).filter_map(server::decompress)
-            {
-                server::reports_in(&entry).map(for_history).for_each(|report| needs_log |= follow(report));
-            }
-        }
-    }
-    let log_bytes = if needs_log { bytes_in(&data_dir::log_folder(path)) } else { 0 };
-    inspection.stored_bytes = inspection.history_bytes + log_bytes;
-    inspection.sessions = positions.into_iter().collect();
-    inspection.sessions.sort_unstable_by_key(|(session, _)| *session);
-    Ok(inspection)
 }
 
-/// Shows `visit` every report in a shard's folder, each session's in order. Returns the length of the files.
-fn scan(folder: &Path, shard: ShardId, mut visit: impl FnMut(Report<&[u8]>)) -> Result<u64, history::Error> {
-    let mut pieces = history::pieces_in(folder)?;
-    pieces.sort_by_key(|id| (id.piece, id.segment.first, Reverse(id.segment.last)));
-    // A compaction's inputs may not have been deleted yet.
-    pieces.dedup_by(|next, kept| next.piece == kept.piece && next.segment.last <= kept.segment.last);
-    let mut bytes = 0;
-    for id in pieces {
-        let part = Part::open(history::source_in(folder, id)?, shard, id)?;
-        bytes += part.description().bytes;
-        let ControlFlow::Continue(()) = history::interleave(&[part], FIRST_KEY, |report| {
-            visit(report);
-            Ok(ControlFlow::<Infallible>::Continue(()))
-        })?;
+impl Inspection {
+    fn read_history(
+        &mut self,
+        folder: &Path,
+        shard: ShardId,
+        positions: &mut Positions,
+    ) -> Result<ShardOnDisk, history::Error> {
+        let checkpoint = sealed::peek::<Checkpoint>(&folder.join(CHECKPOINT));
+        let manifest = checkpoint.as_ref().and_then(server::manifest_at);
+        let last_logged = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.at.index);
+        let checkpoint = checkpoint.filter(|_| manifest.is_some());
+        let mut on_disk =
+            ShardOnDisk { manifest: manifest.unwrap_or_default(), last_logged, ..Default::default() };
+        for id in history::pieces_in(folder)? {
+            let piece = CheckedPiece::open(history::source_in(folder, id)?, shard, id)?;
+            piece.verify(&mut |_| Ok(()))?;
+            self.history_bytes += piece.description().bytes;
+            on_disk.pieces.insert(id, piece.description());
+        }
+
+        // The hash of reports that have expired cannot be worked out again, nor that of an unread archive.
+        let is_archived = on_disk.manifest.segments().iter().any(|segment| segment.archived.is_some());
+        let lacks_archive = is_archived && !positions.0.keys().any(|session| session.shard() == shard);
+        let has_expired = on_disk.manifest.covering(0..on_disk.manifest.flushes()).is_none();
+        let is_here =
+            Piece::PARTS.map(|part| !has_expired && !lacks_archive && on_disk.covers(|piece| piece == part));
+        let listed = || checkpoint.iter().flat_map(server::positions_at);
+        for (session, listed) in listed().filter(|(session, _)| !is_here[Piece::of(*session).index()]) {
+            let position = positions.0.entry(session).or_default();
+            *position = if listed.next > position.next { listed } else { *position };
+        }
+
+        let mut parts = Vec::from_iter(on_disk.pieces.keys().copied().filter(|id| id.piece.is_part()));
+        parts.sort_by_key(|id| (id.piece, id.segment.first, Reverse(id.segment.last)));
+        // A compaction's inputs may not have been deleted yet.
+        parts.dedup_by(|next, kept| next.piece == kept.piece && next.segment.last <= kept.segment.last);
+        for &id in &parts {
+            let part = Part::open(history::source_in(folder, id)?, shard, id)?;
+            let ControlFlow::Continue(()) = history::interleave(&[part], FIRST_KEY, |report| {
+                self.history_reports += 1;
+                positions.follow(report);
+                Ok(ControlFlow::<Infallible>::Continue(()))
+            })?;
+        }
+        // Other disks' checkpoints are believed on the strength of this.
+        let is_short = |(session, listed): &(SessionId, Position)| {
+            positions.0.get(session).map_or(0, |it| it.next) < listed.next
+        };
+        let short = listed().find(is_short).and_then(|(session, _)| {
+            Some((session, *parts.iter().find(|id| id.piece == Piece::of(session))?))
+        });
+        match short {
+            Some((session, id)) => Err(history::Error::Damaged {
+                id,
+                why: format!("reports of session {session} are missing from it or a later one"),
+            }),
+            None => Ok(on_disk),
+        }
     }
-    Ok(bytes)
 }
 
 fn bytes_in(folder: &Path) -> u64 {

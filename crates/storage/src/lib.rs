@@ -49,7 +49,7 @@ pub use data_dir::DataDir;
 use directory::{Directory, DiskUsage};
 pub use error::{Failure, OpenError};
 use history::NewFile;
-pub use inspect::{Inspection, inspect, inspect_after};
+pub use inspect::{Inspection, ShardOnDisk, inspect, inspect_after};
 pub use proof_file::ProofFile;
 use server::{Done, Job, LogBatch, Saved, SavedReplica};
 pub use space::DiskStatus;

@@ -6,7 +6,10 @@
 //! That first try never calls the archive, so a store in trouble holds up no thread that reads local history.
 //! If it turns out to need the archive, the lookup is done again on a thread of its own.
 
-use std::ops::{ControlFlow, Range};
+use std::{
+    ops::{ControlFlow, Range},
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use context::{GroupTime, WallTime};
@@ -24,6 +27,8 @@ use crate::{
 
 /// A scan may want few of a segment's reports. This many take about 10 ms to pass over.
 const MAX_REPORTS_SCANNED: usize = 100_000;
+/// A page that has taken this long, as one decoded from distant servers may, is given as far as it goes.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A file may turn out damaged, or be compacted away, and each try after that finds another.
 const MAX_TRIES: usize = 8;
 
@@ -212,7 +217,7 @@ impl<'a> Reader<'a> {
         most_bytes: usize,
     ) -> Result<Option<Found>, Error> {
         let (mut reports, mut bytes, mut obstacle) = (Vec::new(), 0, None);
-        let mut stopped_at = None;
+        let (mut stopped_at, began) = (None, Instant::now());
         for place in self.search((session, seqs.start))?..self.segments.len() {
             // What is on servers' disks is read much faster by their holders, for the next page.
             if self.archive.is_some() && self.segments[place].archived.is_none() && !reports.is_empty() {
@@ -253,7 +258,7 @@ impl<'a> Reader<'a> {
                 Ok(ControlFlow::Break(Some(report.seq)))
             });
             stopped_at = visited?.break_value().flatten();
-            if stopped_at.is_some() {
+            if stopped_at.is_some() || !reports.is_empty() && began.elapsed() > PAGE_TIMEOUT {
                 break;
             }
         }

@@ -1,13 +1,14 @@
-//! Finds the bytes of a piece of history: on this disk if they are here, and otherwise on a peer's.
+//! Finds the bytes of a piece of history: on this disk, or on a peer's, or by decoding three other pieces.
 
-use std::{cell::RefCell, collections::BTreeSet};
+use std::{collections::BTreeSet, sync::Mutex};
 
 use bytes::Bytes;
-use directory::{Description, LogId, PARTS, PieceId, Segment, ServerId};
-use history::{Error, Folder, Part, ReadAt, Source};
+use directory::{Description, LogId, PARTS, PieceId, Pieces, Segment, ServerId};
+use history::{Error, Folder, Part, ReadAhead, ReadAt, Source};
 
 use crate::{
     copy::{MAX_RANGE_BYTES, Reply, Request, Urgency},
+    lock,
     shared::Shared,
 };
 
@@ -17,20 +18,22 @@ pub struct Sources<'a> {
     folder: &'a Folder,
     urgency: Urgency,
     /// One that fails is dropped, so that it costs one timeout at most.
-    peers: RefCell<BTreeSet<ServerId>>,
+    peers: Mutex<BTreeSet<ServerId>>,
 }
 
 impl<'a> Sources<'a> {
     pub fn new(shared: &'a Shared, folder: &'a Folder, silent: &[ServerId], urgency: Urgency) -> Self {
         let peers =
             shared.peers_of(LogId::Shard(folder.shard())).into_iter().filter(|peer| !silent.contains(peer));
-        Self { shared, folder, urgency, peers: RefCell::new(peers.collect()) }
+        Self { shared, folder, urgency, peers: Mutex::new(peers.collect()) }
     }
 
     /// One part of a segment, from wherever it can be had.
     pub fn open_part(&self, segment: &Segment, id: PieceId) -> Result<Part<'_>, Error> {
         let source = match self.folder.source(id) {
-            Err(Error::Unavailable(_)) => self.piece(segment, id, segment.seal.map(|seal| seal.parts))?,
+            Err(Error::Unavailable(_)) => {
+                ReadAhead::of(self.piece(segment, id, segment.seal.map(|seal| seal.parts))?)
+            }
             // Any file of a part has the right reports, even if it is not the one that was sealed.
             local => local?,
         };
@@ -44,7 +47,38 @@ impl<'a> Sources<'a> {
         id: PieceId,
         parts: Option<[Description; PARTS]>,
     ) -> Result<Source<'_>, Error> {
-        self.copy_of(segment, id, parts.map(|parts| id.piece.description(&parts)))
+        match (self.copy_of(segment, id, parts.map(|parts| id.piece.description(&parts))), parts) {
+            (Err(Error::Unavailable(_)), Some(parts)) => self.derive(segment, id, &parts),
+            (copy, _) => copy,
+        }
+    }
+
+    /// It prefers the pieces that are here, and then parts, which need no decoding.
+    fn derive(
+        &self,
+        segment: &Segment,
+        id: PieceId,
+        parts: &[Description; PARTS],
+    ) -> Result<Source<'_>, Error> {
+        let mut others =
+            Vec::from_iter((Pieces::ALL - id.piece.into()).iter().map(|piece| PieceId { piece, ..id }));
+        others.sort_by_key(|other| self.folder.description(*other).is_none());
+        let mut known = Vec::new();
+        for other in others {
+            let file = match segment.lost.contains(other.piece) {
+                true => Ok(Box::new(Bytes::new()) as Source),
+                false => self.copy_of(segment, other, Some(other.piece.description(parts))),
+            };
+            match file {
+                Err(Error::Unavailable(_)) => continue,
+                file => known.push((other.piece, file?)),
+            }
+            known = match known.try_into() {
+                Ok(known) => return Ok(history::derive(self.folder.shard(), id, parts, known, true)),
+                Err(too_few) => too_few,
+            };
+        }
+        Err(Error::Unavailable(id))
     }
 
     /// A file of the piece, as some server has it.
@@ -58,7 +92,7 @@ impl<'a> Sources<'a> {
         if self.folder.description(id).is_some_and(is_expected) {
             return Ok(Box::new(self.folder.checked(id)?));
         }
-        let mut peers = Vec::from_iter(self.peers.borrow().iter().copied());
+        let mut peers = Vec::from_iter(lock(&self.peers).iter().copied());
         peers.sort_by_key(|peer| !segment.seal.is_some_and(|seal| seal.holders.of(*peer).contains(id.piece)));
         let at_peer = |peer| {
             let (description, _) = self.ask_for_range(peer, id, 0, 0).filter(|(it, _)| is_expected(*it))?;
@@ -68,7 +102,7 @@ impl<'a> Sources<'a> {
     }
 
     pub fn ask(&self, peer: ServerId, request: &Request) -> Option<Reply> {
-        if !self.peers.borrow().contains(&peer) || self.shared.is_stopped() {
+        if !lock(&self.peers).contains(&peer) || self.shared.is_stopped() {
             return None;
         }
         let reply = self.shared.peers.ask(peer, self.urgency, request).inspect_err(|error| {
@@ -76,7 +110,7 @@ impl<'a> Sources<'a> {
                 "cannot read the history of shard {} from server {peer}: {error}",
                 self.folder.shard()
             );
-            self.peers.borrow_mut().remove(&peer);
+            lock(&self.peers).remove(&peer);
         });
         reply.ok()
     }

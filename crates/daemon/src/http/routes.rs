@@ -81,6 +81,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/sessions/{session}",
             get(async |api, Session(session)| ask(api, Request::Summary { session }).await),
         ),
+        ("/v1/redundancy", put(async |api, Json(scheme)| ask(api, Request::SetRedundancy(scheme)).await)),
         ("/v1/quota", put(async |api, Json(quota)| ask(api, Request::SetQuota(quota)).await)),
         ("/v1/archive", put(set_archive)),
         ("/v1/archive/probe", post(probe_archive)),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Description, Holders, PARTS, PieceId, Pieces, SegmentId};
+use super::{Description, Holders, PARTS, PieceId, Pieces, RedundancySetting, SegmentId};
 use crate::{Milestone, ServerId};
 
 /// How many are compacted into one: a gibibyte of log, or two and a half hours of a typical shard.
@@ -18,6 +18,7 @@ pub struct Manifest {
     segments: Vec<Segment>,
     /// How many flushes the shard has had.
     flushes: u64,
+    pub redundancy: RedundancySetting,
     /// Where every segment belongs. `None` until the first leader says.
     pub target: Option<Holders>,
     /// Set while a server of the target is away. No flush can be sealed then, so each is written whole.
@@ -57,6 +58,7 @@ pub struct Seal {
 /// One that no longer applies, as to a segment that has expired since it was proposed, changes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ManifestChange {
+    Redundancy(RedundancySetting),
     Target(Holders),
     Degraded(bool),
     /// If this is the segment being compacted, it replaces those within it.
@@ -163,6 +165,7 @@ impl Manifest {
 
     pub fn apply(&mut self, change: ManifestChange) {
         match change {
+            ManifestChange::Redundancy(setting) => self.redundancy = setting,
             ManifestChange::Target(target) => {
                 (self.target, self.compacting) = (Some(target), None);
                 self.revision += 1;

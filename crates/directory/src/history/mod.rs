@@ -10,4 +10,7 @@ mod pieces;
 
 pub use manifest::{FLUSHES_IN_A_SEGMENT, Manifest, ManifestChange, Seal, Segment};
 pub use objects::Object;
-pub use pieces::{Description, Holders, PARTS, Piece, PieceId, Pieces, SegmentId};
+pub use pieces::{
+    Description, Holders, PARITY, PARITY_FILE, PARTS, Piece, PieceId, Pieces, Redundancy, RedundancySetting,
+    SegmentId,
+};

@@ -13,6 +13,21 @@ use crate::{REPLICAS, ServerId};
 /// A segment is divided by session id into this many *parts*, each a Parquet file of its own.
 pub const PARTS: usize = 3;
 
+/// This many more pieces are Reed-Solomon parity over those, so that any three of the five give the rest.
+pub const PARITY: usize = REPLICAS - PARTS;
+
+/// As much of the form of a parity file as decides its length.
+pub struct ParityFormat {
+    pub header_bytes: u64,
+    /// Each block of parity is followed by a checksum of eight bytes.
+    pub block_bytes: u64,
+    /// The parts are padded to one length, which is a multiple of this.
+    pub unit_bytes: u64,
+}
+
+pub const PARITY_FILE: ParityFormat =
+    ParityFormat { header_bytes: 128, block_bytes: 16 << 10, unit_bytes: 64 };
+
 /// The bits of a session's id that are a hash, and so spread sessions evenly over the parts.
 const HASH_BITS: u32 = 48;
 
@@ -54,7 +69,24 @@ impl Piece {
 
     /// What this piece of a segment must be, given what its parts are.
     pub fn description(self, parts: &[Description; PARTS]) -> Description {
-        parts[self.index()]
+        if self.is_part() {
+            return parts[self.index()];
+        }
+        let ParityFormat { header_bytes, block_bytes, unit_bytes } = PARITY_FILE;
+        let longest = parts.iter().map(|part| part.bytes).max().unwrap_or_default();
+        let parity_bytes = longest.min(u64::MAX / 2).next_multiple_of(unit_bytes);
+        // The parts' fingerprints are hashes already, and need only be kept in order.
+        let mix = |hash: u64, part: &Description| {
+            (hash.rotate_left(21) ^ part.fingerprint).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        };
+        Description {
+            bytes: header_bytes + parity_bytes + 8 * parity_bytes.div_ceil(block_bytes),
+            fingerprint: parts.iter().fold(self.0.into(), mix),
+        }
+    }
+
+    pub fn is_part(self) -> bool {
+        self.index() < PARTS
     }
 
     pub fn index(self) -> usize {
@@ -107,7 +139,7 @@ impl Pieces {
     pub const NONE: Self = Self(0);
     /// A whole copy of the reports.
     pub const PARTS: Self = Self((1 << PARTS) - 1);
-    pub const ALL: Self = Self::PARTS;
+    pub const ALL: Self = Self((1 << (PARTS + PARITY)) - 1);
 
     pub fn contains(self, pieces: impl Into<Self>) -> bool {
         (pieces.into() - self).is_empty()
@@ -155,6 +187,38 @@ impl Sub for Pieces {
     }
 }
 
+/// How sealed history is protected. Each survives the loss of any two disks or any one site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Redundancy {
+    /// Each voter holds one of the five pieces, which together take the room of 1.7 copies.
+    Coded,
+    /// Three voters hold every part, and the other two only the log.
+    #[default]
+    ThreeCopies,
+    /// Every voter holds every part, so history survives whatever the log does.
+    FiveCopies,
+}
+
+/// An operator's choice of [`Redundancy`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RedundancySetting {
+    pub scheme: Redundancy,
+    /// Of the directory that made it, so that a leader with an older one does not take its shard back.
+    pub version: u64,
+}
+
+impl Redundancy {
+    /// The first places go to the voters nearest to the shard's vehicles, so those answer its queries.
+    fn pieces_at(self, place: usize) -> Pieces {
+        match self {
+            Self::Coded => Piece(place as u8).into(),
+            Self::ThreeCopies if place >= 3 => Pieces::NONE,
+            Self::ThreeCopies | Self::FiveCopies => Pieces::PARTS,
+        }
+    }
+}
+
 /// The pieces that each of five servers holds, or is to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holders([(ServerId, Pieces); REPLICAS]);
@@ -162,24 +226,28 @@ pub struct Holders([(ServerId, Pieces); REPLICAS]);
 impl Holders {
     /// Shares the pieces out among `voters`. Those that were among the holders `before` keep their
     /// places, so that replacing one server moves only that server's pieces.
-    pub fn among(voters: [ServerId; REPLICAS], before: Option<Self>) -> Self {
+    pub fn among(voters: [ServerId; REPLICAS], redundancy: Redundancy, before: Option<Self>) -> Self {
         let staying = before.map_or([None; REPLICAS], |before| {
             before.0.map(|(server, _)| voters.contains(&server).then_some(server))
         });
         let mut joining = voters.into_iter().filter(|voter| !staying.contains(&Some(*voter)));
-        Self(
-            staying.map(|server| {
-                (server.or_else(|| joining.next()).expect("as many join as leave"), Pieces::PARTS)
-            }),
-        )
+        Self(std::array::from_fn(|place| {
+            let server = staying[place].or_else(|| joining.next()).expect("as many join as leave");
+            (server, redundancy.pieces_at(place))
+        }))
     }
 
     pub fn of(&self, server: ServerId) -> Pieces {
         self.iter().filter(|(holder, _)| *holder == server).map(|(_, pieces)| pieces).collect()
     }
 
+    pub fn are_among(&self, voters: [ServerId; REPLICAS]) -> bool {
+        self.0.iter().all(|(server, _)| voters.contains(server))
+    }
+
+    /// Those that hold anything.
     pub fn iter(&self) -> impl Iterator<Item = (ServerId, Pieces)> + use<> {
-        self.0.into_iter()
+        self.0.into_iter().filter(|(_, pieces)| !pieces.is_empty())
     }
 }
 
@@ -201,8 +269,8 @@ mod tests {
 
     #[test]
     fn a_new_voter_takes_the_place_of_the_one_that_left_however_they_are_listed() {
-        let before = Holders::among([1, 2, 3, 4, 5].map(ServerId), None);
-        let after = Holders::among([6, 5, 4, 3, 1].map(ServerId), Some(before));
+        let before = Holders::among([1, 2, 3, 4, 5].map(ServerId), Redundancy::Coded, None);
+        let after = Holders::among([6, 5, 4, 3, 1].map(ServerId), Redundancy::Coded, Some(before));
         assert_eq!(after.0.map(|(server, _)| server.0), [1, 6, 3, 4, 5]);
     }
 }

@@ -96,6 +96,8 @@ pub enum Request {
     SetQuota(directory::Quota),
     /// Its epoch is ignored. The URL may change, or go, only while the archive is paused.
     SetArchive(Option<directory::Archive>),
+    /// Done once it is decided. Each shard then converts its history, as it would repair it.
+    SetRedundancy(directory::Redundancy),
     /// `site` describes the member's site if it is a new one.
     Add {
         id: ServerId,

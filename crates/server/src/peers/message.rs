@@ -180,6 +180,7 @@ pub(crate) enum Change {
     Retain { age_s: Option<u64> },
     Quota(directory::Quota),
     Archive(Option<directory::Archive>),
+    Redundancy(directory::Redundancy),
 }
 
 #[derive(Serialize, Deserialize)]

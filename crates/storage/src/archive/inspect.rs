@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use directory::{LogId, Object};
+use directory::{LogId, Object, PieceId};
 use history::{FIRST_KEY, Part};
 use wire::{Position, SessionId, ShardId};
 
@@ -22,6 +22,7 @@ pub struct ArchiveListing(Vec<(ShardId, Object, PathBuf)>);
 pub struct ArchiveInspection {
     /// Each ends the session's unbroken run from its first report.
     pub positions: HashMap<SessionId, Position>,
+    pub pieces: HashMap<ShardId, Vec<PieceId>>,
     pub reports: u64,
     pub bytes: u64,
     /// Of the objects of whose segments none of the given disks has a piece.
@@ -66,6 +67,7 @@ impl ArchiveListing {
             let mut local = folders.flat_map(|folder| history::pieces_in(&folder).unwrap_or_default());
             let is_local =
                 local.any(|it| it.segment.first <= id.segment.last && id.segment.first <= it.segment.last);
+            found.pieces.entry(*shard).or_default().push(*id);
             found.bytes += bytes;
             found.bytes_nowhere_else += if is_local { 0 } else { bytes };
         }

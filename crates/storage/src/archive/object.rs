@@ -1,6 +1,6 @@
 //! An archived part, as a source of bytes like any file. Its reader checks every one of them.
 
-use std::{cell::RefCell, ops::Range};
+use std::{ops::Range, sync::Mutex};
 
 use bytes::Bytes;
 use directory::Object;
@@ -19,12 +19,12 @@ pub struct ObjectReader<'a> {
     object: Object,
     bytes: u64,
     /// The row group that is being read, which the cache might let go of meanwhile.
-    current: RefCell<Option<Fetched>>,
+    current: Mutex<Option<Fetched>>,
 }
 
 impl<'a> ObjectReader<'a> {
     pub fn new(connection: &'a Connection, shard: ShardId, (object, bytes): (Object, u64)) -> Self {
-        Self { connection, shard, object, bytes, current: RefCell::default() }
+        Self { connection, shard, object, bytes, current: Mutex::default() }
     }
 
     fn fetch(&self, range: Range<u64>) -> Result<Fetched, Error> {
@@ -61,14 +61,14 @@ impl ReadAt for ObjectReader<'_> {
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
         let range = offset..offset + len as u64;
-        match self.current.borrow().as_ref().and_then(|current| current.slice(&range)) {
+        match lock(&self.current).as_ref().and_then(|current| current.slice(&range)) {
             Some(bytes) => Ok(bytes),
             None => self.fetch(range.clone())?.slice(&range).ok_or(Error::Unavailable(self.object.id)),
         }
     }
 
     fn prefetch(&self, range: Range<u64>) -> Result<(), Error> {
-        self.current.replace(Some(self.fetch(range)?));
+        *lock(&self.current) = Some(self.fetch(range)?);
         Ok(())
     }
 }

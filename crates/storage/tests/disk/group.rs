@@ -20,7 +20,7 @@ use bytes::{BufMut, Bytes};
 use context::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{
     Description, Directory, Holders, Layout, LogId, Manifest, ManifestChange, Milestone, PARTS, Piece,
-    PieceId, Pieces, Placement, Seal, SegmentId, ServerId, SiteId,
+    PieceId, Pieces, Placement, Redundancy, Seal, SegmentId, ServerId, SiteId,
 };
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use replication::{Checkpointed, Entry, HardState, LogWrite};
@@ -158,7 +158,11 @@ impl Disk {
     }
 
     pub fn segment(&self, first: u64, last: u64) -> PathBuf {
-        self.path("shards/0").join(history::file_name(part(first, last)))
+        self.file(part(first, last))
+    }
+
+    pub fn file(&self, piece: PieceId) -> PathBuf {
+        self.path("shards/0").join(history::file_name(piece))
     }
 
     pub fn event(&self) -> Event {
@@ -202,7 +206,11 @@ impl Disk {
     }
 
     pub fn has(&self, piece: PieceId) -> bool {
-        self.pieces.lock().unwrap().contains_key(&piece)
+        self.description(piece).is_some()
+    }
+
+    pub fn description(&self, piece: PieceId) -> Option<Description> {
+        self.pieces.lock().unwrap().get(&piece).copied()
     }
 
     pub fn parts(&self, segment: SegmentId) -> [Description; PARTS] {
@@ -331,7 +339,11 @@ pub fn part(first: u64, last: u64) -> PieceId {
 /// With none of its flushes sealed.
 pub fn manifest(flushes: u64) -> Manifest {
     let mut manifest = Manifest::default();
-    manifest.apply(ManifestChange::Target(Holders::among([1, 2, 3, 4, 5].map(ServerId), None)));
+    manifest.apply(ManifestChange::Target(Holders::among(
+        [1, 2, 3, 4, 5].map(ServerId),
+        Redundancy::Coded,
+        None,
+    )));
     (1..=flushes).for_each(|index| _ = manifest.flush(Milestone { term: 1, index }));
     manifest
 }
@@ -416,5 +428,6 @@ pub fn directory(version: u64) -> Directory {
         retention: None,
         quota: Default::default(),
         archive: None,
+        redundancy: Default::default(),
     }
 }

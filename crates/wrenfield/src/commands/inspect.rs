@@ -37,7 +37,9 @@ struct Evidence {
 
 impl Inspect {
     pub fn run(self) -> anyhow::Result<()> {
-        let disk = storage::inspect(&self.data_dir)?;
+        let mut disk = storage::inspect(&self.data_dir)?;
+        // With no other disk to look at, a checkpoint is believed only beside this disk's share of history.
+        disk.sessions.retain(|(session, _)| disk.shards[&session.shard()].has_a_share());
         if let Some(Evidence { record, workload, server }) = self.evidence {
             return drill::record_disk(&record, &Workload::read(&workload)?, server, disk.sessions);
         }

@@ -20,6 +20,7 @@ mod page;
 mod query;
 mod quota;
 mod recover;
+mod redundancy;
 mod register;
 mod retain;
 mod send;
@@ -50,6 +51,7 @@ pub enum Command {
     Revoke(keys::Revoke),
     Credential(credential::Credential),
     Retain(retain::Retain),
+    Redundancy(redundancy::Redundancy),
     Compact(compact::Compact),
     Archive(archive::Archive),
     Quota(quota::Quota),
@@ -85,6 +87,7 @@ impl Command {
             Self::Feed(command) => command.run(paths),
             Self::Export(command) => command.run(paths),
             Self::Retain(command) => command.run(paths),
+            Self::Redundancy(command) => command.run(paths),
             Self::Compact(command) => command.run(paths),
             Self::Archive(command) => command.run(paths),
             Self::Quota(command) => command.run(paths),

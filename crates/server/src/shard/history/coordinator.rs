@@ -123,8 +123,11 @@ impl Coordinator {
         if self.changes_in_flight > 0 || self.is_survey_stale {
             return Vec::new();
         }
-        let target = Holders::among(voters, manifest.target);
-        let changes = if manifest.target != Some(target) {
+        let target = Holders::among(voters, manifest.redundancy.scheme, manifest.target);
+        let setting = local.directory().redundancy;
+        let changes = if setting != manifest.redundancy && setting.version >= manifest.redundancy.version {
+            vec![ManifestChange::Redundancy(setting)]
+        } else if manifest.target != Some(target) {
             vec![ManifestChange::Target(target)]
         } else {
             let mut changes = mem::take(&mut self.survey.seals);
@@ -217,8 +220,7 @@ impl Coordinator {
     ) -> bool {
         self.settled.take_if(|(settled_on, _)| *settled_on != voters);
         let (_, settled_at) = *self.settled.get_or_insert((voters, applied));
-        let is_aimed =
-            manifest.target.is_some_and(|it| it.iter().all(|(server, _)| voters.contains(&server)));
+        let is_aimed = manifest.target.is_some_and(|it| it.are_among(voters));
         is_aimed
             && !self.is_survey_stale
             && self.survey.first_unmoved.is_none_or(|segment| segment.last_index > settled_at)

@@ -1,0 +1,132 @@
+//! Who holds which history, as servers come and go. Every deletion is checked for leaving too few copies.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use directory::{LogId, Redundancy, ServerId, SiteId};
+use server::Request;
+use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Vehicle 2 reports ten times a second, so its shard flushes several times a second.
+const BUSY: usize = 2;
+
+fn with_history(sites: usize) -> (World, [ServerId; 5]) {
+    let mut world = World::new(1, Shape { cut_bytes: 4 << 10, ..Shape::calm(sites, 1, 8) });
+    world.run_until_whole(seconds(10));
+    world.is_reporting = true;
+    world.run_for(seconds(20));
+    let voters = world.founders_of(BUSY);
+    (world, voters)
+}
+
+/// Compacts all that has been reported, and returns how many files each of `servers` has of each segment.
+fn files_a_segment(world: &mut World, servers: [ServerId; 5]) -> [usize; 5] {
+    world.is_reporting = false;
+    world.run_until_acked(seconds(10));
+    world.command(Request::Compact { id: world.now().as_millis() as u64 });
+    world.run_until_whole(seconds(60));
+    world.audit();
+    let shard = world.session_of(BUSY).shard();
+    let files = servers
+        .map(|server| Vec::from_iter(world.pieces_on(server).into_iter().filter(|(of, _)| *of == shard)));
+    let segments = BTreeSet::from_iter(files.iter().flatten().map(|(_, id)| id.segment)).len();
+    assert!(segments < 6, "{segments} segments are left");
+    files.map(|files| files.len().div_ceil(segments))
+}
+
+#[test]
+fn history_is_converted_to_whichever_redundancy_an_operator_asks_for() {
+    let (mut world, voters) = with_history(5);
+    for (scheme, files) in [
+        (Redundancy::FiveCopies, [3; 5]),
+        (Redundancy::Coded, [1; 5]),
+        (Redundancy::ThreeCopies, [3, 3, 3, 0, 0]),
+        (Redundancy::Coded, [1; 5]),
+    ] {
+        world.command(Request::SetRedundancy(scheme));
+        world.is_reporting = true;
+        world.run_for(seconds(5));
+        assert_eq!(files_a_segment(&mut world, voters), files, "{scheme:?}");
+    }
+}
+
+#[test]
+fn flushes_are_kept_whole_while_a_holder_is_away_and_coded_once_it_is_back() {
+    let (mut world, voters) = with_history(5);
+    world.inflict(Fault::Kill(voters[1]));
+    world.run_for(seconds(20));
+    world.audit();
+
+    world.inflict(Fault::Restart(voters[1], OnDisk::Kept));
+
+    assert_eq!(files_a_segment(&mut world, voters), [1; 5]);
+}
+
+#[test]
+fn every_report_is_read_with_two_holders_gone_and_remove_waits_until_two_more_could_go() {
+    let (mut world, voters) = with_history(7);
+    voters[..2].iter().for_each(|server| world.inflict(Fault::Kill(*server)));
+    world.run_for(seconds(5));
+    world.audit();
+
+    voters[..2].iter().for_each(|server| world.inflict(Fault::Remove(*server)));
+    world.run_until(seconds(60), |world| (!world.has_done_all_commands()).then(|| "`remove` goes on".into()));
+
+    world.assume_repaired();
+    voters[2..4].iter().for_each(|server| world.inflict(Fault::Restart(*server, OnDisk::Empty)));
+    world.run_until_whole(seconds(60));
+    world.audit();
+}
+
+/// Three replicas have a flush in their logs, and one of them is away before it learns that it is committed.
+#[test]
+fn a_replica_keeps_the_third_copy_of_a_flush_when_it_jumps_to_a_later_checkpoint() {
+    for seed in 0..12 {
+        let mut world = World::new(seed, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, 1) });
+        world.run_until_whole(seconds(10));
+        let [.., third, fourth, fifth] = world.founders_of(0);
+        [fourth, fifth].into_iter().for_each(|server| world.inflict(Fault::Pause(server)));
+        world.run_for(seconds(4));
+        world.inflict(Fault::SlowDisk(third, Duration::from_millis(300)));
+        world.push_reports(0, 60);
+        while world.cuts_of(0) == 0 {
+            world.run_for(Duration::from_millis(1));
+        }
+        world.inflict(Fault::Kill(third));
+        world.inflict(Fault::SlowDisk(third, Duration::ZERO));
+        // It votes, but is too full to be given any history.
+        let space = directory::DiskSpace { total_bytes: 1 << 30, free_bytes: 280 << 20 };
+        world.inflict(Fault::ResizeDisk(fourth, Some(space)));
+        world.inflict(Fault::Resume(fourth));
+        world.push_reports(0, 200);
+        world.run_until_acked(seconds(30));
+        world.run_for(seconds(2));
+
+        world.inflict(Fault::Restart(third, OnDisk::Kept));
+        world.run_for(seconds(5));
+        world.audit();
+    }
+}
+
+#[test]
+fn a_write_off_lists_exactly_the_history_that_is_gone() {
+    let (mut world, voters) = with_history(5);
+    files_a_segment(&mut world, voters);
+    // The holders of the second part, and of both pieces of parity.
+    let lost = [voters[1], voters[3], voters[4]];
+    lost.iter().for_each(|server| world.inflict(Fault::Kill(*server)));
+    (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+    world.run_for(seconds(2));
+
+    world.inflict(Fault::WriteOff(lost.into()));
+    world.run_until_whole(seconds(90));
+
+    let shard = world.session_of(BUSY).shard();
+    let history = world.status_of(LogId::Shard(shard)).history;
+    let [gap] = history.lost[..] else { panic!("{history:?}") };
+    assert_eq!(gap.first_session..=gap.last_session, directory::Piece::PARTS[1].sessions(shard));
+    assert_eq!((gap.from.0, history.unreadable), (0, vec![]));
+}

@@ -1,0 +1,153 @@
+//! Erasure-coded history on five real disks, each with one piece of every segment.
+
+use std::fs;
+
+use directory::{Manifest, ManifestChange, Piece, PieceId, Pieces, Seal, SegmentId};
+use server::{Done, Job, Recipe};
+use wrenfield_storage::{Event, Failure};
+
+use crate::group::{Disk, eventually, flip, flush_job, group, manifest, part};
+
+const FLUSHES: u64 = 6;
+
+fn piece(number: usize) -> Piece {
+    Piece::try_from(number as u8).unwrap()
+}
+
+fn seal(disks: &[Disk; 5], manifest: &mut Manifest, segment: SegmentId) {
+    let parts =
+        Piece::PARTS.map(|piece| disks[piece.index()].description(PieceId { segment, piece }).unwrap());
+    for (disk, piece) in disks.iter().zip(Pieces::ALL.iter()) {
+        assert_eq!(disk.description(PieceId { segment, piece }), Some(piece.description(&parts)));
+    }
+    manifest.apply(ManifestChange::Seal(segment, Seal { parts, holders: manifest.target.unwrap() }));
+    disks.iter().for_each(|disk| disk.show(manifest));
+}
+
+/// Each disk flushes its own piece, with no word to the others.
+fn coded() -> ([Disk; 5], Manifest) {
+    let ((_, disks), mut manifest) = (group(), manifest(FLUSHES));
+    for flush in 0..FLUSHES {
+        for (number, disk) in disks.iter().enumerate() {
+            disk.storage().submit(flush_job(flush, piece(number).into()));
+            assert!(matches!(disk.done(), Done::Flushed { .. }));
+        }
+        seal(&disks, &mut manifest, part(flush, flush).segment);
+    }
+    (disks, manifest)
+}
+
+fn rebuild(manifest: &Manifest, flush: u64) -> Recipe {
+    Recipe::Rebuild(manifest.holding(flush).unwrap().seal.unwrap().parts)
+}
+
+#[test]
+fn with_any_two_disks_gone_every_report_is_read_and_both_are_rebuilt_as_they_were() {
+    let (mut disks, manifest) = coded();
+    for gone in (0..5).flat_map(|one| (0..one).map(move |other| [one, other])) {
+        let id = |number| PieceId { piece: piece(number), ..part(2, 2) };
+        let before = gone.map(|number| fs::read(disks[number].file(id(number))).unwrap());
+        gone.iter().for_each(|&number| disks[number].stop());
+        assert!((0..5).filter(|number| !gone.contains(number)).all(|number| disks[number].can_read(FLUSHES)));
+
+        for number in gone {
+            fs::remove_file(disks[number].file(id(number))).unwrap();
+            disks[number].restart();
+        }
+        for (number, before) in gone.into_iter().zip(before) {
+            assert!(disks[number].make(&manifest, id(number), rebuild(&manifest, 2)));
+            assert!(fs::read(disks[number].file(id(number))).unwrap() == before);
+        }
+    }
+}
+
+#[test]
+fn with_three_gone_a_query_fails_and_is_never_short() {
+    let (mut disks, _) = coded();
+    [0, 1, 4].into_iter().for_each(|number| disks[number].stop());
+    assert_eq!(disks[2].read(0..10, usize::MAX), None);
+}
+
+#[test]
+fn a_damaged_piece_is_found_by_its_holder_and_never_decoded_into_another() {
+    let (disks, manifest) = coded();
+    let parity = PieceId { piece: piece(3), ..part(2, 2) };
+    let before = fs::read(disks[0].segment(2, 2)).unwrap();
+    flip(&disks[0].segment(2, 2), 30_000);
+    flip(&disks[3].file(parity), 30_000);
+
+    assert!(disks[1].can_read(FLUSHES));
+
+    assert!(!disks[0].has(part(2, 2)) && !disks[3].has(parity));
+    assert!(disks[0].make(&manifest, part(2, 2), rebuild(&manifest, 2)));
+    assert!(fs::read(disks[0].segment(2, 2)).unwrap() == before);
+}
+
+#[test]
+fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_loses_nothing() {
+    let (mut disks, mut manifest) = coded();
+    let segment = part(0, FLUSHES - 1).segment;
+    let id = |number| PieceId { segment, piece: piece(number) };
+    manifest.apply(ManifestChange::Compact(segment));
+    assert!((0..3).all(|number| disks[number].make(&manifest, id(number), Recipe::Compact)));
+    let parity = Recipe::Rebuild([0, 1, 2].map(|number| disks[number].description(id(number)).unwrap()));
+
+    disks[3].copy_bytes_per_s = 128 << 10;
+    disks[3].restart();
+    disks[3].order(&manifest, id(3), parity);
+    eventually(|| disks[3].status().copy);
+    disks[0].stop();
+    eventually(|| (disks[3].status().tasks == 0).then_some(()));
+    assert!(!disks[3].has(id(3)) && disks[3].can_read(FLUSHES));
+
+    disks[0].restart();
+    assert!([3, 4].into_iter().all(|number| disks[number].make(&manifest, id(number), parity)));
+    seal(&disks, &mut manifest, segment);
+    for (number, disk) in disks.iter().enumerate() {
+        let inputs = (0..FLUSHES).map(|flush| PieceId { piece: piece(number), ..part(flush, flush) });
+        disk.storage().submit(Job::Delete { shard: wire::ShardId(0), pieces: inputs.collect() });
+        eventually(|| (disk.status().pieces == 1).then_some(()));
+    }
+    [0, 4].into_iter().for_each(|number| disks[number].stop());
+    assert!(disks[1].can_read(FLUSHES));
+}
+
+#[test]
+fn a_spill_that_fails_part_way_leaves_only_whole_pieces_and_is_finished_after_a_restart() {
+    let mut disk = Disk::alone();
+    let obstacle = disk.file(PieceId { piece: piece(1), ..part(0, 0) });
+    fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
+    disk.restart();
+    fs::create_dir(&obstacle).unwrap();
+    disk.storage().submit(flush_job(0, Pieces::PARTS));
+    assert!(matches!(disk.event(), Event::Failed(Failure::Write { .. })));
+    fs::remove_dir(obstacle).unwrap();
+
+    let saved = disk.restart().replicas.remove(&crate::group::SHARD).unwrap();
+
+    assert!(saved.checkpoint.is_none() && saved.pieces.iter().map(|(id, _)| *id).eq([part(0, 0)]));
+    assert_eq!(fs::read_dir(disk.path("shards/0")).unwrap().count(), 1);
+    disk.flush(0..1);
+    assert!(disk.status().pieces == 3 && disk.can_read(1));
+}
+
+#[test]
+fn what_is_left_after_a_write_off_is_protected_again() {
+    let (mut disks, mut manifest) = coded();
+    let (segment, parts) = (part(2, 2).segment, manifest.holding(2).unwrap().seal.unwrap().parts);
+    manifest.apply(ManifestChange::Lose(segment, Pieces::PARTS - piece(0).into()));
+    let left = Recipe::Rebuild([parts[0], Default::default(), Default::default()]);
+    assert!([3, 4].into_iter().all(|number| disks[number].make(
+        &manifest,
+        PieceId { segment, piece: piece(number) },
+        left
+    )));
+    let before = fs::read(disks[0].segment(2, 2)).unwrap();
+
+    disks[3].stop();
+    fs::remove_file(disks[0].segment(2, 2)).unwrap();
+    disks[0].restart();
+
+    assert!(disks[0].make(&manifest, part(2, 2), left));
+    assert!(fs::read(disks[0].segment(2, 2)).unwrap() == before);
+}
