@@ -192,9 +192,9 @@ impl Sub for Pieces {
 #[serde(rename_all = "snake_case")]
 pub enum Redundancy {
     /// Each voter holds one of the five pieces, which together take the room of 1.7 copies.
+    #[default]
     Coded,
     /// Three voters hold every part, and the other two only the log.
-    #[default]
     ThreeCopies,
     /// Every voter holds every part, so history survives whatever the log does.
     FiveCopies,
