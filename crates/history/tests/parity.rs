@@ -71,7 +71,7 @@ fn parity_is_what_it_has_always_been() {
         [1u8, 7, 31]
             .map(|step| (0..40_000u32).map(|at| (at as u8).wrapping_mul(step) ^ (at >> 8) as u8).collect()),
     );
-    assert_eq!([3, 4].map(|piece| xxh3_64(&stripe.files[piece])), [0, 0]);
+    assert_eq!([3, 4].map(|piece| xxh3_64(&stripe.files[piece])), [3659646422910510121, 1448974383464336981]);
 }
 
 #[test]

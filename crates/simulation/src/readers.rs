@@ -67,6 +67,7 @@ impl World {
     }
 
     pub(crate) fn on_feed(&mut self, asked: Asked, answer: Result<FeedPage, Refusal>) {
+        let has_written_off = self.directory().layout.write_offs.count > 0;
         let (reader, now) = (&mut self.readers[asked.reader], self.agenda.now);
         let page = match answer {
             _ if reader.pages_read != asked.pages_read => return,
@@ -74,6 +75,7 @@ impl World {
             Err(refusal) if refusal.is_transient() => return,
             Err(Refusal::ArchiveDamaged { .. }) if self.archive_url.is_some() => return,
             Err(Refusal::Expired { .. }) if self.shape.retention.is_some() => return reader.start_again(),
+            Err(Refusal::Lost { .. }) if has_written_off => return,
             Err(refusal) => panic!("the feed refused {}: {refusal}", reader.cursor),
         };
         let began_late = *reader.began_late.get_or_insert(page.history_starts > WallTime(0));

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use directory::{Archive, DiskLevel, DiskSpace, ServerId, SiteId};
-use server::Dropped;
+use directory::{Archive, DiskLevel, DiskSpace, Redundancy, ServerId, SiteId};
+use server::{Dropped, Request};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const VEHICLES: usize = 8;
@@ -119,6 +119,8 @@ fn a_full_disk_does_not_keep_the_group_from_recovering_after_a_blackout() {
 #[test]
 fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
     let mut world = with_small_disks(4, 6, []);
+    // So that every holder of the largest shard has as much of it as a replacement would need.
+    world.command(Request::SetRedundancy(Redundancy::FiveCopies));
     run_for(&mut world, seconds(120));
     world.is_reporting = false;
     world.run_until_acked(seconds(5));

@@ -215,15 +215,14 @@ fn retention_frees_the_disks_but_one_wrong_clock_cannot_hurry_it() {
 
     world.run_for(seconds(30));
     world.audit();
-    assert!(world.reports_on_disks() >= 5 * 8);
+    assert!(world.reports_on_disks() >= 8);
 
-    // The simulated disks let go of four cuts at a time.
     for _ in 0..4 {
         world.push_reports(0, 1);
         world.run_for(seconds(90 + 80));
     }
     world.audit();
-    assert!(world.reports_on_disks() < 5 * 8);
+    assert!(world.reports_on_disks() < 8);
 }
 
 /// Five idle minutes, which leave no time in any shard's log. Then a blackout resets every wall clock.

@@ -8,10 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use api::{Cursor, FeedPage, GroupTime, WallTime};
+use api::{Cursor, FeedPage, GroupTime, Refusal, WallTime};
 use wire::ShardId;
 
-use crate::group::Group;
+use crate::{group::Group, overview::reports_in};
 
 /// Pages that have been fetched and not yet taken, beside one for each reader. About 16 MB.
 const MOST_PAGES_WAITING: usize = 16;
@@ -27,6 +27,9 @@ pub struct Selection {
     /// Read only these shards, to share the work between processes [default: all]
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     shards: Vec<u16>,
+    /// Pass over history that was written off, and say so, instead of stopping at it
+    #[arg(long)]
+    pub skip_lost: bool,
 }
 
 fn moment(text: &str) -> anyhow::Result<WallTime> {
@@ -71,6 +74,7 @@ pub fn read(
     group: &mut Group,
     cursors: &[Cursor],
     until: Until,
+    skip_lost: bool,
 ) -> anyhow::Result<Receiver<anyhow::Result<FeedPage>>> {
     let layout = group.ask(api::Client::directory)?.layout;
     let (sender, pages) = mpsc::sync_channel(MOST_PAGES_WAITING);
@@ -78,7 +82,7 @@ pub fn read(
         let placement = layout.shards.get(usize::from(cursor.shard.0)).context("a shard has gone")?;
         // Pages then need not cross the links between servers, which reports need.
         let group = group.preferring(&layout.members[&placement.target[0]]);
-        let reader = Reader { group, cursor, pages: sender.clone() };
+        let reader = Reader { group, cursor, skip_lost, pages: sender.clone() };
         thread::spawn(move || reader.run(until));
     }
     Ok(pages)
@@ -87,6 +91,7 @@ pub fn read(
 struct Reader {
     group: Group,
     cursor: Cursor,
+    skip_lost: bool,
     pages: SyncSender<anyhow::Result<FeedPage>>,
 }
 
@@ -108,6 +113,13 @@ impl Reader {
             // Asking the group costs a second call, to check on the server first.
             let page = match (fetch(&self.group.last_to_answer()), until) {
                 (Ok(page), _) => page,
+                (Err(api::Error::Refused(Refusal::Lost { gap, resume: Some(resume) })), _)
+                    if self.skip_lost =>
+                {
+                    eprintln!("shard {shard}: skipping {}, which were written off", reports_in(&gap));
+                    self.cursor = *resume;
+                    continue;
+                }
                 (Err(_), Until::Now) => self.group.ask(fetch)?,
                 (Err(_), Until::Stopped) => self.group.insist(fetch)?,
             };

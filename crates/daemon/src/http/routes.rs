@@ -248,7 +248,7 @@ impl From<Refusal> for Failure {
             _ if refusal.is_transient() => StatusCode::SERVICE_UNAVAILABLE,
             Refusal::ArchiveDamaged { .. } => StatusCode::BAD_GATEWAY,
             Refusal::NoSuchShard(_) | Refusal::UnknownSession(_) => StatusCode::NOT_FOUND,
-            Refusal::Expired { .. } | Refusal::Lost(_) => StatusCode::GONE,
+            Refusal::Expired { .. } | Refusal::Lost { .. } => StatusCode::GONE,
             Refusal::ForeignCursor => StatusCode::BAD_REQUEST,
             _ => StatusCode::CONFLICT,
         };

@@ -200,10 +200,12 @@ pub enum Refusal {
         history_starts.0
     )]
     Expired { shard: ShardId, history_starts: WallTime },
+    /// `resume` is where the feed goes on after that history.
     #[error(
-        "this needs history that was written off ({0}); ask for later reports, or start the feed again from the end of that span"
+        "this needs history that was written off ({gap}); query later reports with --from or --last, \
+         or read the feed with --skip-lost"
     )]
-    Lost(Gap),
+    Lost { gap: Gap, resume: Option<Box<Cursor>> },
     #[error("this group never gave out that cursor; use one from its own feed, exactly as it was given")]
     ForeignCursor,
     #[error("this period has had too many forced rekeys; wait for the next scheduled one")]

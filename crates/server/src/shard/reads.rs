@@ -17,7 +17,7 @@ use super::{
     state::State,
 };
 use crate::{
-    Answer, Cursor, Found, Job, Kept, Lookup, Outbox, Page, Refusal, Refused, Start,
+    Answer, Batch, Cursor, Found, Job, Kept, Lookup, Outbox, Page, Refusal, Refused, Scan, Start,
     local::Local,
     peers::{Asker, Reply},
 };
@@ -257,8 +257,15 @@ impl Reads {
                 let object = object.path(local.directory().group, self.shard);
                 self.answer(read, Err(Refusal::ArchiveDamaged { object }), local)
             }
-            (_, Found::Lost { segment, part }) if segment.last < state.manifest.flushes() => {
-                self.answer(read, Err(Refusal::Lost(state.gap(self.shard, part, segment.flushes()))), local)
+            (on_disk, Found::Lost { segment, part }) if segment.last < state.manifest.flushes() => {
+                let resume = match on_disk {
+                    OnDisk::Feed(window) => {
+                        Some(window.page(Batch::default(), Scan::end_of(part, self.shard)).next)
+                    }
+                    OnDisk::Reports { .. } => None,
+                };
+                let gap = state.gap(self.shard, part, segment.flushes());
+                self.answer(read, Err(Refusal::Lost { gap, resume: resume.map(Box::new) }), local)
             }
             _ => {}
         }

@@ -2,11 +2,11 @@
 
 use std::fs;
 
-use directory::{Manifest, ManifestChange, Piece, PieceId, Pieces, Seal, SegmentId};
+use directory::{Manifest, ManifestChange, Piece, PieceId, Pieces, Redundancy, Seal, SegmentId};
 use server::{Done, Job, Recipe};
 use wrenfield_storage::{Event, Failure};
 
-use crate::group::{Disk, eventually, flip, flush_job, group, manifest, part};
+use crate::group::{Disk, eventually, flip, flush_job, group, manifest_with, part};
 
 const FLUSHES: u64 = 6;
 
@@ -26,7 +26,7 @@ fn seal(disks: &[Disk; 5], manifest: &mut Manifest, segment: SegmentId) {
 
 /// Each disk flushes its own piece, with no word to the others.
 fn coded() -> ([Disk; 5], Manifest) {
-    let ((_, disks), mut manifest) = (group(), manifest(FLUSHES));
+    let ((_, disks), mut manifest) = (group(), manifest_with(Redundancy::Coded, FLUSHES));
     for flush in 0..FLUSHES {
         for (number, disk) in disks.iter().enumerate() {
             disk.storage().submit(flush_job(flush, piece(number).into()));

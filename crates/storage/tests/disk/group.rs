@@ -277,8 +277,13 @@ impl Disk {
         Some(reports.len() as u64)
     }
 
+    /// A page at a time, as the server's callers do.
     pub fn can_read(&self, cuts: u64) -> bool {
-        self.read(0..cuts * REPORTS_IN_A_CUT, usize::MAX) == Some(cuts * REPORTS_IN_A_CUT)
+        let end = cuts * REPORTS_IN_A_CUT;
+        let mut pages = std::iter::successors(Some(0), |&next| {
+            Some(next + (next < end).then(|| self.read(next..end, usize::MAX))??)
+        });
+        pages.any(|next| next == end)
     }
 
     pub fn status(&self) -> ReplicaStatus {
@@ -338,12 +343,12 @@ pub fn part(first: u64, last: u64) -> PieceId {
 
 /// With none of its flushes sealed.
 pub fn manifest(flushes: u64) -> Manifest {
+    manifest_with(Redundancy::FiveCopies, flushes)
+}
+
+pub fn manifest_with(redundancy: Redundancy, flushes: u64) -> Manifest {
     let mut manifest = Manifest::default();
-    manifest.apply(ManifestChange::Target(Holders::among(
-        [1, 2, 3, 4, 5].map(ServerId),
-        Redundancy::Coded,
-        None,
-    )));
+    manifest.apply(ManifestChange::Target(Holders::among([1, 2, 3, 4, 5].map(ServerId), redundancy, None)));
     (1..=flushes).for_each(|index| _ = manifest.flush(Milestone { term: 1, index }));
     manifest
 }

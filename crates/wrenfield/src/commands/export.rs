@@ -31,7 +31,7 @@ impl Export {
         let progress = ProgressBar::no_length().with_style(style);
         let mut group = self.target.connect(paths)?;
         let cursors = self.selection.cursors(&mut group, &Default::default())?;
-        for page in readers::read(&mut group, &cursors, Until::Now)? {
+        for page in readers::read(&mut group, &cursors, Until::Now, self.selection.skip_lost)? {
             let reports = page?.reports;
             // Where dates have stepped back, older ones can follow the first that was asked for.
             let wanted = || reports.iter().filter(|report| Some(report.received) >= self.selection.since);

@@ -76,8 +76,12 @@ impl Feed {
         let starts = self.selection.cursors(&mut group, &progress.confirmed)?;
         // Or a rerun would take `--since 15min` for a later time.
         progress.save(starts.iter().copied())?;
-        let pages =
-            readers::read(&mut group, &starts, if self.follow { Until::Stopped } else { Until::Now })?;
+        let pages = readers::read(
+            &mut group,
+            &starts,
+            if self.follow { Until::Stopped } else { Until::Now },
+            self.selection.skip_lost,
+        )?;
         let stop = stop_on_signals()?;
 
         let (mut lines, mut batch_began) = (Vec::new(), Instant::now());

@@ -42,7 +42,7 @@ fn a_torn_log_a_flipped_bit_and_a_missing_segment_are_repaired_from_peers() {
             let is_new =
                 |file: &PathBuf| file.to_str().unwrap().contains(&format!("{:010}-{0:010}", count - 1));
             let written = || Some(Vec::from_iter(group.segments(server, shard).into_iter().filter(is_new)));
-            let written = wait_for("a segment", || written().filter(|files| files.len() == directory::PARTS));
+            let written = wait_for("a segment", || written().filter(|files| !files.is_empty()));
             let newest = written.into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
             (fs::read(&newest).unwrap(), newest)
         });
@@ -73,10 +73,10 @@ fn a_rebuild_is_throttled_shown_in_status_and_resumed_after_a_crash() {
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
     group.start("send lorry", &(0..8000).map(noise).collect::<String>()).succeeds();
     group.cut(1);
-    let server = preferred_leader(&group, shard);
-    let on_every_disk =
-        || (1..=6).filter(|&server| group.segments(server, shard).len() == directory::PARTS).count() == 5;
-    wait_until("five copies of the segment", on_every_disk);
+    // The last voter holds parity, which is as long as the part that has the lorry's reports.
+    let server = group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)].target[4].0;
+    let on_every_disk = || (1..=6).filter(|&server| !group.segments(server, shard).is_empty()).count() == 5;
+    wait_until("five pieces of the segment", on_every_disk);
     let segment =
         group.segments(server, shard).into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
     let bytes = fs::read(&segment).unwrap();

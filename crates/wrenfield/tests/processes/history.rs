@@ -67,11 +67,15 @@ fn a_segment_that_every_holder_has_lost_stops_no_follower_and_can_be_written_off
     group.wait_until_healthy();
     assert_mentions(&group.refuse("query lorry"), &["written off"]);
     assert_eq!(group.query("lorry --from 3"), ["later"]);
+    assert_mentions(&group.refuse("feed"), &["written off", "--skip-lost"]);
+    assert_eq!(group.run("feed --skip-lost").lines().count(), 1);
 }
 
 #[test]
 fn a_leader_whose_history_is_damaged_answers_long_before_it_is_repaired() {
     let mut group = Group::new();
+    // So that the leader holds the lorry's reports, whichever part they are in.
+    group.run("redundancy five-copies");
     let shard = fill(&group, 16_000);
     let leader = voters(&group, shard)[0];
     group.restart_with(|tuning| tuning.repair_mib_per_s = 1);
@@ -114,4 +118,32 @@ fn a_replica_that_moves_away_while_it_is_being_rebuilt_gives_up_at_once() {
     });
     assert_eq!(group.query("lorry").len(), 24_000);
     group.stop();
+}
+
+#[test]
+fn coded_history_is_compacted_read_with_two_servers_gone_and_converted_to_five_copies() {
+    let group = Group::with("--vehicles 60");
+    assert_mentions(&group.run("redundancy"), &["coded"]);
+    let shard = fill(&group, 300);
+    group.start("send lorry", "later\n").succeeds();
+    let (voters, reports) = (voters(&group, shard), group.query("lorry"));
+    let files = || voters.map(|server| group.segments(server, shard).len());
+
+    group.run("compact");
+    assert_eq!(files(), [1; 5]);
+
+    // One of them holds the lorry's part, which must now be decoded.
+    let part = directory::Piece::of(group.van("lorry").vehicle.session()).index();
+    let gone = [voters[part], voters[3]];
+    gone.into_iter().for_each(|server| wipe(&group, server));
+    wait_until("`status` to show the risk", || group.run("status").contains("can lose no further disk"));
+    assert_eq!(group.query("lorry"), reports);
+    assert_eq!(group.run("feed").lines().filter(|line| line.contains("\"seq\":300,")).count(), 1);
+
+    let _restarted = gone.map(|server| group.start_server(server));
+    group.wait_until_healthy();
+    assert_eq!(files(), [1; 5]);
+    group.run("redundancy five-copies");
+    wait_until("whole copies", || files() == [3; 5]);
+    assert_eq!(group.query("lorry"), reports);
 }

@@ -111,7 +111,7 @@ impl Flushes {
             .and_then(|listed| manifest.holders_wanted(listed))
             .map_or(Pieces::NONE, |all| all.of(self.me));
         if must_spill && awaits_seal(*segment, manifest) {
-            pieces = pieces | Pieces::PARTS;
+            pieces = Pieces::PARTS;
         }
         let pieces = pieces - holding.of(*segment) - *writing;
         if is_new || !pieces.is_empty() {

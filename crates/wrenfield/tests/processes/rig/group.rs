@@ -134,7 +134,9 @@ impl Group {
     pub fn segments(&self, server: u16, shard: ShardId) -> Vec<PathBuf> {
         let folder = self.paths.data_dir(ServerId(server)).join(format!("shards/{shard}"));
         let files = fs::read_dir(folder).into_iter().flatten().map(|file| file.unwrap().path());
-        files.filter(|file| file.extension().is_some_and(|kind| kind == "parquet")).collect()
+        files
+            .filter(|file| file.extension().is_some_and(|kind| kind == "parquet" || kind == "parity"))
+            .collect()
     }
 
     pub fn router(&self) -> Route {
