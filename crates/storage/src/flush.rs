@@ -3,12 +3,14 @@
 //! A shard's five replicas all flush at the same entry. Written flat out, their files hold up the log's
 //! syncs on every one of them at once, so no majority is left to hide it.
 
+use std::sync::Mutex;
+
 use bytes::Bytes;
 use directory::{Description, PARTS, Piece, PieceId, Pieces, SegmentId};
 use history::{Folder, NewFile, Source, WriteError, Writer};
 use server::{Checkpoint, Cut, LoggedReport, reports_in};
 
-use crate::{strain::Strain, throttle::Throttle};
+use crate::{lock, strain::Strain, throttle::Throttle};
 
 /// A flush is written this many times faster than it filled, so that with its checkpoint it is long
 /// done when the next comes.
@@ -61,10 +63,11 @@ pub fn write(
     cut: &Cut,
     segment: SegmentId,
     pieces: Pieces,
+    buffers: &Buffers,
     pace: impl Fn(u64),
 ) -> Result<Checkpoint, history::Error> {
     let needed = if Pieces::PARTS.contains(pieces) { pieces } else { Pieces::PARTS };
-    let (checkpoint, parts) = encode(folder, cut, segment, needed)?;
+    let (checkpoint, parts) = encode(folder, cut, segment, needed, buffers)?;
     let descriptions = parts.each_ref().map(|(_, description)| *description);
     let part = |part: Piece| Box::new(parts[part.index()].0.clone()) as Source;
     for piece in pieces.iter() {
@@ -87,7 +90,31 @@ pub fn write(
         }
         folder.add(id, piece.description(&descriptions), file)?;
     }
+    parts.into_iter().for_each(|(bytes, _)| buffers.put_back(bytes));
     Ok(checkpoint)
+}
+
+/// Memory for encoded parts. Touching fresh pages would cost as much as encoding into them does.
+#[derive(Default)]
+pub struct Buffers(Mutex<Vec<Vec<u8>>>);
+
+impl Buffers {
+    /// Enough for one flush of parity beside two of a single part.
+    const MAX_KEPT: usize = PARTS + 2;
+
+    fn take(&self, typical_bytes: usize) -> Vec<u8> {
+        let mut buffer = lock(&self.0).pop().unwrap_or_default();
+        buffer.clear();
+        buffer.reserve(typical_bytes + typical_bytes / 4);
+        buffer
+    }
+
+    fn put_back(&self, bytes: Bytes) {
+        let mut kept = lock(&self.0);
+        if !bytes.is_empty() && kept.len() < Self::MAX_KEPT {
+            kept.push(bytes.into());
+        }
+    }
 }
 
 type Encoded = (Bytes, Description);
@@ -98,11 +125,12 @@ fn encode(
     cut: &Cut,
     segment: SegmentId,
     wanted: Pieces,
+    buffers: &Buffers,
 ) -> Result<(Checkpoint, [Encoded; PARTS]), WriteError> {
     let typical_bytes = cut.entries.iter().map(Bytes::len).sum::<usize>() / PARTS;
     let mut writers = [const { None }; PARTS];
     for part in Piece::PARTS.into_iter().filter(|part| wanted.contains(*part)) {
-        writers[part.index()] = Some(Writer::new(Vec::with_capacity(typical_bytes), folder.path())?);
+        writers[part.index()] = Some(Writer::new(buffers.take(typical_bytes), folder.path())?);
     }
     let checkpoint = cut.make(|report| match &mut writers[Piece::of(report.session).index()] {
         Some(writer) => writer.push(for_history(report)).map(drop),

@@ -25,6 +25,7 @@ pub struct Inspection {
     /// disks have the rest.
     pub sessions: Vec<(SessionId, Position)>,
     pub shards: BTreeMap<ShardId, ShardOnDisk>,
+    /// Of the parts here, and how many reports are in them. Parity counts in neither.
     pub history_bytes: u64,
     pub history_reports: u64,
     /// Of every file that holds a needed report: history, and the log unless history has all that it has.
@@ -90,7 +91,7 @@ pub fn inspect_after(path: &Path, archived: &HashMap<SessionId, Position>) -> Re
         on_disk.last_logged = saved.entries.last().filter(|_| follows).map_or(0, |last| last.index);
     }
     let log_bytes = if needs_log { bytes_in(&data_dir::log_folder(path)) } else { 0 };
-    inspection.stored_bytes = inspection.history_bytes + log_bytes;
+    inspection.stored_bytes += log_bytes;
     inspection.sessions = positions.0.into_iter().collect();
     inspection.sessions.sort_unstable_by_key(|(session, _)| *session);
     Ok(inspection)
@@ -127,7 +128,8 @@ impl Inspection {
         for id in history::pieces_in(folder)? {
             let piece = CheckedPiece::open(history::source_in(folder, id)?, shard, id)?;
             piece.verify(&mut |_| Ok(()))?;
-            self.history_bytes += piece.description().bytes;
+            self.history_bytes += if id.piece.is_part() { piece.description().bytes } else { 0 };
+            self.stored_bytes += piece.description().bytes;
             on_disk.pieces.insert(id, piece.description());
         }
 

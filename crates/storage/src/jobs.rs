@@ -154,7 +154,10 @@ fn carry_out(shared: &Arc<Shared>, job: Job, haste: impl Fn() -> Haste) -> Resul
             let replica = shared.open_replica(LogId::Shard(shard))?;
             let folder = replica.folder.as_ref().expect("a shard has history");
             let pace = flush::pace(flush::bytes_per_s(&cut.entries), &shared.strain, haste);
-            Some(Done::Flushed { shard, checkpoint: flush::write(folder, &cut, segment, pieces, pace)? })
+            Some(Done::Flushed {
+                shard,
+                checkpoint: flush::write(folder, &cut, segment, pieces, &shared.buffers, pace)?,
+            })
         }
         Job::SaveCheckpoint { log, checkpoint } => {
             // It frees a memtable, so it waits for nothing but slow syncs.
