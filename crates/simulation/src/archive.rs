@@ -188,6 +188,8 @@ impl World {
         });
         let copy = self.shared_store().cloned().unwrap_or_default();
         self.stores.stores.insert((url.into(), None), copy);
+        // A copy takes time, and misses whatever is uploaded meanwhile.
+        self.run_for(Duration::from_secs(10));
         self.set_archive(Archive::new(url.into(), present.after_s));
     }
 
