@@ -69,3 +69,16 @@ The price of the short fields is that a dead ticket cannot be told from junk, so
 A vehicle sent the same long batch for ever. Plain halving on loss would shrink packets after every outage, so a short packet must pass *between* two failures of a long
 one. Halving finds a size within 8 s at every limit tested, and may waste half the path's width; a binary search would pay two timeouts for each probe. The hello is 190 bytes, since it names
 its certificate's issuer instead of carrying a chain.
+
+## A vehicle from the document alone
+
+[`examples/python`](../examples/python) was rewritten from `docs/protocol.md` by someone who had not read the Rust. It matched every vector at its first run. Nothing in
+the document was wrong. It had left five things to be guessed, and now says them.
+
+| Left unsaid | A wrong guess would have |
+|---|---|
+| An unframed packet cannot be padded, so a short report's retry must be framed | Saved the padding as part of the report, or drawn no answer |
+| Whether a short ack can answer an empty packet | Made a vehicle with no position look for an end that it cannot know |
+| How a clock "if 10 bytes remain" is told from the fields that acks may gain, or found after an unknown outcome | Taken other bytes for a clock |
+| Which position is "the vehicle's own" in rule 2, while reports are in flight | Cost a round trip after each handshake |
+| Whether a Stale ack's clock is exempt from the rule on overtaken clocks | Let a late ack put the step back |

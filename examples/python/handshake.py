@@ -8,13 +8,13 @@ from dataclasses import dataclass, field
 from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from wire import Kind
 
-WELCOME_BYTES = 159
+MIN_WELCOME_BYTES, MAX_WELCOME_BYTES = 154, 190
 COOKIE_BYTES = 33
 NEW_KEY_BYTES = 98
 ZERO_NONCE = bytes(12)
@@ -24,6 +24,7 @@ ZERO_NONCE = bytes(12)
 class Credentials:
     private_key: bytes = field(repr=False)
     session: int
+    issuer: bytes
     signature: bytes
     root: bytes
     series: int
@@ -31,11 +32,12 @@ class Credentials:
 
     @classmethod
     def from_json(cls, file):
-        if file["version"] != 1:
-            raise ValueError(f"these credentials are of version {file['version']}, and only 1 is known")
+        if file["version"] != 2:
+            raise ValueError(f"these credentials are of version {file['version']}, and only 2 is known")
         return cls(
             private_key=bytes.fromhex(file["private_key"]),
             session=file["certificate"]["session"],
+            issuer=bytes.fromhex(file["certificate"]["issuer"]),
             signature=bytes.fromhex(file["certificate"]["signature"]),
             root=bytes.fromhex(file["root"]),
             series=file["handshake_key"]["series"],
@@ -46,7 +48,7 @@ class Credentials:
         """Takes the key in a New key datagram if it is later and the root signed it."""
         if len(new_key) != NEW_KEY_BYTES or new_key[1] <= self.series:
             return False
-        signed = b"wrenfield 1 handshake key" + new_key[1:34]
+        signed = b"wrenfield 2 handshake key" + new_key[1:34]
         try:
             Ed25519PublicKey.from_public_bytes(self.root).verify(new_key[34:], signed)
         except InvalidSignature:
@@ -66,13 +68,14 @@ class Handshake:
 
         self._noise = noise = Noise()
         ephemeral_public = self._ephemeral.public_key().public_bytes_raw()
-        noise.mix(b"wrenfield 1" + self._series)
+        noise.mix(b"wrenfield 2" + self._series)
         noise.mix(credentials.handshake_key)
         noise.mix(ephemeral_public)
         noise.mix_key(agree(self._ephemeral, credentials.handshake_key))
         identity = noise.seal(self._static.public_key().public_bytes_raw())
         noise.mix_key(agree(self._static, credentials.handshake_key))
-        certificate = noise.seal(credentials.session.to_bytes(8, "big") + credentials.signature)
+        session = credentials.session.to_bytes(8, "big")
+        certificate = noise.seal(session + credentials.issuer + credentials.signature)
         self._message = ephemeral_public + identity + certificate
 
     def hello(self):
@@ -86,7 +89,7 @@ class Handshake:
 
     def open_welcome(self, datagram):
         """The welcome's body, or None if it is forged."""
-        if len(datagram) != WELCOME_BYTES:
+        if not MIN_WELCOME_BYTES <= len(datagram) <= MAX_WELCOME_BYTES:
             return None
         noise, theirs = copy(self._noise), datagram[1:33]
         try:
@@ -95,7 +98,7 @@ class Handshake:
             noise.mix_key(agree(self._static, theirs))
             noise.open(datagram[33:49])
             noise.mix_key(b"")
-            return AESGCM(noise.key).decrypt(ZERO_NONCE, datagram[49:], None)
+            return AESGCMSIV(noise.key).decrypt(ZERO_NONCE, datagram[49:], None)
         except (InvalidTag, ValueError):  # ValueError: a public key of low order
             return None
 
@@ -104,7 +107,7 @@ class Noise:
     """Noise's symmetric state. Each key is used once, so every nonce is zero."""
 
     def __init__(self):
-        self.hash = self.chain = b"Noise_IK_25519_AESGCM_SHA256" + bytes(4)
+        self.hash = self.chain = b"Noise_IK_25519_AESGCMSIV_SHA256" + bytes(1)
         self.key = None
 
     def mix(self, data):
@@ -115,12 +118,12 @@ class Noise:
         self.chain, self.key = both[:32], both[32:]
 
     def seal(self, text):
-        sealed = AESGCM(self.key).encrypt(ZERO_NONCE, text, self.hash)
+        sealed = AESGCMSIV(self.key).encrypt(ZERO_NONCE, text, self.hash)
         self.mix(sealed)
         return sealed
 
     def open(self, sealed):
-        text = AESGCM(self.key).decrypt(ZERO_NONCE, sealed, self.hash)
+        text = AESGCMSIV(self.key).decrypt(ZERO_NONCE, sealed, self.hash)
         self.mix(sealed)
         return text
 

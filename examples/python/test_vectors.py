@@ -5,7 +5,7 @@ import unittest
 from pathlib import Path
 
 from handshake import Credentials, Handshake
-from wire import Grant, Outcome, Position, number
+from wire import Epoch, Grant, Outcome, Position, number
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "protocol.md"
 
@@ -22,6 +22,7 @@ class Vectors(unittest.TestCase):
         self.credentials = Credentials(
             private_key=b"\x05" * 32,
             session=number(vectors["session"]),
+            issuer=vectors["root public key"][:4],
             signature=vectors["certificate"],
             root=vectors["root public key"],
             series=0,
@@ -33,23 +34,47 @@ class Vectors(unittest.TestCase):
     def test_the_handshake_gives_the_documents_hello_and_keys(self):
         self.assertEqual(self.handshake.hello(), self.vectors["hello"])
         self.assertEqual(self.grant.ticket, self.vectors["ticket"])
-        self.assertEqual(self.grant.packet_key, self.vectors["packet key"])
-        self.assertEqual(self.grant.ack_key, self.vectors["ack key"])
-        self.assertEqual((self.grant.starts, self.grant.ends), (0, 50 * 60))
+        self.assertEqual(self.grant.secret, self.vectors["ticket secret"])
+        for step in (17, 18):
+            self.assertEqual(self.grant.key(Epoch(258, step)), self.vectors[f"key of step {step}"])
+        self.assertEqual((self.grant.period_s, self.grant.position), (3600, Position()))
+        self.assertEqual(self.grant.clock, (Epoch(258, 17), 0, 50 * 60))
 
-    def test_packets_and_acks_are_the_documents(self):
-        position = Position()
-        for n, reports in enumerate([[], [b"north"], [b"east", b"south"]]):
-            packet = self.grant.seal_packet(n, position.next, reports, wants_grant=n == 2)
-            self.assertEqual(packet, self.vectors[f"packet {n}"])
-            sent = range(position.next, position.next + len(reports))
-            for report in reports:
-                position = position.after(report)
-            self.assertEqual(position.hash, number(self.vectors[f"hash after {n}"]))
-            ack = self.grant.open_ack(self.vectors[f"ack {n}"], now=0)
-            self.assertEqual((ack.outcome, ack.answers), (Outcome.SAVED, n))
-            self.assertEqual((ack.position, ack.saved_now), (position, sent))
-        self.assertEqual(number(ack.grant.epoch[1:4]), 259)
+    def packets(self):
+        start = Position()
+        north, south = start.after(b"north"), start.after(b"north", b"east", b"south")
+        rows = [
+            (17, start, [], True),
+            (17, start, [b"north"], False),
+            (17, start, [b"north"], True),
+            (17, north, [b"east", b"south"], False),
+            (17, north, [b"east", b"south"], True),
+            (18, south, [b"west"], False),
+        ]
+        return [self.grant.seal_packet(n, Epoch(258, step), *rest) for n, (step, *rest) in enumerate(rows)]
+
+    def test_packets_are_the_documents(self):
+        packets = self.packets()
+        for n, packet in enumerate(packets):
+            self.assertEqual(packet.datagram, self.vectors[f"packet {n}"])
+        for n in (1, 3, 5):
+            self.assertEqual(packets[n].end.hash, self.vectors[f"hash after {n}"])
+
+    def test_acks_say_what_the_document_says(self):
+        packets = self.packets()
+        expected = [
+            (Outcome.SAVED, Position(), [], None),
+            (Outcome.SAVED, packets[1].end, [0], None),
+            (Outcome.SAVED, packets[1].end, [], None),
+            (Outcome.SAVED, packets[3].end, [1, 2], Epoch(258, 18)),
+            (Outcome.STALE, None, [], Epoch(258, 18)),
+            (Outcome.SAVED, packets[5].end, [3], None),
+        ]
+        for n, meaning in enumerate(expected):
+            ack = self.grant.open_ack(self.vectors[f"ack {n}"], packets, now=0)
+            self.assertIs(ack.answers, packets[n])
+            epoch = ack.clock and ack.clock.epoch
+            self.assertEqual((ack.outcome, ack.position, list(ack.saved_now), epoch), meaning)
 
     def test_a_new_key_is_taken_only_if_later_and_signed(self):
         new_key = self.vectors["new key"]
@@ -59,7 +84,10 @@ class Vectors(unittest.TestCase):
         self.assertTrue(self.credentials.adopt(new_key))
 
     def test_a_reply_with_any_byte_altered_does_not_open(self):
-        openers = {"welcome": self.handshake.open_welcome, "ack 2": lambda d: self.grant.open_ack(d, 0)}
+        def open_ack(datagram):
+            return self.grant.open_ack(datagram, self.packets(), now=0)
+
+        openers = {"welcome": self.handshake.open_welcome, "ack 2": open_ack, "ack 3": open_ack}
         for name, opener in openers.items():
             for at in range(1, len(self.vectors[name])):
                 altered = bytearray(self.vectors[name])

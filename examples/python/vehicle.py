@@ -8,36 +8,44 @@ import random
 from collections import deque
 from dataclasses import dataclass, field
 from itertools import islice
+from math import inf
 
 import wire
 from handshake import Handshake
-from wire import Grant, Kind, Outcome
+from wire import Clock, Grant, Kind, Outcome, Position
 
 FIRST_RETRY_S = 0.4
 LONGEST_RETRY_S = 2.0
 BETWEEN_HANDSHAKES_S = 0.5
-HOUR_S = 3600
+REVOKED_RETRY_S = 3600
+MAX_PACKETS_A_TICKET = 65536
+MAX_REPORTS_A_TICKET = 32767
+MAX_STEPS_A_TICKET = 15
+REMEMBERED_PACKETS = 64
 
 
 @dataclass
-class Key:
+class Ticket:
     """A grant in use."""
 
     grant: Grant
-    ask_at: float  # when to start asking for the next period's
+    series: int
+    clock: Clock
+    opened_at: int | None = None  # the sequence number from which rule 2 let it send reports
     packets_sent: int = 0
-    collect: bool = False
+    remembered: deque = field(default_factory=lambda: deque(maxlen=REMEMBERED_PACKETS))
 
+    def epoch(self, now):
+        return self.clock.epoch_at(now, self.grant.period_s)
 
-@dataclass
-class Flight:
-    """The packet that awaits an answer."""
-
-    key: Key
-    number: int
-    first: int
-    reports: list = field(repr=False)
-    tag: bytes
+    def is_spent(self, now, position):
+        reports = 0 if self.opened_at is None else position.next - self.opened_at
+        return (
+            now >= self.grant.expires
+            or self.packets_sent >= MAX_PACKETS_A_TICKET  # rule 7
+            or reports + wire.MAX_REPORTS_A_PACKET > MAX_REPORTS_A_TICKET
+            or (self.clock.epoch.step - self.grant.clock.epoch.step) % 65536 > MAX_STEPS_A_TICKET
+        )
 
 
 class Vehicle:
@@ -48,11 +56,7 @@ class Vehicle:
         self.position = position  # before the oldest report held
         self.revoked = False
         self.mismatches = 0  # rule 4: the application should hear of these
-        self.key = None
-        self.flight = None
-        self._earlier_key = None
-        self._later_grant = None
-        self._opening = False
+        self.ticket = None
         self._held_and_sent = len(self.held)
         self._packets = Backoff()
         self._handshake = None
@@ -68,30 +72,25 @@ class Vehicle:
 
     def poll(self, now):
         """The next datagram to send, or None."""
-        if self.revoked:
-            return None
+        if self.ticket and self.ticket.is_spent(now, self.position):
+            self._drop_ticket()
         if now >= max(self._handshake_due, self._hellos.due):
             self._handshake = self._handshake or Handshake(self.credentials)
             self._hellos.sent(now)
             self._may_answer_cookie = True
             return self._handshake.hello()
-        if self._later_grant and now >= self._later_grant.starts:
-            grant, self._later_grant = self._later_grant, None
-            self._take_grant(grant, now)
-        if self.key and (self._opening or self.held or self.key.collect) and now >= self._packets.due:
+        if self.ticket and (self.ticket.opened_at is None or self.held) and now >= self._packets.due:
             return self._next_packet(now)
         return None
 
     def receive(self, datagram, now):
         """Gives a datagram to send at once, or None."""
-        kind = datagram[0] if datagram else None
-        if kind == Kind.ACK:
-            for key in filter(None, (self.key, self._earlier_key)):
-                if ack := key.grant.open_ack(datagram, now):
-                    self._on_ack(key, ack, now)
-                    break
+        kind = wire.kind_of(datagram)
+        if kind in (Kind.SHORT_ACK, Kind.LONG_ACK):
+            if ack := self.ticket and self.ticket.grant.open_ack(datagram, self.ticket.remembered, now):
+                self._on_ack(ack, now)
         elif kind == Kind.EXPIRED:
-            self._on_expired(datagram[1:], now)
+            self._on_expired(datagram, now)
         elif self._handshake is None:
             pass
         elif kind == Kind.WELCOME:
@@ -107,72 +106,64 @@ class Vehicle:
         return None
 
     def _next_packet(self, now):
-        key = self.key
-        reports = [] if self._opening else wire.one_packet_of(self.held)  # rule 2
-        first = self.position.next if self.position else 0
-        wants_grant = key.collect or (now >= key.ask_at and not self._later_grant)
-        packet = key.grant.seal_packet(key.packets_sent, first, reports, wants_grant)
-        self.flight = Flight(key, key.packets_sent, first, reports, packet[-16:])
-        key.packets_sent += 1  # rule 1
+        ticket = self.ticket
+        reports = [] if ticket.opened_at is None else wire.one_packet_of(self.held)  # rule 2
+        start, is_retry = self.position or Position(), self._held_and_sent > 0
+        packet = ticket.grant.seal_packet(ticket.packets_sent, ticket.epoch(now), start, reports, is_retry)
+        ticket.packets_sent += 1  # rule 1
+        ticket.remembered.append(packet)
         self._held_and_sent = max(self._held_and_sent, len(reports))
         self._packets.sent(now)
-        return packet
+        return packet.datagram
 
     def _on_welcome(self, body, now):
-        self._handshake = self._doubted = None
-        self._hellos = Backoff(due=now + BETWEEN_HANDSHAKES_S)
-        if body[0] == Outcome.SAVED:
-            # Acks under the last generation's keys say nothing of the opening position.
-            self.key = self._later_grant = None
-            self._use(Grant.parse(body[1:], now), now)
-            self._opening = True
-            self._handshake_due = now + random.uniform(20, 28) * HOUR_S
+        if body[0] == Outcome.GRANT:
+            grant = Grant.parse(body[1:], now)
+            opened_at = grant.position.next if grant.position == self.position else None  # rule 2
+            self.ticket = Ticket(grant, self.credentials.series, grant.clock, opened_at)
+            self.revoked, self._packets = False, Backoff()
+            self._end_handshake(now)
+        elif body[0] == Outcome.REVOKED:
+            self._on_revoked(now)
         elif body[0] == Outcome.BUSY:
             self._hellos.hold(now, wire.number(body[1:3]) / 1000)
-        elif body[0] == Outcome.REVOKED:
-            self.revoked = True
+        else:
+            self._hellos.hold(now, wire.UNKNOWN_OUTCOME_RETRY_S)
 
-    def _on_ack(self, key, ack, now):
-        flight = self.flight
-        answers_flight = flight and flight.key is key and flight.number == ack.answers
-        if ack.outcome == Outcome.REVOKED:
-            self.revoked = True
-        elif ack.outcome == Outcome.SUPERSEDED and key is self.key:
-            self._handshake_at(now)
-        elif ack.outcome == Outcome.BUSY and answers_flight:
+    def _on_ack(self, ack, now):
+        ticket, packet = self.ticket, ack.answers
+        is_latest = packet is ticket.remembered[-1]  # news of one that was sent again calls for no retry
+        if ack.clock and packet.epoch.step == ticket.clock.epoch.step:
+            ticket.clock = ack.clock
+        if ack.outcome == Outcome.SAVED:
+            if self._doubted and packet.number >= self._doubted.number:  # forged, or one server's mistake
+                self._end_handshake(now)
+            self._on_position(ack.position)
+        elif ack.outcome == Outcome.REVOKED:
+            self._on_revoked(now)
+        elif ack.outcome in (Outcome.SUPERSEDED, Outcome.GAP):  # rule 5: it started with the oldest report
+            self._drop_ticket()
+        elif ack.outcome == Outcome.BUSY and is_latest:
             self._packets.hold(now, ack.retry_s)
-        elif ack.position:
-            self._on_position(ack.position, now)
-            if answers_flight and ack.outcome == Outcome.GAP and flight.reports:
-                self._handshake_at(now)  # rule 5
-            elif answers_flight and not flight.key.collect:
-                self._ready_to_send()
-            doubted = self._doubted
-            if ack.outcome == Outcome.SAVED and doubted and doubted.key is key:
-                if ack.answers >= doubted.number:  # the hint was forged, or one server's mistake
-                    self._doubted = self._handshake = None
-                    self._handshake_due = now + random.uniform(20, 28) * HOUR_S
-        if ack.collect:
-            key.collect = True
-        if ack.grant:
-            key.collect = False
-            self._take_grant(ack.grant, now)
+        elif ack.outcome == Outcome.STALE and is_latest and ticket.epoch(now) != packet.epoch:
+            self._packets = Backoff()
 
-    def _on_position(self, theirs, now):
-        saved = self._match(theirs)
+    def _on_position(self, theirs):
+        saved, opening = self._match(theirs), self.ticket.opened_at is None
         if saved is not None:  # rule 3
             for _ in range(saved):
                 self.held.popleft()
             self._held_and_sent -= saved
             self.position = theirs
-        elif self._opening:  # rule 4
+        elif opening:  # rule 4
             self.mismatches += self.position is not None
             self.position, self._held_and_sent = theirs, 0
         elif theirs.next >= self.position.next:  # rule 5
-            self._handshake_at(now)
-        if saved or self._opening:
-            self._opening = False
-            self._ready_to_send()
+            self._drop_ticket()
+        if opening:
+            self.ticket.opened_at = theirs.next
+        if saved or opening:
+            self._packets = Backoff()
 
     def _match(self, theirs):
         """How many held reports lead to their position, or None if no number does."""
@@ -180,37 +171,28 @@ class Vehicle:
         if ours is None or not 0 <= theirs.next - ours.next <= self._held_and_sent:
             return None
         saved = theirs.next - ours.next
-        for report in islice(self.held, saved):
-            ours = ours.after(report)
-        return saved if ours == theirs else None
+        return saved if ours.after(*islice(self.held, saved)) == theirs else None
 
-    def _on_expired(self, echo, now):
-        if not self.flight or echo != self.flight.tag:
+    def _on_expired(self, hint, now):
+        ticket = self.ticket
+        if not ticket or not ticket.remembered or len(hint) != 10 or self._handshake_due < inf:
             return
-        if self.flight.key is not self.key:
-            self._ready_to_send()
-        elif self._handshake_due > now + BETWEEN_HANDSHAKES_S:
-            self._handshake_due = now + random.uniform(0, BETWEEN_HANDSHAKES_S)
-            self._doubted = self.flight
+        latest = ticket.remembered[-1]
+        if hint[1:9] == latest.datagram[-8:] and hint[9] >= ticket.series:
+            self._handshake_due, self._doubted = now + random.uniform(0, BETWEEN_HANDSHAKES_S), latest
 
-    def _take_grant(self, grant, now):
-        if grant.epoch <= self.key.grant.epoch:  # rule 1
-            return
-        if grant.starts <= now:
-            self._use(grant, now)
-        elif not self._later_grant or grant.epoch > self._later_grant.epoch:
-            self._later_grant = grant
+    def _on_revoked(self, now):
+        self.revoked, self._handshake = True, None
+        self._drop_ticket()
+        self._hellos.hold(now, REVOKED_RETRY_S)
 
-    def _use(self, grant, now):
-        ask_at = now + random.uniform(0.1, 0.5) * (grant.ends - now)
-        self._earlier_key, self.key = self.key, Key(grant, ask_at)
-        self._packets = Backoff()
+    def _drop_ticket(self):
+        self.ticket, self._doubted, self._handshake_due = None, None, 0.0
 
-    def _handshake_at(self, now):
-        self._handshake_due, self._doubted = min(self._handshake_due, now), None
-
-    def _ready_to_send(self):
-        self.flight, self._packets = None, Backoff()
+    def _end_handshake(self, now):
+        """Erases the ephemeral key, so that no welcome can be replayed."""
+        self._handshake, self._doubted, self._handshake_due = None, None, inf
+        self._hellos = Backoff(due=now + BETWEEN_HANDSHAKES_S)
 
 
 @dataclass

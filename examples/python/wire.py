@@ -3,44 +3,62 @@
 Whatever reads a datagram gives None for one that is malformed or forged.
 """
 
+import hashlib
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import NamedTuple
 
-import xxhash
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 MAX_REPORT_BYTES = 1024
 MAX_DATAGRAM_BYTES = 1200
+MAX_ACK_BYTES = 256
 MAX_REPORTS_A_PACKET = 255
-PACKET_OVERHEAD_BYTES = 48
-ACK_BYTES = 48
-ACK_WITH_GRANT_BYTES = 141
-
-FRAMED = 0x01
-WANTS_GRANT = 0x02
-COLLECT = 0x80
+PACKET_OVERHEAD_BYTES = 38
+PADDED_PACKET_BYTES = 51
+CLOCK_BYTES = 10
+POSITION_BYTES = 21
+FRAMED = 0x20
+UNKNOWN_OUTCOME_RETRY_S = 1.0
+SLOWED = 1 - 200e-6  # a key is accepted for longer after its period than before it
 
 
 class Kind(IntEnum):
-    """A datagram's first byte."""
+    """A datagram's first byte, less the bits that packets and short acks use for other things."""
 
-    PACKET = 0x11
-    ACK = 0x12
-    EXPIRED = 0x13
-    HELLO = 0x14
-    WELCOME = 0x15
-    COOKIE = 0x16
-    NEW_KEY = 0x17
+    PACKET = 0x80
+    SHORT_ACK = 0xC0
+    LONG_ACK = 0x22
+    EXPIRED = 0x23
+    HELLO = 0x24
+    WELCOME = 0x25
+    COOKIE = 0x26
+    NEW_KEY = 0x27
 
 
 class Outcome(IntEnum):
+    GRANT = 0  # only in a welcome
     SAVED = 1
     GAP = 2
     BUSY = 3
     SUPERSEDED = 4
     REVOKED = 5
+    STALE = 6
+
+
+DETAILS_BYTES = {
+    Outcome.SAVED: POSITION_BYTES + 1,
+    Outcome.GAP: 0,
+    Outcome.BUSY: 3,
+    Outcome.SUPERSEDED: 0,
+    Outcome.REVOKED: 0,
+    Outcome.STALE: 0,
+}
+
+
+def kind_of(datagram):
+    return (datagram[0] & 0xC0 if datagram[0] & 0x80 else datagram[0]) if datagram else None
 
 
 def number(data):
@@ -51,77 +69,156 @@ class Position(NamedTuple):
     """How many reports are saved, and their running hash."""
 
     next: int = 0
-    hash: int = 0
+    hash: bytes = bytes(16)
 
-    def after(self, report):
-        return Position(self.next + 1, xxhash.xxh64_intdigest(report, seed=self.hash))
+    @classmethod
+    def parse(cls, data):
+        return cls(number(data[:5]), data[5:POSITION_BYTES])
+
+    def after(self, *reports):
+        running = self.hash
+        for report in reports:
+            running = hashlib.sha256(running + report).digest()[:16]
+        return Position(self.next + len(reports), running)
+
+    def __bytes__(self):
+        return self.next.to_bytes(5, "big") + self.hash
+
+
+class Epoch(NamedTuple):
+    period: int
+    step: int
+
+
+class Clock(NamedTuple):
+    """A server's epoch, and when its period ends on the vehicle's own clock."""
+
+    epoch: Epoch
+    arrived: float
+    ends_in_s: float
+
+    @classmethod
+    def parse(cls, data, now):
+        return cls(Epoch(period=number(data[2:6]), step=number(data[:2])), now, number(data[6:10]) / 1000)
+
+    def epoch_at(self, now, period_s):
+        since_its_end_s = (now - self.arrived) * SLOWED - self.ends_in_s
+        later = 0 if since_its_end_s < 0 else 1 + int(since_its_end_s // period_s)
+        return Epoch(self.epoch.period + later, self.epoch.step)
+
+
+class Packet(NamedTuple):
+    """What a vehicle remembers of a packet, in order to open its ack."""
+
+    number: int
+    epoch: Epoch
+    first: int
+    end: Position | None  # None if it carries no report
+    datagram: bytes
 
 
 @dataclass(frozen=True)
 class Ack:
     nonce: bytes
+    answers: Packet
     outcome: Outcome
-    collect: bool
-    answers: int  # a packet number
-    position: Position | None  # of Saved and Gap
-    saved_now: range  # the sequence numbers that this very packet saved
-    retry_s: float  # of Busy
-    grant: "Grant | None"
+    position: Position | None = None  # of Saved
+    saved_now: range = range(0)  # the sequence numbers that this very packet saved
+    retry_s: float = 0  # of Busy
+    reason: int = 0  # of Busy
+    clock: Clock | None = None
 
 
 @dataclass(frozen=True)
 class Grant:
-    """A session's keys for one epoch. Its times are on the vehicle's own clock."""
+    """What a welcome gives. Its times are on the vehicle's own clock."""
 
-    epoch: bytes
+    seed_number: int
     ticket: bytes
-    packet_key: bytes = field(repr=False)
-    ack_key: bytes = field(repr=False)
-    starts: float
-    ends: float
+    secret: bytes = field(repr=False)
+    expires: float
+    period_s: float
+    clock: Clock
+    position: Position
 
     @classmethod
     def parse(cls, data, now):
-        starts, ends = (now + number(ms) / 1000 for ms in (data[85:89], data[89:93]))
-        return cls(data[:5], data[5:21], data[21:53], data[53:85], starts, ends)
+        expires_in_s, period_s = number(data[49:53]) / 1000, number(data[53:57]) / 1000
+        clock, position = Clock.parse(data[57:67], now), Position.parse(data[67:88])
+        return cls(data[0], data[1:17], data[17:49], now + expires_in_s, period_s, clock, position)
 
-    def seal_packet(self, packet_number, first, reports, wants_grant=False):
-        """The caller must never give the same packet number twice (rule 1)."""
-        header = bytes([Kind.PACKET]) + self.epoch + self.ticket + packet_number.to_bytes(4, "big")
-        if len(reports) == 1 and not wants_grant:
-            flags, rest = 0, reports[0]
+    def key(self, epoch):
+        name = epoch.period.to_bytes(4, "big") + bytes([epoch.step % 16])
+        return hashlib.sha256(self.secret + b"wrenfield 2 key" + name).digest()
+
+    def seal_packet(self, packet_number, epoch, start, reports, padded):
+        """Reports that follow the position `start`. Never give the same packet number twice (rule 1)."""
+        room = PADDED_PACKET_BYTES - PACKET_OVERHEAD_BYTES if padded or not reports else 0
+        framed = len(reports) != 1 or len(reports[0]) < room
+        if framed:
+            rest = b"".join(len(report).to_bytes(2, "big") + report for report in reports).ljust(room, b"\0")
         else:
-            flags = FRAMED
-            rest = b"".join(len(report).to_bytes(2, "big") + report for report in reports)
-        if wants_grant:
-            # No reply is longer than what it answers, so make room for the grant.
-            flags |= WANTS_GRANT
-            rest = rest.ljust(ACK_WITH_GRANT_BYTES - PACKET_OVERHEAD_BYTES, b"\0")
-        body = bytes([flags]) + first.to_bytes(5, "big") + rest
-        return header + AESGCMSIV(self.packet_key).encrypt(bytes(8) + header[-4:], body, header)
-
-    def open_ack(self, datagram, now):
-        if len(datagram) not in (ACK_BYTES, ACK_WITH_GRANT_BYTES) or datagram[0] != Kind.ACK:
-            return None
-        header, nonce = datagram[:11], datagram[1:11]
-        try:
-            body = AESGCMSIV(self.ack_key).decrypt(bytes(2) + nonce, datagram[11:], header)
-            outcome = Outcome(body[0] & ~COLLECT)
-        except (InvalidTag, ValueError):
-            return None
-        details, grant = body[5:21], body[21:]
-        position = Position(number(details[:5]), number(details[5:13]))
-        first = position.next - number(details[13:15])
-        return Ack(
-            nonce=nonce,
-            outcome=outcome,
-            collect=bool(body[0] & COLLECT),
-            answers=number(body[1:5]),
-            position=position if outcome in (Outcome.SAVED, Outcome.GAP) else None,
-            saved_now=range(first, first + details[15]) if outcome == Outcome.SAVED else range(0),
-            retry_s=number(details[:2]) / 1000 if outcome == Outcome.BUSY else 0,
-            grant=Grant.parse(grant, now) if grant else None,
+            rest = reports[0]
+        datagram = self.seal_body(
+            packet_number, epoch, framed, (start.next % 65536).to_bytes(2, "big") + rest
         )
+        return Packet(packet_number, epoch, start.next, start.after(*reports) if reports else None, datagram)
+
+    def seal_body(self, packet_number, epoch, framed, body):
+        first_byte = Kind.PACKET + FRAMED * framed + self.seed_number
+        epoch_byte = 16 * (epoch.period % 16) + epoch.step % 16
+        header = bytes([first_byte]) + self.ticket + bytes([epoch_byte]) + packet_number.to_bytes(2, "big")
+        return header + AESGCMSIV(self.key(epoch)).encrypt(bytes(10) + header[-2:], body, header)
+
+    def open_ack(self, datagram, packets, now):
+        """`packets` are those that await an answer, oldest first."""
+        if not 26 <= len(datagram) <= MAX_ACK_BYTES:
+            return None
+        opener = {Kind.SHORT_ACK: self._open_short, Kind.LONG_ACK: self._open_long}.get(kind_of(datagram))
+        acks = (opener(datagram, packet, now) for packet in reversed(packets)) if opener else ()
+        return next(filter(None, acks), None)
+
+    def _open_short(self, datagram, packet, now):
+        if not packet.end or datagram[0] % 64 != packet.number % 64:
+            return None
+        proven = datagram[:10] + packet.number.to_bytes(2, "big") + bytes(packet.end)
+        body = self._open(packet, datagram[1:10], datagram[10:], proven)
+        if body is None:
+            return None
+        saved_now = range(packet.first, packet.end.next)
+        return Ack(datagram[1:10], packet, Outcome.SAVED, packet.end, saved_now, clock=clock_in(body, now))
+
+    def _open_long(self, datagram, packet, now):
+        nonce = datagram[3:12]
+        body = number(datagram[1:3]) == packet.number and self._open(
+            packet, nonce, datagram[12:], datagram[:12]
+        )
+        if not body:
+            return None
+        if body[0] not in DETAILS_BYTES:
+            return Ack(nonce, packet, Outcome.BUSY, retry_s=UNKNOWN_OUTCOME_RETRY_S)
+        outcome, details = Outcome(body[0]), body[1:]
+        if len(details) < DETAILS_BYTES[outcome]:
+            return None
+        clock = clock_in(details[DETAILS_BYTES[outcome] :], now)
+        if outcome == Outcome.SAVED:
+            position = Position.parse(details)
+            saved_now = range(position.next - details[POSITION_BYTES], position.next)
+            return Ack(nonce, packet, outcome, position, saved_now, clock=clock)
+        if outcome == Outcome.BUSY:
+            retry_s = number(details[:2]) / 1000
+            return Ack(nonce, packet, outcome, retry_s=retry_s, reason=details[2], clock=clock)
+        return Ack(nonce, packet, outcome, clock=clock)
+
+    def _open(self, packet, nonce, sealed, associated):
+        try:
+            return AESGCMSIV(self.key(packet.epoch)).decrypt(b"\x01\0\0" + nonce, sealed, associated)
+        except InvalidTag:
+            return None
+
+
+def clock_in(rest, now):
+    return Clock.parse(rest, now) if len(rest) >= CLOCK_BYTES else None
 
 
 def one_packet_of(reports):
