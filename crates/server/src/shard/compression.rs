@@ -16,6 +16,9 @@ const MIN_BYTES: usize = 1024;
 const MIN_SAVING_DIVISOR: usize = 8;
 /// After such an entry this many go untried, so that encrypted or random payloads cost almost nothing.
 const SKIP_AFTER_FAILURE: u32 = 63;
+/// Replication bounds its queues by the bytes that it is given, so a frame is padded if need be, or a
+/// follower that is catching up could be handed fifty times what those bounds were meant to allow.
+const MAX_RATIO: usize = 6;
 /// Above anything that a leader has room to draft. It bounds what a frame can make us allocate.
 const MAX_BYTES: usize = 16 << 20;
 
@@ -43,7 +46,8 @@ impl Compression {
         }
         match COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&entry)) {
             // Copied, since the log keeps it in memory and it has the capacity of the whole.
-            Ok(frame) if frame.len() <= entry.len() - entry.len() / MIN_SAVING_DIVISOR => {
+            Ok(mut frame) if frame.len() <= entry.len() - entry.len() / MIN_SAVING_DIVISOR => {
+                frame.resize(frame.len().max(entry.len() / MAX_RATIO), 0);
                 Bytes::copy_from_slice(&frame)
             }
             _ => {
@@ -61,7 +65,8 @@ pub fn decompress(entry: &Bytes) -> Option<Bytes> {
     }
     let bytes = usize::try_from(zstd_safe::get_frame_content_size(entry).ok()??).ok();
     let bytes = bytes.filter(|bytes| *bytes <= MAX_BYTES)?;
-    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(entry, bytes)).ok().map(Bytes::from)
+    let frame = entry.get(..zstd_safe::find_frame_compressed_size(entry).ok()?)?;
+    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frame, bytes)).ok().map(Bytes::from)
 }
 
 #[cfg(test)]
@@ -83,6 +88,7 @@ mod tests {
         };
 
         assert!(replicated_bytes(&text) < text.len() / 2);
+        assert_eq!(replicated_bytes(&vec![0; 60_000].into()), 60_000 / MAX_RATIO);
         assert_eq!(replicated_bytes(&random), random.len());
         (0..SKIP_AFTER_FAILURE).for_each(|_| assert_eq!(replicated_bytes(&text), text.len()));
         assert!(replicated_bytes(&text) < text.len() / 2);
