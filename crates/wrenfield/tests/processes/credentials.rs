@@ -185,12 +185,13 @@ fn a_provisioner_adds_a_server_without_the_root_key_and_its_revocation_cuts_that
     wait_until("it to be cut off", || certified.counters().unwrap().peers.connected == 0);
     assert_peer_port_refuses(&group, 1, &group.paths.server_folder(ServerId(7)));
 
-    drop(added);
     group.run("credential issue server 7 --out renewed");
     for file in ["cert.pem", "key.pem"] {
         fs::copy(group.path("renewed").join(file), group.paths.server_folder(ServerId(7)).join(file))
             .unwrap();
     }
+    // Not sooner: `up` has just learnt of this server, and could start it on the revoked certificate.
+    drop(added);
     let _restarted = group.start_server(7);
     van.report(group.server(7));
 }
