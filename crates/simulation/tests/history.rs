@@ -130,3 +130,22 @@ fn a_write_off_lists_exactly_the_history_that_is_gone() {
     assert_eq!(gap.first_session..=gap.last_session, directory::Piece::PARTS[1].sessions(shard));
     assert_eq!((gap.from.0, history.unreadable), (0, vec![]));
 }
+
+/// A leader learns of a flush before any inventory can tell of it, its own included.
+#[test]
+fn a_write_off_gives_up_no_report_that_was_acknowledged_after_it() {
+    let (mut world, voters) = with_history(5);
+    let lost = [voters[1], voters[3], voters[4]];
+    lost.into_iter().for_each(|server| world.inflict(Fault::CutPower(server)));
+    world.inflict(Fault::Add(SiteId(1)));
+    world.run_for(seconds(2));
+
+    world.inflict(Fault::WriteOff(lost.into()));
+    let log = LogId::Shard(world.session_of(BUSY).shard());
+    world.run_for(seconds(30));
+    (2..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+    world.run_until_whole(seconds(90));
+
+    let lost = world.status_of(log).history.lost;
+    assert!(lost.len() == 1 && lost[0].from.0 == 0, "{lost:?}");
+}

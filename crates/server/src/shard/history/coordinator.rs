@@ -99,7 +99,7 @@ impl Coordinator {
         if mem::take(&mut self.is_survey_stale) || !inventories.clone().map(|(id, _)| id).eq(&self.heard) {
             let inventories: Inventories = inventories.map(|(server, (_, it))| (*server, it)).collect();
             self.heard = inventories.keys().copied().collect();
-            self.survey = Survey::of(manifest, &inventories);
+            self.survey = Survey::of(manifest, &inventories, local.me);
         }
         for asker in mem::take(&mut self.unanswered) {
             let server = asker.origin.server;

@@ -45,11 +45,11 @@ struct Copies<'a> {
 }
 
 impl Survey {
-    pub fn of(manifest: &Manifest, inventories: &Inventories<'_>) -> Self {
+    pub fn of(manifest: &Manifest, inventories: &Inventories<'_>, leader: ServerId) -> Self {
         let mut survey = Self::default();
         for segment in manifest.segments() {
             if let Some(wanted) = manifest.holders_wanted(segment) {
-                survey.add_segment(&Copies::of(segment, wanted, inventories), wanted, manifest);
+                survey.add_segment(&Copies::of(segment, wanted, inventories), wanted, manifest, leader);
             }
         }
         if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
@@ -69,7 +69,7 @@ impl Survey {
         self.least_spare.is_none_or(|spare| spare >= FULL_PROTECTION)
     }
 
-    fn add_segment(&mut self, copies: &Copies<'_>, wanted: Holders, manifest: &Manifest) {
+    fn add_segment(&mut self, copies: &Copies<'_>, wanted: Holders, manifest: &Manifest, leader: ServerId) {
         let Copies { segment, inventories, .. } = *copies;
         let lacking = copies.lacking(wanted);
         if lacking.is_empty() && segment.seal.is_some_and(|seal| seal.holders == wanted) {
@@ -97,7 +97,14 @@ impl Survey {
         }
         self.damaged += 1;
         let Some(spare_disks) = copies.spare_disks(|_| true) else {
-            return self.unreadable.push((segment.id, Pieces::PARTS - segment.lost - copies.in_files()));
+            // An inventory says nothing of a flush that its server had yet to apply, and may have in its log.
+            let may_have_it = |(&server, inventory): (&ServerId, &&Inventory)| {
+                (server == leader || is_in_target(server)) && inventory.state.in_log.end <= segment.id.last
+            };
+            if segment.seal.is_some() || !inventories.iter().any(may_have_it) {
+                self.unreadable.push((segment.id, Pieces::PARTS - segment.lost - copies.in_files()));
+            }
+            return;
         };
         self.least_spare = Some(self.least_spare.unwrap_or(spare_disks).min(spare_disks));
         let Some(parts) = copies.parts.filter(|_| (copies.in_files() | segment.lost).suffice()) else {
