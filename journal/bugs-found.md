@@ -42,3 +42,16 @@
 **A bootstrap could found nothing.** A server makes its replicas in its first turn, and answered a call that was already waiting before that. It
 then offered no founders, and a shard with three such servers never began. One calm simulated world in 300 met this, when a start fell on the very
 millisecond of the operator's call. The first call now makes the replicas.
+
+**A write-off gave up reports that were acknowledged after it.** While a written-off server is still among a shard's holders, its leader commits
+as lost any part that no inventory shows. But a leader applies a flush before any inventory can tell of it, its own included. That was excused only
+if every server of the target was up to date, so with one of them removed or catching up, each new flush was declared lost while it sat in three
+logs. All twelve vehicles that reported during a repair on real processes lost history, and a simulated shard lost 33 s of it in a row. `status`
+could likewise say for a moment that no server had the newest flush. It was found by asking what a survey sees just after a flush. The stories of
+write-offs had kept their vehicles quiet, or added all three servers first. A flush is now unreadable only once the leader and every server of the
+target that reports have applied it.
+
+**After a write-off, a sweep deleted the only copy of archived reports.** An object that the manifest does not name was deleted once other objects
+covered its flushes' numbers. Survivors that are behind the archive use those numbers again for other reports. With two survivors restored from
+backups, all six objects that they had not heard of were deleted, and `write-off` had said that "no flushed history is lost". No test had combined
+the archive with a write-off. Orphans now go only by retention once a group has had one, and the command claims only what the survivors can know.

@@ -50,10 +50,13 @@ fn carry_out(shared: &Shared, Sweep { shard, epoch, manifest, to_read }: &Sweep)
         );
     }
 
+    // An orphan may be the best that is left of a damaged object's reports. Or a write-off may have taken
+    // the log back, and given its flushes' numbers to other reports.
+    let keeps_orphans =
+        !damaged.is_empty() || shared.directory().is_none_or(|it| it.layout.write_offs.count > 0);
     let is_garbage = |found: &&Listed| match Object::from_name(&found.name) {
         Some(object) if manifest.has_expired(object) => true,
-        // An orphan may be the best that is left of a damaged object's reports.
-        Some(object) => found.modified < late && damaged.is_empty() && manifest.is_superseded(object),
+        Some(object) => found.modified < late && !keeps_orphans && manifest.is_superseded(object),
         // Whatever else is in the folder is not ours.
         None => found.modified < late && found.name.ends_with(RECEIPT_SUFFIX),
     };

@@ -114,7 +114,7 @@ impl WriteOff {
 
 fn list_lost_history(group: &mut Group) -> anyhow::Result<()> {
     match &history_where(group, |history| &history.lost)?[..] {
-        [] => println!("no flushed history is lost"),
+        [] => println!("all the history that the remaining servers knew of can be read"),
         lost => println!("this history is gone, and queries that need it are refused:\n{}", lost.join("\n")),
     }
     Ok(())

@@ -209,6 +209,14 @@ fn a_damaged_or_missing_object_is_named_and_never_gives_a_short_answer() {
     assert!(group.query("lorry --last 5") == saved[1000..]);
 }
 
+/// Makes a file beside `object`, unless there is one, and gives it an age.
+fn plant(object: &Path, name: &str, age_s: u64) -> PathBuf {
+    let path = object.with_file_name(name);
+    let file = File::options().create(true).append(true).open(&path).unwrap();
+    file.set_modified(SystemTime::now() - Duration::from_secs(age_s)).unwrap();
+    path
+}
+
 #[test]
 fn only_old_orphans_are_deleted_from_the_store() {
     let (group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
@@ -216,12 +224,7 @@ fn only_old_orphans_are_deleted_from_the_store() {
     wait_until_archived(&group, &saved);
     let object = objects_in(&group.path("lake")).remove(0);
     let (stem, _fingerprint) = object.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap();
-    let plant = |name: &str, age_s| {
-        let path = object.with_file_name(name);
-        let file = File::options().create(true).append(true).open(&path).unwrap();
-        file.set_modified(SystemTime::now() - Duration::from_secs(age_s)).unwrap();
-        path
-    };
+    let plant = |name: &str, age_s| plant(&object, name, age_s);
     let kept = [
         plant(object.file_name().unwrap().to_str().unwrap(), 7200),
         plant(&format!("{stem}-{:016x}.parquet", 1), 60),
@@ -233,6 +236,34 @@ fn only_old_orphans_are_deleted_from_the_store() {
 
     wait_until("a sweep", || orphans.iter().all(|orphan| !orphan.exists()));
     assert!(kept.iter().all(|file| file.exists()));
+}
+
+/// Survivors that were behind the archive use its flushes' numbers again, for other reports.
+#[test]
+fn no_orphan_is_deleted_after_a_write_off_since_it_may_be_the_only_copy_of_its_reports() {
+    let (group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    send(&group, &mut saved, 100);
+    wait_until_archived(&group, &saved);
+    let lost: [_; 3] = *group.voters("/control").first_chunk().unwrap();
+    lost.into_iter().for_each(|server| group.kill(server));
+    let [a, b, c] = lost;
+    let mut write_off = group.start(&format!("write-off {a} {b} {c} --accept-data-loss"), "");
+    wait_until("the write-off", || write_off.stdout().contains("wrote off"));
+    for server in lost {
+        group.run(&format!("add --site {}", server.div_ceil(2)));
+    }
+    write_off.succeeds();
+
+    let object = objects_in(&group.path("lake")).remove(0);
+    let (stem, _fingerprint) = object.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap();
+    let orphan = plant(&object, &format!("{stem}-{:016x}.parquet", 2), 7200);
+    let receipt = plant(&object, "0.receipt", 7200);
+    wait_until("a sweep", || !receipt.exists());
+    // This goes last in a sweep, so that one has then done all that it will.
+    let unfinished = plant(&object, &format!("{stem}.parquet#1"), 7200);
+    wait_until("the sweep to end", || !unfinished.exists());
+    assert!(orphan.exists());
+    assert!(group.query("lorry") == saved);
 }
 
 #[test]
