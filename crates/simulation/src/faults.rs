@@ -42,6 +42,8 @@ pub enum Fault {
     /// Gives the space that the disk would have without the server's data. `None` is unlimited.
     ResizeDisk(ServerId, Option<DiskSpace>),
     SlowNet(ServerId, SlowNet),
+    /// Frames reach the server this much later.
+    SlowInbound(ServerId, Duration),
     /// After each turn the process waits this long for a core.
     SlowCpu(ServerId, Duration),
     /// Whether the process is using all of a core.
@@ -150,6 +152,7 @@ impl World {
             Fault::SlowDisk(id, delay) => self.machine(id).disk_delay = delay,
             Fault::ResizeDisk(id, space) => self.resize_disk(id, space),
             Fault::SlowNet(id, slow) => self.machine(id).uplink.slow = slow,
+            Fault::SlowInbound(id, delay) => self.machine(id).inbound_delay = delay,
             Fault::SlowCpu(id, stall) => self.machine(id).cpu_stall = stall,
             Fault::Busy(id, is_busy) => self.machine(id).is_busy = is_busy,
             Fault::WallClock(id, offset_s) => {

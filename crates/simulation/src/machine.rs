@@ -44,6 +44,7 @@ pub(crate) struct Machine {
     pub disk_delay: Duration,
     pub small_disk: Option<SmallDisk>,
     pub uplink: Uplink,
+    pub inbound_delay: Duration,
     /// After each turn, the process gets no CPU for this long.
     pub cpu_stall: Duration,
     pub is_busy: bool,
@@ -85,6 +86,7 @@ impl Machine {
             disk_delay: Duration::ZERO,
             small_disk: None,
             uplink: Uplink::default(),
+            inbound_delay: Duration::ZERO,
             cpu_stall: Duration::ZERO,
             is_busy: false,
             directory_delay: Duration::ZERO,

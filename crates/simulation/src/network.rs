@@ -99,6 +99,7 @@ impl World {
         let Some(late) = uplink.send_frame(frame.len(), now, &mut self.rng) else { return };
         let Some(destination) = self.machines.get(&to) else { return };
         let delay = self.delay_between(self.machines[&from].site, destination.site);
+        let late = late + destination.inbound_delay;
         let is_far = (destination.site.0 == 1) != (self.machines[&from].site.0 == 1);
         let delay = delay + self.shape.far_site_delay * u32::from(is_far);
         let arrives = leaves + late + delay + Duration::from_micros(self.rng.random_range(50..500));

@@ -104,6 +104,17 @@ fn a_server_on_a_narrow_link_is_routed_round_and_does_not_come_back_to_it() {
     are_routed_round(world, &[VICTIM], Health::SlowNetwork, network(narrow));
 }
 
+/// It can take in a third of what it is sent, and its neighbours' verdict is behind all of that.
+#[test]
+fn a_server_whose_way_in_is_choked_leaves_the_routes_before_it_can_be_told() {
+    let mut world = running();
+    for tenths in 1..=50 {
+        world.inflict(Fault::SlowInbound(VICTIM, ms(200) * tenths));
+        world.run_for(ms(100));
+        assert!(tenths < 8 || out_of_routes(&world) == [VICTIM], "after {tenths} tenths of a second");
+    }
+}
+
 #[test]
 fn a_server_with_a_slow_disk_is_routed_round() {
     let fault = |id, is_on| Fault::SlowDisk(id, ms(800) * u32::from(is_on));

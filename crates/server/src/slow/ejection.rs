@@ -19,15 +19,16 @@ const MAX_WAIT: Duration = Duration::from_secs(320);
 /// To fall slow this soon after coming back is a relapse.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const TRIAL: Duration = Duration::from_secs(3);
-/// A link that could only just carry the load would fail under it again.
-const TRIAL_HEADROOM: f32 = 1.25;
+/// A link that is only just too narrow takes longer than a trial to show it, and TCP sends more than we count.
+const TRIAL_HEADROOM: f32 = 2.0;
 /// Each failed trial asks for this share of the last, in case the server was ejected at a peak.
-const NEXT_TRIAL_SHARE: f32 = 0.97;
+const NEXT_TRIAL_SHARE: f32 = 0.95;
 /// Over ten times what a server sends at the brief's load.
 const MAX_PADDING_BYTES_PER_S: f32 = 8e6;
 /// Its output is averaged over about this long.
 const OUTPUT_WINDOW: Duration = Duration::from_secs(5);
-/// With its UDP and IP headers.
+/// A frame's TLS, TCP and IP headers, and an ack with its UDP and IP headers.
+const FRAME_OVERHEAD_BYTES: u64 = 76;
 const ACK_BYTES: u64 = 76;
 
 /// What its neighbours say of a server.
@@ -88,7 +89,9 @@ impl Ejection {
 
     /// Returns how many bytes of padding to send.
     pub fn tick(&mut self, counters: &Counters, now: Duration) -> usize {
-        let total = counters.frame_bytes_sent + ACK_BYTES * counters.acks;
+        let total = counters.frame_bytes_sent
+            + FRAME_OVERHEAD_BYTES * counters.frames_sent
+            + ACK_BYTES * counters.acks;
         let Some(out) = &self.out else {
             self.bytes.update(total, now);
             return 0;

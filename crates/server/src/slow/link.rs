@@ -46,6 +46,8 @@ pub(crate) struct Pulse {
     sync_lag_ms: u16,
     is_busy: bool,
     is_slow: bool,
+    /// No round trip of the sender's to another site has lately been on time.
+    sees_only_lag: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +66,8 @@ pub(super) struct Link {
     /// The least round trip, which is the distance. Lag is what a round trip takes beyond it.
     distance: Duration,
     timed_at: Duration,
+    /// When a round trip was last on time.
+    pub prompt_at: Duration,
     /// The worst lag since it was last judged, and in the span before that.
     lags: [Duration; 2],
     /// The worst lag in the present [`WORST_LAG_SPAN`] and in the one before, and when the present one ends.
@@ -107,10 +111,11 @@ fn median(values: impl Iterator<Item = Duration>) -> Duration {
 impl Link {
     pub fn new(site: SiteId, now: Duration) -> Self {
         let (heard, unechoed, timed_at, lags, worst, pending, round_trips, syncs) = Default::default();
-        let (began, sent_at, distance) = (now, now, Duration::MAX);
+        let (began, sent_at, prompt_at, distance) = (now, now, now, Duration::MAX);
         Self {
             site,
             began,
+            prompt_at,
             sent_at,
             heard,
             unechoed,
@@ -134,7 +139,7 @@ impl Link {
             + if is_urgent && self.is_heard(now) { PULSE_INTERVAL } else { IDLE_PULSE_INTERVAL }
     }
 
-    pub fn pulse(&mut self, own: &SelfChecks, is_slow: bool, now: Duration) -> Pulse {
+    pub fn pulse(&mut self, own: &SelfChecks, is_slow: bool, sees_only_lag: bool, now: Duration) -> Pulse {
         self.sent_at = now;
         let held_us = |since: Duration| u32::try_from((now - since).as_micros()).ok();
         Pulse {
@@ -143,6 +148,7 @@ impl Link {
             sync_lag_ms: own.sync_lag(now).as_millis().try_into().unwrap_or(u16::MAX),
             is_busy: own.is_busy(now),
             is_slow,
+            sees_only_lag,
         }
     }
 
@@ -172,6 +178,8 @@ impl Link {
             // Weighed by the gap, so that the frames which one stall released together count once.
             let evidence = gap.min(OUTAGE).mul_f32(lag.min(OUTAGE).div_duration_f32(SERIOUS_LAG)).min(lag);
             self.pending += if gap < OUTAGE { evidence } else { evidence.min(Evidence::ENOUGH / 2) };
+        } else {
+            self.prompt_at = now;
         }
     }
 
@@ -213,8 +221,19 @@ impl Link {
         self.heard.is_some_and(|(pulse, _)| pulse.is_slow)
     }
 
+    /// If its last round trip was late, whether the neighbour had links of its own that were not.
+    pub fn late_while_others_are_prompt(&self, now: Duration) -> Option<bool> {
+        let (pulse, _) = self.heard.filter(|_| self.timed_at > self.prompt_at && self.is_heard(now))?;
+        Some(!pulse.sees_only_lag)
+    }
+
+    /// `None` unless it was lately.
+    pub fn heard_at(&self, now: Duration) -> Option<Duration> {
+        self.heard.map(|(_, at)| at).filter(|&at| now < at + 2 * IDLE_PULSE_INTERVAL)
+    }
+
     pub fn is_heard(&self, now: Duration) -> bool {
-        self.heard.is_some_and(|(_, at)| now < at + 2 * IDLE_PULSE_INTERVAL)
+        self.heard_at(now).is_some()
     }
 
     pub fn is_lagging(&self) -> bool {

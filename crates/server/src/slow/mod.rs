@@ -31,8 +31,13 @@ pub(crate) use takeover::Takeover;
 
 use crate::{Slowness, hosted::Hosted, local::Local, peers::Message};
 
-/// A suspicion is repeated at every tick, and lapses this long after the last.
+/// A suspicion is repeated at every tick, and lapses once its sender has been heard for this long without it.
+/// On a choked link the next may be seconds behind.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
+/// With no round trip on time for this long, a server says so in its pulses. It acts on that only after
+/// the longer span, by when its neighbours would have said the same if all were slow alike.
+const ONLY_LAG_IS_TOLD_AFTER: Duration = Duration::from_millis(200);
+const CHOKED_AFTER: Duration = Duration::from_millis(400);
 /// A majority of five: those that can elect a leader by themselves.
 const QUORUM: usize = directory::REPLICAS / 2 + 1;
 
@@ -51,6 +56,9 @@ pub(crate) struct SlowServers {
     suspicions: BTreeMap<(ServerId, ServerId), (Suspicion, Duration)>,
     pub checks: SelfChecks,
     ejection: Ejection,
+    /// When a round trip to another site was last on time, as of the last tick.
+    prompt_at: Duration,
+    is_choked: bool,
     /// The control group's last word on whether the cap has room for this server.
     pub may_leave_routes: bool,
     compared_at: Duration,
@@ -63,6 +71,8 @@ impl SlowServers {
             suspicions: BTreeMap::new(),
             checks: SelfChecks::new(),
             ejection: Ejection::new(),
+            prompt_at: now,
+            is_choked: false,
             may_leave_routes: true,
             compared_at: now,
         }
@@ -70,7 +80,7 @@ impl SlowServers {
 
     /// Why this server is slow, if it is.
     pub fn slowness(&self) -> Option<Slowness> {
-        self.ejection.cause()
+        self.ejection.cause().or(self.is_choked.then_some(Slowness::Network))
     }
 
     pub fn follow_layout(&mut self, me: ServerId, layout: &Layout, now: Duration) {
@@ -114,7 +124,11 @@ impl SlowServers {
     pub fn tick(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
         let now = local.now;
         self.checks.count_work(local);
-        self.suspicions.retain(|_, (_, heard_at)| now < *heard_at + SUSPICION_TIMEOUT);
+        self.suspicions.retain(|(_, by), (_, repeated_at)| {
+            let heard_at = self.links.get(by).and_then(|link| link.heard_at(now));
+            heard_at.unwrap_or(now) < *repeated_at + SUSPICION_TIMEOUT
+        });
+        self.check_for_choking(local);
         self.judge_neighbours(hosted, local);
         self.judge_self(local);
 
@@ -156,9 +170,10 @@ impl SlowServers {
 
     fn send_pulses(&mut self, local: &mut Local, is_due: impl Fn(&Link, bool) -> bool) {
         let (now, is_slow) = (local.now, self.slowness().is_some());
+        let sees_only_lag = self.compared_at >= self.prompt_at + ONLY_LAG_IS_TOLD_AFTER;
         for (&to, link) in &mut self.links {
             if is_due(link, local.post.has_frame_for(to)) {
-                local.post.send(to, Message::Pulse(link.pulse(&self.checks, is_slow, now)));
+                local.post.send(to, Message::Pulse(link.pulse(&self.checks, is_slow, sees_only_lag, now)));
             }
         }
     }
@@ -174,6 +189,20 @@ impl SlowServers {
         self.links.values_mut().zip(usual).for_each(|(link, usual)| link.judge(usual, elapsed, now));
     }
 
+    /// If the way *in* is too narrow, suspicions queue for seconds behind the entries on it. So a server whose
+    /// every round trip is late, unlike its neighbours', leaves the routes for just as long as that is so.
+    fn check_for_choking(&mut self, local: &Local) {
+        let (now, site) = (local.now, local.layout().members.get(&local.me).map(|me| me.site));
+        let elsewhere = || self.links.values().filter(|link| Some(link.site) != site);
+        self.prompt_at = elsewhere().map(|link| link.prompt_at).max().unwrap_or(now);
+        let late = || elsewhere().filter_map(|link| link.late_while_others_are_prompt(now));
+        let ours_alone = late().filter(|&is_ours_alone| is_ours_alone).count();
+        self.is_choked = now >= self.prompt_at + CHOKED_AFTER
+            && ours_alone >= 2
+            && 2 * ours_alone > late().count()
+            && !(self.checks.is_busy(now) || self.checks.is_starved(now));
+    }
+
     /// Only other sites have a say: a site's own servers cannot see that its way out is slow.
     fn judge_self(&mut self, local: &Local) {
         let Some(me) = local.layout().members.get(&local.me) else { return };
@@ -187,10 +216,10 @@ impl SlowServers {
         let standing = match suspecting {
             0 | 1 => Standing::Clear,
             _ if suspecting < enough => Standing::Doubted,
-            _ if self.checks.is_starved(local.now) => Standing::Slow(Slowness::Cpu),
             _ if 2 * suspicions().filter(|(_, it)| it.symptom == Symptom::Syncs).count() > suspecting => {
                 Standing::Slow(Slowness::Disk)
             }
+            _ if self.checks.is_starved(local.now) => Standing::Slow(Slowness::Cpu),
             _ => Standing::Slow(Slowness::Network),
         };
         self.ejection.follow(standing, local.now);
