@@ -34,6 +34,8 @@ pub(crate) struct Ledger {
     /// The last period to have a forced rekey, and how many it had.
     forced: (u32, u8),
     pub rekeys: VecDeque<u64>,
+    /// How many eighths larger than usual its flushes are.
+    pub flush_extra_eighths: u8,
     pub compactions: VecDeque<u64>,
     /// The number of the next range of nonces to be granted.
     grants: u32,
@@ -75,6 +77,10 @@ pub(crate) enum Command {
         id: u64,
     },
     Manifest(ManifestChange),
+    /// Only the leader knows how many sessions there are, and every replica must flush at the same entry.
+    ResizeFlushes {
+        extra_eighths: u8,
+    },
     /// The group's `count`-th write-off may have lost entries from just before this one.
     WriteOff {
         count: u8,
@@ -126,6 +132,7 @@ impl Ledger {
             Command::Aim(aim) => self.aim = Some(aim),
             Command::WriteOff { count } => self.grants = u32::from(count) << GRANT_BITS,
             Command::Cut | Command::Manifest(_) => {}
+            Command::ResizeFlushes { extra_eighths } => self.flush_extra_eighths = extra_eighths.min(8),
             Command::Compact { id } => {
                 self.compactions.push_back(id);
                 if self.compactions.len() > COMPACTIONS_REMEMBERED {

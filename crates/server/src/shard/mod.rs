@@ -135,7 +135,7 @@ impl Shard {
         let expire_before = self.state.ledger.expire_before;
         let is_flushing = effects.flush
             && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
-            || self.recent.is_due_for_a_cut(self.state.time);
+            || self.recent.is_due_for_a_cut(self.state.time, self.state.ledger.flush_extra_eighths);
         let segment = is_flushing.then(|| self.state.flush(replica.milestone()));
         if effects.compact {
             let manifest = Arc::make_mut(&mut self.state.manifest);
@@ -173,7 +173,7 @@ impl Shard {
     }
 
     pub fn memtables_flushing(&self) -> usize {
-        self.recent.cuts_unwritten()
+        self.recent.weight_unwritten()
     }
 
     pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
@@ -319,8 +319,12 @@ impl Shard {
             leader.command(Command::Cut, grounds.time);
             self.applied_at_last_cut = local.bytes_applied;
         }
+        let extra_eighths = self.recent.extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
         let Some((leader, grounds)) = self.preside(replica, local) else { return };
         leader.judge_overdue(&grounds, local);
+        if extra_eighths != leader.ledger.flush_extra_eighths {
+            leader.command(Command::ResizeFlushes { extra_eighths }, grounds.time);
+        }
         leader.meter.tick(local.directory().quota, local.now);
         if replica.is_short() {
             leader.allow_for_loss(&grounds, local);

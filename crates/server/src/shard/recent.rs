@@ -17,6 +17,8 @@ use crate::Checkpoint;
 
 /// What an entry costs in memory beside its bytes, here and in the replica's log.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// Eight times what a session takes in a snapshot.
+const FLUSH_BYTES_A_SESSION: usize = 256;
 /// Bounds how long a quiet shard's reports are kept out of its segments.
 const LONGEST_CUT_MS: u64 = 3_600_000;
 
@@ -107,9 +109,17 @@ impl Recent {
         self.pushed.reports > self.last_cut().reports
     }
 
-    pub fn is_due_for_a_cut(&self, time: GroupTime) -> bool {
-        self.pushed.bytes - self.last_cut().bytes >= self.cut_at_bytes
+    pub fn is_due_for_a_cut(&self, time: GroupTime, extra_eighths: u8) -> bool {
+        let due_bytes = self.cut_at_bytes.saturating_add(self.cut_at_bytes / 8 * usize::from(extra_eighths));
+        self.pushed.bytes - self.last_cut().bytes >= due_bytes
             || self.opened.is_some_and(|opened| time.0 >= opened.0 + LONGEST_CUT_MS)
+    }
+
+    /// Each flush saves a snapshot of every session, on all five replicas. So a shard with very many
+    /// flushes less often, up to half as often, which costs it that much more memory.
+    pub fn extra_eighths_for(&self, sessions: usize) -> u8 {
+        let eighths = sessions * FLUSH_BYTES_A_SESSION / (self.cut_at_bytes / 8).max(1);
+        eighths.clamp(8, 16) as u8 - 8
     }
 
     /// Whether a cut now would be large enough to be worth a segment.
@@ -136,6 +146,11 @@ impl Recent {
     /// How many cuts the disk has yet to write.
     pub fn cuts_unwritten(&self) -> usize {
         self.writing.len()
+    }
+
+    /// The memory that those hold, in flushes of the usual size.
+    pub fn weight_unwritten(&self) -> usize {
+        self.writing.len().max((self.last_cut().bytes - self.released.bytes) / self.cut_at_bytes.max(1))
     }
 
     /// The reports of all later cuts are here.
