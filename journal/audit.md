@@ -101,7 +101,7 @@ These are all its runs on separate machines, laid out as above, with two groups 
 
 The last was meant to have the 25,000 vehicles too, but we had left the earlier run's files in their way, and they never started. That leaves one thing **unexplained**. At d3e6f3b their
 backlog stayed over 100,000 reports for about a minute after the first blackout, through the next two faults, where at cb1ffb2 it had cleared in about 20 s. One server copied the
-same shard four times in that minute. The machines were different, and we do not know whether the final code does the same.
+same shard four times in that minute. The machines were different, and we do not know whether the final code does the same. ([What we found later.](repair-that-ends.md))
 
 The second auditor also read each change to the audit's own tests. That and these runs found four things to mend.
 

@@ -1,6 +1,6 @@
 # Segments: their index, their cost and their merges
 
-Figures are from `cargo run --release -p wrenfield-history --example measure`, which then ran one shard of the fleet workload (133,000 sessions,
+Figures are from `cargo run --release -p wrenfield-history --example measure` at `e0146a7`, which then ran one shard of the fleet workload (133,000 sessions,
 cuts of 32 MiB, random payloads of 40 to 200 B), on a 32-core VM that was busy with other work. Expect ±30%.
 
 ## An index of our own inside a Parquet file

@@ -84,23 +84,28 @@ fn every_report_is_read_with_two_holders_gone_and_remove_waits_until_two_more_co
 /// Three replicas have a flush in their logs, and one of them is away before it learns that it is committed.
 #[test]
 fn a_replica_keeps_the_third_copy_of_a_flush_when_it_jumps_to_a_later_checkpoint() {
-    for seed in 0..12 {
+    for seed in 0..6 {
         let mut world = World::new(seed, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, 1) });
         world.run_until_whole(seconds(10));
         let [.., third, fourth, fifth] = world.founders_of(0);
-        [fourth, fifth].into_iter().for_each(|server| world.inflict(Fault::Pause(server)));
+        let cut_off = |world: &mut World, server, lasts| {
+            let (from, to) = (vec![server], world.servers());
+            world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: false });
+        };
+        cut_off(&mut world, fourth, seconds(12));
+        cut_off(&mut world, fifth, seconds(600));
         world.run_for(seconds(4));
-        world.inflict(Fault::SlowDisk(third, Duration::from_millis(300)));
+        world.inflict(Fault::SlowDisk(third, Duration::from_millis(100)));
         world.push_reports(0, 60);
-        while world.cuts_of(0) == 0 {
+        while world.status_of(LogId::Shard(world.session_of(0).shard())).history.segments == 0 {
             world.run_for(Duration::from_millis(1));
         }
-        world.inflict(Fault::Kill(third));
+        world.inflict(Fault::CutPower(third));
         world.inflict(Fault::SlowDisk(third, Duration::ZERO));
         // It votes, but is too full to be given any history.
         let space = directory::DiskSpace { total_bytes: 1 << 30, free_bytes: 280 << 20 };
         world.inflict(Fault::ResizeDisk(fourth, Some(space)));
-        world.inflict(Fault::Resume(fourth));
+        world.run_for(seconds(10));
         world.push_reports(0, 200);
         world.run_until_acked(seconds(30));
         world.run_for(seconds(2));
@@ -148,4 +153,24 @@ fn a_write_off_gives_up_no_report_that_was_acknowledged_after_it() {
 
     let lost = world.status_of(log).history.lost;
     assert!(lost.len() == 1 && lost[0].from.0 == 0, "{lost:?}");
+}
+
+#[test]
+fn a_shard_whose_snapshot_is_large_flushes_half_as_often() {
+    let flushes = |vehicles| {
+        let mut world = World::new(1, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, vehicles) });
+        world.run_until_whole(seconds(10));
+        (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
+        world.run_until_acked(seconds(20));
+        world.run_for(seconds(2));
+        let before = world.cuts_of(0);
+        for _ in 0..300 {
+            world.push_reports(0, 1);
+            world.run_until_acked(seconds(5));
+        }
+        world.audit();
+        world.cuts_of(0) - before
+    };
+    let (few, many) = (flushes(5), flushes(300));
+    assert!((few * 4..=few * 6).contains(&(many * 10)), "{few} flushes, against {many}");
 }

@@ -57,7 +57,8 @@ fn a_segment_that_every_holder_has_lost_stops_no_follower_and_can_be_written_off
     wipe(&group, voters[4]);
     let _restarted = group.start_server(voters[4]);
 
-    wait_until("the follower to catch up", || is_caught_up(&group, shard, voters[4]));
+    let checkpoint = group.paths.data_dir(ServerId(voters[4])).join(format!("shards/{shard}/checkpoint"));
+    wait_until("the follower to catch up", || checkpoint.exists() && is_caught_up(&group, shard, voters[4]));
     assert_eq!(group.query("lorry --last 1"), ["later"]);
     let page = wait_for("the loss", || Some(group.run("status")).filter(|it| it.contains("No server has")));
     assert_mentions(&page, &[&format!("shard {shard}"), "write-off --history"]);
