@@ -34,10 +34,9 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng) -> u64 {
             Some(van) => LogId::Shard(van.vehicle.session().shard()),
             None => LogId::Control,
         };
-        let five = world.directory().layout.placement(log).expect("it is a log").target;
-        fives.push(five);
         let mut spell = Spell::new(world, rng);
-        spell.replace_some_of(five);
+        let five = spell.replace_some_voters_of(log);
+        fives.push(five);
         spell.heal();
         if generations_left == 0 || rng.random_bool(0.7) {
             let five = if rng.random() { five } else { *fives.choose(rng).expect("some") };
@@ -53,13 +52,21 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng) -> u64 {
 }
 
 impl Spell<'_> {
-    /// Those that are absent miss the move, and go on believing in the old five.
-    fn replace_some_of(&mut self, mut five: Five) {
-        five.shuffle(self.rng);
-        let leaving = &five[..*[1, 2, 3, 4, 5, 5].choose(self.rng).expect("some")];
-        leaving.iter().for_each(|id| self.world.inflict(Fault::Add(self.world.machines[id].site)));
+    /// Returns the five that it leaves. Those that are absent miss the move, and go on believing in them.
+    fn replace_some_voters_of(&mut self, log: LogId) -> Five {
+        let voters = |world: &World| world.directory().layout.placement(log).expect("it is a log").target;
+        let mut sites = voters(self.world).map(|id| self.world.machines[&id].site).to_vec();
+        sites.shuffle(self.rng);
+        sites.truncate(*[1, 2, 3, 4, 5, 5].choose(self.rng).expect("some"));
+        sites.iter().for_each(|&site| self.world.inflict(Fault::Add(site)));
         self.heal();
 
+        // The planner has spread the replicas over the new servers, so these are not the five of before.
+        let (five, mut leaving) = (voters(self.world), Vec::new());
+        for site in sites {
+            let stays_there = |id: &ServerId| self.world.machines[id].site == site && !leaving.contains(id);
+            leaving.extend(five.into_iter().find(stays_there));
+        }
         let absent = *[0, 1, MAX_ABSENT, MAX_ABSENT].choose(self.rng).expect("some");
         for (nth, &id) in leaving.iter().enumerate() {
             let stops: [fn(_) -> _; 3] = [Fault::Kill, Fault::CutPower, Fault::Pause];
@@ -75,23 +82,27 @@ impl Spell<'_> {
             let gap = self.up_to(3000);
             self.world.run_for(gap);
         }
+        five
     }
 
     fn reunite(&mut self, five: Five) -> u64 {
         let (members, everyone) = (self.world.servers(), Vec::from_iter(self.world.machines.keys().copied()));
+        // At worst, those that missed the move keep their disks, all that know of it lose theirs, and nobody
+        // else is there. Any one server with a later directory would put the rest right.
+        let mildness = *[0.0, 0.0, 0.3].choose(self.rng).expect("some");
         let mut returning = BTreeSet::from(five);
-        returning.extend(everyone.iter().filter(|id| !members.contains(id) && self.rng.random_bool(0.3)));
+        returning
+            .extend(everyone.iter().filter(|id| !members.contains(id) && self.rng.random_bool(mildness)));
 
         let (from, to) = everyone.into_iter().partition(|id| returning.contains(id));
-        let (lasts, stalls) = (ms(self.rng.random_range(4000..20_000)), self.rng.random_bool(0.3));
+        let (lasts, stalls) = (ms(self.rng.random_range(6000..20_000)), self.rng.random_bool(0.3));
         let partition = Fault::Partition { from, to, lasts, one_way: false, stalls };
         // If it comes late, some have heard of removals and moves, and others have not.
         let late = if self.rng.random_bool(0.7) { Duration::ZERO } else { self.up_to(2000) };
         self.later(late, partition);
         self.later(late + lasts, Fault::Heal);
 
-        // At worst, those that missed the move keep their disks, and those that saw it lose theirs.
-        let (mut returns, mildness) = (0, *[0.0, 0.0, 0.3].choose(self.rng).expect("some"));
+        let mut returns = 0;
         for id in returning {
             let (delay, is_member) = (self.up_to(3000), members.contains(&id));
             let is_absent = self.world.machines[&id].running().is_none();
@@ -103,11 +114,21 @@ impl Spell<'_> {
                 false if is_paused => Fault::Resume(id),
                 false => Fault::Restart(id, OnDisk::Kept),
             };
+            if is_wiped && !self.rng.random_bool(mildness) {
+                self.world.inflict(Fault::Kill(id));
+            }
             self.later(delay, fault);
             returns += u64::from(!is_member);
         }
         self.later(ms(3000), Fault::RepeatBootstrap);
         self.attack();
+
+        // A revived five may lack the time or the keys to do visible harm, so look for the election itself.
+        self.world.run_for(lasts - ms(100));
+        let running = self.world.machines.iter().filter(|(_, machine)| machine.running().is_some());
+        for (id, _) in running.filter(|(id, _)| !members.contains(id)) {
+            assert_eq!(self.world.logs_led_by(*id), 0, "server {id} leads a log that has left it");
+        }
         returns
     }
 
