@@ -74,7 +74,9 @@ impl DiskSpace {
 
     /// A level improves only with a little to spare, so that it does not flap with every file.
     pub fn level_after(self, previous: DiskLevel) -> DiskLevel {
-        self.level().max(previous.min(self.after(self.reserve_bytes() / 2).level()))
+        // A full replica that is taken back is sent all that it has missed, at once.
+        let halves = if previous == DiskLevel::Full { 3 } else { 1 };
+        self.level().max(previous.min(self.after(halves * self.reserve_bytes() / 2).level()))
     }
 
     /// Whether the server must stop, so that it seldom learns of a full disk from a failed write.

@@ -182,7 +182,7 @@ fn postcard(value: &impl Serialize) -> Vec<u8> {
 
 /// Puts storage's version and checksum around `value`.
 fn seal(value: &[u8]) -> Vec<u8> {
-    let checked = [&4u32.to_le_bytes(), value].concat();
+    let checked = [&5u32.to_le_bytes(), value].concat();
     [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()
 }
 
