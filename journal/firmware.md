@@ -40,3 +40,6 @@ again and reboots again. One step in four goes on from a cut, so that damage add
 
 **What it leaves out.** A half-programmed cell on a real chip may read differently from one boot to the next. If a record that was once read whole
 later fails its checksum, the rest of its sector is lost. The hash in the next ack then shows the mismatch, and the vehicle renumbers what is left.
+
+**A review found** that one bad read during a release looked like the end of a sector, so the walk went on in the next and dropped reports that had never been
+sent. The power-cut test could not see it, since its reads never fail. A release now folds the running hash over what it walks, and stops if that differs from the ack's.

@@ -99,7 +99,7 @@ size_t wrenfield_pending(const wrenfield_vehicle *vehicle);
 size_t wrenfield_too_long_for_path(const wrenfield_vehicle *vehicle);
 
 /* You define this. It is called if the flash loses a report while running, or on a bug in the library.
- * It must not return: reset the device, and nothing that the flash still holds is lost. */
+ * It must not return: reset the device. If a report has really decayed, the rest of its sector goes with it. */
 void wrenfield_panic(void);
 
 #ifdef __cplusplus

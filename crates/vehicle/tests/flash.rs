@@ -229,11 +229,13 @@ fn a_long_life_without_a_reboot_keeps_every_report_and_could_be_cut_short_at_any
 #[test]
 fn a_full_outbox_refuses_until_some_are_released_and_an_emptied_one_boots_empty() {
     let (mut outbox, chip) = Chip::new(4, 8).boot();
-    let (report, position) = ([7; 90], Position { next: 9, hash: [9; _] });
+    let report = [7; 90];
+    outbox.number_from(Position::default()).unwrap();
     while outbox.push(&report).is_ok() {}
     assert_eq!(outbox.len(), 2 * (2048 / 96));
     assert!(matches!(outbox.push(&report), Err(PushError::Full)));
 
+    let position = (0..outbox.len()).fold(Position::default(), |at, _| at.after(&report));
     outbox.release(outbox.len(), position).unwrap();
     assert_eq!(
         Contents::of(&chip.0.borrow().boot().0),
@@ -246,4 +248,16 @@ fn a_full_outbox_refuses_until_some_are_released_and_an_emptied_one_boots_empty(
 fn flash_that_is_too_small_is_refused() {
     let opened = FlashOutbox::open(Shared(Rc::new(RefCell::new(Chip::new(3, 8)))));
     assert_eq!(opened.err(), Some(FlashError::Geometry));
+}
+
+#[test]
+#[should_panic = "the flash has lost a report"]
+fn a_misread_report_stops_a_release_that_would_take_unsent_ones_in_its_place() {
+    let (mut outbox, chip) = Chip::new(5, 8).boot();
+    outbox.number_from(Position::default()).unwrap();
+    (0..40).for_each(|byte| outbox.push(&[byte; 90]).unwrap());
+    let position = (0..5).fold(Position::default(), |at, byte| at.after(&[byte; 90]));
+
+    chip.0.borrow_mut().bytes[2 * 2048 + 2 * 96 + 10] ^= 1;
+    outbox.release(5, position).unwrap();
 }

@@ -197,8 +197,12 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     }
 
     fn release(&mut self, count: usize, position: Position) -> Result<(), FlashError> {
-        if let Some(last) = count.checked_sub(1) {
-            self.with_report(last, |_| ());
+        if count > 0 {
+            // A record that is misread looks like the end of its sector, and unsent reports would go with it.
+            let front = self.state.position.expect("reports are numbered before they are sent");
+            let walked =
+                (0..count).fold(front, |at, index| self.with_report(index, |report| at.after(report)));
+            assert!(walked == position, "the flash has lost a report");
             self.state.front = self.cursor.get().1;
         }
         (self.state.position, self.len) = (Some(position), self.len - count);
