@@ -27,7 +27,8 @@ impl Holder {
             Some((parsed.valid_dns_names().find_map(Identity::from_dns_name)?, wire::RootPublic(key)))
         };
         let (identity, key) = read(chain.first()?)?;
-        let issuers = chain[1..].iter().map(|issuer| Some(read(issuer)?.0)).collect::<Option<_>>()?;
+        // OpenSSL's clients send the root too, which has no such name. A provisioner always has one.
+        let issuers = chain[1..].iter().filter_map(|issuer| Some(read(issuer)?.0)).collect();
         Some(Self { identity, key, issuers })
     }
 }

@@ -3,10 +3,10 @@
 //! The group secret travels beside it, and by no other way. A series' signed key is public, so it is the
 //! secret that shows a directory of a later series to come from a server that was trusted with it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use context::{SeriesSecret, WrappedSecret};
-use directory::{Directory, Invalid};
+use directory::{Directory, Invalid, ServerId};
 use wire::{Secret, SignedHandshakeKey};
 
 use super::{Header, Message};
@@ -17,6 +17,8 @@ const ASK_EVERY: Duration = Duration::from_millis(200);
 /// Every server hears of a change from the control leader within a second. Those that it turns away
 /// in each [`ASK_EVERY`] get their copies from neighbours instead.
 const MOST_GIVEN: usize = 8;
+/// With this server they make three, so at least one is not on a disk that was rolled back.
+const PEERS_TO_MATCH: usize = 2;
 
 pub(crate) struct Gossip {
     directory: Arc<Directory>,
@@ -28,8 +30,8 @@ pub(crate) struct Gossip {
     given: (usize, Duration),
     changed: bool,
     started_empty: bool,
-    /// A peer has shown that it knows nothing that we do not.
-    has_matched_a_peer: bool,
+    /// The first peers to have shown that they know nothing that we do not.
+    matched: BTreeSet<ServerId>,
     /// The first version that the control group told this process was current.
     confirmed_version: Option<u64>,
 }
@@ -46,7 +48,7 @@ impl Gossip {
             next_ask: Duration::ZERO,
             given: Default::default(),
             changed: true,
-            has_matched_a_peer: false,
+            matched: BTreeSet::new(),
             confirmed_version: None,
         };
         gossip.adopt(Directory::clone(&gossip.directory), secrets);
@@ -71,10 +73,13 @@ impl Gossip {
     }
 
     /// Whether to ask the sender of `header` for its directory.
-    pub fn should_ask(&mut self, header: &Header, now: Duration) -> bool {
+    pub fn should_ask(&mut self, from: ServerId, header: &Header, now: Duration) -> bool {
         let differs =
             header.directory_version > self.directory.version || header.gossip_digest != self.digest;
-        self.has_matched_a_peer |= !differs && (header.directory_version > 0 || self.directory.version == 0);
+        let matches = !differs && (header.directory_version > 0 || self.directory.version == 0);
+        if matches && self.matched.len() < PEERS_TO_MATCH {
+            self.matched.insert(from);
+        }
         let ask = differs && now >= self.next_ask;
         if ask {
             self.next_ask = now + ASK_EVERY;
@@ -93,13 +98,13 @@ impl Gossip {
     /// Whether it knows enough of who has been revoked to take commands. Its own disk or a peer's word is
     /// enough, since some commands are what mends the control group.
     pub fn may_take_commands(&self) -> bool {
-        !self.started_empty || self.has_matched_a_peer || self.is_confirmed()
+        !self.started_empty || !self.matched.is_empty() || self.is_confirmed()
     }
 
-    /// Giving out reports needs a peer's word. A server that began with nothing needs the control group's,
-    /// since the peer that it met may have done so too.
+    /// Giving out reports needs two peers' word. A server that began with nothing needs the control group's,
+    /// since the peers that it met may have done so too.
     pub fn may_serve_data(&self) -> bool {
-        self.is_confirmed() || self.has_matched_a_peer && !self.started_empty
+        self.is_confirmed() || self.matched.len() >= PEERS_TO_MATCH && !self.started_empty
     }
 
     /// A copy for a peer that has asked, unless too many have just had one.

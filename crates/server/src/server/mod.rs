@@ -171,7 +171,7 @@ impl Server {
         }
         self.vitals.isolation.on_frame(from, local);
         local.disk_levels.set(from, frame.header.disk_level);
-        if local.gossip.should_ask(&frame.header, now) {
+        if local.gossip.should_ask(from, &frame.header, now) {
             local.post.send(from, Message::WantDirectory);
         }
         for (log, message) in frame.raft {

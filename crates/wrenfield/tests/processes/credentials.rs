@@ -214,3 +214,26 @@ fn a_reader_with_over_a_thousand_connections_leaves_room_for_health_admins_and_o
     let others = Vec::from_iter((0..256).map(|_| get(&group, &other, "/v1/health").unwrap()));
     assert!(others.iter().all(|(status, _)| *status == 200));
 }
+
+/// Both could be on disks from before a revocation.
+#[test]
+fn two_restarted_servers_that_have_met_only_each_other_give_no_report() {
+    let group = Group::new();
+    let session = group.enroll("van").vehicle.session();
+    (1..=6).for_each(|id| group.kill(id));
+    let (_restarted, admin) = ([1, 2].map(|id| group.start_server(id)), group.api(1));
+    wait_until("them to talk", || admin.counters().is_ok_and(|it| it.peers.messages_received > 10));
+
+    let error = admin.summary(session).unwrap_err();
+    assert!(error.to_string().contains("who has been revoked"), "{error}");
+}
+
+#[test]
+fn a_client_that_sends_the_root_after_its_certificate_as_openssl_does_is_served() {
+    let group = Group::new();
+    let folder = group.paths.dir().join("reader");
+    let chain = ["cert.pem", "root.pem"].map(|file| fs::read(folder.join(file)).unwrap());
+    fs::write(folder.join("cert.pem"), chain.concat()).unwrap();
+
+    assert_eq!(get(&group, &tls_of(&group, "reader"), "/v1/health").map(|(status, _)| status), Some(200));
+}
