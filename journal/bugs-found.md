@@ -55,3 +55,8 @@ target that reports have applied it.
 covered its flushes' numbers. Survivors that are behind the archive use those numbers again for other reports. With two survivors restored from
 backups, all six objects that they had not heard of were deleted, and `write-off` had said that "no flushed history is lost". No test had combined
 the archive with a write-off. Orphans now go only by retention once a group has had one, and the command claims only what the survivors can know.
+
+**Both survivors of a write-off kept going out of service.** A piece that is being rebuilt was written to a file named by its fingerprint. When the
+survivors are the two holders of parity, every part is lost, and every segment's new parity has the same fingerprint. The two repair threads then
+shared one file, and one's rename failed, which a server takes for a failing disk. The simulation has no files, and no process test had lost all
+three parts of several segments. The file is now named by the piece as well.

@@ -89,8 +89,9 @@ impl Folder {
     }
 
     /// The file for a piece whose bytes come from elsewhere, and how many an earlier attempt left in it.
-    pub fn begin_copy(&self, expected: Description) -> Result<(NewFile, u64), WriteError> {
-        NewFile::resume(self.path.join(format!("{:016x}.{PARTIAL}", expected.fingerprint)))
+    pub fn begin_copy(&self, id: PieceId, expected: Description) -> Result<(NewFile, u64), WriteError> {
+        // A fingerprint is not enough, since parity over nothing but lost parts always has the same one.
+        NewFile::resume(self.path.join(format!("{:016x}-{}.{PARTIAL}", expected.fingerprint, file_name(id))))
     }
 
     /// Adds that file if it proves to be the piece, and deletes it if not, as after a power cut.

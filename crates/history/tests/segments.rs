@@ -224,13 +224,13 @@ fn a_copy_resumes_from_any_byte_even_after_the_source_has_been_deleted() {
     for arrived in [0, 7, 160, 1_000_000, whole.len() - 1, whole.len()] {
         let mut copy = Shard::new(0);
         copy.folder
-            .begin_copy(piece.description())
+            .begin_copy(id(0), piece.description())
             .unwrap()
             .0
             .append(&piece.read_at(0, arrived).unwrap())
             .unwrap();
         copy.reopen();
-        let (mut file, offset) = copy.folder.begin_copy(piece.description()).unwrap();
+        let (mut file, offset) = copy.folder.begin_copy(id(0), piece.description()).unwrap();
         assert_eq!(offset, arrived as u64);
         file.append(&piece.read_at(offset, whole.len() - arrived).unwrap()).unwrap();
         copy.folder.finish_copy(id(0), piece.description(), file, &mut |_| Ok(())).unwrap();
@@ -245,9 +245,18 @@ fn a_copy_damaged_on_the_way_is_refused_and_starts_again() {
     let (description, mut bytes) =
         (source.folder.description(id(0)).unwrap(), fs::read(source.file(0)).unwrap());
     bytes[5000] ^= 1;
-    let (mut file, _) = copy.folder.begin_copy(description).unwrap();
+    let (mut file, _) = copy.folder.begin_copy(id(0), description).unwrap();
     file.append(&bytes).unwrap();
 
     assert!(copy.folder.finish_copy(id(0), description, file, &mut |_| Ok(())).is_err());
-    assert_eq!((copy.folder.list(), copy.folder.begin_copy(description).unwrap().1), (vec![], 0));
+    assert_eq!((copy.folder.list(), copy.folder.begin_copy(id(0), description).unwrap().1), (vec![], 0));
+}
+
+/// The parity of every segment whose parts have all been written off has one description.
+#[test]
+fn copies_of_two_pieces_with_one_description_do_not_share_a_file() {
+    let (copy, description) = (Shard::new(0), Default::default());
+    let (mut first, _) = copy.folder.begin_copy(id(0), description).unwrap();
+    first.append(b"the first").unwrap();
+    assert_eq!(copy.folder.begin_copy(id(1), description).unwrap().1, 0);
 }

@@ -156,7 +156,7 @@ impl Work<'_> {
         let being_compacted =
             Segment { id: id.segment, last_index: 0, seal: None, lost: Pieces::NONE, archived: None };
         let source = self.sources.piece(listed.unwrap_or(&being_compacted), id, Some(parts))?;
-        let (mut file, arrived_bytes) = self.folder.begin_copy(description)?;
+        let (mut file, arrived_bytes) = self.folder.begin_copy(id, description)?;
         let range_bytes = self.shared.copy_limits.range_bytes;
         for offset in (arrived_bytes..description.bytes).step_by(range_bytes) {
             let left_bytes = description.bytes - offset;
