@@ -60,3 +60,4 @@ the archive with a write-off. Orphans now go only by retention once a group has 
 survivors are the two holders of parity, every part is lost, and every segment's new parity has the same fingerprint. The two repair threads then
 shared one file, and one's rename failed, which a server takes for a failing disk. The simulation has no files, and no process test had lost all
 three parts of several segments. The file is now named by the piece as well.
+| [The audit](audit.md), with every founder replaced | `feed --follow` stalled for good once all the servers that it had started with were gone | It read its list of servers once. No test had a follower outlive them | It watches the directory, and turns to other members when those that it knows fail |

@@ -4,14 +4,16 @@ use std::{
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
     path::PathBuf,
+    sync::{Arc, Mutex, PoisonError},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, anyhow, bail};
-use api::{Client, Credentials, Health, Progress};
+use api::{Client, Credentials, Health, Progress, PublicDirectory};
 use authority::{Name, Paths};
 use directory::{Member, ServerId};
+use rand::seq::IteratorRandom;
 use wire::SessionId;
 
 use crate::text;
@@ -23,6 +25,8 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// A command that is done sooner than this says nothing of its progress.
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
+/// Far sooner than a group can replace all of its servers.
+const WATCH_MEMBERS_EVERY: Duration = Duration::from_secs(1);
 
 /// The flags of every command that calls the API.
 #[derive(Default, clap::Args)]
@@ -43,6 +47,8 @@ pub struct Target {
 pub struct Group {
     /// The first is the one that answered last.
     servers: VecDeque<Client>,
+    /// The latest that [`Self::watch_members`] has seen. `None` if only one server may be asked.
+    directory: Option<Arc<Mutex<Option<PublicDirectory>>>>,
 }
 
 /// Why nothing came of asking, when that may yet change.
@@ -68,7 +74,8 @@ impl Target {
         }
         let credentials = Credentials::load(&self.credentials(paths))?;
         let client = Client::new(&credentials, addresses.first().context("the group has no servers left")?);
-        Ok(Group { servers: addresses.iter().map(|address| client.at(address)).collect() })
+        let servers = addresses.iter().map(|address| client.at(address)).collect();
+        Ok(Group { servers, directory: self.only.is_none().then(Arc::default) })
     }
 }
 
@@ -100,7 +107,7 @@ impl Group {
         let mut servers = self.servers.clone();
         let position = servers.iter().position(|server| server.address() == member.addresses.api);
         servers.rotate_left(position.unwrap_or(0));
-        Self { servers }
+        Self { servers, directory: self.directory.clone() }
     }
 
     /// Asks `member` no more, unless it is the only one to ask.
@@ -122,6 +129,40 @@ impl Group {
         }
     }
 
+    /// Keeps track of the members from now on, so that [`Self::insist`], here or in a clone, can outlive
+    /// every server that it was told of.
+    pub fn watch_members(&self) {
+        let Some(latest) = self.directory.clone() else { return };
+        let mut group = self.clone();
+        thread::spawn(move || {
+            while let Ok(seen) = group.insist(Client::directory) {
+                // A server that has come back on an empty disk knows only the founders.
+                let mut latest = latest.lock().unwrap_or_else(PoisonError::into_inner);
+                if latest.as_ref().is_none_or(|known| seen.version > known.version) {
+                    *latest = Some(seen);
+                }
+                drop(latest);
+                group.servers.rotate_left(1);
+                thread::sleep(WATCH_MEMBERS_EVERY);
+            }
+        });
+    }
+
+    /// Tries one member that we were not told of, and forgets the removed ones if it answers. Only one,
+    /// since the members' own addresses may all be out of reach from here.
+    fn find_another_server(&mut self) {
+        let lock = |latest: &Arc<Mutex<Option<PublicDirectory>>>| latest.lock().ok()?.clone();
+        let Some(PublicDirectory { layout, .. }) = self.directory.as_ref().and_then(lock) else { return };
+        let is_at = |server: &Client, member: &Member| server.address() == member.addresses.api;
+        let unknown = layout.servers().filter(|(_, member)| !self.servers.iter().any(|it| is_at(it, member)));
+        let Some(other) = unknown.choose(&mut rand::rng()).map(|(_, member)| self.at(member)) else { return };
+        if other.with_timeout(PROBE_TIMEOUT).health().is_ok() {
+            let removed = || layout.removed.iter().filter_map(|id| layout.members.get(id));
+            self.servers.retain(|server| !removed().any(|member| is_at(server, member)));
+            self.servers.push_front(other);
+        }
+    }
+
     /// Like [`Self::ask`], but it outlasts any outage, and says so now and then.
     pub fn insist<T>(&mut self, mut call: impl FnMut(&Client) -> Result<T, api::Error>) -> anyhow::Result<T> {
         let mut said_at = Instant::now();
@@ -134,6 +175,7 @@ impl Group {
                 }
                 Err(_) => thread::sleep(RETRY_AFTER),
             }
+            self.find_another_server();
         }
     }
 

@@ -77,6 +77,9 @@ pub fn read(
     skip_lost: bool,
 ) -> anyhow::Result<Receiver<anyhow::Result<FeedPage>>> {
     let layout = group.ask(api::Client::directory)?.layout;
+    if until == Until::Stopped {
+        group.watch_members();
+    }
     let (sender, pages) = mpsc::sync_channel(MOST_PAGES_WAITING);
     for &cursor in cursors {
         let placement = layout.shards.get(usize::from(cursor.shard.0)).context("a shard has gone")?;

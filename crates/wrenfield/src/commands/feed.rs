@@ -42,7 +42,7 @@ pub struct Feed {
     /// Run this shell command for each second's reports, with them as its input. Exit status 0 confirms them
     #[arg(long, value_name = "COMMAND")]
     exec: Option<String>,
-    /// Wait for new reports until interrupted, through any outage that begins after it has connected
+    /// Wait for new reports until interrupted, through any outage or change of servers after it has connected
     #[arg(long, short)]
     follow: bool,
     #[command(flatten)]

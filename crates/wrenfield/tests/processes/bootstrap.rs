@@ -12,11 +12,7 @@ fn moved() -> ManualGroup {
     let mut group = ManualGroup::init();
     group.shell.run("bootstrap");
     group.send("before", 1, 100).succeeds();
-    for id in 6..=10 {
-        group.shell.run(&format!("add --site s{} --listen {}", id - 5, group.addresses(id).join(",")));
-        group.start(&[id]);
-    }
-    FOUNDERS.into_iter().for_each(|id| drop(group.shell.run(&format!("drain {id}"))));
+    group.move_off_the_founders();
     group
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, process::Command};
 
 use serde_json::Value;
 
-use crate::rig::{BINARY, Group, Process, assert_mentions, wait_until};
+use crate::rig::{BINARY, FOUNDERS, Group, ManualGroup, Process, assert_mentions, wait_until};
 
 fn shell(group: &Group, script: &str) -> Process {
     let mut command = Command::new("/bin/sh");
@@ -57,4 +57,19 @@ fn no_report_is_skipped_when_a_consumer_of_the_feed_dies() {
     let follower = group.start("feed --follow --cursors shared", "");
     wait_until("the follower to begin", || !follower.stdout().is_empty());
     assert_mentions(&group.refuse("feed --cursors shared"), &["another `feed`"]);
+}
+
+#[test]
+fn a_follower_outlives_every_server_that_it_was_told_of() {
+    let mut group = ManualGroup::init();
+    group.shell.run("bootstrap");
+    let follower = group.shell.start(&format!("feed --follow --api {}", group.addresses(1)[2]), "");
+    let wait_for_reports = |count| wait_until("the feed", || follower.stdout().lines().count() == count);
+    group.send("before", 1, 100).succeeds();
+    wait_for_reports(1);
+
+    group.move_off_the_founders();
+    group.kill(&FOUNDERS);
+    group.send("after", 6, 100).succeeds();
+    wait_for_reports(2);
 }

@@ -40,6 +40,15 @@ impl ManualGroup {
         group
     }
 
+    /// Adds servers 6 to 10, and drains the rest.
+    pub fn move_off_the_founders(&mut self) {
+        for id in 6..=10 {
+            self.shell.run(&format!("add --site s{} --listen {}", id - 5, self.addresses(id).join(",")));
+            self.start(&[id]);
+        }
+        FOUNDERS.into_iter().for_each(|id| drop(self.shell.run(&format!("drain {id}"))));
+    }
+
     pub fn addresses(&self, id: u16) -> [String; 3] {
         [17100, 17101, 17102]
             .map(|port| format!("{}:{port}", Ipv4Addr::from_bits(self.network + u32::from(id))))
