@@ -25,6 +25,11 @@ read-back counts only if it finds that receipt. It costs three small requests an
 The uploader reads its file through the checksumming reader, and checks its fingerprint against the seal. Otherwise a part that had rotted would
 be verified against itself. `object_store` does not sync files in a folder unless asked to, so we ask.
 
+The independent audit then found the case that a receipt cannot catch. If the folder goes away where servers still share the place, they made
+it again, verified their uploads there and deleted their pieces. A remount would have hidden the only copy. `archive set` now marks the folder,
+and nothing read from a folder counts unless the mark is there. The audit also found that `inspect` left out a shard whose history had been
+archived since its last checkpoint. Our own tests had never inspected a disk without also giving it the archive.
+
 ## Changing stores
 
 A check that the new store has every object is stale as soon as one more upload commits. So settings have an epoch, which each shard commits

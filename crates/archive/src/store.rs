@@ -28,6 +28,8 @@ use crate::{Error, Location, Upload, credentials};
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// For each step of work that nobody waits for. One part of an upload must go in this time: 2 Mbit/s.
 pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A folder that is not mounted leaves an empty one in its place, and this file tells them apart.
+const FOLDER_MARK: &str = ".wrenfield-archive";
 const LIST_PAGE_OBJECTS: u64 = 1000;
 
 pub struct Store {
@@ -107,9 +109,24 @@ impl Store {
         Ok(bytes)
     }
 
-    /// Asks for an object that does not exist. A store that works says so.
+    /// Marks a folder as the archive. Until then, [`Self::ping`] takes it for a bare mount point.
+    pub fn mark(&self) -> Result<(), Error> {
+        if matches!(self.location, Location::Folder(_)) { self.upload(FOLDER_MARK).finish() } else { Ok(()) }
+    }
+
+    /// Fails if a folder is not the one that was marked. It asks nothing of any other store.
+    pub fn check_mounted(&self) -> Result<(), Error> {
+        if matches!(self.location, Location::Folder(_)) { self.ping(READ_TIMEOUT) } else { Ok(()) }
+    }
+
+    /// Finds out whether the store works. A bucket need only say that it has no mark.
     pub fn ping(&self, timeout: Duration) -> Result<(), Error> {
-        self.head("ping", timeout).map(drop)
+        match (self.head(FOLDER_MARK, timeout)?, &self.location) {
+            (None, Location::Folder(folder)) => {
+                Err(Error::Unavailable(format!("{} has no {FOLDER_MARK}; is it mounted?", folder.display())))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// `None` if there is no such object.

@@ -40,6 +40,8 @@ pub struct ShardOnDisk {
     pub manifest: Arc<Manifest>,
     /// Its log has every entry from its checkpoint to this one.
     pub last_logged: Index,
+    /// Its log says that the flushes before this are archived, which its checkpoint may not know yet.
+    pub archived_before: u64,
 }
 
 impl ShardOnDisk {
@@ -54,7 +56,8 @@ impl ShardOnDisk {
             .segments()
             .iter()
             .find(|it| it.archived.is_none())
-            .map_or(self.manifest.flushes(), |it| it.id.first);
+            .map_or(self.manifest.flushes(), |it| it.id.first)
+            .max(self.archived_before);
         let segments = self.pieces.keys().filter(|id| counts(id.piece)).map(|id| id.segment.flushes());
         let end = segments
             .fold(first, |end, flushes| if flushes.start <= end { end.max(flushes.end) } else { end });
@@ -82,11 +85,12 @@ pub fn inspect_after(path: &Path, archived: &HashMap<SessionId, Position>) -> Re
     let mut needs_log = false;
     for (log, saved) in Log::peek(&data_dir::log_folder(path))? {
         let LogId::Shard(shard) = log else { continue };
+        let on_disk = inspection.shards.entry(shard).or_default();
         for entry in saved.entries.iter().filter_map(replication::proposal_in).filter_map(server::decompress)
         {
+            on_disk.archived_before = on_disk.archived_before.max(server::archived_by(&entry).unwrap_or(0));
             server::reports_in(&entry).for_each(|report| needs_log |= positions.follow(for_history(report)));
         }
-        let on_disk = inspection.shards.entry(shard).or_default();
         let follows = saved.entries.first().is_some_and(|first| first.index <= on_disk.last_logged + 1);
         on_disk.last_logged = saved.entries.last().filter(|_| follows).map_or(0, |last| last.index);
     }

@@ -155,7 +155,9 @@ impl Connection {
             self.store.ping(BRIEF_PING_TIMEOUT).map_err(|_| failure)?;
             self.note(None);
         }
-        call(&self.store).inspect_err(|error| self.note(Some(error)))
+        // Checked afterwards, so that whatever was found, or not found, was in the real store.
+        let outcome = call(&self.store);
+        self.store.check_mounted().and(outcome).inspect_err(|error| self.note(Some(error)))
     }
 
     fn note(&self, error: Option<&Error>) {

@@ -73,6 +73,7 @@ fn carry_out(shared: &Shared, ArchiveProbe { url, token, step }: &ArchiveProbe) 
                 }
                 Err(other) => return Err(other),
             }
+            store.mark()?;
             for (shard, manifest) in shared.manifests() {
                 lacking.push((
                     shard,

@@ -307,3 +307,33 @@ fn a_store_that_is_not_shared_or_lacks_history_is_refused_and_a_copy_is_accepted
     group.run("archive set third --accept-data-loss");
     assert_mentions(&group.refuse("query lorry"), &["missing or damaged"]);
 }
+
+#[test]
+fn nothing_is_archived_to_a_mount_point_whose_folder_has_gone() {
+    let (group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    send(&group, &mut saved, 100);
+    wait_until_archived(&group, &saved);
+
+    fs::rename(group.path("lake"), group.path("unmounted")).unwrap();
+    fs::create_dir(group.path("lake")).unwrap();
+    send(&group, &mut saved, 100);
+    wait_until("it to be noticed", || {
+        assert_eq!(objects_in(&group.path("lake")), [] as [PathBuf; 0]);
+        group.run("status").contains("is it mounted?")
+    });
+
+    fs::rename(group.path("unmounted"), group.path("lake")).unwrap();
+    wait_until_archived(&group, &saved);
+    assert!(group.query("lorry") == saved);
+}
+
+#[test]
+fn inspect_lists_a_shard_whose_history_was_archived_after_its_last_checkpoint() {
+    let (mut group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    send(&group, &mut saved, 100);
+    wait_until_archived(&group, &saved);
+    group.stop();
+
+    let inspect = |server| group.run(&format!("inspect wrenfield-group/servers/{server}/data"));
+    assert_eq!((1..=6).filter(|server| inspect(*server).contains("100 reports of 1 session")).count(), 5);
+}
