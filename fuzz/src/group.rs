@@ -56,7 +56,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         retention: None,
         quota: Default::default(),
         archive: None,
- redundancy: Default::default(),
+        redundancy: Default::default(),
     };
     Founding { secret, directory, vehicle }
 });
@@ -126,8 +126,14 @@ impl Group {
         let start = |n: u8| {
             let (me, secret, founding) =
                 (ServerId(n.into()), Some(FOUNDING.secret.clone()), FOUNDING.directory.clone());
-            let setup =
-                Setup { me, secret, disk_key: Secret::new([n; 32]), founding, seed: [n; 32], replace_after: Duration::from_secs(300) };
+            let setup = Setup {
+                me,
+                secret,
+                disk_key: Secret::new([n; 32]),
+                founding,
+                seed: [n; 32],
+                replace_after: Duration::from_secs(300),
+            };
             (me, (Server::start(setup, Saved::default(), Duration::ZERO), Outbox::default()))
         };
         let mut group = Self { servers: (1..=5).map(start).collect(), now: Duration::ZERO, transcript };

@@ -79,7 +79,9 @@ pub const SEALED_FILES: Target = Target {
         write_in(&folder, "control/checkpoint", input);
         open(&data_dir, no_peers()).ok();
     },
-    seeds: || vec![postcard(&(&FOUNDING.directory, 0u8)), postcard(&checkpoint()), seal(&postcard(&checkpoint()))],
+    seeds: || {
+        vec![postcard(&(&FOUNDING.directory, 0u8)), postcard(&checkpoint()), seal(&postcard(&checkpoint()))]
+    },
 };
 
 pub const WRITE_AHEAD_LOG: Target = Target {

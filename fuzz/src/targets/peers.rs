@@ -39,7 +39,8 @@ pub const FRAME: Target = Target {
         // Version, an empty header, and a section with a directory: a group that agrees never sends one.
         let message = postcard::to_stdvec(&(5u8, &crate::group::FOUNDING.directory, 0u8)).unwrap();
         let version = Group::transcript().frames[0][0];
-        let directory = [&[version, 0, 0, 0, 0, 1][..], &(message.len() as u32).to_le_bytes(), &message].concat();
+        let directory =
+            [&[version, 0, 0, 0, 0, 1][..], &(message.len() as u32).to_le_bytes(), &message].concat();
         assert!(!Group::start().0.refuses(directory::ServerId(1), &directory));
         one_of_each_length(Group::transcript().frames.into_iter().chain([directory]))
     },
