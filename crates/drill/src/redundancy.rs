@@ -80,7 +80,7 @@ mod tests {
                 .unwrap()
         };
         let mut disks = pieces.map(|held| ShardOnDisk {
-            archived_before: 0,
+            released: Vec::new(),
             pieces: held.iter().map(file).collect(),
             manifest: manifest.clone(),
             last_logged: 9,

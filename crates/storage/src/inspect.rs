@@ -2,14 +2,14 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     convert::Infallible,
     ops::ControlFlow,
     path::Path,
     sync::Arc,
 };
 
-use directory::{Description, LogId, Manifest, Piece, PieceId};
+use directory::{Description, LogId, Manifest, Piece, PieceId, SegmentId};
 use history::{CheckedPiece, FIRST_KEY, Part, Report};
 use replication::Index;
 use server::Checkpoint;
@@ -40,26 +40,27 @@ pub struct ShardOnDisk {
     pub manifest: Arc<Manifest>,
     /// Its log has every entry from its checkpoint to this one.
     pub last_logged: Index,
-    /// Its log says that the flushes before this are archived, which its checkpoint may not know yet.
-    pub archived_before: u64,
+    /// Its log has archived or written off these, which its checkpoint may not know yet.
+    pub released: Vec<SegmentId>,
 }
 
 impl ShardOnDisk {
-    /// Whether it has some piece of every flush that its checkpoint lists and has not archived.
+    /// Whether it has some piece of every flush that its checkpoint lists, but for those archived or written off.
     pub fn has_a_share(&self) -> bool {
-        self.covers(|_| true)
+        let lost = self.manifest.segments().iter().filter(|it| !it.lost.is_empty()).map(|it| it.id);
+        self.is_covered_by(
+            self.pieces.keys().map(|id| id.segment).chain(lost).chain(self.released.iter().copied()),
+        )
     }
 
-    fn covers(&self, counts: impl Fn(Piece) -> bool) -> bool {
-        let first = self
-            .manifest
-            .segments()
-            .iter()
-            .find(|it| it.archived.is_none())
-            .map_or(self.manifest.flushes(), |it| it.id.first)
-            .max(self.archived_before);
-        let segments = self.pieces.keys().filter(|id| counts(id.piece)).map(|id| id.segment.flushes());
-        let end = segments
+    fn has_all_of(&self, part: Piece) -> bool {
+        self.is_covered_by(self.pieces.keys().filter(|id| id.piece == part).map(|id| id.segment))
+    }
+
+    fn is_covered_by(&self, segments: impl Iterator<Item = SegmentId>) -> bool {
+        let first = self.manifest.next_to_archive().map_or(self.manifest.flushes(), |it| it.id.first);
+        let in_order = BTreeSet::from_iter(segments).into_iter().map(SegmentId::flushes);
+        let end = in_order
             .fold(first, |end, flushes| if flushes.start <= end { end.max(flushes.end) } else { end });
         end >= self.manifest.flushes()
     }
@@ -88,7 +89,7 @@ pub fn inspect_after(path: &Path, archived: &HashMap<SessionId, Position>) -> Re
         let on_disk = inspection.shards.entry(shard).or_default();
         for entry in saved.entries.iter().filter_map(replication::proposal_in).filter_map(server::decompress)
         {
-            on_disk.archived_before = on_disk.archived_before.max(server::archived_by(&entry).unwrap_or(0));
+            on_disk.released.extend(server::released_by(&entry));
             server::reports_in(&entry).for_each(|report| needs_log |= positions.follow(for_history(report)));
         }
         let follows = saved.entries.first().is_some_and(|first| first.index <= on_disk.last_logged + 1);
@@ -141,8 +142,7 @@ impl Inspection {
         let is_archived = on_disk.manifest.segments().iter().any(|segment| segment.archived.is_some());
         let lacks_archive = is_archived && !positions.0.keys().any(|session| session.shard() == shard);
         let has_expired = on_disk.manifest.covering(0..on_disk.manifest.flushes()).is_none();
-        let is_here =
-            Piece::PARTS.map(|part| !has_expired && !lacks_archive && on_disk.covers(|piece| piece == part));
+        let is_here = Piece::PARTS.map(|part| !has_expired && !lacks_archive && on_disk.has_all_of(part));
         let listed = || checkpoint.iter().flat_map(server::positions_at);
         for (session, listed) in listed().filter(|(session, _)| !is_here[Piece::of(*session).index()]) {
             let position = positions.0.entry(session).or_default();
@@ -181,4 +181,24 @@ impl Inspection {
 fn bytes_in(folder: &Path) -> u64 {
     let files = std::fs::read_dir(folder).into_iter().flatten().flatten();
     files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{ManifestChange, Milestone};
+
+    use super::*;
+
+    #[test]
+    fn a_disk_need_hold_no_piece_of_a_segment_that_is_written_off() {
+        let mut manifest = Manifest::default();
+        let [first, second] = [1, 2].map(|index| manifest.flush(Milestone { term: 1, index }));
+        let pieces = [(PieceId { segment: second, piece: Piece::PARTS[0] }, Description::default())].into();
+        let disk = ShardOnDisk { pieces, manifest: Arc::new(manifest.clone()), ..Default::default() };
+        assert!(!disk.has_a_share());
+
+        assert!(ShardOnDisk { released: vec![first], ..disk.clone() }.has_a_share(), "its log says so");
+        manifest.apply(ManifestChange::Lose(first, Piece::PARTS[0].into()));
+        assert!(ShardOnDisk { manifest: Arc::new(manifest), ..disk }.has_a_share(), "its checkpoint says so");
+    }
 }

@@ -38,7 +38,7 @@ pub(crate) use epochs::Offer;
 use feed::Feed;
 use history::{Archiver, Coordinator, Flushes, Holding};
 pub(crate) use history::{Inventory, Orders};
-pub use history::{archived_by, manifest_at};
+pub use history::{manifest_at, released_by};
 use index::Index;
 use leader::{Grounds, Leader};
 use ledger::{Aim, Command, Ledger};

@@ -18,7 +18,7 @@ use super::{compaction, upload::Upload};
 use crate::{
     ArchiveProgress, Job, Outbox, Sweep, Transferred,
     local::Local,
-    shard::{Command, Shard, State, entry::Records},
+    shard::{Command, Shard, State},
 };
 
 /// Sweeps are as far apart as the archive's age, within these. Each lists the shard's objects and reads one.
@@ -214,15 +214,6 @@ impl Archiver {
     pub fn unreadable(&self, manifest: &Manifest) -> Vec<(SegmentId, Pieces)> {
         self.damaged(manifest).map(|Object { id, .. }| (id.segment, id.piece.into())).collect()
     }
-}
-
-/// The flushes that a log entry records as archived end here.
-pub fn archived_by(entry: &[u8]) -> Option<u64> {
-    let end = |command| match command {
-        Command::Manifest(ManifestChange::Archived { id, .. }) => Some(id.flushes().end),
-        _ => None,
-    };
-    Records::of(entry)?.commands().filter_map(end).max()
 }
 
 /// When its newest report will be old enough.

@@ -21,8 +21,7 @@ mod upkeep;
 mod upload;
 
 pub(crate) use archiver::Archiver;
-pub use archiver::archived_by;
 pub(crate) use coordinator::{Coordinator, Orders};
 pub(crate) use flushes::Flushes;
 pub(crate) use inventory::{Holding, Inventory};
-pub use upkeep::manifest_at;
+pub use upkeep::{manifest_at, released_by};

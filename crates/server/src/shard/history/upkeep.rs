@@ -10,7 +10,7 @@ use crate::{
     Checkpoint, Gap, HistoryStatus, Job, Outbox, Recipe, Task,
     local::Local,
     peers::{Call, Reply},
-    shard::{Command, Shard, State},
+    shard::{Command, Shard, State, entry::Records},
 };
 
 const MAX_LOSSES_IN_AN_ENTRY: usize = 256;
@@ -176,6 +176,17 @@ fn is_current(task: &Task, manifest: &Manifest) -> bool {
         (Some(segment), Recipe::Rebuild(parts)) => segment.seal.is_none_or(|seal| seal.parts == parts),
         _ => manifest.compacting == Some(task.piece.segment),
     }
+}
+
+/// The segments that a log entry archives or writes off, so that a server may then hold no piece of them.
+pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
+    let released = |command| match command {
+        Command::Manifest(ManifestChange::Archived { id, .. } | ManifestChange::Lose(id, _)) => Some(id),
+        _ => None,
+    };
+    Records::of(entry)
+        .map(|mut records| records.commands().filter_map(released).collect())
+        .unwrap_or_default()
 }
 
 /// The manifest in a checkpoint, if it is a shard's.
