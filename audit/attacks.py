@@ -14,7 +14,7 @@ from api import Connection, tls_context
 from group import VEHICLES_PORT, wait_until
 from handshake import Handshake
 from link import open_socket
-from wire import Grant, Kind, Outcome, number
+from wire import Epoch, Grant, Kind, Outcome, Position, kind_of, number
 
 SILENCE_S = 1.5
 
@@ -22,45 +22,49 @@ SILENCE_S = 1.5
 class Intruder:
     """A session worked by hand, one datagram at a time."""
 
-    def __init__(self, stage, server):
-        self.credentials, self.server = stage.enroll(), server
-        self._stage, self._numbers = stage, iter(range(1 << 32))
+    def __init__(self, stage, server, credentials=None):
+        self.credentials, self.server = credentials or stage.enroll(), server
+        self._stage, self._numbers = stage, iter(range(1 << 16))
         self.grant = self.welcome(self.credentials)
-        self.insist(0, [])
+        self.insist([], [])
 
     def welcome(self, credentials):
-        handshake = Handshake(credentials)
+        return wait_until("a welcome", lambda: greet(self.server, credentials))
 
-        def grant():
-            for reply in exchange(self.server, [handshake.hello()], first_only=True):
-                handshake.take_cookie(reply)
-                body = handshake.open_welcome(reply)
-                if body and body[0] == Outcome.SAVED:
-                    return Grant.parse(body[1:], time.monotonic())
-            return None
+    def packet(self, before, reports, grant=None, epoch=None):
+        """`before` are the reports that the session is taken to have."""
+        grant, start = grant or self.grant, Position().after(*before)
+        return grant.seal_packet(next(self._numbers), epoch or grant.clock.epoch, start, reports, padded=True)
 
-        return wait_until("a welcome", grant)
+    def packet_with_body(self, framed, body):
+        return self.grant.seal_body(next(self._numbers), self.grant.clock.epoch, framed, body)
 
-    def packet(self, first, reports, grant=None):
-        return (grant or self.grant).seal_packet(next(self._numbers), first, reports)
-
-    def packet_with_body(self, body):
-        header = self.packet(0, [])[:26]
-        return header + AESGCMSIV(self.grant.packet_key).encrypt(bytes(8) + header[-4:], body, header)
-
-    def ask(self, first, reports, grant=None, server=None):
+    def ask(self, before, reports, grant=None, server=None, epoch=None):
         """The outcomes that one packet draws."""
-        grant = grant or self.grant
-        replies = exchange(server or self.server, [self.packet(first, reports, grant)], first_only=True)
-        return [ack.outcome for reply in replies if (ack := grant.open_ack(reply, 0))]
+        packet = self.packet(before, reports, grant, epoch)
+        replies = exchange(server or self.server, [packet.datagram], first_only=True)
+        acks = ((grant or self.grant).open_ack(reply, [packet], 0) for reply in replies)
+        return [ack.outcome for ack in acks if ack]
 
-    def insist(self, first, reports, grant=None, server=None):
-        wait_until("an ack", lambda: Outcome.SAVED in self.ask(first, reports, grant, server))
+    def insist(self, before, reports, grant=None, server=None):
+        wait_until("an ack", lambda: Outcome.SAVED in self.ask(before, reports, grant, server))
 
     def saved(self):
         connection = Connection(self.server.host, self._stage.reader_tls)
         read = wait_until("a query", lambda: connection.read(self.credentials.session))
         return [report for _, report in read.reports]
+
+
+def greet(server, credentials):
+    """The grant that a handshake draws, if any."""
+    handshake = Handshake(credentials)
+    for _ in range(2):  # the first may draw a cookie
+        for reply in exchange(server, [handshake.hello()], first_only=True):
+            handshake.take_cookie(reply)
+            body = handshake.open_welcome(reply)
+            if body and body[0] == Outcome.GRANT:
+                return Grant.parse(body[1:], time.monotonic())
+    return None
 
 
 def exchange(server, datagrams, first_only=False):
@@ -83,12 +87,12 @@ def with_a_lone_server(stage):
     stage.faults.kill(greeter)
     stage.faults.cut_off(others[0])
     outcomes = wait_until(
-        "a sealed reply from a server that is cut off", lambda: intruder.ask(0, [b"0"], server=others[0])
+        "a sealed reply from a server that is cut off", lambda: intruder.ask([], [b"0"], server=others[0])
     )
     stage.tried("any server", outcomes == [Outcome.BUSY], "a server that is cut off opens it, and says Busy")
     stage.faults.heal()
     for seq, server in enumerate(others):
-        intruder.insist(seq, [b"%d" % seq], server=server)
+        intruder.insist([b"%d" % n for n in range(seq)], [b"%d" % seq], server=server)
         stage.tried(
             "any server", True, f"server {server.id} saves a report while the handshake's server is dead"
         )
@@ -98,28 +102,35 @@ def with_a_lone_server(stage):
 def on_datagrams(stage, dice):
     server = stage.group.servers[0]
     intruder, neighbour = Intruder(stage, server), Intruder(stage, server)
-    genuine = intruder.packet(0, [b"never delivered intact"])
+    genuine = intruder.packet([], [b"never delivered intact"]).datagram
     borrowed = replace(intruder.grant, ticket=neighbour.grant.ticket)
-    seq = bytes(5)
+    epoch, seq = intruder.grant.clock.epoch, bytes(2)
+    kinds = [*range(0x20, 0x29), 0x80 + intruder.grant.seed_number, 0xA0, 0xBF, 0xC0]
     unanswerable = {
         "a packet with any one bit flipped": [flip(genuine, bit) for bit in range(8 * len(genuine))],
         "a packet cut short or lengthened": [genuine[:n] for n in range(len(genuine))] + [genuine + b"\0"],
-        "one vehicle's key with another's ticket": [intruder.packet(0, [b"x"], borrowed)],
-        "a packet sealed with the ack key": [
-            intruder.packet(0, [b"x"], replace(intruder.grant, packet_key=intruder.grant.ack_key))
+        "one vehicle's key with another's ticket": [intruder.packet([], [b"x"], borrowed).datagram],
+        "a packet sealed as an ack would be": [
+            genuine[:20]
+            + AESGCMSIV(intruder.grant.key(epoch)).encrypt(
+                b"\x01" + bytes(9) + genuine[18:20], seq + bytes(20), genuine[:20]
+            )
         ],
-        "junk of every kind": [bytes([dice.randint(0x10, 0x18)]) + os.urandom(n) for n in range(0, 1400, 3)],
+        "the key of 16 periods later": [
+            intruder.packet([], [b"x"], epoch=Epoch(epoch.period + 16, epoch.step)).datagram
+        ],
+        "junk of every kind": [bytes([dice.choice(kinds)]) + os.urandom(n) for n in range(0, 1400, 3)],
         "a sealed body that breaks the format": [
-            intruder.packet_with_body(body)
-            for body in (
-                *(bytes([flags]) + seq + b"x" for flags in (0x04, 0x08, 0x10, 0x20, 0x40, 0x80)),
-                b"\x00" + seq + bytes(1025),
-                b"\x01" + seq + b"\x04\x01" + bytes(1025),
-                b"\x01" + seq + b"\x00\x09short",
-                b"\x01" + seq + b"\x00\x01x" * 256,
-                b"\x01" + seq + b"\x00\x01x\x00\x00\x00\x01y",
-                b"\x01" + seq + (b"\x02\x58" + bytes(600)) * 2,
-                b"\x00\x00",
+            intruder.packet_with_body(framed, body)
+            for framed, body in (
+                (False, seq + bytes(1025)),
+                (False, seq),
+                (True, seq + b"\x04\x01" + bytes(1025)),
+                (True, seq + b"\x00\x19shorter than it says"),
+                (True, seq + b"\x00\x01x" * 256),
+                (True, seq + b"\x00\x01x" + bytes(9) + b"\x01y"),
+                (True, seq + (b"\x02\x58" + bytes(600)) * 2),
+                (True, b"\x00"),
             )
         ],
     }
@@ -127,32 +138,29 @@ def on_datagrams(stage, dice):
         replies = exchange(server, datagrams)
         stage.tried(
             "forgery",
-            all(r[0] in (Kind.EXPIRED, Kind.COOKIE, Kind.NEW_KEY) for r in replies),
+            all(kind_of(r) in (Kind.EXPIRED, Kind.COOKIE, Kind.NEW_KEY) for r in replies),
             f"no ack for {what}",
         )
 
-    last = (1 << 40) - 1
-    exchange(server, [intruder.packet(first, [b"x"] * 255) for first in (1, last - 255, last - 254, last)])
+    firsts = (1, 32767 - 255, 32767, 32768, 65536 - 255)
+    exchange(server, [intruder.packet_with_body(True, n.to_bytes(2, "big") + b"\0\1x" * 255) for n in firsts])
     exchange(
         server,
-        [intruder.packet_with_body(bytes([dice.randrange(4), 1]) + os.urandom(n)) for n in range(4, 600)],
+        [intruder.packet_with_body(dice.random() < 0.5, b"\x01" + os.urandom(n)) for n in range(4, 600)],
     )
     stage.tried(
         "forgery", intruder.saved() == neighbour.saved() == [], "none of those datagrams saves anything"
     )
 
-    short = intruder.packet_with_body(b"\x02" + seq)
+    short = intruder.packet_with_body(True, seq + b"\0")
     longest = max(map(len, exchange(server, [short, short])), default=0)
-    stage.tried("sizes", longest <= len(short), "a short packet that wants a grant draws no longer reply")
-    asking = intruder.grant.seal_packet(1 << 31, 0, [], wants_grant=True)
-    acks = (intruder.grant.open_ack(reply, time.monotonic()) for reply in exchange(server, [asking]))
-    for next_hours in (ack.grant for ack in acks if ack and ack.grant):
-        intruder.ask(0, [b"early"], next_hours)
-        stage.tried("forgery", intruder.saved() == [], "the next period's key saves nothing before its time")
+    stage.tried("sizes", longest <= len(short), "an empty packet that is not padded draws no longer reply")
+    intruder.ask([], [b"early"], epoch=Epoch(epoch.period + 1, epoch.step))
+    stage.tried("forgery", intruder.saved() == [], "the next period's key saves nothing before its time")
 
     extremes = [b"1", bytes(1024)]
     for first, report in enumerate(extremes):
-        intruder.insist(first, [report])
+        intruder.insist(extremes[:first], [report])
     stage.tried("sizes", intruder.saved() == extremes, "reports of 1 and of 1,024 bytes are saved")
 
 
@@ -165,6 +173,7 @@ def on_handshakes(stage):
         "another's certificate": [Handshake(replace(theirs, private_key=own.private_key)).hello()],
         "another's session": [Handshake(replace(own, session=theirs.session)).hello()],
         "a blank signature": [Handshake(replace(own, signature=bytes(64))).hello()],
+        "an unknown issuer": [Handshake(replace(own, issuer=bytes(4))).hello()],
         "a key of low order": [hello[:18] + bytes(32) + hello[50:]],
         "an altered message": [flip(hello, 8 * at) for at in range(18, len(hello))],
     }
@@ -175,15 +184,15 @@ def on_handshakes(stage):
         )
 
     exchange(server, [hello] * 20)
-    intruder.insist(0, [b"a"])
+    intruder.insist([], [b"a"])
     stage.tried("forgery", True, "a replayed hello does not unseat the vehicle")
 
     first, pocketed, replaced = intruder.welcome(own), intruder.welcome(own), intruder.grant
     stage.tried("forgery", first.ticket != pocketed.ticket, "two handshakes never share a key")
-    intruder.insist(0, [], first)
+    intruder.insist([b"a"], [], first)
     for server in stage.group.servers:
         for grant in (pocketed, replaced):
-            intruder.ask(1, [b"fenced off"], grant, server)
+            intruder.ask([b"a"], [b"fenced off"], grant, server)
     stage.tried("forgery", intruder.saved() == [b"a"], "only the generation committed last can save")
 
 
@@ -198,6 +207,10 @@ def on_the_api(stage):
         ("POST", "/v1/rekey/fresh", "{}"),
         ("POST", "/v1/servers/2/drain", "{}"),
         ("DELETE", "/v1/servers/2"),
+        *(("PUT", f"/v1/{path}", "{}") for path in ("retention", "redundancy", "quota", "archive")),
+        ("PUT", f"{session}/key", "{}"),
+        *(("POST", f"/v1/{path}", "{}") for path in ("vehicles", "bootstrap", "recover")),
+        *(("POST", f"/v1/{path}", "{}") for path in ("compact", "archive/probe", "write-off/history")),
         ("PUT", "/v1/servers/9", "{}"),
     ]
     callers = {
@@ -235,7 +248,7 @@ def with_a_stolen_server(stage, stolen):
     # The documents admit this much. It also shows that the forgeries below are well made.
     stage.tried(
         "theft",
-        loot.forge(old.epoch, loot.contents(old)).packet_key == old.packet_key,
+        loot.forge(old, loot.contents(old)) == old,
         "keys derive as documented",
     )
 
@@ -249,20 +262,18 @@ def with_a_stolen_server(stage, stolen):
     stage.rekey(fresh=True)
     time.sleep(10)
 
-    # The thief tries the key that it had, and those of every epoch nearby, also as a new generation.
-    series, period, step = old.epoch[0], number(old.epoch[1:4]), old.epoch[4]
-    epochs = [
-        bytes([series + a]) + (period + b).to_bytes(3, "big") + bytes([c])
-        for a in (0, 1)
-        for b in (0, 1)
-        for c in (*range(step + 3), 255)
-    ]
-    current = loot.contents(old)
-    offered = current[:8] + (number(current[8:11]) + 1).to_bytes(3, "big") + bytes(5)
+    # The thief tries the ticket that it had, and makes others: of any step nearby, and of a new generation.
+    period, step = old.clock.epoch
+    generation = number(loot.contents(old)[8:]) % (1 << 52)
     forged = [
-        victim.packet(0, [b"forged"], loot.forge(e, contents))
-        for e in epochs
-        for contents in (current, offered)
+        victim.packet(
+            [], [b"forged"], loot.forge(old, contents), Epoch(period + later, issued + ahead)
+        ).datagram
+        for issued in {0, step, step + 1, step + 16}
+        for chosen in (generation, (generation >> 36) + 1 << 36)
+        for contents in [session.to_bytes(8, "big") + (issued % 4096 << 52 | chosen).to_bytes(8, "big")]
+        for later in (0, 1)
+        for ahead in range(16)
     ]
     for server in group.servers:
         exchange(server, forged)
@@ -276,26 +287,26 @@ class Loot:
         self._group_secret = bytes.fromhex((server.folder / "group.secret").read_text())
         seeds = json.loads((server.folder / "founding.json").read_text())["seeds"]
         self._handshake_seed = bytes.fromhex(seeds["handshake"]["seed"])
-        self._seeds = {int(period): bytes.fromhex(seed) for period, seed in seeds["periods"].items()}
+        self._seeds = {int(hour): bytes.fromhex(seed) for hour, seed in seeds["hours"].items()}
 
     def secrets(self):
         return [self._group_secret, self._handshake_seed, *self._seeds.values()]
 
     def contents(self, grant):
-        """The session and generation in a ticket."""
-        return self._ticket_cipher(grant.epoch).decryptor().update(grant.ticket)
+        """The session, step and generation in a ticket. In so young a group, the seed number is the hour."""
+        return self._ticket_cipher(grant.seed_number).decryptor().update(grant.ticket)
 
-    def forge(self, epoch, contents):
-        ticket = self._ticket_cipher(epoch).encryptor().update(contents)
-        keys = blake3(ticket, key=self._derive(b"session", epoch)).digest(64)
-        return Grant(epoch, ticket, keys[:32], keys[32:], 0, 0)
+    def forge(self, like, contents):
+        ticket = self._ticket_cipher(like.seed_number).encryptor().update(contents)
+        secret = blake3(ticket, key=self._derive(b"session", like.seed_number)).digest()
+        return replace(like, ticket=ticket, secret=secret)
 
-    def _ticket_cipher(self, epoch):
-        return Cipher(algorithms.AES(self._derive(b"ticket", epoch)), modes.ECB())
+    def _ticket_cipher(self, hour):
+        return Cipher(algorithms.AES(self._derive(b"ticket", hour)), modes.ECB())
 
-    def _derive(self, label, epoch):
+    def _derive(self, label, hour):
         return blake3(
-            self._seeds[number(epoch[1:4])] + label + b"\0" + epoch, key=self._group_secret
+            self._seeds[hour] + label + b"\0" + hour.to_bytes(4, "big"), key=self._group_secret
         ).digest()
 
 

@@ -27,9 +27,10 @@ from record import (
     Welcomed,
     WrittenOff,
 )
-from wire import ACK_BYTES, Outcome, Position
+from wire import CLOCK_BYTES, DETAILS_BYTES, Outcome, Position
 
 OLD_KEY_LIMIT_S = 10
+SHORT_ACK_BYTES, BARE_LONG_ACK_BYTES = 26, 29
 
 
 class Checker:
@@ -61,7 +62,7 @@ class Checker:
         """One ack at most claims to have saved a number, and the history has that packet's report there."""
         claims = {}
         for answer in self.positions:
-            packet = self.copies[answer.ticket, answer.ack.answers][0]
+            packet = self.copies[answer.ticket, answer.ack.answers.number][0]
             history = self.histories.get(answer.session)
             for seq in answer.ack.saved_now:
                 earlier = claims.setdefault((answer.session, seq), answer)
@@ -109,12 +110,9 @@ class Checker:
         for age_s, packet, accepted in self.late_packets:
             if age_s > OLD_KEY_LIMIT_S:
                 yield not accepted, (f"accepted {age_s:.2f} s after its key was replaced", packet, accepted)
-        for grant in self.record[Granted]:
-            if grant.under and grant.epoch[0] != grant.under[0]:
-                yield False, ("a fresh key was sent under one that a thief may hold", grant)
 
     def fencing(self):
-        """Once a later handshake is committed, or a later period's key used, the key before is dead."""
+        """Once a later handshake is committed, or after a blackout, every key of a ticket is dead."""
         for packet, dead_since in self.fenced_packets:
             accepted = self.accepted.get((packet.ticket, packet.number))
             yield not accepted, (f"its key had been dead since {dead_since:.2f}", packet, accepted)
@@ -122,15 +120,14 @@ class Checker:
     def generations_last(self):
         """No failover or restart makes a shard forget a session's latest handshake."""
         latest = defaultdict(Highest)
-        welcomed_at = {grant.ticket: grant.at for grant in self.record[Granted] if not grant.under}
+        welcomed_at = {grant.ticket: grant.at for grant in self.record[Granted]}
         for ticket, at in welcomed_at.items():
             latest[self.grants[ticket].session].add(at, at)
         for answer in self.record[Answered]:
-            generation = self.grants[answer.ticket].generation
-            sent = self.copies[answer.ticket, answer.ack.answers][0]
+            sent = self.copies[answer.ticket, answer.ack.answers.number][0]
             if (
-                self.committed_at.get(generation, inf) < sent.at
-                and latest[answer.session].before(answer.at) == welcomed_at[generation]
+                self.committed_at.get(answer.ticket, inf) < sent.at
+                and latest[answer.session].before(answer.at) == welcomed_at[answer.ticket]
                 and shard_of(answer.session) not in self.written_off_shards
             ):
                 yield answer.ack.outcome != Outcome.SUPERSEDED, ("superseded by nothing", answer)
@@ -179,13 +176,14 @@ class Checker:
                     yield all(history[seq : seq + 1] != [r] for seq, r in late), ("saved", revoked, packet)
 
     def sizes(self):
-        """No ack is longer than its packet, and one without a grant is 48 bytes."""
+        """No ack is longer than its packet, or than the protocol makes it. An ordinary one is 26 bytes."""
         for answer in self.record[Answered]:
-            packet = self.copies[answer.ticket, answer.ack.answers][0]
-            yield (
-                answer.size <= (packet.size if answer.ack.grant else ACK_BYTES),
-                ("too long", packet, answer),
-            )
+            ack, packet = answer.ack, self.copies[answer.ticket, answer.ack.answers.number][0]
+            is_ordinary = packet.reports and len(ack.saved_now) == len(packet.reports)
+            is_ordinary = is_ordinary and ack.position.next == packet.first + len(packet.reports)
+            stated = SHORT_ACK_BYTES if is_ordinary else BARE_LONG_ACK_BYTES + DETAILS_BYTES[ack.outcome]
+            stated += CLOCK_BYTES if ack.clock else 0
+            yield answer.size == stated <= packet.size, (f"not {stated} bytes, or too long", packet, answer)
 
     def tried(self, promise):
         return (
@@ -231,29 +229,28 @@ class Checker:
     @cached_property
     def accepted(self):
         """An ack that accepts each packet, if any did."""
-        return {(a.ticket, a.ack.answers): a for a in self.record[Answered] if accepts(a.ack)}
+        return {(a.ticket, a.ack.answers.number): a for a in self.record[Answered] if accepts(a.ack)}
 
     @cached_property
     def committed_at(self):
         """By when each generation had certainly been committed."""
-        opened = (answer for answer in reversed(self.record[Answered]) if answer.ack.position)
-        return {self.grants[answer.ticket].generation: answer.at for answer in opened}
+        return {answer.ticket: answer.at for answer in reversed(self.positions_ever)}
+
+    @cached_property
+    def positions_ever(self):
+        return sorted((a for a in self.record[Answered] if a.ack.position), key=lambda answer: answer.at)
 
     @cached_property
     def fenced_packets(self):
         """Each packet that was first sent after its session had moved on from its key, and when that was."""
-        used_at = {a.ticket: a.at for a in reversed(self.record[Answered]) if a.ack.saved_now}
         by_session, dead_since = defaultdict(list), {}
         for grant in self.record[Granted]:
             by_session[grant.session].append(grant)
         for grant in self.record[Granted]:
-            welcomed_at, moments = self.grants[grant.generation].at, [inf]
-            for other in by_session[grant.session]:
-                if not other.under and other.at > welcomed_at:
-                    moments.append(self.committed_at.get(other.ticket, inf))
-                elif other.generation == grant.generation and other.epoch[:4] > grant.epoch[:4]:
-                    moments.append(used_at.get(other.ticket, inf))
-            dead_since[grant.ticket] = min(moments)
+            later = (other for other in by_session[grant.session] if other.at > grant.at)
+            commits = [self.committed_at.get(other.ticket, inf) for other in later]
+            blackouts = [disks.at for disks in self.record[Disks] if disks.at > grant.at]
+            dead_since[grant.ticket] = min([inf, *commits, *blackouts])
         firsts = (copies[0] for copies in self.copies.values())
         return [(p, dead_since[p.ticket]) for p in firsts if p.at > dead_since[p.ticket]]
 
@@ -286,21 +283,30 @@ class Checker:
         return highest
 
     @cached_property
-    def replaced_at(self):
-        """By when each key had certainly been replaced."""
-
-        grants = self.record[Granted]
-        replaced_at = {grant.ticket: grant.ends for grant in grants}
+    def steps_ended(self):
+        """For each rekey, the latest (series, step) that each shard was known to be on before it began."""
+        seen = [(g.at, g.session, g.series, g.clock.epoch.step) for g in self.record[Granted]]
+        for a in self.record[Answered]:
+            if a.ack.clock:
+                seen.append((a.at, a.session, self.grants[a.ticket].series, a.ack.clock.epoch.step))
+        ended = []
         for rekey in self.record[Rekeyed]:
-            # A forced rekey ends each epoch that a shard had begun, even for keys that are granted later.
-            begun = defaultdict(bytes)
-            for grant in grants:
-                if grant.starts < rekey.began:
-                    begun[shard_of(grant.session)] = max(begun[shard_of(grant.session)], grant.epoch)
-            for grant in grants:
-                if grant.epoch <= begun[shard_of(grant.session)] or grant.epoch[0] < rekey.series:
-                    replaced_at[grant.ticket] = min(replaced_at[grant.ticket], rekey.at)
-        return replaced_at
+            begun = defaultdict(tuple)
+            for at, session, *step in seen:
+                if at < rekey.began:
+                    begun[shard_of(session)] = max(begun[shard_of(session)], tuple(step))
+            ended.append((rekey, begun))
+        return ended
+
+    def replaced_at(self, ticket, epoch):
+        """By when a key had certainly been replaced, even if its ticket was granted later."""
+        grant = self.grants[ticket]
+        rekeys = (
+            rekey.at
+            for rekey, begun in self.steps_ended
+            if (grant.series, epoch.step) <= begun[shard_of(grant.session)] or grant.series < rekey.series
+        )
+        return min([grant.end_of(epoch.period), *rekeys])
 
     @cached_property
     def late_packets(self):
@@ -311,13 +317,13 @@ class Checker:
         accepted = {}
         for answer in self.record[Answered]:
             if accepts(answer.ack):
-                accepted[answer.ticket, answer.ack.answers, answer.by] = answer
+                accepted[answer.ticket, answer.ack.answers.number, answer.by] = answer
         late = []
         for (ticket, number), copies in self.copies.items():
             first_to = {host: packet for packet in reversed(copies) for host in packet.to}
             for host, packet in first_to.items():
                 pauses = (p.at for p in self.record[Paused] if p.host == host and p.began <= packet.at < p.at)
-                age_s = next(pauses, packet.at) - self.replaced_at[ticket]
+                age_s = next(pauses, packet.at) - self.replaced_at(ticket, packet.epoch)
                 if age_s > 0:
                     late.append((age_s, packet, accepted.get((ticket, number, host))))
         return late
@@ -353,7 +359,7 @@ def lacks_only_runs(reports, made, spans):
 
 
 def accepts(ack):
-    return ack.position or ack.grant
+    return ack.outcome in (Outcome.SAVED, Outcome.GAP)
 
 
 def tried(promise):
@@ -368,7 +374,7 @@ PROMISES = {
     "No nonce is used twice": [Checker.nonces],
     "Any server opens any packet by itself": [tried("any server")],
     "An old key is dead within 10 s": [Checker.old_keys],
-    "A session has one live key, through any failover": [Checker.fencing, Checker.generations_last],
+    "A session has one live ticket, through any failover": [Checker.fencing, Checker.generations_last],
     "Queries are current, in order and without gaps": [Checker.queries],
     "The feed gives each report once, in order": [Checker.feed],
     "A revoked vehicle saves nothing more": [Checker.revocation],
@@ -376,6 +382,11 @@ PROMISES = {
     "Forged datagrams achieve nothing": [tried("forgery")],
     "The API opens only to the right credential": [tried("api")],
     "A removed server is locked out": [tried("theft")],
+    "A revoked credential or replaced key is dead": [tried("revoked")],
+    "Former voters acknowledge and found nothing": [tried("former voters")],
+    "History outlives any two disks, or a site": [tried("history")],
+    "A failing archive is named, and costs no ack": [tried("archive")],
+    "Full disks and quotas only hold reports back": [tried("room")],
     "A write-off costs only what it says": [tried("write-off")],
     "Service goes on, or comes back": [tried("service")],
 }

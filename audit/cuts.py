@@ -31,9 +31,7 @@ def cuts(found, dice):
 
     def kill_its_heir_too(leader):
         faults.kill(leader)
-        while (heir := group.leader_of(session)) is leader:
-            time.sleep(0.05)
-        faults.kill(heir)
+        faults.kill(group.heir_of(leader, session))
 
     blows = [
         faults.terminate,

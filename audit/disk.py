@@ -6,6 +6,7 @@ import shutil
 import struct
 import subprocess
 import time
+from contextlib import suppress
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 NOLOGFLUSH = 2
@@ -19,6 +20,7 @@ class Disk:
         self._mount_point = folder / "disk"
         self._backup = folder / "backup"
         self._canary = self._mount_point / "canary"
+        self._filler = self._mount_point / "filler"
         self.data = self._mount_point / "data"
         self._mount_point.mkdir(parents=True)
         if can_lose_power:
@@ -29,6 +31,7 @@ class Disk:
 
     def lose_power(self):
         """Drops whatever was not synced. The server must already be frozen."""
+        self._insist_on_our_own_mount()
         self._canary.write_text("never synced")
         handle = os.open(self._mount_point, os.O_RDONLY)
         try:
@@ -63,12 +66,29 @@ class Disk:
         shutil.copytree(self._backup, self.data)
         self._sync()
 
+    def fill(self, reserves_left):
+        """As something else on the machine might. With none left, not even root can write."""
+        self._insist_on_our_own_mount()
+        self.free()
+        space = os.statvfs(self._mount_point)
+        blocks = space.f_bavail - reserves_left * space.f_blocks / 20 if reserves_left else space.f_blocks
+        with open(self._filler, "w") as filler, suppress(OSError):  # the last runs out of room, as it should
+            os.posix_fallocate(filler.fileno(), 0, int(blocks) * space.f_frsize)
+
+    def free(self):
+        self._filler.unlink(missing_ok=True)
+
     def flip_a_bit_in_each(self, pattern, dice):
         for path in sorted(self.data.rglob(pattern)):
             content = bytearray(path.read_bytes() if path.is_file() else b"")
             if used := len(content.rstrip(b"\0")):  # logs are allocated ahead
                 content[dice.randrange(used)] ^= 1 << dice.randrange(8)
                 path.write_bytes(content)
+
+    def _insist_on_our_own_mount(self):
+        """Halting or filling a plain folder's file system would hit the whole machine."""
+        if not (self._image.exists() and self._mount_point.is_mount()):
+            raise RuntimeError(f"{self._mount_point} is not a disk of its own: pass can_lose_power")
 
     def _sync(self):
         if self._image.exists():

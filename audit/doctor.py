@@ -50,7 +50,7 @@ def a_report_is_stored_twice(record):
 def only_two_disks_are_current(record):
     disks = last(record[Disks])
     session = a_history(record).session
-    behind = {session: Position(Checker(record).acknowledged[session].before(disks.at) - 1, 0)}
+    behind = {session: Position(Checker(record).acknowledged[session].before(disks.at) - 1)}
     holds = {host: held | behind if n >= 2 else held for n, (host, held) in enumerate(disks.holds.items())}
     return record.replacing(disks, disks._replace(holds=holds))
 
@@ -73,31 +73,40 @@ def a_nonce_recurs(record):
 def a_period_ended_earlier(record):
     answer = a_saving_ack(record)
     grant = last(grant for grant in record[Granted] if grant.ticket == answer.ticket)
-    sent = Checker(record).copies[answer.ticket, answer.ack.answers][0]
-    return record.replacing(grant, grant._replace(ends=sent.at - OLD_KEY_LIMIT_S - 0.01))
+    sent = Checker(record).copies[answer.ticket, answer.ack.answers.number][0]
+    earlier_s = grant.end_of(sent.epoch.period) - (sent.at - OLD_KEY_LIMIT_S - 0.01)
+    clock = grant.clock._replace(ends_in_s=grant.clock.ends_in_s - earlier_s)
+    return record.replacing(grant, grant._replace(clock=clock))
 
 
 def a_rekey_returned_earlier(record):
     """Timed from the last report saved before it, since none may be for many seconds before a write-off."""
     rekey, checker = last(record[Rekeyed]), Checker(record)
     saves = (a for a in record[Answered] if a.ack.saved_now and a.at < rekey.began)
-    answer = last(a for a in saves if checker.grants[a.ticket].starts < rekey.began)
-    sent = checker.copies[answer.ticket, answer.ack.answers][0]
+    answer = last(a for a in saves if checker.grants[a.ticket].clock.epoch.step == a.ack.answers.epoch.step)
+    sent = checker.copies[answer.ticket, answer.ack.answers.number][0]
     return record.replacing(rekey, rekey._replace(at=sent.at - OLD_KEY_LIMIT_S - 0.01))
 
 
 def a_fenced_off_packet_is_accepted(record):
     packet, _ = last(Checker(record).fenced_packets)
     answer = a_saving_ack(record)
-    ack = replace(answer.ack, answers=packet.number)
+    ack = replace(answer.ack, answers=answer.ack.answers._replace(number=packet.number))
     return record.replacing(answer, answer, answer._replace(ticket=packet.ticket, ack=ack))
+
+
+def a_ticket_outlives_a_blackout(record):
+    disks, answer = last(record[Disks]), a_saving_ack(record)
+    granted = Checker(record).grants[answer.ticket]
+    sent = Checker(record).copies[answer.ticket, answer.ack.answers.number][0]
+    return record.replacing(disks, disks._replace(at=(granted.at + sent.at) / 2))
 
 
 def a_handshake_is_forgotten(record):
     if record[WrittenOff]:
         raise NothingToAlter
     session = a_history(record).session
-    welcome = last(grant for grant in record[Granted] if grant.session == session and not grant.under)
+    welcome = last(grant for grant in record[Granted] if grant.session == session)
     answer = last(a for a in record[Answered] if a.ticket == welcome.ticket and a.ack.saved_now)
     return record.replacing(answer, answer._replace(ack=replace(answer.ack, outcome=Outcome.SUPERSEDED)))
 
@@ -105,7 +114,7 @@ def a_handshake_is_forgotten(record):
 def a_write_off_is_not_announced(record):
     loss, checker = last(record[WrittenOff]), Checker(record)
     saves = (a for a in record[Answered] if a.ack.saved_now and loss.began < a.at < loss.at)
-    reports = ((a.session, checker.copies[a.ticket, a.ack.answers][0].reports[-1]) for a in saves)
+    reports = ((a.session, checker.copies[a.ticket, a.ack.answers.number][0].reports[-1]) for a in saves)
     last(report for session, report in reports if report not in checker.histories[session])  # one was lost
     return record.replacing(loss)
 
@@ -147,7 +156,7 @@ def a_revocation_returned_earlier(record):
 
 def an_ack_is_longer(record):
     answer = a_saving_ack(record)
-    return record.replacing(answer, answer._replace(size=1201))
+    return record.replacing(answer, answer._replace(size=answer.size + 1))
 
 
 FORGERIES = {
@@ -161,6 +170,7 @@ FORGERIES = {
     a_period_ended_earlier: Checker.old_keys,
     a_rekey_returned_earlier: Checker.old_keys,
     a_fenced_off_packet_is_accepted: Checker.fencing,
+    a_ticket_outlives_a_blackout: Checker.fencing,
     a_handshake_is_forgotten: Checker.generations_last,
     a_write_off_is_not_announced: Checker.saved,
     a_write_off_loses_what_a_survivor_had: Checker.exactly_what_was_sent,

@@ -8,7 +8,7 @@ import time
 from link import Link
 from record import Made
 from vehicle import Vehicle
-from wire import Kind, Outcome
+from wire import Epoch, Kind, Outcome, Position, kind_of
 
 
 class Driver:
@@ -26,14 +26,24 @@ class Driver:
         self.acknowledged = 0
         self._record = record
 
+    def poll(self, now):
+        datagram = self.vehicle.poll(now)
+        if kind_of(datagram) == Kind.PACKET:
+            self.link.note(self.vehicle.ticket.grant, self.vehicle.ticket.remembered[-1])
+        return [datagram] if datagram else []
+
+    def seal(self, grant, packet_number, epoch, first):
+        """A random report. Only the link needs the session's hash, to open the ack."""
+        packet = grant.seal_packet(packet_number, epoch, Position(first), [os.urandom(16)], padded=True)
+        return self.link.note(grant, packet)
+
     def receive(self):
         for datagram, host, ack in self.link.receive():
-            key = self.vehicle.key
             if reply := self.vehicle.receive(datagram, time.monotonic()):
                 self.link.send(reply, [host])
-            if datagram[0] == Kind.WELCOME and self.vehicle.key is not key:
+            if (ticket := self.vehicle.ticket) and ticket.grant.ticket not in self.link.grants:
                 self.welcomes += 1
-                self.link.learn(self.vehicle.key.grant)
+                self.link.learn(ticket.grant, ticket.series)
             if ack:
                 self.on_ack(ack)
 
@@ -58,12 +68,12 @@ class Honest(Driver):
             report = os.urandom(random.choices(*zip(*self.WEIGHTS_BY_SIZE.items(), strict=True))[0])
             self._record.add(Made(now, self.session, report))
             self.vehicle.push(report)
-        datagram = self.vehicle.poll(now)
-        if datagram and self.working and now >= self._reboot_due:
+        datagrams = self.poll(now)
+        if datagrams and self.working and now >= self._reboot_due:
             # Just after sending, so that the old generation's packet races the new one's opening.
             self._reboot_due = now + random.uniform(5, 40)
             self.vehicle = Vehicle(self.vehicle.credentials, self.vehicle.held, self.vehicle.position)
-        return [datagram] if datagram else []
+        return datagrams
 
 
 class Hauler(Honest):
@@ -81,14 +91,10 @@ class FarHauler(Hauler):
 
 
 class Stubborn(Vehicle):
-    """Takes no key but a welcome's, and leaves its packets to its driver once the session is open."""
+    """Hears nothing once the session is open, and leaves its packets to its driver."""
 
     def is_open(self):
-        return self.key is not None and not self._opening
-
-    def seal(self, first, report, wants_grant=False):
-        self.key.packets_sent += 1
-        return self.key.grant.seal_packet(self.key.packets_sent - 1, first, [report], wants_grant)
+        return self.ticket is not None and self.ticket.opened_at is not None
 
     def receive(self, datagram, now):
         return None if self.is_open() else super().receive(datagram, now)
@@ -117,14 +123,19 @@ class Straggler(Driver):
         if self.starts_over or (now - self._last_saved > self.PATIENCE_S and not self.clings):
             self.vehicle, self._last_saved, self.starts_over = Stubborn(self.vehicle.credentials), now, False
         if not self.vehicle.is_open():
-            return list(filter(None, [self.vehicle.poll(now)]))
+            return self.poll(now)
         if now < self._packet_due:
             return []
         self._packet_due = now + self.BETWEEN_PACKETS_S
         return self.packets(max(self.acknowledged, self.vehicle.position.next))
 
     def packets(self, first):
-        return [self.vehicle.seal(first, os.urandom(16), wants_grant=random.random() < 0.2)]
+        return [self.seal_next(first)]
+
+    def seal_next(self, first):
+        ticket = self.vehicle.ticket
+        ticket.packets_sent += 1
+        return self.seal(ticket.grant, ticket.packets_sent - 1, ticket.clock.epoch, first)
 
     def on_ack(self, ack):
         super().on_ack(ack)
@@ -140,7 +151,7 @@ class Equivocator(Straggler):
     sprays = True
 
     def packets(self, first):
-        return [self.vehicle.seal(first + ahead, os.urandom(16)) for ahead in (1, 0, 0, 0, 0, 0, 1)]
+        return [self.seal_next(first + ahead) for ahead in (1, 0, 0, 0, 0, 0, 1)]
 
 
 class Hoarder(Driver):
@@ -159,7 +170,8 @@ class Hoarder(Driver):
         # A scenario's thread sets these.
         self.between_spells_s = (1, 7)
         self.clings = False  # never handshakes again
-        self._numbers = itertools.count(1 << 24)  # beyond those of any opening
+        self._numbers = itertools.count(1 << 12)  # beyond those of any opening
+        self._keys = {}  # each (ticket, epoch), oldest first
         self._packets = []
         self._packet_due = self._next = 0
         self._spell_began, self._spell_due, self._saved_in_spell = 0, 0, True
@@ -169,7 +181,7 @@ class Hoarder(Driver):
             return []
         if not self.vehicle.is_open():
             self._spell_began, self._spell_due = now, now + random.uniform(*self.between_spells_s)
-            datagrams = list(filter(None, [None if self.clings else self.vehicle.poll(now)]))
+            datagrams = [] if self.clings else self.poll(now)
         elif now >= self._spell_due:
             if not self.clings and (not self._saved_in_spell or random.random() < 0.5):
                 self.vehicle = Stubborn(self.vehicle.credentials)
@@ -189,13 +201,20 @@ class Hoarder(Driver):
             self._next = ack.position.next
 
     def _try_keys(self, now):
-        grants, generations = list(self.link.grants.values()), self.link.generations
-        newest = next(reversed(dict.fromkeys(generations.values())), None)
-        begun = [grant for grant in grants if generations[grant.ticket] == newest and grant.starts <= now]
-        live = max(begun, key=lambda grant: grant.epoch, default=None)
-        keys = [live] if self.vehicle.is_open() and live and now < self._spell_began + self.SPELL_S else []
-        if others := [grant for grant in grants if grant is not live]:
-            keys += [random.choice(others[-self.NEWEST_KEYS :]), random.choice(others)]
-        packets = [key.seal_packet(next(self._numbers), self._next, [os.urandom(16)], True) for key in keys]
+        grants = self.link.grants
+        if not (newest := next(reversed(grants), None)):
+            return []
+        epoch = self.link.clocks[newest].epoch_at(now, grants[newest].period_s)
+        live = newest, epoch
+        self._keys |= dict.fromkeys([live, (newest, Epoch(epoch.period + 1, epoch.step))])
+        keys = [live] if self.vehicle.is_open() and now < self._spell_began + self.SPELL_S else []
+        others = [key for key in self._keys if key != live]
+        keys += [random.choice(others[-self.NEWEST_KEYS :]), random.choice(others)]
+        # Whoever has an old ticket's secret can derive its key for the present epoch, or for any step.
+        if older := [ticket for ticket in grants if ticket != newest]:
+            ticket = random.choice(older[-self.NEWEST_KEYS :])
+            any_step = Epoch(epoch.period, grants[ticket].clock.epoch.step + random.randrange(16))
+            keys.append((ticket, random.choice([epoch, any_step])))
+        packets = [self.seal(grants[t], next(self._numbers), e, self._next) for t, e in keys]
         self._packets += packets[:1]
-        return packets + random.sample(self._packets, min(1, len(self._packets)))
+        return packets + random.sample(self._packets, 1)

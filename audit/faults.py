@@ -5,7 +5,7 @@ import signal
 import subprocess
 import time
 
-from group import positions_in
+from group import PEERS_PORT, positions_in
 from record import Disks, Fault, Paused, Tried
 
 NO_CUTS = "flush ruleset; add table ip cuts; add chain ip cuts input { type filter hook input priority 0; }"
@@ -43,6 +43,11 @@ class Faults:
     def cut_off(self, *servers, deaf_only=False):
         """Silently drops packets between these servers and the rest. Clients still reach them all."""
         self._note("one-way cut" if deaf_only else "cut", servers)
+        strays = ["ss", "-Htn", "state", "established", "src", "127.0.0.1", "dport", f":{PEERS_PORT}"]
+        if subprocess.run(strays, capture_output=True, check=True).stdout:
+            raise RuntimeError(
+                "a server dials from an address that is not its own, so a cut would not be real"
+            )
         inside = ", ".join(server.host for server in servers)
         outside = ", ".join(server.host for server in self._group.servers if server not in servers)
         for source, target in [(outside, inside)] + ([] if deaf_only else [(inside, outside)]):
@@ -81,6 +86,11 @@ class Faults:
         self._note("bit flips", servers)
         for server in servers:
             server.disk.flip_a_bit_in_each(pattern, dice)
+
+    def fill(self, reserves_left, *servers):
+        self._note("full disk", servers)
+        for server in servers:
+            server.disk.fill(reserves_left)
 
     def black_out_and_read_disks(self):
         servers = self._group.servers

@@ -10,6 +10,7 @@ class Feed:
     def __init__(self, group, sessions):
         self._patterns = "\n".join(f"{session:016x}" for session in sessions)
         self._group, self._path = group, group.scratch / "feed.jsonl"
+        self.options = []
         self._follow()
 
     def start_over(self):
@@ -27,7 +28,7 @@ class Feed:
 
     def _follow(self):
         """Keeps only the audit's own sessions, since other load may be far greater."""
-        self._process = self._group.spawn("feed", "feed", "--follow", output=subprocess.PIPE)
+        self._process = self._group.spawn("feed", "feed", "--follow", *self.options, output=subprocess.PIPE)
         with open(self._path, "w") as output:
             only_ours = ["grep", "--line-buffered", "--fixed-strings", self._patterns]
             self._filter = subprocess.Popen(only_ours, stdin=self._process.stdout, stdout=output)

@@ -67,4 +67,4 @@ class Fleet(threading.Thread):
     def _hosts(self):
         if self._group.router:
             return [self._group.router] * ROUTED_COPIES
-        return [server.host for server in self._group.servers]
+        return [server.host for server in self._group.servers + self._group.former]

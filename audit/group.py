@@ -14,7 +14,7 @@ VEHICLES_PORT, PEERS_PORT, API_PORT = 7100, 7101, 7102
 # Far beyond anything that a working group needs, even on a busy machine: only a stall reaches it.
 PATIENCE_S = 90
 WORTH_MENTIONING_S = 15
-SCENARIO_FILES = ("scenarios.py", "cuts.py", "write_offs.py")
+SCENARIO_FILES = ("scenarios.py", "cuts.py", "write_offs.py", "pasts.py", "history.py", "access.py")
 
 
 class Stalled(Exception):
@@ -25,18 +25,22 @@ def shard_of(session):
     return session >> 48
 
 
-def wait_until(what, condition):
+def wait_until(what, condition, every_s=0.2):
     began = time.monotonic()
     while not (met := condition()):
         if time.monotonic() - began > PATIENCE_S:
             raise Stalled(f"waited {PATIENCE_S} s for {what}")
-        time.sleep(0.2)
+        time.sleep(every_s)
     if (waited_s := time.monotonic() - began) > WORTH_MENTIONING_S:
         print(
             f"  (waited {waited_s:.0f} s for {what}, at {place_in_scenario(traceback.extract_stack())})",
             flush=True,
         )
     return met
+
+
+def asking(server):
+    return ["--server", server.id] if server else []
 
 
 def place_in_scenario(frames):
@@ -48,7 +52,7 @@ def place_in_scenario(frames):
 def positions_in(listing):
     """Reads what `wrenfield inspect --json` printed."""
     rows = map(json.loads, listing.splitlines())
-    return {int(row["session"], 16): Position(row["next"], row["hash"]) for row in rows}
+    return {int(row["session"], 16): Position(row["next"], bytes.fromhex(row["hash"])) for row in rows}
 
 
 def set_cut_bytes(directory, cut_bytes):
@@ -64,6 +68,7 @@ class Group:
         self.logs.mkdir(parents=True)
         self.sites = []  # their names
         self.servers = []  # each with an id, a site and a host
+        self.former = []  # servers that have left, but to which routes lead again
         self.router = None  # its host, if vehicles go through one
         self._spawned = []
 
@@ -90,8 +95,8 @@ class Group:
         except subprocess.TimeoutExpired as expired:
             return subprocess.CompletedProcess(arguments, -1, "", f"it did not return: {expired.stderr}")
 
-    def enroll(self, name, home):
-        self.command("enroll", name, "--home", home)
+    def enroll(self, name, *options):
+        self.command("enroll", name, *options)
         return Credentials.from_json(
             json.loads((self.dir / "vehicles" / name / "credentials.json").read_text())
         )
@@ -99,18 +104,23 @@ class Group:
     def forget(self, server):
         self.servers = [other for other in self.servers if other is not server]
 
-    def status(self):
-        output = self.run_once(["status", "--json"], 15).stdout
+    def status(self, through=None):
+        output = self.run_once(["status", "--json", *asking(through)], 15).stdout
         return json.loads(output) if output else None
 
-    def leader_of(self, session):
+    def leader_of(self, session, through=None):
         def leader():
-            status = self.status()
+            status = self.status(through)
             shards = status["shards"] if status else []
             leaders = [shard["leader"] for shard in shards if shard["id"] == {"shard": shard_of(session)}]
             return next((server for server in self.servers if server.id in leaders), None)
 
         return wait_until("a leader", leader)
+
+    def heir_of(self, leader, session):
+        """Asks another server, since one that is cut off knows of no leader."""
+        other = next(server for server in self.servers if server is not leader)
+        return wait_until("an heir", lambda: {self.leader_of(session, other)} - {leader}, every_s=0.05).pop()
 
     def shards_with_three_on(self, servers):
         ids = {server.id for server in servers}
@@ -120,7 +130,9 @@ class Group:
     def count_cuts(self):
         """The most cuts that a replica has made, and how many segments its merges have left of them."""
         status = wait_until("a status", self.status)
-        replicas = [r for s in status["servers"] if s["counters"] for r in s["counters"]["storage"]["replicas"]]
+        replicas = [
+            r for s in status["servers"] if s["counters"] for r in s["counters"]["storage"]["replicas"]
+        ]
         busiest = max(replicas, key=lambda replica: replica["flushes"])
         shard = next(shard for shard in status["shards"] if shard["id"] == busiest["log"])
         return busiest["flushes"], shard["history"]["segments"]
@@ -151,9 +163,13 @@ class Group:
         if status is None:
             return False
         (self.logs / "last-status.json").write_text(json.dumps(status, indent=1))
-        return all(s["health"] == "healthy" and not s["fetching"] for s in status["servers"]) and all(
-            shard["condition"] == "healthy" and not (shard["lagging"] or shard["learners"])
-            for shard in [status["control"], *status["shards"]]
+        return (
+            status["condition"] == "healthy"
+            and all(s["health"] == "healthy" and not s["fetching"] for s in status["servers"])
+            and all(
+                shard["condition"] == "healthy" and not (shard["lagging"] or shard["learners"])
+                for shard in [status["control"], *status["shards"]]
+            )
         )
 
     def _argv(self, arguments):

@@ -47,6 +47,8 @@ class LocalGroup(Group):
         self.command(
             "add", "--site", f"s{site}", "--listen", ",".join(f"{server.host}:{port}" for port in ports)
         )
+        config = server.folder / "server.toml"
+        config.write_text(f'dial_from = "{server.host}"\n{config.read_text()}')  # links are cut by address
         server.start()
         self.servers = [*self.servers, server]
         return server

@@ -1,7 +1,8 @@
-"""Plays every scenario at once, each in its own network namespace, and gives one verdict. See ./run."""
+"""Plays the scenarios side by side, each in its own network namespace, and gives one verdict. See ./run."""
 
 import argparse
 import ctypes
+import math
 import multiprocessing
 import random
 import shutil
@@ -20,7 +21,7 @@ from verdict import collect_errors_of_threads, examine, exit_with, report
 
 CLONE_NEWNET = 0x40000000
 GROUP_OPTIONS = ("period_s", "routed", "can_lose_power")
-LONGEST_RUN_S = 900
+LONGEST_SCENARIO_S = 900
 
 
 def main():
@@ -29,15 +30,18 @@ def main():
     parser.add_argument("failures", type=Path, help=argparse.SUPPRESS)
     parser.add_argument("scenarios", nargs="*", help=f"some of {', '.join(SCENARIOS)} (default: all)")
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults; timing still varies")
+    parser.add_argument("--at-once", type=int, default=len(SCENARIOS), help="scenarios (default: all)")
     options = parser.parse_args()
     names = options.scenarios or list(SCENARIOS)
     if unknown := set(names) - set(SCENARIOS):
         parser.error(f"there is no scenario {unknown}")
 
-    print(f"playing {', '.join(names)} with seed {options.seed}; this takes about three minutes")
-    with multiprocessing.get_context("spawn").Pool(len(names), maxtasksperchild=1) as pool:
+    print(f"playing {', '.join(names)} with seed {options.seed}")
+    with multiprocessing.get_context("spawn").Pool(
+        min(len(names), options.at_once), maxtasksperchild=1
+    ) as pool:
         results = pool.starmap_async(audit, [(name, options) for name in names], chunksize=1).get(
-            LONGEST_RUN_S
+            LONGEST_SCENARIO_S * math.ceil(len(names) / options.at_once)
         )
     return report(results, whole=not options.scenarios, failures=options.failures)
 
@@ -50,13 +54,15 @@ def audit(name, options):
         errors.append(traceback.format_exc())
 
     result = examine(name, record, errors)
-    if result.evidence or result.errors:
+    if result.evidence or result.errors or not all(result.forgeries.values()):
         kept = options.failures / name
         shutil.rmtree(kept, ignore_errors=True)
         shutil.copytree(options.scratch / name / "logs", kept)
         record.write(kept / "record.txt")
     outcome = "BROKEN" if result.evidence else "INCONCLUSIVE" if result.errors else "ok"
-    print(f"  {name:<10} {outcome} after {time.monotonic() - began:.0f} s", flush=True)
+    print(f"  {name:<12} {outcome} after {time.monotonic() - began:.0f} s", flush=True)
+    for line in result.evidence[:1] + result.errors[:1]:
+        print(f"    {line}", flush=True)
     return result
 
 

@@ -7,7 +7,7 @@ machine can hide a broken promise from the checker, but cannot make it see one.
 from collections import defaultdict
 from typing import NamedTuple
 
-from wire import Ack, Position
+from wire import Ack, Clock, Epoch, Position
 
 
 class Made(NamedTuple):
@@ -19,14 +19,18 @@ class Made(NamedTuple):
 
 
 class Granted(NamedTuple):
+    """A welcome gave a ticket, and with it a generation."""
+
     at: float
     session: int
     ticket: bytes
-    epoch: bytes
-    starts: float
-    ends: float
-    under: bytes | None  # the epoch of the ack that carried it; None for a welcome
-    generation: bytes  # the ticket of the welcome from which it descends
+    series: int
+    clock: Clock
+    period_s: float
+
+    def end_of(self, period):
+        """By when that period had certainly ended."""
+        return self.clock.arrived + self.clock.ends_in_s + (period - self.clock.epoch.period) * self.period_s
 
 
 class Sent(NamedTuple):
@@ -36,6 +40,7 @@ class Sent(NamedTuple):
     session: int
     ticket: bytes
     number: int
+    epoch: Epoch
     first: int
     reports: list[bytes]
     size: int

@@ -6,8 +6,11 @@ Each takes a function that founds a group and puts it under load, and a seeded s
 from time import sleep
 
 import attacks
+from access import credentials, replaced
 from cuts import cuts
-from write_offs import lost_cold, lost_fresh, lost_twice
+from history import archive, coded, full
+from pasts import failovers, former, restarts
+from write_offs import lost_coded, lost_cold, lost_fresh, lost_twice
 
 PAST_THE_LIMIT_S = 12.5  # an old key may live for 10 s: keep trying it for a while longer
 
@@ -178,7 +181,7 @@ def damage(found, dice):
     victims = dice.sample(stage.group.servers, 2)
     others = [server for server in stage.group.servers if server not in victims]
     sleep(20)
-    for pattern in ("*.parquet", "*.raftlog", "checkpoint", "directory", "*"):
+    for pattern in ("*.parquet", "*.parity", "*.raftlog", "checkpoint", "directory", "*"):
         stage.faults.kill(*victims)
         stage.faults.damage(pattern, dice, *victims)
         stage.recover()
@@ -269,6 +272,7 @@ SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
         *(routes, spray, rekeys, schedule, disks, damage, chaos, members, hostile),
-        *(cuts, lost_twice, lost_cold, lost_fresh),
+        *(cuts, lost_twice, lost_cold, lost_fresh, lost_coded),
+        *(coded, archive, full, former, restarts, failovers, credentials, replaced),
     )
 }

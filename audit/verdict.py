@@ -61,7 +61,7 @@ def report(results, whole, failures):
         state = (
             f"BROKEN x{failed[promise]}" if failed[promise] else "kept" if examined[promise] else "not tried"
         )
-        print(f"  {promise:<50}{examined[promise]:>9,} examined  {state}")
+        print(f"  {promise:<54}{examined[promise]:>9,} examined  {state}")
         if whole and not examined[promise]:
             errors.append(f"nothing tested: {promise}")
 

@@ -7,7 +7,7 @@ from api import Connection, Reader, tls_context
 from drivers import Equivocator, Hauler, Hoarder, Honest, Straggler
 from feed import Feed
 from fleet import Fleet
-from group import shard_of, wait_until
+from group import asking, shard_of, wait_until
 from record import Fault, Fed, History, Rekeyed, Revoked, Tried, WrittenOff
 
 MOST_READERS = 7
@@ -22,6 +22,7 @@ class Watch:
         self.group, self.record = group, record
         self.reader_tls = tls_context(group.dir / "reader", group.dir / "reader")
         self._enrolled = self._series = 0
+        self.lost_beginnings = {}  # by session: reports that were read before a write-off named them as lost
         self.honest = [Honest(self.enroll(), record, reboots) for _ in range(honest)]
         self.stragglers = [Straggler(self.enroll(), record) for _ in range(stragglers)]
         equivocators = [Equivocator(self.enroll(), record) for _ in range(equivocators)]
@@ -47,7 +48,10 @@ class Watch:
     def enroll(self, home=None):
         self._enrolled += 1
         sites = self.group.sites
-        return self.group.enroll(f"van-{self._enrolled}", home or sites[self._enrolled % len(sites)])
+        return self.group.enroll(self.last_name(), "--home", home or sites[self._enrolled % len(sites)])
+
+    def last_name(self):
+        return f"van-{self._enrolled}"
 
     def tried(self, promise, held, what):
         self.record.add(Tried(time.monotonic(), promise, bool(held), what))
@@ -106,6 +110,10 @@ class Watch:
         self._series += 1
         self.record.add(Rekeyed(self.record[WrittenOff][-1].at, time.monotonic(), self._series))
 
+    def skip_lost_history(self):
+        self._feed.options = ["--skip-lost"]
+        self._feed.start_over()
+
     def operate(self, *arguments):
         self.record.add(Fault(time.monotonic(), arguments[0], []))
         self.group.command(*arguments)
@@ -131,7 +139,28 @@ class Watch:
         self.stop()
         for driver in self.drivers:
             wait_until(f"session {driver.session:016x} to be read", lambda d=driver: self._read_all(d))
+        self._record_feed()
+        self._feed.start_over()  # the first read most reports from memory; this one reads them where they lie
+        self._record_feed()
+
+    def read_whole_sessions(self, when):
+        """Each from its first report, through a server that is running."""
+        for driver in self.honest:
+            wait_until(f"session {driver.session:016x} to be read {when}", lambda d=driver: self.try_read(d))
+
+    def try_read(self, driver):
+        server = random.choice([server for server in self.group.servers if server.process])
+        if read := Connection(server.host, self.reader_tls, 20).read(driver.session):
+            self.record.add(read)
+        return read
+
+    def _record_feed(self):
         for session, reports in wait_until("the feed to catch up", self._feed_if_caught_up).items():
+            if beginning := self.lost_beginnings.get(session):
+                left = [(seq, report) for seq, report in reports if seq < len(beginning)]
+                in_order = left == sorted(set(left) & set(beginning))
+                self.tried("write-off", in_order, "the feed gives what is left of lost history in order")
+                reports = beginning + reports[len(left) :]
             self.record.add(Fed(time.monotonic(), session, reports))
 
     def _feed_if_caught_up(self):
@@ -139,16 +168,15 @@ class Watch:
         return all(set(h.reports[-1:]) <= set(fed[h.session]) for h in self.record[History]) and fed
 
     def _read_all(self, driver):
-        read = Connection(random.choice(self.group.servers).host, self.reader_tls, 20).read(driver.session)
+        beginning = self.lost_beginnings.get(driver.session, [])
+        connection = Connection(random.choice(self.group.servers).host, self.reader_tls, 20)
+        read = connection.read(driver.session, len(beginning))
         if read:
             drained = driver in self.honest and not driver.vehicle.held
             self.record.add(read)
-            self.record.add(History(read.at, driver.session, read.reports, drained))
+            driver.link.settle([report for _, report in beginning + read.reports])
+            self.record.add(History(read.at, driver.session, beginning + read.reports, drained))
         return read
-
-
-def asking(server):
-    return ["--server", server.id] if server else []
 
 
 def is_done(driver):

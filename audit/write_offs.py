@@ -1,9 +1,12 @@
 """Three of a shard's servers learn things that the other two never hear of, and are then written off."""
 
+import re
 import time
 from time import sleep
 
+from api import Connection
 from group import shard_of, wait_until
+from pasts import with_a_past
 from record import Answered, Granted, WrittenOff
 
 PERIOD_S = 45
@@ -15,6 +18,7 @@ def lost_twice(found, dice):
     """In a group of eight, where other shards must lose nothing. The second time, a newcomer may go too."""
     stage = found([2, 2, 2, 2], period_s=PERIOD_S, can_lose_power=True, **FLEET)
     faults, group = stage.faults, stage.group
+    keep_five_copies(stage)
     for kept, undone in (stage.hoarders[:2], stage.hoarders[2:4]):
         shard = shard_of(stage.hoarders[-1].session)
         voters = next(s["voters"] for s in group.status()["shards"] if s["id"] == {"shard": shard})
@@ -47,6 +51,7 @@ def lost_cold(found, dice):
     """In the smallest group. The two that are left start from old disks, so that nobody remembers."""
     stage = found([2, 2, 1], period_s=PERIOD_S, **FLEET)
     faults, group = stage.faults, stage.group
+    keep_five_copies(stage)
     *lost, first, second = dice.sample(group.servers, 5)
     shards = group.shards_with_three_on(lost)
     wait_for_a_new_period(stage)
@@ -77,6 +82,7 @@ def lost_fresh(found, dice):
     """Only the lost know of a fresh rekey, whose handshake key the vehicles have already stored."""
     stage = found([2, 2, 1], **FLEET)
     faults, group = stage.faults, stage.group
+    keep_five_copies(stage)
     *lost, first, second = dice.sample(group.servers, 5)
     shards = group.shards_with_three_on(lost)
     faults.cut_off(lost[0])
@@ -101,10 +107,56 @@ def lost_fresh(found, dice):
     sleep(12)
 
 
+def lost_coded(found, dice):
+    """Coded history does not outlive three disks. What is gone must be named, and never answered short."""
+    stage, _ = with_a_past(found, dice, can_lose_power=True, honest=12)
+    faults, group = stage.faults, stage.group
+    lost = dice.sample(group.servers, 3)
+    shards = group.shards_with_three_on(lost)
+    stage.operate("compact")
+    faults.cut_off(lost[0])  # from now on nothing is coded, so nothing newer may be lost with the old
+    stage.expect_progress("with a server cut off")
+    earlier = {}
+    for driver in stage.drivers:
+        earlier[driver.session] = wait_until("a query", lambda d=driver: stage.try_read(d)).reports
+    stage.expect_progress("after those queries")
+    sleep(5)
+
+    faults.kill(*lost)
+    safe_until = time.monotonic()  # every ack since the cut has needed a survivor
+    faults.heal()
+    write_off(stage, lost, shards, safe_until)
+    for server in lost:
+        group.add(server.site)
+    stage.finish_write_off()
+    stage.recover()
+
+    said = (group.logs / "write-off.log").read_text()
+    named = [(int(a, 16), int(b, 16)) for a, b in re.findall(r"sessions (\w{16}) to (\w{16})", said)]
+    connection = Connection(group.servers[0].host, stage.reader_tls, timeout_s=20)
+    for session, reports in earlier.items():
+        path = f"/v1/sessions/{session:016x}/reports"
+        status = wait_until("an answer", lambda p=path: {connection.call("GET", p)[0]} & {200, 410}).pop()
+        is_named = any(first <= session <= last for first, last in named)
+        stage.tried("write-off", status == 200 or is_named, f"session {session:016x} is whole, or is named")
+        if is_named:
+            stage.lost_beginnings[session] = reports
+    stage.tried("write-off", 0 < len(stage.lost_beginnings), "three lost disks cost some coded history")
+    stage.skip_lost_history()
+    faults.black_out_and_read_disks()
+
+
+def keep_five_copies(stage):
+    """Only then does a write-off promise to lose nothing that a survivor had."""
+    stage.operate("redundancy", "five-copies")
+    stage.recover()
+
+
 def wait_for_a_new_period(stage):
-    """So that the keys which hoarders collect ahead of time begin only after the write-off."""
+    """So that the keys which hoarders derive ahead of time begin only after the write-off."""
     now = time.monotonic()
-    sleep((stage.record[Granted][-1].ends - now) % PERIOD_S + 1)
+    grant = stage.record[Granted][-1]
+    sleep((grant.end_of(grant.clock.epoch.period) - now) % PERIOD_S + 1)
 
 
 def learn_in_secret(stage, revoked, through):
@@ -154,6 +206,6 @@ def carry_on(stage, revoked):
         restart(stage, pair)
         stage.recover()
     hoarded = (grant for grant in stage.record[Granted] if grant.at < stage.record[WrittenOff][-1].at)
-    sleep(max(0, max(grant.starts for grant in hoarded) + 10 - time.monotonic()))
+    sleep(max(0, max(grant.end_of(grant.clock.epoch.period) for grant in hoarded) + 10 - time.monotonic()))
     for driver in stage.hoarders + stage.stragglers:
         driver.clings = False
