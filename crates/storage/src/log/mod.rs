@@ -21,9 +21,9 @@ use crate::{Failure, sealed};
 
 /// Part of the disk format: recovery takes an older file that is shorter than this to be damaged.
 const FILE_BYTES: u64 = 16 << 20;
-/// Old files are reused once the log is this long, by when every shard has normally been cut. Entries that
-/// linger must be picked out and written again. With a longer log, a busy disk stalled more often.
-const PURGE_ABOVE_BYTES: u64 = 192 << 20;
+/// Old files are reused once the log is this long, by when every shard has normally been flushed and sealed.
+/// Entries that linger must be picked out and written again. With 768 MiB, a busy disk stalled more often.
+const PURGE_ABOVE_BYTES: u64 = 256 << 20;
 
 const HARD_STATE: &[u8] = b"hard state";
 
