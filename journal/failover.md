@@ -55,6 +55,11 @@ After all this the worst second of a planned restart was the server's *return*, 
 out of the routes until it has them. Over six restarts on a busy shared machine, that second's p99 was 157 to 257 ms without this and 129 to 164 ms with it. The machine was
 busier during the first six, so the gain is likely but not proved.
 
+## Result
+
+Every aim was met: 137, 379 and 469 ms, and 1.26 s, for the four cases above, in the worst of [three runs](../docs/performance.md#outages). In a group of 80 on a busy machine, the median idle
+server took 0.77% of a core at `64c07db`, against 0.61% at `e0146a7`, and the busiest 1.2% against 1.0%. That is one run of each, and it includes other changes.
+
 ## What is left
 
 The vehicles of a server that dies must still time out once, after 250 to 310 ms, and no server can shorten that. That sets the figure for a crash. One whose retry comes
