@@ -11,7 +11,7 @@ middle of an outage. The price is that the archive lacks the last day, which wil
 
 Archived segments are a prefix of the manifest, and never change. That makes collecting garbage safe without a clock or a lock: an object that
 is not named, and whose flushes are covered by objects that are, can never be named later. Orphans still wait an hour, as slack. Our first rule
-was simpler, and deleted every unnamed object behind the last archived segment. A reviewer showed that after a write-off such an object may be
+was simpler, and deleted every unnamed object behind the last archived segment. A review showed that after a write-off such an object may be
 the only copy of a lost part.
 
 ## What the read-back has to prove

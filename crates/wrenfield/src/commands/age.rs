@@ -10,7 +10,7 @@ pub struct Age {
     out: PathBuf,
     #[arg(long, default_value_t = 100_000_000, value_parser = clap::value_parser!(u64).range(1..))]
     reports: u64,
-    /// How many hours to spread them over. Each but the last ends in a cut
+    /// How many hours to spread them over. Each but the last ends in a flush
     #[arg(long, default_value_t = 30 * 24, value_parser = clap::value_parser!(u64).range(2..))]
     hours: u64,
     /// Move all but the last day to an S3-compatible server, which is started for the run
