@@ -49,7 +49,12 @@ pub const FRAME: Target = Target {
 pub const FORWARDED: Target = Target {
     name: "forwarded",
     run: server::fuzzing::read_forwarded,
-    seeds: || one_of_each_length(tails_of_frames().filter(|tail| tail.ends_with(b"east"))),
+    // A batch ends with its last report, whatever follows that in its frame.
+    seeds: || {
+        let to_last_report =
+            |tail: Bytes| Some(tail.slice(..tail.windows(4).position(|it| it == b"east")? + 4));
+        one_of_each_length(tails_of_frames().filter_map(to_last_report))
+    },
 };
 
 pub const REPLICATION: Target = Target {
