@@ -2,8 +2,11 @@
 
 use std::{
     collections::BTreeMap,
+    iter,
     path::{Path, PathBuf},
+    thread,
     time::Duration,
+    time::Instant,
 };
 
 use anyhow::{Context, bail, ensure};
@@ -281,7 +284,17 @@ impl Audience {
                 self.servers[id].name
             );
         }
-        if !answers.values().flatten().any(|progress| progress.is_done()) {
+        // The first answers come before the control group has had time to commit it.
+        let reached = answers.iter().filter(|(_, answer)| answer.is_ok()).take(1);
+        let reached = reached.map(|(id, _)| (*id, self.servers[id].clone())).collect();
+        let deadline = Instant::now() + PUBLISH_TIMEOUT;
+        let is_recorded = || {
+            thread::sleep(Duration::from_millis(100));
+            let answers =
+                self.group.at_each(&reached, |server| server.with_timeout(PUBLISH_TIMEOUT).publish(records));
+            answers.values().flatten().any(|progress| progress.is_done())
+        };
+        if !iter::repeat_with(is_recorded).take_while(|_| Instant::now() < deadline).any(|is_done| is_done) {
             println!("the control group has yet to record it, and `wrenfield status` may say why");
         }
         Ok(())
