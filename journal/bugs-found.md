@@ -61,3 +61,5 @@ survivors are the two holders of parity, every part is lost, and every segment's
 shared one file, and one's rename failed, which a server takes for a failing disk. The simulation has no files, and no process test had lost all
 three parts of several segments. The file is now named by the piece as well.
 | [The audit](audit.md), with every founder replaced | `feed --follow` stalled for good once all the servers that it had started with were gone | It read its list of servers once. No test had a follower outlive them | It watches the directory, and turns to other members when those that it knows fail |
+| Reading the archive's sweep | **`status` advised writing off intact history** when a store showed nothing for a while, and `write-off --history` then gave it up for good | An empty listing was taken for lost objects. Only folders had a mark, and it named no group. Tests had removed single objects, never all | Every store holds the group's own mark, and one without it is unavailable. The advice says to check the store first. Pinned by `a_bucket_that_shows_nothing_...` |
+| Archiving after a write-off, on real processes | A backlog went to the archive uncompacted, and `compact` hung on a healthy group | Once the archiver's wait for a compaction had run out, it never began again, and each small upload cancelled the next compaction. No test had held one up and then let it go | A wait that runs out releases one compaction's worth of flushes. Pinned by `a_wait_that_runs_out_...` |

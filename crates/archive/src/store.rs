@@ -28,8 +28,6 @@ use crate::{Error, Location, Upload, credentials};
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// For each step of work that nobody waits for. One part of an upload must go in this time: 2 Mbit/s.
 pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
-/// A folder that is not mounted leaves an empty one in its place, and this file tells them apart.
-const FOLDER_MARK: &str = ".wrenfield-archive";
 const LIST_PAGE_OBJECTS: u64 = 1000;
 
 pub struct Store {
@@ -109,24 +107,17 @@ impl Store {
         Ok(bytes)
     }
 
-    /// Marks a folder as the archive. Until then, [`Self::ping`] takes it for a bare mount point.
-    pub fn mark(&self) -> Result<(), Error> {
-        if matches!(self.location, Location::Folder(_)) { self.upload(FOLDER_MARK).finish() } else { Ok(()) }
+    /// Marks the store as `group`'s archive. Until then, [`Self::ping`] takes it for the wrong one.
+    pub fn mark(&self, group: u64) -> Result<(), Error> {
+        let mark = mark_of(group);
+        if self.size(&mark)?.is_some() { Ok(()) } else { self.upload(&mark).finish() }
     }
 
-    /// Fails if a folder is not the one that was marked. It asks nothing of any other store.
-    pub fn check_mounted(&self) -> Result<(), Error> {
-        if matches!(self.location, Location::Folder(_)) { self.ping(READ_TIMEOUT) } else { Ok(()) }
-    }
-
-    /// Finds out whether the store works. A bucket need only say that it has no mark.
-    pub fn ping(&self, timeout: Duration) -> Result<(), Error> {
-        match (self.head(FOLDER_MARK, timeout)?, &self.location) {
-            (None, Location::Folder(folder)) => {
-                Err(Error::Unavailable(format!("{} has no {FOLDER_MARK}; is it mounted?", folder.display())))
-            }
-            _ => Ok(()),
-        }
+    /// Finds out whether the store works, and is the one that was marked for `group`.
+    pub fn ping(&self, group: u64, timeout: Duration) -> Result<(), Error> {
+        let mark = mark_of(group);
+        let unmarked = || Error::Unavailable(format!("it has no {mark}; is it mounted, and the right one?"));
+        self.head(&mark, timeout)?.map(drop).ok_or_else(unmarked)
     }
 
     /// `None` if there is no such object.
@@ -237,6 +228,12 @@ impl Store {
         *client = Some(Client { objects: objects.clone(), credentials, has_failed: false });
         Ok(objects)
     }
+}
+
+/// A folder that is not mounted, or the wrong bucket, looks like a store that has lost every object. This
+/// object tells them apart.
+fn mark_of(group: u64) -> String {
+    format!("group-{group:016x}/.wrenfield-archive")
 }
 
 const POISONED: &str = "a panic on any thread stops the server";

@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
+use api::{ArchiveProbe, ProbeStep};
 use authority::Authority;
 use check::record::{Note, Time};
 use directory::{Archive, Member, ServerId};
@@ -106,7 +107,14 @@ impl<'a> Group<'a> {
         let Some(store) = &self.store else { return Ok(()) };
         let after_s = age.map_or(Archive::DEFAULT_AFTER_S, |age| age.as_secs_f64().ceil().max(1.0) as u64);
         let (archive, deadline) = (Archive::new(store.url(), after_s), Instant::now() + START_PATIENCE);
-        while !self.running()[0].api.set_archive(Some(&archive)).is_ok_and(|progress| progress.is_done()) {
+        let set = |server: &Server| {
+            // As in `wrenfield archive set`, the probe leaves the group's mark in the store.
+            for step in [ProbeStep::Write, ProbeStep::Read { writer: server.id }, ProbeStep::Delete] {
+                server.api.probe_archive(&ArchiveProbe { url: store.url(), token: 0, step })?;
+            }
+            server.api.set_archive(Some(&archive))
+        };
+        while !set(self.running()[0]).is_ok_and(|progress| progress.is_done()) {
             ensure!(Instant::now() < deadline, "the group did not take its archive; see logs/");
             thread::sleep(START_POLL);
         }

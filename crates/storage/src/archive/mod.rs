@@ -13,12 +13,14 @@ mod transfer;
 use std::{
     collections::BTreeMap,
     mem,
+    ops::Range,
     path::PathBuf,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
 use archive::{Error, Store, Traffic};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
@@ -147,17 +149,31 @@ pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, E
 }
 
 impl Connection {
+    /// The mark is checked afterwards, so that whatever was found, or not found, was in the real store.
+    fn call<T>(&self, call: impl FnOnce(&Store) -> Result<T, Error>) -> Result<T, Error> {
+        self.attempt(|store| match call(store) {
+            outcome @ (Ok(_) | Err(Error::Missing(_))) => store.ping(self.group, PING_TIMEOUT).and(outcome),
+            failure => failure,
+        })
+    }
+
+    /// A read that finds its object needs no second request, since checksums vouch for its bytes.
+    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        match self.attempt(|store| store.read(path, range)) {
+            missing @ Err(Error::Missing(_)) => self.call(|_| missing),
+            outcome => outcome,
+        }
+    }
+
     /// While the store is failing, it first gets a brief chance to show that it is back. So readers get an
     /// error instead of a long wait, and no error once the outage is over.
-    fn call<T>(&self, call: impl FnOnce(&Store) -> Result<T, Error>) -> Result<T, Error> {
+    fn attempt<T>(&self, call: impl FnOnce(&Store) -> Result<T, Error>) -> Result<T, Error> {
         let failure = lock(&self.failure).clone();
         if let Some(failure) = failure {
-            self.store.ping(BRIEF_PING_TIMEOUT).map_err(|_| failure)?;
+            self.store.ping(self.group, BRIEF_PING_TIMEOUT).map_err(|_| failure)?;
             self.note(None);
         }
-        // Checked afterwards, so that whatever was found, or not found, was in the real store.
-        let outcome = call(&self.store);
-        self.store.check_mounted().and(outcome).inspect_err(|error| self.note(Some(error)))
+        call(&self.store).inspect_err(|error| self.note(Some(error)))
     }
 
     fn note(&self, error: Option<&Error>) {
@@ -180,7 +196,7 @@ pub fn keep_checking(shared: &Shared) {
         let is_fresh =
             checked.as_ref().is_some_and(|(url, at)| *url == connection.url && at.elapsed() < CHECK_INTERVAL);
         if !is_fresh || lock(&connection.failure).is_some() {
-            connection.note(connection.store.ping(PING_TIMEOUT).err().as_ref());
+            connection.note(connection.store.ping(connection.group, PING_TIMEOUT).err().as_ref());
             checked = Some((connection.url.clone(), Instant::now()));
         }
     }

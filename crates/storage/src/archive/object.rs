@@ -34,7 +34,7 @@ impl<'a> ObjectReader<'a> {
         }
         let range = if self.bytes <= SMALL_OBJECT_BYTES { 0..self.bytes } else { range };
         let path = self.object.path(connection.group, self.shard);
-        let bytes = match connection.call(|store| store.read(&path, range.clone())) {
+        let bytes = match connection.read(&path, range.clone()) {
             Ok(bytes) if bytes.len() as u64 == range.end - range.start => bytes,
             Ok(_) | Err(archive::Error::Missing(_)) => {
                 return Err(Error::Damaged { id, why: "its object is missing or cut short".into() });

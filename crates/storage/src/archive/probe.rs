@@ -73,7 +73,7 @@ fn carry_out(shared: &Shared, ArchiveProbe { url, token, step }: &ArchiveProbe) 
                 }
                 Err(other) => return Err(other),
             }
-            store.mark()?;
+            store.mark(group)?;
             for (shard, manifest) in shared.manifests() {
                 lacking.push((
                     shard,

@@ -85,8 +85,9 @@ impl Overview {
         let mut advice = Vec::new();
         if !archive.damaged.is_empty() {
             advice.push(format!(
-                "Missing from the archive, or damaged there: {}. Reads that need them fail. Put them back from \
-                 a backup, or from an earlier version in the bucket.",
+                "Missing from the archive, or damaged there: {}. Reads that need them fail. First check that \
+                 every server sees the whole store. Then put them back from a backup, or from an earlier \
+                 version in the bucket.",
                 text::list(&archive.damaged)
             ));
         }

@@ -11,11 +11,16 @@ impl Overview {
     /// Least protected first.
     pub(super) fn about_history(&self) -> Vec<String> {
         let mut advice = Vec::new();
+        let remedy = match self.archive {
+            Some(_) => {
+                "Check the archive's store first. Then put its files back (restart a server that gets any)"
+            }
+            None => "Put its files back and restart their server",
+        };
         for shard in &self.shards {
             advice.extend(shard.history.unreadable.iter().map(|gap| {
                 format!(
-                    "No server has {} of {}. Put its files back and restart their server, or give it up with \
-                     `wrenfield write-off --history`.",
+                    "No server has {} of {}. {remedy}, or give it up with `wrenfield write-off --history`.",
                     reports_in(gap),
                     shard.id
                 )

@@ -200,6 +200,7 @@ fn a_damaged_or_missing_object_is_named_and_never_gives_a_short_answer() {
     fs::remove_file(&object).unwrap();
     wait_until("a sweep to miss it, with no read", is_named);
     assert_mentions(&group.refuse("export all.parquet"), &[name]);
+    assert_mentions(&group.run("status"), &["Check the archive's store first"]);
 
     group.run("write-off --history --accept-data-loss");
     assert_mentions(&group.refuse("query lorry"), &["written off"]);
@@ -319,7 +320,7 @@ fn nothing_is_archived_to_a_mount_point_whose_folder_has_gone() {
     send(&group, &mut saved, 100);
     wait_until("it to be noticed", || {
         assert_eq!(objects_in(&group.path("lake")), [] as [PathBuf; 0]);
-        group.run("status").contains("is it mounted?")
+        group.run("status").contains("is it mounted")
     });
 
     fs::rename(group.path("unmounted"), group.path("lake")).unwrap();
@@ -336,4 +337,31 @@ fn inspect_lists_a_shard_whose_history_was_archived_after_its_last_checkpoint() 
 
     let inspect = |server| group.run(&format!("inspect wrenfield-group/servers/{server}/data"));
     assert_eq!((1..=6).filter(|server| inspect(*server).contains("100 reports of 1 session")).count(), 5);
+}
+
+#[test]
+fn a_bucket_that_shows_nothing_is_unavailable_and_none_of_its_objects_can_be_written_off() {
+    let (group, mut saved) = (Group::new(), Vec::new());
+    let StandIn { server: store, .. } = &stand_in(&group);
+    group.run(&format!("archive set {} --after 1s", store.url()));
+    send(&group, &mut saved, 100);
+    wait_until_archived(&group, &saved);
+
+    let ours = store.objects().join(format!("group-{:016x}", group.api(2).directory().unwrap().group));
+    let hidden = store.objects().join("hidden");
+    fs::rename(&ours, &hidden).unwrap();
+    wait_until("a sweep", || {
+        let seen = archive(&group);
+        assert_eq!(seen["damaged"], serde_json::json!([]));
+        seen["failures"] != serde_json::json!({})
+    });
+    assert_mentions(&group.refuse("query lorry"), &["in the archive, which cannot be read"]);
+    let page = group.run("status");
+    assert_mentions(&page, &["is it mounted, and the right one?"]);
+    assert!(!page.contains("write-off"), "{page}");
+    assert_mentions(&group.refuse("write-off --history --accept-data-loss"), &["no history is known"]);
+
+    fs::rename(&hidden, &ours).unwrap();
+    group.wait_until_healthy();
+    assert!(group.query("lorry") == saved);
 }

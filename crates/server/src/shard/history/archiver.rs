@@ -41,7 +41,7 @@ pub(crate) struct Archiver {
     undeleted: Option<String>,
     /// How many flushes the shard had when we last asked for one.
     flush_asked_at: Option<u64>,
-    awaiting_compaction_since: Option<Duration>,
+    compaction_wait: compaction::Wait,
     damaged: BTreeSet<Object>,
     last_sweep: Option<LastSweep>,
 }
@@ -119,7 +119,7 @@ impl Archiver {
             obstacle: None,
             undeleted: None,
             flush_asked_at: None,
-            awaiting_compaction_since: None,
+            compaction_wait: compaction::Wait::default(),
             damaged: BTreeSet::new(),
             last_sweep: None,
         }
@@ -136,11 +136,8 @@ impl Archiver {
     ) -> Option<ManifestChange> {
         let manifest = &*state.manifest;
         let due = manifest.next_to_archive().filter(|segment| due_at(segment, archive, state) <= time);
-        let is_awaiting = due.is_some_and(|it| it.seal.is_some() && !compaction::is_final(manifest, it));
-        self.awaiting_compaction_since =
-            is_awaiting.then(|| self.awaiting_compaction_since.unwrap_or(local.now));
         let max_wait = archive.after().clamp(MIN_COMPACTION_WAIT, MAX_COMPACTION_WAIT);
-        let may_go = self.awaiting_compaction_since.is_none_or(|since| local.now >= since + max_wait);
+        let may_go = self.compaction_wait.is_over(manifest, due, local.now, max_wait);
         let ready = due.filter(|_| may_go).and_then(|it| Some((it, it.seal?)));
         let Some((segment, seal)) = ready else {
             self.upload = None;

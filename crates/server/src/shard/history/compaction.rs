@@ -3,6 +3,8 @@
 //! There is one level, so a report is written twice in all. Without it, five years would leave a shard
 //! of the full fleet with 600,000 segments, and a vehicle's history would be spread over them all.
 
+use std::time::Duration;
+
 use directory::{FLUSHES_IN_A_SEGMENT, Manifest, Segment, SegmentId};
 
 /// The oldest run of small segments that is long enough, or that an operator will not have wait.
@@ -17,8 +19,32 @@ pub(super) fn due(manifest: &Manifest) -> Option<SegmentId> {
     .next()
 }
 
+/// The archiver's wait for one compaction: when it began, and the first flush that it does not cover.
+///
+/// Uploading a small segment cancels its compaction. So a wait that has run out releases only one
+/// compaction's worth of them, and the next compaction gets a wait of its own.
+#[derive(Default)]
+pub(super) struct Wait(Option<(Duration, u64)>);
+
+impl Wait {
+    /// Whether `next`, the segment that is due for the archive, need not wait for a compaction.
+    pub fn is_over(
+        &mut self,
+        manifest: &Manifest,
+        next: Option<&Segment>,
+        now: Duration,
+        limit: Duration,
+    ) -> bool {
+        self.0 = next.filter(|it| it.seal.is_some() && !is_final(manifest, it)).map(|next| {
+            let current = self.0.filter(|&(_, end)| next.id.first < end);
+            current.unwrap_or((now, next.id.first + FLUSHES_IN_A_SEGMENT))
+        });
+        self.0.is_none_or(|(since, _)| now >= since + limit)
+    }
+}
+
 /// Whether no compaction is going to replace `segment`, so that it is worth uploading.
-pub(super) fn is_final(manifest: &Manifest, segment: &Segment) -> bool {
+fn is_final(manifest: &Manifest, segment: &Segment) -> bool {
     let is_input = |output: SegmentId| output.flushes().contains(&segment.id.first);
     let is_left_as_it_is =
         || segment.id.last < manifest.compact_before && !due(manifest).is_some_and(is_input);
@@ -29,4 +55,40 @@ fn is_small(segment: &Segment) -> bool {
     segment.id.last - segment.id.first < FLUSHES_IN_A_SEGMENT / 2
         && segment.lost.is_empty()
         && segment.archived.is_none()
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{Holders, ManifestChange, Milestone, Seal, ServerId};
+
+    use super::*;
+
+    #[test]
+    fn a_wait_that_runs_out_releases_the_segments_of_one_compaction_and_not_the_whole_backlog() {
+        const LIMIT: Duration = Duration::from_secs(10);
+        let (mut manifest, mut wait) = (Manifest::default(), Wait::default());
+        let holders = Holders::among([1, 2, 3, 4, 5].map(ServerId), manifest.redundancy.scheme, None);
+        let (parts, checksums) = Default::default();
+        for index in 0..3 * FLUSHES_IN_A_SEGMENT {
+            let id = manifest.flush(Milestone { term: 1, index });
+            manifest.apply(ManifestChange::Seal(id, Seal { parts, holders }));
+        }
+        // Archives all that may go at `now`, and says how many segments that was.
+        let mut archive = |now| {
+            let mut count = 0;
+            while let Some(&next) = manifest.next_to_archive()
+                && wait.is_over(&manifest, Some(&next), now, LIMIT)
+            {
+                manifest.apply(ManifestChange::Archived { id: next.id, epoch: 0, parts, checksums });
+                count += 1;
+            }
+            count
+        };
+
+        assert_eq!(archive(Duration::ZERO), 0);
+        assert_eq!(archive(LIMIT), FLUSHES_IN_A_SEGMENT);
+        assert_eq!(archive(LIMIT + LIMIT / 2), 0);
+        // On a full disk no compaction ever ends, and the archive must go on making room.
+        assert_eq!(archive(2 * LIMIT), FLUSHES_IN_A_SEGMENT);
+    }
 }
