@@ -41,3 +41,53 @@ another bad second. So the server proves itself with padding first. A starved CP
 | A busy server uses most of a core | 15 times the load on an oversubscribed machine ejected 5 of 10 servers within 2 s, past the cap of 2. None of them could get that much CPU | A late loop with a heavy load is busy too, and the control group hears of slowness at once |
 | A single stall never counts | By arithmetic: with a freeze of 400 ms in every second, a verdict after the second one reaches the routes just after the third begins | One stall of 300 ms is enough... |
 | ...and always counts | A simulated group in which each server stalls in turn held 21 to 33 elections a minute, where it had held almost none | ...unless the others have lately stalled for half as long |
+| Suspicions reach the slow server quickly, since only its sending is slow | Held to 3 Mbit/s *each way*, a server heard the verdict after 4.6 s, and the p99 was 7.2 s. We take it that suspicions queued behind entries, and lapsed one by one | A suspicion lapses only while its sender is heard. A server whose every round trip is late, unlike its neighbours', leaves by itself: after 0.3 to 0.5 s |
+| A trial at 1.25 times its output is enough | That server passed it, came back during the fault, and was ejected again | Twice, with headers counted |
+| A choked server may return as soon as one round trip is on time | It said that it was healthy for 0.1 s in one run and 1.0 s in another, in mid-fault | It stays out for as long again as it was choked, up to 3 s. This came after the runs below, and no test isolates it |
+| A late loop means a slow CPU | A disk held to 20 operations a second was named as one | The neighbours' symptom comes first |
+
+## `gray.toml`, on one machine
+
+Each cell is the worst second's p99 in ms, and for how many seconds it was over 250 ms. A report counts by when it fell due, so the second before a fault
+can be among them. The machine was shared, with a load average of 30 to 110 on 32 cores, so only large differences mean anything.
+
+| | Before, `c71aa1b` | `3ceef7e` | `3ceef7e` again | `478936f` |
+|---|---|---|---|---|
+| 300 ms late | 754, 27 s | 758, 2 s | 930, 2 s | 758, 1 s |
+| 2 Mbit/s | 26,083, 27 s | 1,409, 2 s | 1,458, **4 s** | 1,409, 1 s |
+| Syncs of 800 ms | 249, none | under 200 | under 200 | under 200 |
+| Frozen 400 ms in each second | 494, 26 s | 1,286, 3 s | 483, 2 s | 475, 2 s |
+| Calm p99 | 139 | 153 | 146 | 143 |
+| CPU a report, faults included, µs | 87 | 74 | 67 | 75 |
+
+**The narrow link has little margin.** Its wait is the vehicles' third retry, which is the first to come after the routes have moved. One shortened run, made
+beside a build, reached 1,597 ms. Both runs of `3ceef7e` also had a p99 of 220 to 290 ms from 77 to 81 s, long after that server was ejected. We did not find
+out why, and have not seen it at other commits. Other changes landed between these commits, so the last two rows do not isolate what pulses cost.
+An idle server took 0.57% of a core before this change, and with it.
+
+## On 30 machines
+
+[`regions/gray.toml`](../workloads/regions/gray.toml): 25,000 reports/s on one-core virtual machines with 1,500-byte packets, in two regions 70 ms apart and 6 ms across.
+Routes took 1 s to follow, and the drivers added no radio link. Traffic passed through a tunnel on the same core, and processors may differ by a factor of two.
+Faults began 5 to 14 s later than the file says. The first column is from an earlier set of machines, and we did not try the added faults on that code.
+
+| One server of 30 | `e0146a7` | `3ceef7e` | `15f25f4` with the change of `fe59b75` |
+|---|---|---|---|
+| Falls silent and loses power | 0.8 to 1.5 s | 1.42 s, 2 s | 1.40 s, 2 s |
+| Is paused | 0.8 to 1.5 s | 1.40 s, 2 s | 1.40 s, 1 s |
+| Sends 300 ms late | 4.5 to 11 s, throughout | 1.06 s, 2 s | 1.42 s, 2 s |
+| Is held to 3 Mbit/s each way | 20 s, and growing | 7.21 s, 10 s | **2.44 s**, 3 s |
+| Loses 5% of what it sends | | 0.35 s, 1 s | 0.36 s, 1 s |
+| Loses 20% | | 0.62 s, 2 s | 0.77 s, 3 s |
+| Has its disk held to 20 operations a second | | 0.12 s, none | under 0.13 s, none |
+| Its whole site sends 300 ms late | | 1.43 s, 2 s | **1.96 s**, 2 s |
+| Is down, and two of its shards' other replicas are killed and restarted 1 s later | Stopped until `remove` | 1.74 s, 2 s | 1.51 s, 2 s |
+| Calm p50 and p99, ms | | 61, 104 | 58, 101 |
+| Peak memory of any server, MiB | | 276 | 278 |
+
+Both runs acknowledged all 11,995,747 reports and passed. The disks were not read afterwards. No server was ejected that had no fault, and the one that
+lost 5% was not ejected either. We lost one region's record of a third run, of the later code. In the other region the narrow link cost 2.20 s and the slow
+site 1.48 s, which a half of the fleet overstates.
+
+**A narrow link and a slow site can still cost more than a dead server.** Routes leave a dead server 1 s after it dies, and a slow one 1 s after it has
+been judged *and* its answer has crossed its link. The extra half second can be enough to miss the vehicles' third retry.

@@ -38,6 +38,9 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
 /// the longer span, by when its neighbours would have said the same if all were slow alike.
 const ONLY_LAG_IS_TOLD_AFTER: Duration = Duration::from_millis(200);
 const CHOKED_AFTER: Duration = Duration::from_millis(400);
+/// Time spent choked is banked up to this, and spent afterwards. So one prompt round trip on a link that
+/// is still choked brings no routes back, and the lag that follows a healed partition costs only a moment.
+const MAX_CHOKED_CREDIT: Duration = Duration::from_secs(3);
 /// A majority of five: those that can elect a leader by themselves.
 const QUORUM: usize = directory::REPLICAS / 2 + 1;
 
@@ -58,7 +61,8 @@ pub(crate) struct SlowServers {
     ejection: Ejection,
     /// When a round trip to another site was last on time, as of the last tick.
     prompt_at: Duration,
-    is_choked: bool,
+    /// It counts as choked until this has run out.
+    choked_credit: Duration,
     /// The control group's last word on whether the cap has room for this server.
     pub may_leave_routes: bool,
     compared_at: Duration,
@@ -72,7 +76,7 @@ impl SlowServers {
             checks: SelfChecks::new(),
             ejection: Ejection::new(),
             prompt_at: now,
-            is_choked: false,
+            choked_credit: Duration::ZERO,
             may_leave_routes: true,
             compared_at: now,
         }
@@ -80,7 +84,7 @@ impl SlowServers {
 
     /// Why this server is slow, if it is.
     pub fn slowness(&self) -> Option<Slowness> {
-        self.ejection.cause().or(self.is_choked.then_some(Slowness::Network))
+        self.ejection.cause().or((!self.choked_credit.is_zero()).then_some(Slowness::Network))
     }
 
     pub fn follow_layout(&mut self, me: ServerId, layout: &Layout, now: Duration) {
@@ -190,17 +194,21 @@ impl SlowServers {
     }
 
     /// If the way *in* is too narrow, suspicions queue for seconds behind the entries on it. So a server whose
-    /// every round trip is late, unlike its neighbours', leaves the routes for just as long as that is so.
+    /// every round trip is late, unlike its neighbours', leaves the routes while that is so.
     fn check_for_choking(&mut self, local: &Local) {
         let (now, site) = (local.now, local.layout().members.get(&local.me).map(|me| me.site));
         let elsewhere = || self.links.values().filter(|link| Some(link.site) != site);
         self.prompt_at = elsewhere().map(|link| link.prompt_at).max().unwrap_or(now);
         let late = || elsewhere().filter_map(|link| link.late_while_others_are_prompt(now));
         let ours_alone = late().filter(|&is_ours_alone| is_ours_alone).count();
-        self.is_choked = now >= self.prompt_at + CHOKED_AFTER
+        let is_choked = now >= self.prompt_at + CHOKED_AFTER
             && ours_alone >= 2
             && 2 * ours_alone > late().count()
             && !(self.checks.is_busy(now) || self.checks.is_starved(now));
+        self.choked_credit = match is_choked {
+            true => MAX_CHOKED_CREDIT.min(self.choked_credit + replication::TICK),
+            false => self.choked_credit.saturating_sub(replication::TICK),
+        };
     }
 
     /// Only other sites have a say: a site's own servers cannot see that its way out is slow.
