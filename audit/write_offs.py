@@ -142,8 +142,9 @@ def lost_coded(found, dice):
         if is_named:
             stage.lost_beginnings[session] = reports
     stage.tried("write-off", 0 < len(stage.lost_beginnings), "three lost disks cost some coded history")
-    stage.skip_lost_history()
     faults.black_out_and_read_disks()
+    stage.recover()
+    stage.skip_lost_history()
 
 
 def keep_five_copies(stage):
