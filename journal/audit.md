@@ -4,6 +4,8 @@ The drill and its checker were written beside the servers, and could share their
 from the brief, the README, `docs/` and `--help` alone, in Python, without reading `crates/`. Its vehicle,
 [`examples/python`](../examples/python), matched the vectors and had reports saved at its first attempt.
 
+The [second audit](#the-second-audit), of protocol 2, coded history and the archive, is at the end. Everything before it describes the first.
+
 ## Method
 
 Thirteen groups of real server processes run at once, each under 11 to 36 vehicles, some readers and a feed consumer. Every datagram goes
@@ -207,3 +209,58 @@ packet's. It was changed to go by position. That session's record passes, and fa
 
 A second reader accepted the change to the forgery `a_rekey_returned_earlier` as stricter. Why the old one went uncaught is inferred, not shown: that run's record was not kept. In another, the last packet under the old
 key was within 0.85 s of leaving the forgery nothing illegal to show. A missed forgery should keep its record and name its scenario, and does not yet.
+
+## The second audit
+
+Protocol 2, erasure coding, the archive, trusted restarts and credentials came after all of the above. Another auditor, who also did not read
+the Rust, rewrote the vehicle from the document and brought the audit up to date. Each new scenario begins with a *past*: under load, three of five
+founders are replaced and stopped, or all five in `former`, so that every shard has moved.
+
+| Scenario | Promise, and where it is made | What happens |
+|---|---|---|
+| `coded` | History outlives any two disks or a site, and again once `healthy` (history, limits) | Two disks are wiped, and every session is read while they are gone: after flushes, a compaction, a repair and a replacement, and in four changes of redundancy. Twice, two servers miss the flushes and two of the other three are wiped |
+| `archive` | No ack waits on the store; a read is right or refused; `status` names the trouble (archive) | Blackouts during uploads, with two disks wiped. The folder vanishes. Objects go missing, are cut short, have bits flipped, and are put back |
+| `full` | Two full disks cost no ack; with more, reports wait and reads work; a quota loses nothing (operating) | Real file systems are filled to 3, 1.5 and 0 reserves, with a rekey and blackouts. Then a quota of 3 a second, across a failover |
+| `former` | Servers that a shard has left do not count; no empty disk founds anything (limits) | All five founders return to the routes, on the disks that they left with, on older ones and on empty ones. `bootstrap` is tried each time |
+| `restarts` | A crash needs no doubt, unless the disk is not the one last written (architecture) | Two, then four, are killed and restarted with one away. Six times the only good copy is down while two others restart, twice, on disks that are 0.2 s or 3 s old, or empty |
+| `failovers` | Failover costs only time (architecture) | A leader fails in six ways, and then its heir. Pauses of about the length of the followers' patience, with queries waiting |
+| `credentials` | A revoked credential gets no report, on open connections or after a restart (operating) | A reader and an admin are revoked with a server down. Then two disks forget it, with and without a blackout |
+| `replaced` | The old key has stopped when `enroll --replace` returns (operating) | The old tracker tries its ticket, an unused one and a handshake, after rollbacks, wipes and a blackout |
+| `lost_coded` | Lost history is named, and never answered short (history) | Three are written off. Every session is whole or named, and nothing is lost that was saved after coding had to stop |
+
+### Checks that changed with their promise
+
+No rate, limit, timing or seed was changed.
+
+| Was | Is | Why |
+|---|---|---|
+| Using a later period's key ends the one before, and no fresh key is sent under an old one | Every key of a ticket is dead after a later handshake or a blackout. Hoarders derive present keys from old tickets | Vehicles now derive keys, and none is sent. The limit of 10 s is as it was |
+| An ack is 48 bytes, or no longer than its packet | Each has exactly its stated size, and is no longer than its packet | The sizes changed |
+| Forgeries with unknown flags, or under the ack key | Other malformed bodies, an ack's nonce, the key of 16 periods later, and an unknown issuer | There are no flags, and one key |
+| A write-off loses nothing that a survivor had | The same, with `five-copies`; `lost_coded` has the default | Coded history does not outlive three disks. `lost_twice` and `lost_cold` both failed on that, and `write-off` had named what they could not read |
+
+A short ack opens only for whoever knows the session's hash, which the cheating vehicles may not. The tap keeps such acks, and each must open by the end.
+
+### The first round
+
+Seed 1, in batches, on builds from c833cbc to 478936f. The machine's load average was 20 to 150, on 32 cores. No acknowledged report was lost
+within the documented limits, no number was accepted twice, no nonce recurred, and no key lived over 7.0 s. Five other promises were broken.
+
+| | Finding | How it was seen | Outcome |
+|---|---|---|---|
+| 12 | The API closed the connection, and logged nothing, if a client sent the root in its chain. OpenSSL does, so the curl recipe in `docs/data.md` and Python both failed, while `wrenfield` itself worked | Every scenario that reached a query. Until it was fixed, the audit ran with a client that did not load the root | Fixed in 8718e44 |
+| 13 | A revoked reader was given reports. After a blackout, two servers on old disks showed each other the same old list | `credentials`: one answer in 4 s of asking | Fixed in 8718e44 |
+| 14 | When the archive's folder vanished, servers made it again, archived to it and deleted their pieces. With the real folder back, those objects would be hidden | `archive` | Fixed in f89f0e2 |
+| 15 | `inspect` left out whole shards, and exited 0, if their history had been archived or written off | The count of copies, in `archive` and `lost_twice` | Fixed in f89f0e2 and 478936f |
+| 16 | `feed --follow` waited for ever once all the servers that it began with had been replaced | `former` | Fixed in 6b3b7a9 |
+
+Each of those scenarios then passed with the same seed. One thing was noticed and left: `status` gives the view of the server that it asks, and one that is cut off knows of no leader.
+
+The audit was itself wrong five times.
+
+- Added servers dialled from 127.0.0.1, so cuts did not hold them. `lost_coded` showed it by losing history that should have been safe, and earlier passes of the new scenarios that cut links meant little, so they were run again.
+  The first audit's `lost_twice` had this flaw in its second half. A cut now checks for such connections.
+- `lost_coded` once cut the power of servers that had no disks of their own, which asked the kernel to halt the machine's file system. It refused. The audit now halts and fills only its own mounts.
+- It asked a leader that it had cut off who the new leader was.
+- It started a feed in the instant before a blackout, and the feed exited, as finding 10 says that it does.
+- It expected `POST /v1/credentials` to refuse a reader. The API says that anyone may deliver records that the root has signed.
