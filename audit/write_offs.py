@@ -139,6 +139,9 @@ def lost_coded(found, dice):
         status = wait_until("an answer", lambda p=path: {connection.call("GET", p)[0]} & {200, 410}).pop()
         is_named = any(first <= session <= last for first, last in named)
         stage.tried("write-off", status == 200 or is_named, f"session {session:016x} is whole, or is named")
+        if status == 200:  # the checker holds these to the whole history, so a short answer fails
+            for read in filter(None, (connection.read(session, limit=1), connection.read(session))):
+                stage.record.add(read)
         if is_named:
             stage.lost_beginnings[session] = reports
     stage.tried("write-off", 0 < len(stage.lost_beginnings), "three lost disks cost some coded history")

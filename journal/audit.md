@@ -239,6 +239,8 @@ No rate, limit, timing or seed was changed.
 | Forgeries with unknown flags, or under the ack key | Other malformed bodies, an ack's nonce, the key of 16 periods later, and an unknown issuer | There are no flags, and one key |
 | A write-off loses nothing that a survivor had | The same, with `five-copies`; `lost_coded` has the default | Coded history does not outlive three disks. `lost_twice` and `lost_cold` both failed on that, and `write-off` had named what they could not read |
 
+A second reader found these as strict as before, and one gap in `lost_coded`, which took any 200 for a whole answer. That is mended.
+
 A short ack opens only for whoever knows the session's hash, which the cheating vehicles may not. The tap keeps such acks, and each must open by the end.
 
 ### The first round
@@ -254,12 +256,12 @@ within the documented limits, no number was accepted twice, no nonce recurred, a
 | 15 | `inspect` left out whole shards, and exited 0, if their history had been archived or written off | The count of copies, in `archive` and `lost_twice` | Fixed in f89f0e2 and 478936f |
 | 16 | `feed --follow` waited for ever once all the servers that it began with had been replaced | `former` | Fixed in 6b3b7a9 |
 
-Each of those scenarios then passed with the same seed. One thing was noticed and left: `status` gives the view of the server that it asks, and one that is cut off knows of no leader.
+Each of those scenarios then passed with the same seed, and a whole run at 478936f with seed 2 kept every promise. One thing was noticed and left: `status` gives the view of the server that it asks, and one that is cut off knows of no leader.
 
 The audit was itself wrong five times.
 
 - Added servers dialled from 127.0.0.1, so cuts did not hold them. `lost_coded` showed it by losing history that should have been safe, and earlier passes of the new scenarios that cut links meant little, so they were run again.
-  The first audit's `lost_twice` had this flaw in its second half. A cut now checks for such connections.
+  The first audit's `lost_twice` probably had this flaw in its second half. A cut now checks for such connections.
 - `lost_coded` once cut the power of servers that had no disks of their own, which asked the kernel to halt the machine's file system. It refused. The audit now halts and fills only its own mounts.
 - It asked a leader that it had cut off who the new leader was.
 - It started a feed in the instant before a blackout, and the feed exited, as finding 10 says that it does.
