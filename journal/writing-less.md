@@ -28,9 +28,15 @@ Coded history at full load on a quiet 32-core VM, once each, with `wrenfield dri
 |---|---|---|---|---|---|---|
 | `endurance.toml`, `9b8a0e5` | 10.15 | 1.80 | 34 ms, 64 ms | 27 ms | 14.7 µs | 638 MiB |
 | `double.toml`, `9b8a0e5` | 3.62 | 0.36 | 80 ms, 210 ms | 55 ms | 12.4 µs | 623 MiB |
+| `endurance.toml`, `2d5c744` | **9.83** | **1.79** | 37 ms, 103 ms | 30 ms | 14.2 µs | 688 MiB |
+| `fleet.toml` at three times the rate, on tmpfs, `2d5c744` | | 1.79 | 24 s, 39 s | 1.6 s | 10.6 µs | 1,031 MiB |
 
-That missed 10 by the snapshots of the busiest shards, whose 267,000 sessions were saved every 5 s. Such a shard now flushes at up to twice the
+The first run missed 10 by the snapshots of the busiest shards, whose 267,000 sessions were saved every 5 s. Such a shard now flushes at up to twice the
 usual size. At the full size a shard has 4,200 sessions, so its snapshots cost almost nothing. The goal of 6 cannot be reached with five logs.
+
+The last row is far worse than the 418 ms of `e0146a7`, and we have not found why. One suspect is ours: a memtable now waits for its seal, and a
+shard with two waiting refuses backlogs. `surge.toml` and `archive.toml` were run at `2d5c744` only side by side, which overloaded the machine.
+Both kept every promise, but their waits say little: the backlog took 31 s, and the worst seconds were 20 s and 13 s.
 
 CPU missed its limit of 11.3 µs. In a profile at a quarter of the load, flushes, copies and reads were 15% of the servers' CPU, where flushes
 alone had been 26% at `e0146a7`. That profile had no compaction in it, and we did not find where the rest of the rise lies.
