@@ -266,3 +266,34 @@ The audit was itself wrong five times.
 - It asked a leader that it had cut off who the new leader was.
 - It started a feed in the instant before a blackout, and the feed exited, as finding 10 says that it does.
 - It expected `POST /v1/credentials` to refuse a reader. The API says that anyone may deliver records that the root has signed.
+
+### The last round
+
+All 22 scenarios at 59d1cba, with seed 1, 14 at a time: `audit/run target/release/wrenfield --at-once 14`. **It kept the brief's five promises, and broke one other.**
+The checker caught all 20 kinds of doctored record.
+
+| | |
+|---|---|
+| Faults | 126 kills, 39 cuts, 19 pauses, 23 blackouts, 44 wipes, 28 rollbacks, 34 removals, 20 rekeys and 5 write-offs; one fault may hit several servers |
+| Acked positions on the final history | 486,426 |
+| Counts of copies after a blackout | 483 |
+| Acceptances, and sprays | 298,008 and 51,030 |
+| Distinct nonces | 700,310 |
+| Packets refused under old keys; the oldest accepted | 97,986; 7.0 s |
+| Queries, and whole sessions from the feed | 46,997 and 892 |
+
+| | Finding | How it was seen | Outcome |
+|---|---|---|---|
+| 17 | A server that was down during `credential revoke` can answer that credential's query as it starts | `credentials`: one answer. Then in 1 of 12 restarts under four tight loops, where the queries were sent 13 ms before the first 403 and answered with it. So they were probably authorised on the old list, and let through once the new one was confirmed | Open |
+
+That same server declared its network slow 100 ms after its restart, on loopback, and stayed so for 13 s. We did not look into it.
+
+### Not shown by the second audit
+
+- **How long anything takes.** A failover, or a vehicle's next ack, had only to come within 90 s. Nothing judged whether slow servers are rightly named.
+- **Scale, and separate machines.** Its vehicles send under a thousand reports a second. `apart.py` shares the updated clients, but was not run.
+- **S3.** The archive was a folder. Moving to another store, a slow store, retention and `write-off --history` were not tried.
+- **The 28 hours,** the limit of 32,767 reports a ticket, and a narrow path.
+- **`recover`,** a thief who writes to the directory, enrollers, provisioners, new certificates for servers, and shares of connections.
+- **Wrong clocks,** `export`, feed cursors across a crash, the room that coding takes, and replicas moving off a full disk.
+- **Flushes of the usual size,** and the firmware library.
