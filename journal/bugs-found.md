@@ -63,3 +63,9 @@ three parts of several segments. The file is now named by the piece as well.
 | [The audit](audit.md), with every founder replaced | `feed --follow` stalled for good once all the servers that it had started with were gone | It read its list of servers once. No test had a follower outlive them | It watches the directory, and turns to other members when those that it knows fail |
 | Reading the archive's sweep | **`status` advised writing off intact history** when a store showed nothing for a while, and `write-off --history` then gave it up for good | An empty listing was taken for lost objects. Only folders had a mark, and it named no group. Tests had removed single objects, never all | Every store holds the group's own mark, and one without it is unavailable. The advice says to check the store first. Pinned by `a_bucket_that_shows_nothing_...` |
 | Archiving after a write-off, on real processes | A backlog went to the archive uncompacted, and `compact` hung on a healthy group | Once the archiver's wait for a compaction had run out, it never began again, and each small upload cancelled the next compaction. No test had held one up and then let it go | A wait that runs out releases one compaction's worth of flushes. Pinned by `a_wait_that_runs_out_...` |
+
+**A segment was sealed on parity that was about to be spoilt.** One storm in 3,000 (seed 12840 at `59d1cba`) left a report that would not have survived two lost
+disks. It needs two builds that encode a part differently, as in a rolling upgrade. While a part's holder was away, the leader took another server's file of
+it as the standard, and ordered the parity made again to fit. The holder returned, the segment was sealed on the parity as last reported, the order was then
+carried out, and the whole copies were deleted. CI's 400 seeds had never met it. A file is now replaced only to fit parts that their own holders have. One
+case remains: if that holder also loses its disk or its place while such an order is on its way, one piece can be wrong until the next inventory has it repaired.

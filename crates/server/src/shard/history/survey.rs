@@ -42,6 +42,8 @@ struct Copies<'a> {
     segment: &'a Segment,
     /// `None` until there is a file of every part.
     parts: Option<[Description; PARTS]>,
+    /// Whether those are the ones that will be sealed, and do not stand in for an absent holder's.
+    is_final: bool,
 }
 
 impl Survey {
@@ -117,7 +119,7 @@ impl Survey {
                 inventories.get(&server).filter(|it| segment.id.last < it.state.first_unwritten)
             {
                 let pieces = if is_spilled { pieces | Pieces::PARTS } else { pieces };
-                let pieces = pieces - segment.lost - copies.files_of(inventory);
+                let pieces = pieces - segment.lost - copies.not_to_make(inventory);
                 self.order(server, segment.id, pieces, Recipe::Rebuild(parts), spare_disks);
             }
         }
@@ -135,7 +137,8 @@ impl Survey {
             let to_compact = pieces - made - (Pieces::ALL - Pieces::PARTS);
             self.order(server, id, to_compact, Recipe::Compact, u8::MAX);
             if let Some(parts) = output.parts {
-                self.order(server, id, pieces - to_compact, Recipe::Rebuild(parts), u8::MAX);
+                let pieces = pieces - to_compact - output.not_to_make(inventory);
+                self.order(server, id, pieces, Recipe::Rebuild(parts), u8::MAX);
             }
         }
     }
@@ -170,7 +173,23 @@ impl<'a> Copies<'a> {
             let [first, second, third] = Piece::PARTS.map(choose);
             Some([first?, second?, third?])
         };
-        Self { inventories, segment, parts: segment.seal.map(|seal| seal.parts).or_else(chosen) }
+        let is_at_first_holder = |part: Piece| {
+            let first = wanted.iter().find(|(_, pieces)| pieces.contains(part));
+            let inventory = first.and_then(|(server, _)| inventories.get(&server));
+            inventory.is_some_and(|it| it.of(segment.id).any(|(piece, _)| piece == part))
+        };
+        let is_final =
+            segment.seal.is_some() || (Pieces::PARTS - segment.lost).iter().all(is_at_first_holder);
+        Self { inventories, segment, parts: segment.seal.map(|seal| seal.parts).or_else(chosen), is_final }
+    }
+
+    /// A file is replaced only to fit the final parts. Otherwise the absent holder could return, the segment
+    /// be sealed on the file as it was, and the order then spoil it.
+    fn not_to_make(&self, inventory: &Inventory) -> Pieces {
+        match self.is_final {
+            true => self.files_of(inventory),
+            false => inventory.of(self.segment.id).map(|(piece, _)| piece).collect(),
+        }
     }
 
     fn files_of(&self, inventory: &Inventory) -> Pieces {
@@ -223,5 +242,41 @@ impl<'a> Copies<'a> {
         let survives_one = (0..disks.len()).all(|one| survives(&[one]));
         let survives_two = (0..disks.len()).all(|one| (0..one).all(|other| survives(&[one, other])));
         survives(&[]).then_some(u8::from(survives_one) + u8::from(survives_one && survives_two))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{Milestone, Redundancy};
+    use replication::Incarnation;
+
+    use super::{super::inventory::ReplicaState, *};
+
+    #[test]
+    fn parity_is_not_remade_to_fit_a_part_that_only_stands_in_for_an_absent_holders() {
+        let servers = [1, 2, 3, 4, 5].map(ServerId);
+        let mut manifest = Manifest::default();
+        manifest.apply(ManifestChange::Target(Holders::among(servers, Redundancy::Coded, None)));
+        let segment = manifest.flush(Milestone { term: 1, index: 1 });
+        let parts =
+            |build: u64| [1, 2 + 10 * build, 3].map(|fingerprint| Description { bytes: 1, fingerprint });
+        let inventory = |files: Vec<(Piece, u64)>| Inventory {
+            incarnation: Incarnation(1),
+            number: 1,
+            state: ReplicaState { in_log: 1..1, first_unwritten: 1, ..ReplicaState::default() },
+            pieces: Some(Vec::from_iter(
+                files
+                    .into_iter()
+                    .map(|(piece, build)| (PieceId { segment, piece }, piece.description(&parts(build)))),
+            )),
+        };
+        // Each has its piece by build 0, and the first also has a whole copy, by build 1.
+        let mut held = Vec::from_iter(Pieces::ALL.iter().map(|piece| inventory(vec![(piece, 0)])));
+        held[0] = inventory(Piece::PARTS.map(|part| (part, 1)).into());
+        let mut inventories: Inventories = servers.into_iter().zip(&held).collect();
+
+        inventories.remove(&servers[1]);
+        let survey = Survey::of(&manifest, &inventories, servers[0]);
+        assert_eq!(survey.tasks.values().flatten().count(), 0);
     }
 }
