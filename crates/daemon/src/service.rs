@@ -4,7 +4,7 @@ use std::{collections::HashMap, io, mem, sync::Arc, time::Duration};
 
 use api::{Replicas, Revoked};
 use bytes::Bytes;
-use directory::ServerId;
+use directory::{Directory, ServerId};
 use rand::{Rng, TryRngCore};
 use server::{Answer, Health, Outbox, Refusal, RequestId, Server, Setup};
 use storage::Storage;
@@ -38,7 +38,8 @@ pub struct Service<'p> {
     workers: Workers,
     storage: Storage,
 
-    revoked: Revoked,
+    /// And the directory that the list was read from.
+    revoked: (Revoked, Arc<Directory>),
     out: Outbox,
     inputs: Vec<Input>,
     frames: Vec<(ServerId, Bytes)>,
@@ -81,7 +82,7 @@ impl<'p> Service<'p> {
         let server = Server::start(setup, saved, clock::now());
         Ok(Self {
             process,
-            revoked: Revoked::from(&server.directory().signed.credentials),
+            revoked: (Revoked::from(&server.directory().signed.credentials), server.directory().clone()),
             server,
             mesh,
             workers,
@@ -179,8 +180,14 @@ impl<'p> Service<'p> {
     }
 
     fn on_call(&mut self, call: Call, now: Duration) {
+        // Not the last directory that was handed out: the server may since have learnt a later one, and so
+        // begun to give reports.
+        if !Arc::ptr_eq(&self.revoked.1, self.server.directory()) {
+            let directory = self.server.directory().clone();
+            self.revoked = (Revoked::from(&directory.signed.credentials), directory);
+        }
         match call {
-            _ if call.is_barred(&self.revoked, self.process.config.id) => call.refuse(Unavailable::Revoked),
+            _ if call.is_barred(&self.revoked.0, self.process.config.id) => call.refuse(Unavailable::Revoked),
             Call::Ask(request, responder) => {
                 self.requests += 1;
                 let id = RequestId(self.requests);
@@ -225,8 +232,8 @@ impl<'p> Service<'p> {
     fn carry_out(&mut self, now: Duration) {
         let Outbox { proofs: _, replies, frames, log, jobs, handshakes, answers, directory } = &mut self.out;
         if let Some(directory) = directory.take() {
-            self.revoked = Revoked::from(&directory.signed.credentials);
-            self.mesh.set_members(Members::new(&directory.layout, &self.revoked), now);
+            let revoked = Revoked::from(&directory.signed.credentials);
+            self.mesh.set_members(Members::new(&directory.layout, &revoked), now);
             self.storage.set_directory(directory);
         }
         if let Some(batch) = log.take() {
