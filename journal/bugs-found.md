@@ -69,3 +69,11 @@ disks. It needs two builds that encode a part differently, as in a rolling upgra
 it as the standard, and ordered the parity made again to fit. The holder returned, the segment was sealed on the parity as last reported, the order was then
 carried out, and the whole copies were deleted. CI's 400 seeds had never met it. A file is now replaced only to fit parts that their own holders have. One
 case remains: if that holder also loses its disk or its place while such an order is on its way, one piece can be wrong until the next inventory has it repaired.
+
+**Old holders let go while the third copy was not yet synced.** Seed 13481 at `23c1e1f`. A move ends once an unsealed flush is whole on three of the new servers, and
+a log counted as whole once its replica had applied the flush. But a replica applies what others have committed before its own slow disk has it. For that moment,
+two lost disks and a power cut would have lost reports. Inventories now say how far each log is synced. The fix changes the seed's timing, so it has no test but the storms.
+
+**A revoked credential was served once, at a server's start.** The audit saw it in 1 restart of 12. The server learnt the current directory late in a turn and began to give
+reports, while the loop checked callers against the list from that turn's start. It now reads the list from the server's own directory. The simulation has no API. Earlier the
+audit had found two more: two servers on old disks could vouch for each other's list, and the API dropped clients that send the root in their chain, as curl does.

@@ -97,7 +97,7 @@ impl Replica {
     }
 
     /// Our disk is sure to hold everything up to here, as entries or under a checkpoint.
-    pub(super) fn persisted(&self) -> Index {
+    pub fn persisted(&self) -> Index {
         self.raft.raft_log.persisted
     }
 

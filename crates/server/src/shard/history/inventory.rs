@@ -34,6 +34,8 @@ pub(crate) struct ReplicaState {
     pub revision: u64,
     /// The flushes that it has applied and still has in its log.
     pub in_log: Range<u64>,
+    /// The flushes whose entries it has synced. It applies an entry that others have committed before that.
+    pub synced_flushes: u64,
     /// It will write its pieces of this flush, and of later ones, from its own log.
     pub first_unwritten: u64,
     pub is_deleting: bool,

@@ -79,8 +79,10 @@ impl Survey {
         }
         self.first_unfinished.get_or_insert(*segment);
         let is_in_target = |server| wanted.iter().any(|(holder, _)| holder == server);
-        let rests_on_target =
-            segment.seal.is_none() && copies.spare_disks(is_in_target) == Some(FULL_PROTECTION);
+        let has_synced = |server| inventories[&server].state.synced_flushes > segment.id.last;
+        let rests_on_target = segment.seal.is_none()
+            && copies.spare_disks(|server| is_in_target(server) && has_synced(server))
+                == Some(FULL_PROTECTION);
         if !rests_on_target {
             self.first_unmoved.get_or_insert(*segment);
         }

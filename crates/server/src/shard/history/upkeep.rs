@@ -30,7 +30,9 @@ impl Shard {
         let (manifest, is_swamped) = (&self.state.manifest, self.is_swamped(local));
         self.flushes.advance(manifest, &self.holding, is_swamped, local.now, &mut out.jobs);
 
+        let last_synced = manifest.segments().iter().rfind(|it| it.last_index <= replica.persisted());
         let state = ReplicaState {
+            synced_flushes: last_synced.map_or(0, |segment| segment.id.flushes().end),
             revision: manifest.revision,
             in_log: self.recent.cuts_written()..manifest.flushes(),
             first_unwritten: self.flushes.first_unwritten().unwrap_or(manifest.flushes()),
