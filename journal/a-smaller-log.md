@@ -53,4 +53,5 @@ padded to a sixth of its entry.
 - **Logging the running hash,** so that only the leader computes SHA-256. It is 16 incompressible bytes in five logs: 0.7 more bytes written for each byte of payload.
 - **Merging a flush by ranges of sessions,** so that each range stays in the cache, in place of a heap over all entries. With cold entries it took 275 ns a report against 240,
   and was no better with small entries. That makes four designs of this merge that cost about the same.
+- Link-time optimisation was turned on in `9bf6894` and is still on, but has not been measured by itself.
 - **Telling the allocator never to return memory** (`MIMALLOC_PURGE_DELAY=-1`): 12.1, 11.9 and 12.8 µs against 11.8, 11.4 and 12.6.

@@ -1,7 +1,7 @@
 # A thousand servers
 
 We ran the simulation at 1,000 servers to see whether the control group still works. It did at the first try, and
-[the figures](../docs/performance.md#at-1000-servers-in-simulation) are in the documentation. We had expected check-ins to be its burden. They
+[the figures](the-first-version-measured.md#at-1000-servers-in-simulation) are in the documentation. We had expected check-ins to be its burden. They
 are 920 frames and 55 kB a second each way. Two other things were far larger, and both fell on the control leader, which also carries reports.
 
 **Planning took 90 ms of every second**, to find that nothing should move. For each of 5,000 slots it sorted all 125 sites. It now orders the sites

@@ -13,4 +13,4 @@ reports acknowledged.
 The first run says little about waits, since the driver itself was two seconds late. Its CPU was within a tenth of the quiet runs'. So a busy machine
 will do for a rough cost, and waits need a quiet one.
 
-The quiet runs alternated with `b618698`: see [the comparison](../docs/performance.md#the-whole-fleet), and [the beat](the-beat.md) for what changed.
+The quiet runs alternated with `b618698`: see [the comparison](the-first-version-measured.md#the-whole-fleet), and [the beat](the-beat.md) for what changed.

@@ -18,4 +18,4 @@ Tried on six real servers with cuts of 8 kB. While they were stopped, one's disk
 directory file and two checkpoints, and one lost a segment of each shard and had a bit flipped in another. After the restart the
 missing segments were back within a second. At the end the last of those servers held the same 28,063 reports as an untouched
 one, and the other two held every session of their shards. A large rebuild under load is measured in
-[With age](../docs/performance.md#with-age).
+[With age](the-first-version-measured.md#with-age).

@@ -9,7 +9,7 @@ A commit marked * is that commit's change, built just before it was rebased.
 
 ## After the cuts and the beat were reworked
 
-All the runs of these commits passed. At `1bc2dae` they are in [performance.md](../docs/performance.md#failures-bursts-and-keys): storm twice, with 2,727 and 3,393 handshakes, surge twice, and slow-disk.
+All the runs of these commits passed. At `1bc2dae` they are in [The first version's figures](the-first-version-measured.md#failures-bursts-and-keys): storm twice, with 2,727 and 3,393 handshakes, surge twice, and slow-disk.
 At `b3213cd`, one each: disks with a calm p99 of 173 ms, keys with 430 (its link holds 2% of exchanges for 400 ms), and churn. The simulation passed 10,000 seeds there.
 
 ## The series before that

@@ -43,4 +43,4 @@ Three more reasons were reasoned, not measured. Replicas of a tree compact when 
 would mean copying reports one by one, where we copy one segment. The feed and retention go by time, which is a run of segments, but a
 scan of the whole tree. And DuckDB could not open it.
 
-What we give up is a cost for old reports that does not depend on age: see [With age](../docs/performance.md#with-age).
+What we give up is a cost for old reports that does not depend on age: see [With age](the-first-version-measured.md#with-age).

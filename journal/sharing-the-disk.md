@@ -22,7 +22,7 @@ Each row is every run that we made of that variant on a quiet VM. *Slowed* means
 | The same with 192 MiB, on a host short of CPU | 60, 60 | no, no | 106, 44 |
 | **192 MiB, and a quiet shard is cut before it lingers, `1715188`** | 60, 60 | no, not sampled | **34, 33** |
 
-[performance.md](../docs/performance.md) has the later runs of the last: 74, 33 and 33. So it makes a slow spell rarer or milder, and does not rule it out.
+[The first version's figures](the-first-version-measured.md) has the later runs of the last: 74, 33 and 33. So it makes a slow spell rarer or milder, and does not rule it out.
 
 ## What we kept
 

@@ -1,7 +1,7 @@
 # The full size
 
 **Problem.** Simulation and 480 processes on one machine said that the design scales. Only 480 machines could show it under the brief's load.
-[performance.md](../docs/performance.md#on-separate-machines) has the figures. This is what it took, and what went wrong.
+[The first version's figures](the-first-version-measured.md#on-separate-machines) has the figures. This is what it took, and what went wrong.
 
 **Getting the machines.** Two requests, for 556 machines and for 152 larger ones, failed for want of capacity. Later we asked in three steps, of 84, 180 and 240,
 each spread over all 60 sites so that we could have stopped at any step and run several servers to a machine. All came, in 21 minutes.
@@ -41,7 +41,7 @@ It seems to be mostly the machines. We kept 30 of them and played `flap.toml` si
 where it had taken 7.8% on the earlier machines, with 30 queries a second besides. The new one took 3.8%. Over whole runs it saved 13% of the CPU and 18% of the messages, for 19 ms more at the calm median and 28 ms at the p99.
 During the flap itself it saved only 4%, as we should expect: a server that has far reports [keeps the quicker beat](the-beat.md#spending-the-slack) for them.
 
-All six held the 10 checks that this workload gives evidence for, with no handshake. [performance.md](../docs/performance.md#on-separate-machines) has each run's figures.
+All six held the 10 checks that this workload gives evidence for, with no handshake. [The first version's figures](the-first-version-measured.md#on-separate-machines) has each run's figures.
 
 ## Other runs
 
