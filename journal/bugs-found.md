@@ -77,3 +77,6 @@ two lost disks and a power cut would have lost reports. Inventories now say how 
 **A revoked credential was served once, at a server's start.** The audit saw it in 1 restart of 12. The server learnt the current directory late in a turn and began to give
 reports, while the loop checked callers against the list from that turn's start. It now reads the list from the server's own directory. The simulation has no API. Earlier the
 audit had found two more: two servers on old disks could vouch for each other's list, and the API dropped clients that send the root in their chain, as curl does.
+
+**Open: a false alarm in the simulation.** Seed 13372 at `23c1e1f` reported that keys had split. After a blackout with slow wall clocks, the server's time was an hour behind
+when it tried the packet, and was put right before its turn ended, which is when the check reads it. The check should use the time of the datagram. It is unchanged.

@@ -47,3 +47,10 @@ added, within the same time, and five copies after two more. A second reader agr
 
 The story of a repair that waits for room gave disks half as much again as they held. In some seeds that left no room for even the small shards,
 so one added server could not be enough. They now have room for those, and still none for the largest.
+
+## Still open
+
+On two busy cores, at `59d1cba`, `a_group_at_its_capacity_refuses_reports_answers_queries_and_resumes_after_retain` failed. One server of five used up its last
+reserve and took itself out of service. The others applied `retain` and resumed, and nothing was lost. But a server that is out of service applies nothing, so retention
+could not free its disk, and it stayed out. The reserve on that 64 MiB disk is 3 MiB, far less than one flush, and we take that for the cause without having shown it.
+A server in that state should still learn what has expired, and delete it.
