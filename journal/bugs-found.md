@@ -74,9 +74,15 @@ case remains: if that holder also loses its disk or its place while such an orde
 a log counted as whole once its replica had applied the flush. But a replica applies what others have committed before its own slow disk has it. For that moment,
 two lost disks and a power cut would have lost reports. Inventories now say how far each log is synced. The fix changes the seed's timing, so it has no test but the storms.
 
-**A revoked credential was served once, at a server's start.** The audit saw it in 1 restart of 12. The server learnt the current directory late in a turn and began to give
-reports, while the loop checked callers against the list from that turn's start. It now reads the list from the server's own directory. The simulation has no API. Earlier the
+**A revoked credential was served once, at a server's start.** The audit saw it in 1 restart of 12. Our first guess was that the loop checked callers against a list one turn
+old, and mending that changed nothing: 28 restarts of 96 still leaked. The queries were those under way when the list arrived, so the caller is now checked again when the
+answer is ready, and 0 of 48 leak. We have not shown why the server took itself for current so soon. Frames that peers queued for it before the revocation would explain it,
+and a query that finished before the list came would then still be answered. The simulation has no API. Earlier the
 audit had found two more: two servers on old disks could vouch for each other's list, and the API dropped clients that send the root in their chain, as curl does.
 
 **Open: a false alarm in the simulation.** Seed 13372 at `23c1e1f` reported that keys had split. After a blackout with slow wall clocks, the server's time was an hour behind
 when it tried the packet, and was put right before its turn ended, which is when the check reads it. The check should use the time of the datagram. It is unchanged.
+
+**Open: a backlog can drain too slowly.** Of seeds 10000 to 13999 at `1b1e0b7`, 11237 and 11551 failed to empty a vehicle's outbox within 15 s of calm. Nothing was lost or stuck:
+both were saving reports between refusals for overload. A shard refuses backlogs while two memtables wait, and they now wait for a seal as well as for the disk, which
+is our suspect here and for [three times the fleet's rate](writing-less.md).

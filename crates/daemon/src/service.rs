@@ -180,12 +180,7 @@ impl<'p> Service<'p> {
     }
 
     fn on_call(&mut self, call: Call, now: Duration) {
-        // Not the last directory that was handed out: the server may since have learnt a later one, and so
-        // begun to give reports.
-        if !Arc::ptr_eq(&self.revoked.1, self.server.directory()) {
-            let directory = self.server.directory().clone();
-            self.revoked = (Revoked::from(&directory.signed.credentials), directory);
-        }
+        self.refresh_revoked();
         match call {
             _ if call.is_barred(&self.revoked.0, self.process.config.id) => call.refuse(Unavailable::Revoked),
             Call::Ask(request, responder) => {
@@ -217,6 +212,14 @@ impl<'p> Service<'p> {
         }
     }
 
+    /// From the server's own directory, which may be later than the last one that it handed out.
+    fn refresh_revoked(&mut self) {
+        if !Arc::ptr_eq(&self.revoked.1, self.server.directory()) {
+            let directory = self.server.directory().clone();
+            self.revoked = (Revoked::from(&directory.signed.credentials), directory);
+        }
+    }
+
     fn hear_peers(&mut self) {
         self.mesh.receive(clock::now(), |from, frame| self.frames.push((from, frame)));
         let now = clock::now();
@@ -230,10 +233,10 @@ impl<'p> Service<'p> {
 
     /// The disk goes first, so that it works while we send.
     fn carry_out(&mut self, now: Duration) {
+        self.refresh_revoked();
         let Outbox { proofs: _, replies, frames, log, jobs, handshakes, answers, directory } = &mut self.out;
         if let Some(directory) = directory.take() {
-            let revoked = Revoked::from(&directory.signed.credentials);
-            self.mesh.set_members(Members::new(&directory.layout, &revoked), now);
+            self.mesh.set_members(Members::new(&directory.layout, &self.revoked.0), now);
             self.storage.set_directory(directory);
         }
         if let Some(batch) = log.take() {
@@ -255,7 +258,14 @@ impl<'p> Service<'p> {
         }
         self.workers.submit(handshakes);
         for (id, answer) in answers.drain(..) {
-            self.unanswered.remove(&id).expect("each request gets one answer").answer(answer);
+            let responder = self.unanswered.remove(&id).expect("each request gets one answer");
+            // The list may have come while the request was under way, as it does just after a start.
+            match answer {
+                Ok(Answer::Reports(_) | Answer::Feed(_) | Answer::Summary(_) | Answer::Found(_)) => {
+                    responder.answer_unless_revoked(answer, &self.revoked.0);
+                }
+                _ => responder.answer(answer),
+            }
         }
     }
 

@@ -85,6 +85,12 @@ impl<T> Responder<T> {
         // The caller may have hung up.
         self.answer.send(Ok(answer)).ok();
     }
+
+    pub fn answer_unless_revoked(self, answer: T, revoked: &Revoked) {
+        self.answer
+            .send(if revoked.refuses(&self.holder) { Err(Unavailable::Revoked) } else { Ok(answer) })
+            .ok();
+    }
 }
 
 #[derive(Clone)]
