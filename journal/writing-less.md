@@ -38,6 +38,9 @@ The last row is far worse than the 418 ms of `e0146a7`, and we have not found wh
 shard with two waiting refuses backlogs. `surge.toml` and `archive.toml` were run at `2d5c744` only side by side, which overloaded the machine.
 Both kept every promise, but their waits say little: the backlog took 31 s, and the worst seconds were 20 s and 13 s.
 
+Run one after the other at `23c1e1f`, the surge's backlog cleared in 11.1 s, other vehicles' worst second was 6.6 s, and the archive's outage did not show in the waits. Servers
+declared themselves cut off seven times in that surge, and we have not looked at when. Three times the rate failed to drain, with 735,000 packets refused.
+
 CPU missed its limit of 11.3 µs. In a profile at a quarter of the load, flushes, copies and reads were 15% of the servers' CPU, where flushes
 alone had been 26% at `e0146a7`. That profile had no compaction in it, and we did not find where the rest of the rise lies.
 
