@@ -269,24 +269,34 @@ The audit was itself wrong five times.
 
 ### The last round
 
-All 22 scenarios at 59d1cba, with seed 1, 14 at a time: `audit/run target/release/wrenfield --at-once 14`. **It kept the brief's five promises, and broke one other.**
-The checker caught all 20 kinds of doctored record.
+Each run was of all 22 scenarios with seed 1: `audit/run target/release/wrenfield --at-once 14`. Every one kept the brief's five promises, and
+caught all 20 kinds of doctored record. The code changed between them, and is final at 39b64b9.
+
+| Commit | Outcome | Finding 17, aimed at by itself |
+|---|---|---|
+| 59d1cba | **`credentials` failed**: finding 17 | 33 of 108 restarts |
+| fcd61e7, with a first fix | **`credentials` failed** likewise | 31 of 120 |
+| 1b1e0b7 | Every promise kept, but by luck: 17 was not yet fixed | Not tried |
+| 39b64b9, with a second fix | **Every promise kept** | 0 of 96 |
+
+So `credentials` catches that race only in some runs. The last column comes from a script that is not in the audit, which revokes an admin while a server is down, and queries
+from four tight loops as it restarts. These figures are from the last run.
 
 | | |
 |---|---|
 | Faults | 126 kills, 39 cuts, 19 pauses, 23 blackouts, 44 wipes, 28 rollbacks, 34 removals, 20 rekeys and 5 write-offs; one fault may hit several servers |
-| Acked positions on the final history | 486,426 |
+| Acked positions on the final history | 485,236 |
 | Counts of copies after a blackout | 483 |
-| Acceptances, and sprays | 298,008 and 51,030 |
-| Distinct nonces | 700,310 |
-| Packets refused under old keys; the oldest accepted | 97,986; 7.0 s |
-| Queries, and whole sessions from the feed | 46,997 and 892 |
+| Acceptances, and sprays | 298,531 and 51,063 |
+| Distinct nonces | 701,632 |
+| Packets refused under old keys; the oldest accepted | 93,442; 7.0 s |
+| Queries, and whole sessions from the feed | 46,955 and 892 |
 
 | | Finding | How it was seen | Outcome |
 |---|---|---|---|
-| 17 | A server that was down during `credential revoke` can answer that credential's query as it starts | `credentials`: one answer. Then in 1 of 12 restarts under four tight loops, where the queries were sent 13 ms before the first 403 and answered with it. So they were probably authorised on the old list, and let through once the new one was confirmed | Open |
+| 17 | A server that was down during `credential revoke` could answer that credential's query as it started | `credentials`. Only queries in flight as the new list arrived got through, in a window of about 10 ms: they had been checked against the old one | Checking against a fresher list (fcd61e7) did not help. Fixed in 39b64b9, which checks again when the answer is ready |
 
-That same server declared its network slow 100 ms after its restart, on loopback, and stayed so for 13 s. We did not look into it.
+At 59d1cba that same server declared its network slow 100 ms after its restart, on loopback, and stayed so for 13 s. We did not look into it.
 
 ### Not shown by the second audit
 
