@@ -23,7 +23,7 @@ const TRIAL: Duration = Duration::from_secs(3);
 const TRIAL_HEADROOM: f32 = 2.0;
 /// Each failed trial asks for this share of the last, in case the server was ejected at a peak.
 const NEXT_TRIAL_SHARE: f32 = 0.95;
-/// Over ten times what a server sends at the brief's load.
+/// Over ten times what a server sends at the full fleet's load.
 const MAX_PADDING_BYTES_PER_S: f32 = 8e6;
 /// Its output is averaged over about this long.
 const OUTPUT_WINDOW: Duration = Duration::from_secs(5);

@@ -13,7 +13,7 @@ const SYNC_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 const BUSY_SHARE: f32 = 0.75;
 const CPU_WINDOW: Duration = Duration::from_millis(100);
 /// An overloaded loop that shares its core never gets that much. So one that runs late is also busy if it has
-/// this many datagrams and reports to handle each second, which is six times the brief's share of a server.
+/// this many datagrams and reports to handle each second, which is six times a server's share of the fleet.
 const HEAVY_WORK_PER_S: f32 = 10_000.0;
 /// A turn this late is no mere jitter of the scheduler.
 const STARVED_AFTER: Duration = Duration::from_millis(50);
