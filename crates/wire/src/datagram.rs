@@ -141,7 +141,7 @@ impl Reply {
     }
 
     pub fn new_key(key: &SignedHandshakeKey) -> Self {
-        Self::of(Kind::NewKey).and(&[key.series]).and(&key.public.0).and(&key.signature)
+        Self::of(Kind::NewKey).and(&key.to_bytes())
     }
 
     pub(crate) fn of(kind: Kind) -> Self {

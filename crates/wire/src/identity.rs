@@ -5,7 +5,7 @@ use core::num::NonZeroU64;
 use arrayvec::ArrayVec;
 use sha2::{Digest, Sha256};
 
-use crate::{Malformed, Secret, SessionId, crypto, reader::Reader};
+use crate::{Malformed, Reply, Secret, SessionId, crypto, reader::Reader};
 
 // The labels keep one kind of signature from passing for the other, or for an X.509 certificate's.
 pub(crate) fn vehicle_claim(session: SessionId, public: PublicKey) -> ArrayVec<u8, 64> {
@@ -94,6 +94,18 @@ pub struct SignedHandshakeKey {
 }
 
 impl SignedHandshakeKey {
+    pub const BYTES: usize = 1 + 32 + 64;
+
+    /// As a new key datagram has it, and as a vehicle saves it.
+    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
+        let fields = Reply::default().and(&[self.series]).and(&self.public.0).and(&self.signature);
+        fields[..].try_into().expect("the fields have fixed lengths")
+    }
+
+    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
+        Self::read(&mut Reader(bytes)).expect("the fields have fixed lengths")
+    }
+
     pub fn verify(&self, root: &RootPublic) -> Result<(), Untrusted> {
         root.verify(&handshake_claim(self.series, self.public), &self.signature)
     }
