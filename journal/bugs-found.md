@@ -64,6 +64,14 @@ three parts of several segments. The file is now named by the piece as well.
 | Reading the archive's sweep | **`status` advised writing off intact history** when a store showed nothing for a while, and `write-off --history` then gave it up for good | An empty listing was taken for lost objects. Only folders had a mark, and it named no group. Tests had removed single objects, never all | Every store holds the group's own mark, and one without it is unavailable. The advice says to check the store first. Pinned by `a_bucket_that_shows_nothing_...` |
 | Archiving after a write-off, on real processes | A backlog went to the archive uncompacted, and `compact` hung on a healthy group | Once the archiver's wait for a compaction had run out, it never began again, and each small upload cancelled the next compaction. No test had held one up and then let it go | A wait that runs out releases one compaction's worth of flushes. Pinned by `a_wait_that_runs_out_...` |
 
+**Retention deleted reports before their time.** Seed 7200887 at `40f9010` left an acknowledged report on no disk and not in the archive. We suspected
+the archive, which was failing throughout. In fact the report had expired, 29 s into an age of 30, after a blackout from which most wall clocks came back an hour fast.
+A blackout is meant to age nothing, and a shard learns of one from the entry that names the new era. But three callers drafted commands with a bare reading of the clock,
+and without that check. Here a change of redundancy was logged first, so the hour was counted as time that had passed, and a blackout of 18 ms was recorded after it. A
+story then lost reports that were seconds into an age of two minutes. Asking how else the two could part found a second way: the era changes while an entry is half filled.
+A command can now be drafted only with a value that the check makes, and a new era re-dates the open entry. Pinned by `a_blackout_ages_no_report_whatever_...` and
+`a_jump_of_group_time_in_the_middle_...`.
+
 **A segment was sealed on parity that was about to be spoilt.** One storm in 3,000 (seed 12840 at `59d1cba`) left a report that would not have survived two lost
 disks. It needs two builds that encode a part differently, as in a rolling upgrade. While a part's holder was away, the leader took another server's file of
 it as the standard, and ordered the parity made again to fit. The holder returned, the segment was sealed on the parity as last reported, the order was then

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use directory::Redundancy;
+use server::Request;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const DAY_S: i64 = 86_400;
@@ -130,4 +132,57 @@ fn time_that_a_blackout_lost_ages_no_later_report_when_a_survivor_brings_it_back
 
     world.audit();
     assert_eq!(world.expired(0), 0);
+}
+
+/// Found by a storm. A shard's first entry after the blackout was about its manifest, and did not name the new era.
+#[test]
+fn a_blackout_ages_no_report_whatever_a_shard_logs_first_after_it() {
+    for seed in 0..8 {
+        let shape = Shape { retention: Some(AGE), turn: Duration::from_millis(2), ..Shape::calm(5, 1, 5) };
+        let mut world = World::new(seed, shape);
+        world.run_until_whole(Duration::from_secs(10));
+        (0..5).for_each(|vehicle| world.push_reports(vehicle, 1));
+        world.run_until_acked(Duration::from_secs(10));
+
+        // The control group decides this just before the blackout, and the shards act on it just after.
+        world.command(Request::SetRedundancy(Redundancy::FiveCopies));
+        while world.directory().redundancy.scheme != Redundancy::FiveCopies {
+            world.run_for(Duration::from_millis(1));
+        }
+        set_clocks(&mut world, 5, 3600);
+        cold_start(&mut world);
+        world.run_for(AGE / 4);
+
+        world.audit();
+        assert_eq!((0..5).map(|vehicle| world.expired(vehicle)).sum::<u64>(), 0, "seed {seed}");
+    }
+}
+
+/// A survivor brings back the time that a blackout lost, while leaders are filling entries.
+#[test]
+fn a_jump_of_group_time_in_the_middle_of_an_entry_ages_no_report() {
+    for seed in 0..8 {
+        let shape = Shape { retention: Some(AGE), cut_bytes: 4 << 10, ..Shape::calm(3, 2, 12) };
+        let mut world = World::new(seed, shape);
+        world.run_until_whole(Duration::from_secs(10));
+        let holders = world.shard_servers(0);
+        let outsider = world.servers().into_iter().find(|id| !holders.contains(id)).unwrap();
+        let (from, to, lasts) = (holders.clone(), vec![outsider], Duration::from_secs(130));
+        world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: false });
+        holders.iter().for_each(|&id| world.inflict(Fault::CutPower(id)));
+        world.run_for(Duration::from_secs(115));
+        set_clocks(&mut world, 6, -115);
+        holders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        world.is_reporting = true;
+        world.run_for(Duration::from_secs(14));
+        set_clocks(&mut world, 6, 0);
+        for _ in 0..400 {
+            (0..12).for_each(|vehicle| world.push_reports(vehicle, 1));
+            world.run_for(Duration::from_millis(10));
+        }
+
+        world.is_reporting = false;
+        world.run_for(AGE / 4);
+        world.audit();
+    }
 }

@@ -180,7 +180,19 @@ impl Draft {
     /// Dates the next entry by `offset`, unless the last one's is near enough. It seldom changes, so it
     /// takes no room in segments or in the calendar.
     pub fn follow_offset(&mut self, offset: ClockOffset) {
-        if self.is_empty() && offset.distance(self.offset) > MAX_DATE_ERROR {
+        if self.is_empty() {
+            self.take_offset(offset);
+        }
+    }
+
+    /// Moves what is already drafted to `time`, since the clock has jumped.
+    pub fn redate(&mut self, time: GroupTime, offset: ClockOffset) {
+        self.time = self.time.max(time);
+        self.take_offset(offset);
+    }
+
+    fn take_offset(&mut self, offset: ClockOffset) {
+        if offset.distance(self.offset) > MAX_DATE_ERROR {
             self.offset = offset;
         }
     }

@@ -104,12 +104,19 @@ impl Leader {
         Epochs::new(&self.ledger, self.grace.steps(local.now), &local.directory().schedule, time)
     }
 
-    pub fn follow_date(&mut self, time: GroupTime, date: WallTime) {
-        self.draft.follow_offset(ClockOffset::between(time, date));
+    /// Comes before anything is drafted. The calendar takes the span that leads up to an era's first entry for
+    /// a blackout, so that entry must be dated in the new era, and must be the first that is.
+    pub fn follow_clock(&mut self, stamp: Stamp, date: WallTime, local: &Local) {
+        let offset = ClockOffset::between(stamp.time(), date);
+        if stamp.era != self.ledger.era {
+            self.draft.redate(stamp.time(), offset);
+        }
+        self.draft.follow_offset(offset);
+        self.drop_unsound_keys(stamp, local);
     }
 
     /// Ends every ticket, at once, if their age is unknown or their secrets were replaced.
-    pub fn drop_unsound_keys(&mut self, stamp: Stamp, local: &Local) {
+    fn drop_unsound_keys(&mut self, stamp: Stamp, local: &Local) {
         let key = local.directory().seeds.handshake_key();
         if !self.ledger.has_reached(key, &local.directory().root) || stamp.era != self.ledger.era {
             self.end_tickets(key, stamp.era, stamp.time(), local);
@@ -119,7 +126,7 @@ impl Leader {
     fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era, time: GroupTime, local: &Local) {
         let series = Some(*key).filter(|key| !self.ledger.has_reached(key, &local.directory().root));
         self.grace = Grace::default();
-        self.command(Command::EndTickets { series, era }, time);
+        self.draft_command(Command::EndTickets { series, era }, time);
     }
 
     /// After a write-off, skips every grant and every key that the lost entries could have got to.
@@ -128,7 +135,7 @@ impl Leader {
         let count = local.layout().write_offs.count;
         if count > self.ledger.write_offs() {
             self.end_tickets(local.directory().latest_key(), self.ledger.era, grounds.time, local);
-            self.command(Command::WriteOff { count }, grounds.time);
+            self.command(Command::WriteOff { count }, grounds);
         }
     }
 
@@ -137,7 +144,7 @@ impl Leader {
         match *call {
             Call::GrantNonces => {
                 let grant = self.ledger.next_grant()?;
-                self.command(Command::GrantNonces, grounds.time);
+                self.command(Command::GrantNonces, grounds);
                 return Some(Reply::Nonces { grant });
             }
             Call::Rekey { id } if self.ledger.rekeys.contains(&id) => {}
@@ -148,7 +155,7 @@ impl Leader {
             Call::ReachSeries(series) if local.directory().seeds.series() >= series => {}
             Call::Revoke { session } => self.revoke(session, grounds),
             Call::ReplaceKey { session, public_key } => self.replace_key(session, public_key, grounds),
-            Call::Cut => self.command(Command::Cut, grounds.time),
+            Call::Cut => self.command(Command::Cut, grounds),
             _ => return None,
         }
         Some(Reply::Done)
@@ -156,10 +163,15 @@ impl Leader {
 
     fn rekey(&mut self, id: u64, grounds: &Grounds<'_>, local: &Local) {
         self.grace.begin(local.now);
-        self.command(Command::Rekey { id, period: grounds.epochs.period }, grounds.time);
+        self.command(Command::Rekey { id, period: grounds.epochs.period }, grounds);
     }
 
-    pub fn command(&mut self, command: Command, time: GroupTime) {
+    /// It takes `grounds`, and not a time, because those are made only after [`Self::follow_clock`].
+    pub fn command(&mut self, command: Command, grounds: &Grounds<'_>) {
+        self.draft_command(command, grounds.time);
+    }
+
+    fn draft_command(&mut self, command: Command, time: GroupTime) {
         self.ledger.apply(command);
         self.draft.push(&Record::Command(command), time);
     }

@@ -209,8 +209,7 @@ impl Shard {
         let room = Room::with(replica.uncommitted_bytes(), self.unwritten(local));
         let leader = self.leader.as_mut().filter(|_| local.holds_lease(replica) && replica.can_propose())?;
         let (stamp, date) = (local.stamp()?, local.clock.date(local.now)?);
-        leader.follow_date(stamp.time(), date);
-        leader.drop_unsound_keys(stamp, local);
+        leader.follow_clock(stamp, date, local);
 
         let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
         Some((
@@ -271,7 +270,7 @@ impl Shard {
                 return Ok(());
             }
             Call::Compact { id: compaction } => {
-                self.compact(compaction, local)
+                self.compact(compaction, replica, local)
                     .into_iter()
                     .for_each(|reply| local.reply(log, asker, id, reply));
                 return Ok(());
@@ -316,14 +315,14 @@ impl Shard {
         if self.is_in_the_logs_way(local)
             && let Some((leader, grounds)) = self.preside(replica, local)
         {
-            leader.command(Command::Cut, grounds.time);
+            leader.command(Command::Cut, &grounds);
             self.applied_at_last_cut = local.bytes_applied;
         }
         let extra_eighths = self.recent.extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
         let Some((leader, grounds)) = self.preside(replica, local) else { return };
         leader.judge_overdue(&grounds, local);
         if extra_eighths != leader.ledger.flush_extra_eighths {
-            leader.command(Command::ResizeFlushes { extra_eighths }, grounds.time);
+            leader.command(Command::ResizeFlushes { extra_eighths }, &grounds);
         }
         leader.meter.tick(local.directory().quota, local.now);
         if replica.is_short() {
@@ -338,7 +337,7 @@ impl Shard {
             && before > leader.ledger.expire_before
             && grounds.state.timeline.holds_reports()
         {
-            leader.command(Command::Expire { before }, grounds.time);
+            leader.command(Command::Expire { before }, &grounds);
         }
         let Some(placement) = local.layout().placement(log) else { return };
         let (revision, target) = (placement.revision, placement.target);
@@ -352,7 +351,7 @@ impl Shard {
                 local.layout().is_spread(&target),
                 "{log} was aimed at servers whose majority may be in one site"
             );
-            leader.command(Command::Aim(Aim { revision, target }), grounds.time);
+            leader.command(Command::Aim(Aim { revision, target }), &grounds);
         }
     }
 

@@ -57,8 +57,8 @@ impl Shard {
     /// Call on every tick.
     pub fn archive(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
         let directory = local.directory().clone();
-        let (Some(archive), Some(archiver), Some(coordinator), Some(leader), Some(stamp)) =
-            (&directory.archive, &mut self.archiver, &self.coordinator, &mut self.leader, local.stamp())
+        let (Some(archive), Some(archiver), Some(coordinator), Some(stamp)) =
+            (&directory.archive, &mut self.archiver, &self.coordinator, local.stamp())
         else {
             return;
         };
@@ -68,14 +68,12 @@ impl Shard {
         let (state, time) = (&self.state, stamp.time());
         // Our directory may also be older than the last leader's.
         let is_active = archive.epoch == state.manifest.archive_epoch && !archive.paused;
+        let mut is_flush_due = false;
         let change = if is_active {
             let (flushes, is_old) = (state.manifest.flushes(), |opened| opened + archive.after() <= time);
-            if self.recent.has_uncut_reports()
+            is_flush_due = self.recent.has_uncut_reports()
                 && self.recent.opened().is_some_and(is_old)
-                && archiver.flush_asked_at.replace(flushes) != Some(flushes)
-            {
-                leader.command(Command::Cut, time);
-            }
+                && archiver.flush_asked_at.replace(flushes) != Some(flushes);
             archiver.sweep_if_due(archive, &state.manifest, local, out);
             archiver.advance(archive, state, time, &coordinator.silent(local.layout()), local)
         } else {
@@ -83,6 +81,9 @@ impl Shard {
             (archive.epoch > state.manifest.archive_epoch)
                 .then_some(ManifestChange::ArchiveEpoch(archive.epoch))
         };
+        if is_flush_due && let Some((leader, grounds)) = self.preside(replica, local) {
+            leader.command(Command::Cut, &grounds);
+        }
         self.change_manifest(replica, local, |shard, _| {
             shard.coordinator.as_mut()?.take_if_idle(vec![change?])
         });

@@ -59,10 +59,10 @@ impl Shard {
         local: &Local,
         changes: impl FnOnce(&mut Self, &Local) -> Option<Vec<ManifestChange>>,
     ) -> Option<usize> {
-        let is_fit = local.holds_lease(replica) && replica.can_propose() && !replica.is_short();
-        let time = local.stamp().filter(|_| is_fit)?.time();
-        let (changes, leader) = (changes(self, local)?, self.leader.as_mut()?);
-        changes.iter().for_each(|change| leader.command(Command::Manifest(*change), time));
+        self.preside(replica, local).filter(|_| !replica.is_short())?;
+        let changes = changes(self, local)?;
+        let (leader, grounds) = self.preside(replica, local)?;
+        changes.iter().for_each(|change| leader.command(Command::Manifest(*change), &grounds));
         Some(changes.len())
     }
 
@@ -73,13 +73,13 @@ impl Shard {
     }
 
     /// The answer to an operator's call to compact, once it is done. The first such call begins it.
-    pub(in crate::shard) fn compact(&mut self, id: u64, local: &Local) -> Option<Reply> {
-        let (leader, coordinator) = (self.leader.as_mut()?, self.coordinator.as_ref()?);
+    pub(in crate::shard) fn compact(&mut self, id: u64, replica: &Replica, local: &Local) -> Option<Reply> {
+        let (leader, grounds) = self.preside(replica, local)?;
         if !leader.ledger.compactions.contains(&id) {
-            leader.command(Command::Compact { id }, local.stamp()?.time());
+            leader.command(Command::Compact { id }, &grounds);
         }
         let has_begun = self.state.ledger.compactions.contains(&id);
-        (has_begun && coordinator.has_compacted(&self.state.manifest)).then_some(Reply::Done)
+        (has_begun && self.coordinator.as_ref()?.has_compacted(&self.state.manifest)).then_some(Reply::Done)
     }
 
     /// The answer to an operator's call to give up unreadable history, once there is none left.
