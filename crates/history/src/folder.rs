@@ -4,13 +4,16 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    io,
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard},
     time::Duration,
 };
 
 use directory::{Description, Piece, PieceId, SegmentId};
+use host::{
+    fs,
+    sync::{Mutex, MutexGuard},
+};
 use wire::ShardId;
 
 use crate::{CheckedPiece, Error, NewFile, Pace, Source, WriteError, create_folder, source::LocalFile};
@@ -117,8 +120,8 @@ impl Folder {
 
     /// Deletes the unfinished copies that nobody has come back to.
     pub fn sweep_copies(&self) -> Result<(), WriteError> {
-        for entry in fs::read_dir(&self.path).map_err(WriteError::at(&self.path))?.flatten() {
-            let (path, age) = (entry.path(), || entry.metadata().ok()?.modified().ok()?.elapsed().ok());
+        for path in fs::read_dir(&self.path).map_err(WriteError::at(&self.path))? {
+            let age = || fs::metadata(&path).ok()?.modified.elapsed().ok();
             if path.extension().is_some_and(|it| it == PARTIAL) && age() > Some(PARTIAL_TIMEOUT) {
                 unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))?;
             }
@@ -152,8 +155,8 @@ impl Folder {
 pub fn pieces_in(folder: &Path) -> Result<Vec<PieceId>, Error> {
     let failed = |source| Error::Read { path: folder.to_owned(), source };
     let mut found = Vec::new();
-    for entry in fs::read_dir(folder).map_err(failed)? {
-        found.extend(entry.map_err(failed)?.file_name().to_str().and_then(id_of));
+    for path in fs::read_dir(folder).map_err(failed)? {
+        found.extend(path.file_name().and_then(|name| id_of(name.to_str()?)));
     }
     found.sort_unstable();
     Ok(found)
@@ -196,5 +199,5 @@ fn unless_gone(result: io::Result<()>) -> io::Result<()> {
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic on any thread stops the server")
+    mutex.lock()
 }

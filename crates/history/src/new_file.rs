@@ -1,11 +1,12 @@
 //! Files that appear whole or not at all, written without getting in the way of the log's syncs.
 
 use std::{
-    fs::{self, File},
     io::{self, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
 };
+
+use host::fs::{self, File};
 
 use crate::WriteError;
 
@@ -45,8 +46,7 @@ impl NewFile {
     /// Deletes the files that a crash left uncommitted in `folder`, and makes durable any whose commit
     /// it interrupted.
     pub fn sweep(folder: &Path) -> Result<(), WriteError> {
-        for entry in fs::read_dir(folder).map_err(WriteError::at(folder))? {
-            let path = entry.map_err(WriteError::at(folder))?.path();
+        for path in fs::read_dir(folder).map_err(WriteError::at(folder))? {
             if path.extension().is_some_and(|extension| extension == TEMPORARY) {
                 fs::remove_file(&path).map_err(WriteError::at(&path))?;
             }
@@ -91,7 +91,7 @@ impl Write for NewFile {
         self.waiting_bytes += written;
         if self.waiting_bytes >= WRITE_BACK_BYTES {
             self.waiting_bytes = 0;
-            write_back(&self.file)?;
+            self.file.write_back()?;
         }
         Ok(written)
     }
@@ -110,28 +110,9 @@ impl Drop for NewFile {
     }
 }
 
-/// Starts the next batch of pages on their way to the disk, having first waited for the last.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn write_back(file: &File) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-
-    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_BEFORE;
-    // SAFETY: the call takes no pointers, and the borrow of `file` keeps the descriptor open.
-    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn write_back(file: &File) -> io::Result<()> {
-    file.sync_data()
-}
-
 /// Creates `folder` and any missing parents, so that they survive a power cut.
 pub fn create_folder(folder: &Path) -> Result<(), WriteError> {
-    if folder.is_dir() {
+    if fs::is_dir(folder) {
         return Ok(());
     }
     create_folder(parent(folder))?;

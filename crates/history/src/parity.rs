@@ -7,10 +7,11 @@
 //! a parity file:  header 128 | parity 16 KiB | checksum 8 | parity 16 KiB | checksum 8 | ...
 //! ```
 
-use std::{ops::Range, thread};
+use std::ops::Range;
 
 use bytes::Bytes;
 use directory::{Description, PARITY, PARITY_FILE, PARTS, Piece, PieceId};
+use host::thread;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use wire::ShardId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -69,10 +70,7 @@ impl ReadAt for Derived<'_> {
         let range = offset / unit * unit..(offset + len as u64).next_multiple_of(unit);
         let read = |(_, source): &(Piece, Source)| read_padded(&**source, range.clone());
         let [first, second, third] = match self.are_remote {
-            true => thread::scope(|scope| {
-                let reading = self.known.each_ref().map(|known| scope.spawn(move || read(known)));
-                reading.map(|thread| thread.join().expect("a panic on any thread stops the server"))
-            }),
+            true => thread::map_in_parallel(self.known.each_ref(), read),
             false => self.known.each_ref().map(read),
         };
         let known = [first?, second?, third?];

@@ -2,16 +2,14 @@
 
 use std::{
     collections::VecDeque,
-    fs::File,
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Mutex,
 };
 
 use bytes::Bytes;
 use directory::PieceId;
+use host::{fs::File, sync::Mutex};
 
 use crate::Error;
 
@@ -65,7 +63,7 @@ impl ReadAt for ReadAhead<'_> {
     }
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
-        let mut reads = self.reads.lock().expect("a panic on any thread stops the server");
+        let mut reads = self.reads.lock();
         let within = |(start, bytes): &(u64, Bytes)| {
             let skipped = offset.checked_sub(*start)? as usize;
             (skipped + len <= bytes.len()).then(|| bytes.slice(skipped..skipped + len))
@@ -95,7 +93,7 @@ impl LocalFile {
     pub fn open(path: &Path, id: PieceId) -> Result<Source<'static>, Error> {
         let failed = |source| read_failed(path, id, source);
         let file = File::open(path).map_err(failed)?;
-        let bytes = file.metadata().map_err(failed)?.len();
+        let bytes = file.metadata().map_err(failed)?.len;
         Ok(Box::new(Self { id, file, path: path.to_owned(), bytes }))
     }
 }

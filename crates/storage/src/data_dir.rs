@@ -1,9 +1,8 @@
 //! The data directory: whose it is, where things go in it, and whether it has room.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::TryLockError,
     io::Write,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -13,9 +12,10 @@ use std::{
 
 use directory::{DiskSpace, LogId, ServerId};
 use history::{NewFile, create_folder};
+use host::fs::{self, File};
 use wire::ShardId;
 
-use crate::{Failure, OpenError, list};
+use crate::{Failure, OpenError, Tuning, list};
 
 const FORMAT: u32 = 1;
 const MARK_PREFIX: &str = "wrenfield-v";
@@ -27,6 +27,7 @@ pub struct DataDir {
     server: ServerId,
     /// The most that it may hold, if that is less than its filesystem.
     capacity_bytes: Option<u64>,
+    tuning: Tuning,
     /// As last counted.
     used_bytes: Arc<AtomicU64>,
     _lock: Arc<File>,
@@ -36,19 +37,20 @@ impl DataDir {
     /// Creates the directory if need be, and refuses one that is in use or is another server's.
     pub fn lock(path: &Path, group: u64, server: ServerId) -> Result<Self, OpenError> {
         create_folder(path)?;
-        let lock = lock_folder(path, File::try_lock)?;
+        let lock = lock_folder(path, |folder| folder.try_lock())?;
         // The owner is in a file's name, where a damaged block cannot make it look like a stranger.
         let expected = format!("group-{group:016x}.server-{}", server.0);
         match owner(path)? {
             Some(found) if found == expected => {}
             Some(found) => return Err(OpenError::NotOurs { path: path.to_owned(), found, expected }),
-            None if log_folder(path).exists() => return Err(OpenError::NotADataDir(path.to_owned())),
+            None if fs::exists(log_folder(path)) => return Err(OpenError::NotADataDir(path.to_owned())),
             None => NewFile::create(path)?.commit(&path.join(format!("{MARK_PREFIX}{FORMAT}.{expected}")))?,
         }
         Ok(Self {
             path: path.to_owned(),
             server,
             capacity_bytes: None,
+            tuning: Tuning::default(),
             used_bytes: Arc::default(),
             _lock: Arc::new(lock),
         })
@@ -58,6 +60,15 @@ impl DataDir {
     #[must_use]
     pub fn with_capacity(self, capacity_bytes: Option<u64>) -> Self {
         Self { capacity_bytes, ..self }
+    }
+
+    #[must_use]
+    pub fn with_tuning(self, tuning: Tuning) -> Self {
+        Self { tuning, ..self }
+    }
+
+    pub(crate) fn tuning(&self) -> Tuning {
+        self.tuning
     }
 
     /// Whether a server that left on a [`Failure`] may come back: the disk takes a synced write, and
@@ -85,12 +96,11 @@ impl DataDir {
     }
 
     fn space(&self) -> Result<DiskSpace, Failure> {
-        let disk =
-            rustix::fs::statvfs(&self.path).map_err(|errno| Failure::reading(&self.path)(errno.into()))?;
+        let disk = fs::space(&self.path).map_err(Failure::reading(&self.path))?;
         let capacity_bytes = self.capacity_bytes.unwrap_or(u64::MAX);
         Ok(DiskSpace {
-            total_bytes: capacity_bytes.min(disk.f_blocks * disk.f_frsize),
-            free_bytes: capacity_bytes.saturating_sub(self.used_bytes()).min(disk.f_bavail * disk.f_frsize),
+            total_bytes: capacity_bytes.min(disk.total_bytes),
+            free_bytes: capacity_bytes.saturating_sub(self.used_bytes()).min(disk.free_bytes),
         })
     }
 
@@ -121,16 +131,16 @@ impl DataDir {
 
 /// Files come and go meanwhile, and one that cannot be read counts for nothing.
 fn bytes_under(folder: &Path) -> u64 {
-    let bytes = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => bytes_under(&entry.path()),
-        metadata => metadata.map_or(0, |metadata| metadata.blocks() * 512),
+    let bytes = |path: PathBuf| match fs::metadata(&path) {
+        Ok(metadata) if metadata.is_dir => bytes_under(&path),
+        metadata => metadata.map_or(0, |metadata| metadata.allocated_bytes),
     };
-    fs::read_dir(folder).into_iter().flatten().flatten().map(bytes).sum()
+    fs::read_dir(folder).into_iter().flatten().map(bytes).sum()
 }
 
 /// Keeps servers out of any server's data directory for as long as the result lives.
 pub fn lock_for_reading(path: &Path) -> Result<File, OpenError> {
-    let lock = lock_folder(path, File::try_lock_shared)?;
+    let lock = lock_folder(path, |folder| folder.try_lock_shared())?;
     owner(path)?.map(|_| lock).ok_or_else(|| OpenError::NotADataDir(path.to_owned()))
 }
 
@@ -171,5 +181,5 @@ pub fn replica_folders(data_dir: &Path) -> Result<Vec<LogId>, Failure> {
     let shards = list(&data_dir.join("shards"))?.into_iter();
     let shards =
         shards.filter_map(|folder| Some(LogId::Shard(ShardId(folder.file_name()?.to_str()?.parse().ok()?))));
-    Ok(shards.chain([LogId::Control]).filter(|log| replica_folder(data_dir, *log).is_dir()).collect())
+    Ok(shards.chain([LogId::Control]).filter(|log| fs::is_dir(replica_folder(data_dir, *log))).collect())
 }

@@ -3,11 +3,10 @@
 //! A shard's five replicas all flush at the same entry. Written flat out, their files hold up the log's
 //! syncs on every one of them at once, so no majority is left to hide it.
 
-use std::sync::Mutex;
-
 use bytes::Bytes;
 use directory::{Description, PARTS, Piece, PieceId, Pieces, SegmentId};
 use history::{Folder, NewFile, Source, WriteError, Writer};
+use host::sync::Mutex;
 use server::{Checkpoint, Cut, LoggedReport, reports_in};
 
 use crate::{lock, strain::Strain, throttle::Throttle};

@@ -11,6 +11,7 @@ use std::{
 
 use directory::{Description, LogId, Manifest, Piece, PieceId, SegmentId};
 use history::{CheckedPiece, FIRST_KEY, Part, Report};
+use host::fs;
 use replication::Index;
 use server::Checkpoint;
 use wire::{Position, SessionId, ShardId};
@@ -179,8 +180,8 @@ impl Inspection {
 }
 
 fn bytes_in(folder: &Path) -> u64 {
-    let files = std::fs::read_dir(folder).into_iter().flatten().flatten();
-    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+    let files = fs::read_dir(folder).into_iter().flatten();
+    files.filter_map(|file| fs::metadata(file).ok()).map(|file| file.len).sum()
 }
 
 #[cfg(test)]

@@ -6,10 +6,11 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex, mpsc},
+    sync::Arc,
 };
 
 use directory::{LogId, PieceId};
+use host::sync::{Mutex, mpsc};
 use server::{Done, Found, Job};
 use wire::ShardId;
 

@@ -35,12 +35,12 @@ mod status;
 mod strain;
 mod tasks;
 mod throttle;
+mod tuning;
 
 use std::{
-    fs, io,
+    io,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard},
-    thread::{self, JoinHandle},
+    sync::Arc,
 };
 
 pub use self::archive::{ArchiveInspection, ArchiveListing, ArchiveProbe, ArchiveStatus, ProbeStep, Probed};
@@ -49,11 +49,17 @@ pub use data_dir::DataDir;
 use directory::{Directory, DiskUsage};
 pub use error::{Failure, OpenError};
 use history::NewFile;
+use host::{
+    fs,
+    sync::{Mutex, MutexGuard},
+    thread::{self, JoinHandle},
+};
 pub use inspect::{Inspection, ShardOnDisk, inspect, inspect_after};
 pub use proof_file::ProofFile;
 use server::{Done, Job, LogBatch, Saved, SavedReplica};
 pub use space::DiskStatus;
 pub use status::{CopyProgress, ReplicaStatus, Status};
+pub use tuning::Tuning;
 
 use crate::{
     jobs::Jobs,
@@ -98,8 +104,12 @@ impl Storage {
                 (replica.checkpoint(), replica.folder.iter().flat_map(|it| it.list()).collect());
             saved.replicas.insert(id, SavedReplica { checkpoint, pieces, ..Default::default() });
         }
-        let log =
-            Log::recover(&data_dir::log_folder(data_dir.path()), space.total_bytes, &mut saved.replicas)?;
+        let log = Log::recover(
+            &data_dir::log_folder(data_dir.path()),
+            data_dir.tuning(),
+            space.total_bytes,
+            &mut saved.replicas,
+        )?;
         let storage = Self {
             log: LogWriter::start(log, &shared),
             jobs: Jobs::start(&shared),
@@ -177,37 +187,31 @@ impl Drop for Storage {
 
 /// Threads that are joined on drop.
 #[derive(Default)]
-struct Threads(Vec<JoinHandle<()>>);
+struct Threads(Vec<JoinHandle>);
 
 impl Threads {
     fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) {
         self.0.retain(|thread| !thread.is_finished());
-        let thread = thread::Builder::new().name(name.to_owned()).spawn(work);
-        self.0.push(thread.expect("the system has no room for another thread"));
+        self.0.push(thread::spawn(name, work));
     }
 }
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        for thread in self.0.drain(..) {
-            // A panic has already been printed, and in a release build has ended the process.
-            let _ = thread.join();
-        }
+        self.0.drain(..).for_each(JoinHandle::join);
     }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic on any thread stops the server")
+    mutex.lock()
 }
 
 /// The paths in `folder`, sorted. A folder that does not exist is empty.
 fn list(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
-    let entries = match fs::read_dir(folder) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries.map_err(Failure::reading(folder))?,
+    let mut paths = match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        paths => paths.map_err(Failure::reading(folder))?,
     };
-    let paths: Result<Vec<_>, _> = entries.map(|entry| entry.map(|entry| entry.path())).collect();
-    let mut paths = paths.map_err(Failure::reading(folder))?;
     paths.sort();
     Ok(paths)
 }

@@ -8,13 +8,14 @@
 
 use std::{
     ops::{ControlFlow, Range},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use context::{GroupTime, WallTime};
 use directory::{LogId, Manifest, Object, Piece, PieceId, Segment, ServerId};
 use history::{Error, Key, Part, Whereabouts, interleave};
+use host::time::Instant;
 use server::{Batch, Found, LoggedReport, Lookup, Report, Scan};
 use wire::{SessionId, ShardId};
 

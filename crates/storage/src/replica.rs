@@ -1,16 +1,16 @@
 //! One replica's folder: its checkpoint and, if it is a shard's, its history.
 
 use std::{
-    fs,
     path::{Path, PathBuf},
-    sync::{
-        Mutex, RwLock, RwLockReadGuard,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
-    },
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering},
 };
 
 use directory::LogId;
 use history::{Folder, NewFile, OnChange, create_folder, sync_folder};
+use host::{
+    fs,
+    sync::{Mutex, RwLock, RwLockReadGuard},
+};
 use server::Checkpoint;
 
 use crate::{Failure, data_dir::replica_folder, lock, sealed};
@@ -28,7 +28,7 @@ pub struct Replica {
     /// Held while the checkpoint's file is written or checked, which is too slow to do under `checkpoint`.
     saving: Mutex<()>,
     retired: AtomicBool,
-    users: RwLock<()>,
+    users: RwLock,
 }
 
 impl Replica {
@@ -83,8 +83,8 @@ impl Replica {
 
     /// Keeps the folder from being deleted, unless it is about to be. Flushes and checkpoints need not
     /// call this, since its deletion waits behind them.
-    pub fn hold(&self) -> Option<RwLockReadGuard<'_, ()>> {
-        self.users.try_read().ok().filter(|_| !self.is_retired())
+    pub fn hold(&self) -> Option<RwLockReadGuard<'_>> {
+        self.users.try_read().filter(|_| !self.is_retired())
     }
 
     /// Tells long work on this replica to give up.
@@ -101,7 +101,7 @@ impl Replica {
         let _alone = self.users.write();
         // The checkpoint goes first: if a crash left it behind, the replica would start from it without its log.
         let path = self.path.join(CHECKPOINT);
-        if path.exists() {
+        if fs::exists(&path) {
             fs::remove_file(&path).map_err(Failure::writing(&path))?;
             sync_folder(&self.path)?;
         }

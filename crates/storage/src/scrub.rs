@@ -2,10 +2,11 @@
 //!
 //! A pass over a large disk takes weeks, which is longer than a process may live. So it saves its place.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use directory::{LogId, PieceId};
 use history::Error;
+use host::time::Instant;
 
 use crate::{Failure, sealed, shared::Shared, throttle::Throttle};
 

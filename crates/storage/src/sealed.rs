@@ -6,12 +6,12 @@
 //! ```
 
 use std::{
-    fs,
     io::{self, BufWriter, ErrorKind, Write},
     path::Path,
 };
 
 use history::NewFile;
+use host::fs;
 use postcard::ser_flavors::Flavor;
 use rustix::io::Errno;
 use serde::{Serialize, de::DeserializeOwned};

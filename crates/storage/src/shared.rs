@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, Condvar, Mutex,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -11,6 +11,7 @@ use std::{
 
 use directory::{Description, Directory, LogId, Manifest, PieceId, ServerId};
 use history::Folder;
+use host::sync::{Condvar, Mutex};
 use server::Done;
 use wire::ShardId;
 
@@ -68,7 +69,7 @@ impl Shared {
             directory: Mutex::default(),
             stopped: AtomicBool::new(false),
             changes: Mutex::new(0),
-            changed: Condvar::new(),
+            changed: Condvar::default(),
         })
     }
 
@@ -121,8 +122,8 @@ impl Shared {
     pub fn rest(&self, seen: Option<&mut u64>, timeout: Duration) -> bool {
         let is_quiet =
             |changes: &mut u64| !self.is_stopped() && seen.as_ref().is_none_or(|seen| *seen == changes);
-        let woken = self.changed.wait_timeout_while(lock(&self.changes), timeout, is_quiet);
-        if let (Some(seen), Ok((changes, _))) = (seen, woken) {
+        let changes = self.changed.wait_timeout_while(lock(&self.changes), timeout, is_quiet);
+        if let Some(seen) = seen {
             *seen = *changes;
         }
         !self.is_stopped()

@@ -1,10 +1,11 @@
 //! Finds the bytes of a piece of history: on this disk, or on a peer's, or by decoding three other pieces.
 
-use std::{collections::BTreeSet, sync::Mutex};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use directory::{Description, LogId, PARTS, PieceId, Pieces, Segment, ServerId};
 use history::{Error, Folder, Part, ReadAhead, ReadAt, Source};
+use host::sync::Mutex;
 
 use crate::{
     copy::{MAX_RANGE_BYTES, Reply, Request, Urgency},

@@ -1,11 +1,9 @@
 //! Watches the disk's free space, and forecasts when it will run out.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, time::Duration};
 
 use directory::{DiskSpace, DiskUsage};
+use host::time::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::{Failure, lock, shared::Shared};

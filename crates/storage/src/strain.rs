@@ -1,11 +1,9 @@
 //! How busy the log has lately found the disk. Acks wait on the log, and on neither cuts nor merges,
 //! so those keep out of its way: they fall behind while the disk is slow, and catch up afterwards.
 
-use std::{
-    sync::Mutex,
-    thread,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
+
+use host::{sync::Mutex, thread, time::Instant};
 
 use crate::lock;
 

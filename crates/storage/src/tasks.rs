@@ -2,10 +2,11 @@
 //!
 //! A task that fails is simply dropped. Its leader sees that the piece is still lacking, and orders it again.
 
-use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow, thread, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow, time::Duration};
 
 use directory::{Description, LogId, Manifest, PARTS, PieceId, Pieces, Segment, ServerId};
 use history::{Error, FIRST_KEY, Folder, Pace, Writer, interleave};
+use host::thread;
 use server::{Recipe, Task};
 use wire::ShardId;
 

@@ -1,10 +1,8 @@
 //! Holds background work to a rate, so that the log's syncs find the disk free.
 
-use std::{
-    sync::Mutex,
-    thread,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
+
+use host::{sync::Mutex, thread, time::Instant};
 
 use crate::lock;
 

@@ -3,7 +3,6 @@
 use std::{
     io::{self, BufWriter, Write},
     mem,
-    os::unix::fs::FileExt,
     path::Path,
 };
 
@@ -45,7 +44,7 @@ impl Sink for BufWriter<NewFile> {
     fn read_from(&mut self, offset: u64) -> io::Result<Vec<u8>> {
         self.flush()?;
         let file = self.get_ref().file();
-        let mut rest = vec![0; (file.metadata()?.len() - offset) as usize];
+        let mut rest = vec![0; (file.metadata()?.len - offset) as usize];
         file.read_exact_at(&mut rest, offset).map(|()| rest)
     }
 

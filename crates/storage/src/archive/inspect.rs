@@ -32,7 +32,7 @@ pub struct ArchiveInspection {
 impl ArchiveListing {
     pub fn of(store: &Path) -> Result<Self, Failure> {
         let mut objects = Vec::new();
-        for group in list(store)?.into_iter().filter(|group| group.is_dir()) {
+        for group in list(store)?.into_iter().filter(|group| host::fs::is_dir(group)) {
             for folder in list(&group)? {
                 let Some(shard) = name_of(&folder).strip_prefix("shard-").and_then(|it| it.parse().ok())
                 else {

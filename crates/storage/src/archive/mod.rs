@@ -10,17 +10,11 @@ mod probe;
 mod sweep;
 mod transfer;
 
-use std::{
-    collections::BTreeMap,
-    mem,
-    ops::Range,
-    path::PathBuf,
-    sync::{Arc, Mutex},
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, mem, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use archive::{Error, Store, Traffic};
 use bytes::Bytes;
+use host::{sync::Mutex, time::Instant};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 

@@ -1,10 +1,11 @@
 //! An archived part, as a source of bytes like any file. Its reader checks every one of them.
 
-use std::{ops::Range, sync::Mutex};
+use std::ops::Range;
 
 use bytes::Bytes;
 use directory::Object;
 use history::{Error, ReadAt};
+use host::sync::Mutex;
 use wire::ShardId;
 
 use super::{Connection, cache::Fetched};

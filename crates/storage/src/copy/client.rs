@@ -1,12 +1,9 @@
 //! The asking end. It keeps connections open, since a TLS handshake costs more than most requests.
 
-use std::{
-    io::ErrorKind,
-    sync::Mutex,
-    time::{Duration, Instant},
-};
+use std::{io::ErrorKind, time::Duration};
 
 use directory::ServerId;
+use host::{sync::Mutex, time::Instant};
 use serde::{Deserialize, Serialize};
 
 use super::{CopyError, Dial, Reply, Request, Stream, receive, send};

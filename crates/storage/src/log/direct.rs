@@ -3,13 +3,9 @@
 //! The log is synced after every write and read only at start, so the cache can only cost. It copies each
 //! byte, and an append to a large folio makes the kernel count the whole folio as written again.
 
-use std::{
-    fs::File,
-    io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
-    path::Path,
-};
+use std::{io, path::Path};
 
+use host::fs::File;
 /// Direct writes must be of whole blocks, from memory that is aligned likewise. No disk's are larger.
 const BLOCK_BYTES: usize = 4096;
 
@@ -27,9 +23,8 @@ pub struct DirectFile {
 impl DirectFile {
     /// `None` if the file system has no direct I/O.
     pub fn open(path: &Path) -> Option<Self> {
-        let direct = rustix::fs::OFlags::DIRECT.bits().cast_signed();
-        let file = File::options().write(true).custom_flags(direct).open(path).ok()?;
-        Some(Self { length: file.metadata().ok()?.len(), file, buffer: Vec::new(), end: None })
+        let file = File::options().write(true).direct(true).open(path).ok()?;
+        Some(Self { length: file.metadata().ok()?.len, file, buffer: Vec::new(), end: None })
     }
 
     /// Also writes zeros from the end of `bytes` to the end of its block. `cached` is the same file, from
@@ -94,7 +89,7 @@ mod tests {
                 rng.random_range(0..=100 * step)
             };
             let bytes = Vec::from_iter((0..length).map(|_| rng.random::<u8>()));
-            direct.write_at(&bytes, expected.len() as u64, cached.as_file()).unwrap();
+            direct.write_at(&bytes, expected.len() as u64, &File::open(cached.path()).unwrap()).unwrap();
             expected.extend(bytes);
             // As recovery does when it drops a torn tail.
             if step % 20 == 19 {

@@ -5,16 +5,18 @@
 //! look at the fuse before believing that the engine has written anything.
 
 use std::{
-    fs::{self, File},
     io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
 
+use host::{
+    fs::{self, File},
+    sync::Mutex,
+};
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::direct::DirectFile;
@@ -142,7 +144,7 @@ impl LogFile {
                  damage; the rest is dropped, and will come back from peers"
             );
             // Evidence is not worth keeping a server out for, as it would on a nearly full disk.
-            fs::copy(&self.path, &aside).map(drop).or_else(|_| fs::remove_file(&aside))?;
+            fs::copy(&self.path, &aside).or_else(|_| fs::remove_file(&aside))?;
         }
         Ok(())
     }
@@ -161,11 +163,13 @@ impl Handle for LogFile {
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.file.metadata()?.len() as usize)
+        Ok(self.file.metadata()?.len as usize)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.fuse.guard(&self.path, || self.file.sync_data().inspect_err(|_| forget_cached(&self.file)));
+        // After a failed sync Linux marks the unwritten pages clean, and the next recovery would read them
+        // from the cache as if they were on the disk.
+        self.fuse.guard(&self.path, || self.file.sync_data().inspect_err(|_| self.file.forget_cached()));
         Ok(())
     }
 }
@@ -251,17 +255,6 @@ impl WriteExt for Cursor {
         Ok(())
     }
 }
-
-/// After a failed sync Linux marks the unwritten pages clean, and the next recovery would read them
-/// from the cache as if they were on the disk.
-#[cfg(target_os = "linux")]
-fn forget_cached(file: &File) {
-    // Nothing more can be done if this fails too.
-    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-}
-
-#[cfg(not(target_os = "linux"))]
-fn forget_cached(_: &File) {}
 
 #[cfg(test)]
 mod tests {

@@ -10,6 +10,7 @@ mod writer;
 use std::{path::Path, sync::Arc};
 
 use directory::LogId;
+use host::{fs, thread};
 use raft_engine::{Command, Config, Engine, MessageExt, ReadableSize};
 use replication::{Discard, Entry, HardState};
 use server::LogChange;
@@ -17,13 +18,11 @@ use wire::ShardId;
 pub use writer::LogWriter;
 
 use self::files::{Files, Fuse};
-use crate::{Failure, sealed};
+use crate::{Failure, Tuning, sealed};
 
-/// Part of the disk format: recovery takes an older file that is shorter than this to be damaged.
-const FILE_BYTES: u64 = 16 << 20;
-/// Old files are reused once the log is this long, by when every shard has normally been flushed and sealed.
+/// Old files are reused once the log has this many, by when every shard has normally been flushed and sealed.
 /// Entries that linger must be picked out and written again. With 768 MiB, a busy disk stalled more often.
-const PURGE_ABOVE_BYTES: u64 = 256 << 20;
+const PURGE_ABOVE_FILES: u64 = 16;
 
 const HARD_STATE: &[u8] = b"hard state";
 
@@ -44,17 +43,21 @@ impl MessageExt for Entries {
 
 impl Log {
     /// A disk of `disk_bytes` that is too small for the usual length gets a short log, which keeps no spare files.
-    fn open(folder: &Path, disk_bytes: u64, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
+    fn open(folder: &Path, tuning: Tuning, disk_bytes: u64, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
         let not_text = || raft_engine::Error::InvalidArgument("the path must be UTF-8".into());
+        let purge_above_bytes = PURGE_ABOVE_FILES * tuning.log_file_bytes;
         let config = Config {
             dir: folder.to_str().ok_or_else(not_text)?.to_owned(),
             // Off: entries live for seconds, and the disk costs less than the CPU would.
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize(FILE_BYTES),
-            purge_threshold: ReadableSize((disk_bytes / 16).clamp(FILE_BYTES, PURGE_ABOVE_BYTES)),
-            enable_log_recycle: disk_bytes / 16 >= PURGE_ABOVE_BYTES,
+            target_file_size: ReadableSize(tuning.log_file_bytes),
+            purge_threshold: ReadableSize((disk_bytes / 16).clamp(tuning.log_file_bytes, purge_above_bytes)),
+            enable_log_recycle: disk_bytes / 16 >= purge_above_bytes,
+            recovery_threads: tuning.recovery_threads,
             ..Config::default()
         };
+        // The engine lists and locks its folder for itself.
+        fs::show_names_to_std(folder)?;
         let engine = Engine::open_with_file_system(config, Arc::new(Files(fuse.clone())))?;
         Ok(Self { engine, fuse: fuse.clone() })
     }
@@ -65,7 +68,9 @@ impl Log {
     }
 
     fn purge(&self) -> Result<(), Failure> {
-        self.fuse.check(self.engine.purge_expired_files()).map(drop)
+        // The engine caches the last block that each thread read by its place alone, and simulated servers
+        // share a thread.
+        self.fuse.check(thread::with_fresh_locals(|| self.engine.purge_expired_files())).map(drop)
     }
 }
 

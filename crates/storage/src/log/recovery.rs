@@ -4,33 +4,33 @@
 //! is known to have lost entries starts blank. Entries beyond a hole are of no use to Raft.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
-    panic::resume_unwind,
     path::{Path, PathBuf},
     sync::Arc,
-    thread,
 };
 
 use directory::LogId;
 use history::create_folder;
+use host::{fs, thread};
 use raft_engine::{Command, Error};
 use replication::SavedLog;
 use rustix::io::Errno;
 use server::SavedReplica;
 
-use super::{Entries, FILE_BYTES, HARD_STATE, Log, add_contents, files::Fuse, group_of, log_of};
-use crate::{Failure, list, sealed};
+use super::{Entries, HARD_STATE, Log, add_contents, files::Fuse, group_of, log_of};
+use crate::{Failure, Tuning, list, sealed};
 
 impl Log {
     /// Opens the log, and adds what it holds to `replicas`, whose checkpoints are already there.
     pub fn recover(
         folder: &Path,
+        tuning: Tuning,
         disk_bytes: u64,
         replicas: &mut BTreeMap<LogId, SavedReplica>,
     ) -> Result<Self, Failure> {
         create_folder(folder)?;
-        let log = Self::open_past_damage(folder, disk_bytes)?;
+        let log = Self::open_past_damage(folder, tuning, disk_bytes)?;
         let mut mends = raft_engine::LogBatch::default();
         for id in log.logs() {
             let replica = replicas.entry(id).or_default();
@@ -63,7 +63,7 @@ impl Log {
         if files_oldest_first(folder)?.is_empty() {
             return Ok(Vec::new());
         }
-        let log = Self::open(folder, u64::MAX, &Arc::new(Fuse::blown()))
+        let log = Self::open(folder, Tuning::default(), u64::MAX, &Arc::new(Fuse::blown()))
             .map_err(|error| Failure::Log(error.to_string()))?;
         let read = |id| match log.read(id)? {
             (saved, None) => Ok((id, saved)),
@@ -73,16 +73,16 @@ impl Log {
     }
 
     /// The engine forgives damage only in its newest file, so newer ones go until that is where it is.
-    fn open_past_damage(folder: &Path, disk_bytes: u64) -> Result<Self, Failure> {
+    fn open_past_damage(folder: &Path, tuning: Tuning, disk_bytes: u64) -> Result<Self, Failure> {
         let fuse = Arc::new(Fuse::default());
         let mut files = files_oldest_first(folder)?;
-        if let Some(short) = files.iter().position(|file| is_unfinished(file)) {
+        if let Some(short) = files.iter().position(|file| is_unfinished(file, tuning)) {
             // If it was cut between two batches, the engine would notice nothing, and panic at the hole.
             let why = format!("it follows {}, whose end is lost", files[short].display());
             files.drain(short + 1..).rev().try_for_each(|newer| sealed::set_aside(&newer, &why))?;
         }
         loop {
-            match (Self::open(folder, disk_bytes, &fuse), files.pop()) {
+            match (Self::open(folder, tuning, disk_bytes, &fuse), files.pop()) {
                 (Err(error), Some(newest)) if is_damage(&error) && !fuse.is_blown() => {
                     sealed::set_aside(
                         &newest,
@@ -95,7 +95,7 @@ impl Log {
     }
 
     fn logs(&self) -> impl Iterator<Item = LogId> {
-        self.engine.raft_groups().into_iter().filter_map(log_of)
+        BTreeSet::from_iter(self.engine.raft_groups()).into_iter().filter_map(log_of)
     }
 
     /// The engine checks entries only as they are read. If one is damaged this stops, and says why.
@@ -112,7 +112,7 @@ impl Log {
         // has read another log, or this one before it was mended, could be handed that one's entries.
         let fetch =
             || self.engine.fetch_entries_to::<Entries>(group, first, last + 1, None, &mut saved.entries);
-        match thread::scope(|scope| scope.spawn(fetch).join()).unwrap_or_else(|panic| resume_unwind(panic)) {
+        match thread::with_fresh_locals(fetch) {
             Ok(_) => Ok((saved, None)),
             // `Other` is a failure to decompress: the flag that asks for it is under no checksum.
             Err(error) if is_damage(&error) || matches!(error, Error::Other(_)) => {
@@ -131,9 +131,9 @@ fn files_oldest_first(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
 }
 
 /// The engine moves on from a `raftlog` file only when it is full, so only the newest may be shorter.
-fn is_unfinished(file: &Path) -> bool {
+fn is_unfinished(file: &Path, tuning: Tuning) -> bool {
     file.extension().is_some_and(|kind| kind == "raftlog")
-        && file.metadata().is_ok_and(|found| found.len() < FILE_BYTES)
+        && fs::metadata(file).is_ok_and(|found| found.len < tuning.log_file_bytes)
 }
 
 /// As opposed to trouble that would pass, or that setting files aside would not cure.

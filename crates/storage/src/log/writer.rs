@@ -1,10 +1,11 @@
 //! The threads that write the log and trim it.
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
+use host::sync::mpsc;
 use server::{Done, LogBatch, LogChange};
 
-use super::{FILE_BYTES, Log, add_change};
+use super::{Log, add_change};
 use crate::{Failure, Threads, shared::Shared};
 
 /// Batches that piled up behind a slow sync are merged into writes of about this size at most.
@@ -46,9 +47,10 @@ fn keep_writing(
     waiting: &mpsc::Receiver<LogBatch>,
     purge: &mpsc::SyncSender<()>,
 ) -> Result<(), Failure> {
+    let file_bytes = shared.data_dir.tuning().log_file_bytes;
     let mut merged = raft_engine::LogBatch::default();
     // As if a file had just filled, or a server that restarts often would never purge.
-    let mut bytes_since_purge = FILE_BYTES;
+    let mut bytes_since_purge = file_bytes;
     while let Ok(first) = waiting.recv() {
         let (mut number, mut frees_entries) = (first.number, false);
         for batch in [first].into_iter().chain(waiting.try_iter()) {
@@ -68,7 +70,7 @@ fn keep_writing(
         // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
         // volume, not by time, makes that mean the same at any load, and lets an idle server sleep.
         // But a disk that is short of space may see no more volume until some is freed.
-        if bytes_since_purge >= FILE_BYTES || frees_entries && !shared.data_dir.has_room_for(0) {
+        if bytes_since_purge >= file_bytes || frees_entries && !shared.data_dir.has_room_for(0) {
             bytes_since_purge = 0;
             let _ = purge.try_send(());
         }

@@ -1,0 +1,67 @@
+//! Channels whose senders never wait.
+
+pub use std::sync::mpsc::{RecvError, SendError, TrySendError};
+use std::{
+    iter,
+    sync::{
+        Arc,
+        mpsc::{self, TryRecvError},
+    },
+    time::Duration,
+};
+
+use super::WakeOnDrop;
+use crate::{
+    WaitKey,
+    scheduler::{simulated, wake},
+};
+
+pub struct Sender<T>(mpsc::Sender<T>, WakeOnDrop);
+
+pub struct SyncSender<T>(mpsc::SyncSender<T>, WakeOnDrop);
+
+/// The allocation gives the channel an address to wait for.
+pub struct Receiver<T>(mpsc::Receiver<T>, Arc<u8>);
+
+pub fn channel<T>() -> (Sender<T>, Receiver<T>) {
+    let ((sender, receiver), address) = (mpsc::channel(), Arc::new(0));
+    (Sender(sender, WakeOnDrop(WaitKey::of(&*address))), Receiver(receiver, address))
+}
+
+pub fn sync_channel<T>(bound: usize) -> (SyncSender<T>, Receiver<T>) {
+    assert!(bound > 0, "a simulated receiver cannot be met halfway");
+    let ((sender, receiver), address) = (mpsc::sync_channel(bound), Arc::new(0));
+    (SyncSender(sender, WakeOnDrop(WaitKey::of(&*address))), Receiver(receiver, address))
+}
+
+impl<T> Sender<T> {
+    pub fn send(&self, value: T) -> Result<(), SendError<T>> {
+        self.0.send(value).map(|()| wake(self.1.0))
+    }
+}
+
+impl<T> SyncSender<T> {
+    pub fn try_send(&self, value: T) -> Result<(), TrySendError<T>> {
+        self.0.try_send(value).map(|()| wake(self.1.0))
+    }
+}
+
+impl<T> Receiver<T> {
+    pub fn recv(&self) -> Result<T, RecvError> {
+        let Some(scheduler) = simulated() else { return self.0.recv() };
+        loop {
+            match self.0.try_recv() {
+                Err(TryRecvError::Empty) => scheduler.wait(WaitKey::of(&*self.1), Duration::MAX),
+                received => return received.map_err(|_| RecvError),
+            }
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = T> {
+        iter::from_fn(|| self.recv().ok())
+    }
+
+    pub fn try_iter(&self) -> impl Iterator<Item = T> {
+        self.0.try_iter()
+    }
+}

@@ -1,0 +1,87 @@
+//! Threads.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use crate::{
+    WaitKey,
+    scheduler::{simulated, wake},
+};
+
+pub struct JoinHandle(Thread);
+
+enum Thread {
+    Real(thread::JoinHandle<()>),
+    Simulated { is_finished: Arc<AtomicBool> },
+}
+
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle {
+    let Some(scheduler) = simulated() else {
+        let thread = thread::Builder::new().name(name.to_owned()).spawn(work);
+        return JoinHandle(Thread::Real(thread.expect("the system has no room for another thread")));
+    };
+    let is_finished = Arc::new(AtomicBool::new(false));
+    let handle = JoinHandle(Thread::Simulated { is_finished: is_finished.clone() });
+    scheduler.spawn(Box::new(move || {
+        work();
+        is_finished.store(true, Ordering::Relaxed);
+        wake(WaitKey::of(&*is_finished));
+    }));
+    handle
+}
+
+impl JoinHandle {
+    pub fn is_finished(&self) -> bool {
+        match &self.0 {
+            Thread::Real(thread) => thread.is_finished(),
+            Thread::Simulated { is_finished } => is_finished.load(Ordering::Relaxed),
+        }
+    }
+
+    pub fn join(self) {
+        match self.0 {
+            // A panic has already been printed, and in a release build has ended the process.
+            Thread::Real(thread) => drop(thread.join()),
+            Thread::Simulated { is_finished } => {
+                let scheduler = simulated().expect("a simulated thread is joined by another");
+                while !is_finished.load(Ordering::Relaxed) {
+                    scheduler.wait(WaitKey::of(&*is_finished), Duration::MAX);
+                }
+            }
+        }
+    }
+}
+
+pub fn sleep(span: Duration) {
+    match simulated() {
+        Some(_) if span.is_zero() => {}
+        Some(scheduler) => scheduler.wait(WaitKey::NONE, span),
+        None => thread::sleep(span),
+    }
+}
+
+/// Gives each input a thread, for work that mostly waits. A simulation takes them in turn.
+pub fn map_in_parallel<T: Send, U: Send, const N: usize>(
+    inputs: [T; N],
+    work: impl Fn(T) -> U + Sync,
+) -> [U; N] {
+    if simulated().is_some() {
+        return inputs.map(work);
+    }
+    thread::scope(|scope| {
+        let threads = inputs.map(|input| scope.spawn(|| work(input)));
+        threads.map(|thread| thread.join().expect("a panic on any thread stops the server"))
+    })
+}
+
+/// Does `work` on a new thread of the machine's own, for a library that keeps state in thread-locals.
+/// A simulation stands still meanwhile, so `work` must wait for no other thread.
+pub fn with_fresh_locals<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| scope.spawn(work).join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,44 @@
+//! A monotonic clock.
+
+use std::{
+    ops::{Add, AddAssign, Sub},
+    time::{self, Duration},
+};
+
+use crate::scheduler::simulated;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Instant(time::Instant);
+
+impl Instant {
+    pub fn now() -> Self {
+        Self(simulated().map_or_else(time::Instant::now, |scheduler| scheduler.now()))
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        Self::now() - *self
+    }
+}
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0 + span)
+    }
+}
+
+impl AddAssign<Duration> for Instant {
+    fn add_assign(&mut self, span: Duration) {
+        self.0 += span;
+    }
+}
+
+/// Zero if `earlier` is in fact later.
+impl Sub for Instant {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.0 - earlier.0
+    }
+}
