@@ -91,6 +91,19 @@ audit had found two more: two servers on old disks could vouch for each other's 
 **Open: a false alarm in the simulation.** Seed 13372 at `23c1e1f` reported that keys had split. After a blackout with slow wall clocks, the server's time was an hour behind
 when it tried the packet, and was put right before its turn ended, which is when the check reads it. The check should use the time of the datagram. It is unchanged.
 
-**Open: a backlog can drain too slowly.** Of seeds 10000 to 13999 at `1b1e0b7`, 11237 and 11551 failed to empty a vehicle's outbox within 15 s of calm. Nothing was lost or stuck:
-both were saving reports between refusals for overload. A shard refuses backlogs while two memtables wait, and they now wait for a seal as well as for the disk, which
-is our suspect here and for [three times the fleet's rate](writing-less.md).
+**A backlog drained too slowly.** Seeds 11237, 11551 and 7101859 at `40f9010` failed to empty a vehicle's outbox within 15 s of calm. A shard refused backlogs
+while it held two memtables, which was meant to say that its disk was behind. But a memtable is also held while its seal commits and its checkpoint is saved, and
+those take round trips whatever its size. All three seeds flush every 4 KiB, and a memtable lived for 0.4 to 0.5 s, of which its own write was a quarter. So the shard
+could take only two or three flushes a second, most of which went to fresh reports, and each refusal idled the vehicle for 0.5 s or more. We replayed each seed
+unchanged up to the calm, and changed one thing from then on:
+
+| Seconds to drain | 11237 | 11551 | 7101859 |
+|---|---|---|---|
+| Unchanged | 16.25 | 17.0 | 15.5 |
+| A refusal asks for a wait of 100 ms, not 500 | 9.75 | 13.0 | 15.25 (its next spell; this one took less) |
+| **Only flushes that wait for the leader's own disk count** | 10.5 | 8.75 | 5.75 |
+| No refusal for memtables at all | 5.0 | 8.0 | 1.0 |
+
+The bound on a whole server's memtables still counts them all. In the 546 recoveries with 4 KiB flushes among seeds 20000 to 21199, the p99 fell from 11 s to 7, and the
+longest from 18.25 s to 9.25. With flushes of 32 MiB a seal's round trips matter far less, but one holder's slow disk had the same effect, and
+`a_backlog_is_not_refused_because_flushes_wait_for_their_seals` pins that. The gate is still on or off, where a rate would serve better.

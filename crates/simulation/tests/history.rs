@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use directory::{LogId, Redundancy, ServerId, SiteId};
-use server::Request;
+use server::{Dropped, Request};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const fn seconds(seconds: u64) -> Duration {
@@ -79,6 +79,22 @@ fn every_report_is_read_with_two_holders_gone_and_remove_waits_until_two_more_co
     voters[2..4].iter().for_each(|server| world.inflict(Fault::Restart(*server, OnDisk::Empty)));
     world.run_until_whole(seconds(60));
     world.audit();
+}
+
+/// The leader's disk keeps up easily, but one holder's is slow, so each flush waits seconds for its seal.
+#[test]
+fn a_backlog_is_not_refused_because_flushes_wait_for_their_seals() {
+    let mut world = World::new(1, Shape { cut_bytes: 16 << 10, ..Shape::calm(5, 1, 1) });
+    world.run_until_whole(seconds(10));
+    world.inflict(Fault::SlowDisk(world.founders_of(0)[4], seconds(2)));
+    for _ in 0..8 {
+        world.push_reports(0, 100);
+        world.run_for(Duration::from_millis(500));
+    }
+
+    assert_eq!(world.count(|counters| counters.dropped.get(&Dropped::Busy).copied().unwrap_or(0)), 0);
+    assert!(world.status_of(LogId::Shard(world.session_of(0).shard())).history.segments >= 4);
+    world.run_until_acked(seconds(1));
 }
 
 /// Three replicas have a flush in their logs, and one of them is away before it learns that it is committed.

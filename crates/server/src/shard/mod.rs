@@ -184,7 +184,8 @@ impl Shard {
     }
 
     fn unwritten(&self, local: &Local) -> Unwritten {
-        Unwritten { of_shard: self.recent.cuts_unwritten(), of_server: local.cuts_unwritten }
+        let queued = self.flushes.first_unwritten().map_or(0, |first| (self.recent.cuts - first) as usize);
+        Unwritten { of_shard: self.recent.cuts_unwritten(), of_server: local.cuts_unwritten, queued }
     }
 
     /// Takes up or lays down leadership as the replica has. Everything committed must have been applied.

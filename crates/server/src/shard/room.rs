@@ -19,6 +19,8 @@ const MOST_CUTS_UNWRITTEN: usize = 14;
 pub(crate) struct Unwritten {
     pub of_shard: usize,
     pub of_server: usize,
+    /// Those of the shard's that wait for this disk to write their pieces. The rest wait for a seal.
+    pub queued: usize,
 }
 
 impl Unwritten {
@@ -26,9 +28,10 @@ impl Unwritten {
         self.of_shard >= CUTS_BEHIND
     }
 
-    /// Backlogs come far faster than any disk cuts them, and must leave room for fresh reports.
+    /// Backlogs come far faster than any disk cuts them, and must leave room for fresh reports. A wait for
+    /// a seal takes round trips however fast the disk is, so it counts only as memory.
     fn shuts_out_backlogs(self) -> bool {
-        self.is_behind() || self.of_server >= MOST_CUTS_UNWRITTEN / 2
+        self.queued >= CUTS_BEHIND || self.of_server >= MOST_CUTS_UNWRITTEN / 2
     }
 
     pub fn is_too_many(self) -> bool {
