@@ -45,6 +45,8 @@ another bad second. So the server proves itself with padding first. A starved CP
 | A trial at 1.25 times its output is enough | That server passed it, came back during the fault, and was ejected again | Twice, with headers counted |
 | A choked server may return as soon as one round trip is on time | It said that it was healthy for 0.1 s in one run and 1.0 s in another, in mid-fault | It stays out for as long again as it was choked, up to 3 s. This came after the runs below, and no test isolates it |
 | A late loop means a slow CPU | A disk held to 20 operations a second was named as one | The neighbours' symptom comes first |
+| A judge that is itself slow sees every link late | Three servers behind one uplink of 150 ms each way had the other sites' servers named slow. To each, its two prompt siblings made the median prompt. The simulation slowed servers one by one, so siblings lagged too. With a site's uplink as a fault, 10 of 24 runs over six layouts blamed a sound server | Round trips are compared only with those to third sites |
+| A link with no new round trip has no lag | 5 of those 24 still did. A link's lag was forgotten after two ticks while it counted as fresh for 250 ms, so a late link that was seldom timed looked prompt | Its last round trip stands. None of the 24 blames a sound server |
 
 ## `gray.toml`, on one machine
 

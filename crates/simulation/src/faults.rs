@@ -42,6 +42,8 @@ pub enum Fault {
     /// Gives the space that the disk would have without the server's data. `None` is unlimited.
     ResizeDisk(ServerId, Option<DiskSpace>),
     SlowNet(ServerId, SlowNet),
+    /// Frames into and out of the site take this much longer, and those within it do not.
+    SlowSite(SiteId, Duration),
     /// Frames reach the server this much later.
     SlowInbound(ServerId, Duration),
     /// After each turn the process waits this long for a core.
@@ -152,6 +154,7 @@ impl World {
             Fault::SlowDisk(id, delay) => self.machine(id).disk_delay = delay,
             Fault::ResizeDisk(id, space) => self.resize_disk(id, space),
             Fault::SlowNet(id, slow) => self.machine(id).uplink.slow = slow,
+            Fault::SlowSite(site, delay) => drop(self.network.site_delays.insert(site, delay)),
             Fault::SlowInbound(id, delay) => self.machine(id).inbound_delay = delay,
             Fault::SlowCpu(id, stall) => self.machine(id).cpu_stall = stall,
             Fault::Busy(id, is_busy) => self.machine(id).is_busy = is_busy,

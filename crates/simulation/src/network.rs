@@ -28,6 +28,8 @@ pub(crate) struct Cut {
 #[derive(Default)]
 pub(crate) struct Network {
     pub cuts: Vec<Cut>,
+    /// Added to every frame that enters or leaves the site.
+    pub site_delays: BTreeMap<SiteId, Duration>,
     /// When each link's last frame arrives. The next cannot overtake it.
     busy_until: BTreeMap<(ServerId, ServerId), Duration>,
     traffic: BTreeMap<ServerId, Traffic>,
@@ -72,7 +74,10 @@ impl World {
 
     /// One way. No site is further than 35 ms, unless neighbours are.
     fn delay_between(&self, a: SiteId, b: SiteId) -> Duration {
-        (self.shape.delay_a_site * a.0.abs_diff(b.0).into()).min(self.shape.delay_a_site.max(ms(35)))
+        let uplinks =
+            [a, b].into_iter().filter_map(|site| self.network.site_delays.get(&site).filter(|_| a != b));
+        let distance = self.shape.delay_a_site * a.0.abs_diff(b.0).into();
+        distance.min(self.shape.delay_a_site.max(ms(35))) + uplinks.sum()
     }
 
     /// The end of a connection comes after all that was sent on it, and crosses no partition.

@@ -439,6 +439,11 @@ impl World {
         self.machines[&server].is_healthy()
     }
 
+    /// Whether it has been found slow, even if it must stay in the routes.
+    pub fn is_slow(&self, server: ServerId) -> bool {
+        self.machines[&server].process.as_ref().is_some_and(|process| process.server.slowness().is_some())
+    }
+
     /// `None` unless it has a process.
     pub fn health_of(&self, server: ServerId) -> Option<Health> {
         Some(self.machines[&server].process.as_ref()?.server.health())

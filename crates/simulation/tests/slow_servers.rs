@@ -1,8 +1,8 @@
 //! Servers that are slow but not dead. Times here are simulated, so they are the same on any machine.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use directory::ServerId;
+use directory::{ServerId, SiteId};
 use server::{Health, Slowness};
 use wrenfield_simulation::{Fault, Shape, SlowNet, World};
 
@@ -137,6 +137,37 @@ fn a_whole_slow_site_is_routed_round() {
 fn a_slow_site_is_routed_round_in_a_group_of_only_three_sites() {
     let world = running_as(Shape::calm(3, 2, 60));
     are_routed_round(world, &[1, 2].map(ServerId), Health::SlowNetwork, network(LATE));
+}
+
+/// Servers behind one uplink are prompt among themselves, so to them it is all the others that lag.
+#[test]
+fn a_site_behind_a_slow_uplink_is_named_and_nobody_else_is() {
+    let mut wrong = Vec::new();
+    for sites in [&[3, 2, 1][..], &[2, 2, 1], &[2, 2, 2], &[4, 2, 2], &[3, 1, 2, 1], &[3; 5]] {
+        for (seed, delay) in [(1, ms(60)), (2, ms(150)), (3, ms(150)), (4, ms(400))] {
+            let mut world =
+                World::new(seed, Shape { servers_in_sites: sites.into(), ..Shape::calm(0, 0, 8) });
+            world.run_until_whole(seconds(20));
+            world.is_reporting = seed % 2 == 0;
+            world.run_for(seconds(5));
+            world.inflict(Fault::SlowSite(SiteId(1), delay));
+
+            let is_behind_it = |id: &ServerId| id.0 <= sites[0];
+            let named =
+                |world: &World| Vec::from_iter(world.servers().into_iter().filter(|&id| world.is_slow(id)));
+            let mut blamed = BTreeSet::new();
+            throughout(&mut world, seconds(20), |world| {
+                blamed.extend(named(world).into_iter().filter(|id| !is_behind_it(id)))
+            });
+            if !blamed.is_empty() || named(&world).len() < sites[0].into() {
+                wrong.push(format!(
+                    "{sites:?}, seed {seed}: blamed {blamed:?}, and named {:?}",
+                    named(&world)
+                ));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
 /// Nobody leaves the routes, and every server goes on leading what it led.

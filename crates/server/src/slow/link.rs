@@ -68,6 +68,8 @@ pub(super) struct Link {
     timed_at: Duration,
     /// When a round trip was last on time.
     pub prompt_at: Duration,
+    /// Of the last round trip. A link that has not been timed since is not thereby prompt.
+    last_lag: Duration,
     /// The worst lag since it was last judged, and in the span before that.
     lags: [Duration; 2],
     /// The worst lag in the present [`WORST_LAG_SPAN`] and in the one before, and when the present one ends.
@@ -87,25 +89,31 @@ pub(super) struct Usual {
 }
 
 impl Usual {
-    /// `None` if too few have been measured lately to tell.
+    /// `links` are those outside the judged one's site. `None` if too few have been measured lately to tell.
+    ///
+    /// Round trips within the judge's own site, `home`, are left out. They do not cross its uplink, so if
+    /// that were slow they would make every other site stand out.
     pub fn among<'a>(
         links: impl Iterator<Item = &'a Link>,
+        home: Option<SiteId>,
         own_sync_lag: Duration,
         now: Duration,
     ) -> Option<Self> {
         let fresh = Vec::from_iter(links.filter(|link| now < link.timed_at + FRESH_FOR));
+        let far = || fresh.iter().filter(|link| Some(link.site) != home);
         (fresh.len() >= 2).then(|| Self {
-            lag: median(fresh.iter().map(|link| link.lag())),
-            worst_lag: median(fresh.iter().map(|Link { worst: ([this, last], _), .. }| *this.max(last))),
+            lag: median(far().map(|link| link.lag().max(link.last_lag))),
+            worst_lag: median(far().map(|Link { worst: ([this, last], _), .. }| *this.max(last))),
             sync_lag: median(fresh.iter().map(|link| link.sync_lag(now)).chain([own_sync_lag])),
         })
     }
 }
 
+/// With nothing to go by, no lag is unusual.
 fn median(values: impl Iterator<Item = Duration>) -> Duration {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
-    values[values.len() / 2]
+    values.get(values.len() / 2).copied().unwrap_or(Duration::MAX / 4)
 }
 
 impl Link {
@@ -121,6 +129,7 @@ impl Link {
             unechoed,
             distance,
             timed_at,
+            last_lag: Duration::ZERO,
             lags,
             worst,
             pending,
@@ -173,7 +182,7 @@ impl Link {
         let gap = now - std::mem::replace(&mut self.timed_at, now);
         self.distance = self.distance.saturating_add(gap / DISTANCE_AGES_SLOWER_BY).min(round_trip);
         let lag = round_trip - self.distance;
-        self.lags[0] = self.lags[0].max(lag);
+        (self.last_lag, self.lags[0]) = (lag, self.lags[0].max(lag));
         if lag > MIN_LAG {
             // Weighed by the gap, so that the frames which one stall released together count once.
             let evidence = gap.min(OUTAGE).mul_f32(lag.min(OUTAGE).div_duration_f32(SERIOUS_LAG)).min(lag);

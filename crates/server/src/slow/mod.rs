@@ -157,7 +157,7 @@ impl SlowServers {
     }
 
     fn judge_neighbours(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
-        self.compare_links(local.now);
+        self.compare_links(local);
         local.slow_peers.clear();
         for (&server, link) in &self.links {
             if link.symptom().is_some() || link.says_it_is_slow() {
@@ -183,11 +183,12 @@ impl SlowServers {
     }
 
     /// Each is compared with those outside its own site, so that a whole slow site stands out too.
-    fn compare_links(&mut self, now: Duration) {
+    fn compare_links(&mut self, local: &Local) {
+        let (now, home) = (local.now, local.layout().members.get(&local.me).map(|me| me.site));
         let elapsed = now - std::mem::replace(&mut self.compared_at, now);
         let usual_for = |link: &Link| {
             let others = self.links.values().filter(|other| other.site != link.site);
-            link.needs_judging().then(|| Usual::among(others, self.checks.sync_lag(now), now)).flatten()
+            link.needs_judging().then(|| Usual::among(others, home, self.checks.sync_lag(now), now)).flatten()
         };
         let usual = Vec::from_iter(self.links.values().map(usual_for));
         self.links.values_mut().zip(usual).for_each(|(link, usual)| link.judge(usual, elapsed, now));
