@@ -3,7 +3,8 @@
 
 Usage: credentials.py < credentials.json > credentials.bin
 
-A vehicle that made its own key pair has no private key in the file. Its place is then zeros, for the firmware to fill.
+A vehicle that made its own key pair has no private key in the file. Its place is then zeros, for the firmware to fill
+unless the key is in a secure element.
 """
 
 import json
@@ -15,6 +16,7 @@ if given["version"] != 2:
 certificate, handshake = given["certificate"], given["handshake_key"]
 fields = [
     given.get("private_key", "00" * 32),
+    certificate["public"],
     f"{certificate['session']:016x}",
     certificate["issuer"],
     certificate["signature"],

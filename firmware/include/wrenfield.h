@@ -7,6 +7,7 @@
 #ifndef WRENFIELD_H
 #define WRENFIELD_H
 
+#include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 
@@ -20,12 +21,13 @@ extern "C" {
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */
 typedef struct {
-    uint64_t opaque[360];
+    uint64_t opaque[400];
 } wrenfield_vehicle;
 
 /* The fields of the file that `wrenfield enroll` writes. firmware/credentials.py converts it. */
 typedef struct {
-    uint8_t private_key[32];
+    uint8_t private_key[32]; /* not read if the platform has `agree` */
+    uint8_t public_key[32];
     uint8_t session[8]; /* big-endian */
     uint8_t issuer[4];
     uint8_t signature[64];
@@ -35,7 +37,7 @@ typedef struct {
     uint8_t handshake_signature[64];
 } wrenfield_credentials;
 
-/* No function may be null. Each is given `context`. */
+/* No function but `agree` may be null. Each is given `context`. */
 typedef struct {
     void *context;
     /* Must be fit for keys: a hardware generator, or a DRBG that it seeds. */
@@ -50,6 +52,11 @@ typedef struct {
     uint32_t sector_bytes; /* a power of two, from 2,048 */
     uint32_t sectors;      /* at least 4; all but two hold reports */
     uint32_t write_bytes;  /* the least that can be written: a power of two, up to 32 */
+
+    /* For a private key that stays in a secure element; otherwise null. Writes the X25519 (RFC 7748) of that
+     * key and `peer`. It is called by wrenfield_init, for each handshake's hello, and for each welcome that
+     * arrives. If it returns false the handshake is tried again later, and reports are kept meanwhile. */
+    bool (*agree)(void *context, const uint8_t peer[32], uint8_t shared[32]);
 } wrenfield_platform;
 
 /* An integer, since compilers for small machines disagree about the size of an enum. */
@@ -71,6 +78,7 @@ enum {
     WRENFIELD_BAD_LENGTH = -2, /* a report is 1 to WRENFIELD_MAX_REPORT_BYTES */
     WRENFIELD_FULL = -3,       /* push it again once some have been acknowledged */
     WRENFIELD_FLASH_FAILED = -4,
+    WRENFIELD_BAD_CREDENTIALS = -5, /* erased or zeroed, or the private key is not the one that was enrolled */
 };
 
 /* Takes up whatever the flash holds. Both arguments are copied. If it fails, make no other call. */
@@ -88,6 +96,10 @@ size_t wrenfield_poll_transmit(wrenfield_vehicle *vehicle, uint64_t now_ms,
 /* Takes any datagram that arrived. One that means nothing gives WRENFIELD_OK. */
 wrenfield_status wrenfield_receive(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *datagram,
                                    size_t length);
+
+/* Call this when the modem has coverage again, and then wrenfield_poll_transmit. Retries slow down while
+ * nothing is heard: to one in 8 seconds after a minute, and one in 5 minutes after three quarters of an hour. */
+void wrenfield_link_is_back(wrenfield_vehicle *vehicle);
 
 /* When wrenfield_poll_transmit may next have something, or WRENFIELD_NEVER. The device may sleep until then. */
 uint64_t wrenfield_next_deadline(const wrenfield_vehicle *vehicle);

@@ -4,21 +4,23 @@
 
 mod credentials;
 mod platform;
+mod private_key;
 
 use core::{mem::MaybeUninit, panic::PanicInfo, slice, time::Duration};
 
 use credentials::Credentials;
 use platform::Platform;
+use private_key::Key;
 use vehicle::{Acked, BusyReason, Event, FlashOutbox, Outbox, Outcome, PushError};
 
 /// What a `wrenfield_vehicle` really is.
 pub struct Vehicle {
-    logic: vehicle::Vehicle<FlashOutbox<Platform>>,
+    logic: vehicle::Vehicle<FlashOutbox<Platform>, Key>,
     rng: Platform,
 }
 
 const _: () =
-    assert!(size_of::<Vehicle>() <= size_of::<[u64; 360]>() && align_of::<Vehicle>() <= align_of::<u64>());
+    assert!(size_of::<Vehicle>() <= size_of::<[u64; 400]>() && align_of::<Vehicle>() <= align_of::<u64>());
 
 #[repr(i32)]
 pub enum Status {
@@ -33,6 +35,7 @@ pub enum Status {
     BadLength = -2,
     Full = -3,
     FlashFailed = -4,
+    BadCredentials = -5,
 }
 
 #[unsafe(no_mangle)]
@@ -41,8 +44,9 @@ pub extern "C" fn wrenfield_init(
     credentials: &Credentials,
     platform: &Platform,
 ) -> Status {
+    let Ok(credentials) = credentials.checked(platform) else { return Status::BadCredentials };
     let Ok(outbox) = FlashOutbox::open(*platform) else { return Status::BadGeometry };
-    vehicle.write(Vehicle { logic: vehicle::Vehicle::new(credentials.into(), outbox), rng: *platform });
+    vehicle.write(Vehicle { logic: vehicle::Vehicle::new(credentials, outbox), rng: *platform });
     Status::Ok
 }
 
@@ -93,6 +97,11 @@ pub unsafe extern "C" fn wrenfield_receive(
         Ok(Event::Welcomed { .. }) => Status::Connected,
         Ok(_) => Status::Ok,
     }
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_link_is_back(vehicle: &mut Vehicle) {
+    vehicle.logic.link_is_back();
 }
 
 #[unsafe(no_mangle)]

@@ -5,6 +5,8 @@ use core::ffi::c_void;
 use rand_core::{CryptoRng, RngCore, impls};
 use vehicle::{Flash, Geometry};
 
+use crate::private_key::{Agree, SecureElement};
+
 /// `wrenfield_platform`. Only C makes one, and it promises that each function is safe to call with
 /// `context` and a buffer of the length given.
 #[repr(C)]
@@ -18,6 +20,13 @@ pub struct Platform {
     sector_bytes: u32,
     sectors: u32,
     write_bytes: u32,
+    agree: Option<Agree>,
+}
+
+impl Platform {
+    pub fn secure_element(&self) -> Option<SecureElement> {
+        self.agree.map(|agree| SecureElement { context: self.context, agree })
+    }
 }
 
 impl Flash for Platform {

@@ -160,7 +160,7 @@ impl Group {
         let len = initiator.hello.write(&mut hello);
         // The first may be refused while the server finds out who leads the shard.
         let grant = (0..10).find_map(|_| match Datagram::parse(&self.exchange(&hello[..len])[0]) {
-            Ok(Datagram::Welcome(welcome)) => match initiator.open(&welcome) {
+            Ok(Datagram::Welcome(welcome)) => match initiator.open(&welcome, &credentials.private_key) {
                 Ok(Welcome::Granted(grant)) => Some(grant),
                 _ => None,
             },

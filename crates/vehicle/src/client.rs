@@ -6,14 +6,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use wire::{Credentials, MAX_DATAGRAM_BYTES};
+use wire::{BadCredentials, Credentials, MAX_DATAGRAM_BYTES, PrivateKey, Secret};
 
 use crate::{Acked, Event, Outbox, Outcome, PushError, Renumbered, Vehicle};
 
 /// Sends a vehicle's reports to the group's address. It has no thread: it works only while one of
 /// [`step`](Self::step), [`run_for`](Self::run_for) and [`flush`](Self::flush) is running.
-pub struct Client<O> {
-    vehicle: Vehicle<O>,
+pub struct Client<O, K = Secret> {
+    vehicle: Vehicle<O, K>,
     socket: UdpSocket,
     group: SocketAddr,
     started: Instant,
@@ -21,6 +21,8 @@ pub struct Client<O> {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
+    #[error(transparent)]
+    Credentials(#[from] BadCredentials),
     #[error(
         "this vehicle has been revoked, or its key replaced; `wrenfield enroll NAME --replace` gives it a new one"
     )]
@@ -49,21 +51,27 @@ pub enum ClientError {
     Outbox(io::Error),
 }
 
-impl<O: Outbox<Error = io::Error>> Client<O> {
-    pub fn new(group: SocketAddr, credentials: Credentials, outbox: O) -> Result<Self, ClientError> {
+impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
+    pub fn new(group: SocketAddr, credentials: Credentials<K>, outbox: O) -> Result<Self, ClientError> {
+        credentials.check()?;
         let any = if group.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         // Not connected, so that it follows the vehicle from one network to the next.
         let socket = UdpSocket::bind(SocketAddr::new(any, 0)).map_err(ClientError::Socket)?;
         Ok(Self { vehicle: Vehicle::new(credentials, outbox), socket, group, started: Instant::now() })
     }
 
-    pub fn vehicle(&self) -> &Vehicle<O> {
+    pub fn vehicle(&self) -> &Vehicle<O, K> {
         &self.vehicle
     }
 
     /// Puts a report in the outbox. Reports pushed together share packets.
     pub fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
         self.vehicle.push(report)
+    }
+
+    /// See [`Vehicle::link_is_back`].
+    pub fn link_is_back(&mut self) {
+        self.vehicle.link_is_back();
     }
 
     /// Works until every report is acknowledged, or none has been for `patience`.

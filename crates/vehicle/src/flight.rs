@@ -121,7 +121,7 @@ impl Flight {
         self.twin_is_due = !is_twin && has_backlog && self.twins_left > 0;
         self.twins_left -= u8::from(self.twin_is_due);
         if self.is_empty() {
-            self.timer = packet.sent_at + self.silence.wait(self.round_trip.timeout(), rng);
+            self.timer = packet.sent_at + self.silence.wait_in_silence(self.round_trip.timeout(), rng);
         }
         if self.packets.len() == MAX_REMEMBERED {
             self.remove(0);
@@ -134,6 +134,14 @@ impl Flight {
             self.silence.fail();
             self.oldest_was_lost();
             self.lost();
+        }
+    }
+
+    /// Cuts short a wait that silence earned, but not one that a server asked for.
+    pub fn link_is_back(&mut self) {
+        if self.silence != Backoff::NONE {
+            self.silence = Backoff::NONE;
+            self.go_back();
         }
     }
 

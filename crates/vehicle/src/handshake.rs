@@ -6,7 +6,7 @@
 use core::{borrow::Borrow, time::Duration};
 
 use rand::CryptoRng;
-use wire::{Buffer, Cookie, Credentials, Initiator, Secret, SignedHandshakeKey, Tag};
+use wire::{Buffer, Cookie, Credentials, Initiator, PrivateKey, Secret, SignedHandshakeKey, Tag};
 
 use crate::{
     collections::{Boxed, boxed},
@@ -27,7 +27,9 @@ struct Pending {
     due: Duration,
     /// Made when the first hello is sent, so a handshake that is called off costs no curve work.
     initiator: Option<Boxed<Initiator>>,
-    failures: Backoff,
+    /// Hellos since a server last answered.
+    silence: Backoff,
+    refusals: Backoff,
     /// The next hello answers a cookie, and is no retry.
     answers_cookie: bool,
     /// Each retry may be followed by one such answer, so forged cookies cannot cause a flood.
@@ -60,7 +62,8 @@ impl Handshakes {
             boxed(Pending {
                 due: at.max(self.not_before),
                 initiator: None,
-                failures: Backoff::NONE,
+                silence: Backoff::NONE,
+                refusals: Backoff::NONE,
                 answers_cookie: false,
                 may_answer_cookie: false,
                 hinted,
@@ -73,6 +76,13 @@ impl Handshakes {
         self.pending.take_if(|pending| pending.hinted.is_some_and(|hinted| hinted <= packet_number));
     }
 
+    /// Cuts short a wait that silence earned, but not one that a server asked for.
+    pub fn link_is_back(&mut self) {
+        if let Some(pending) = self.pending.as_mut().filter(|pending| pending.silence != Backoff::NONE) {
+            (pending.due, pending.silence) = (Duration::ZERO, Backoff::NONE);
+        }
+    }
+
     pub fn reports_saved(&mut self) {
         self.fruitless = Backoff::NONE;
     }
@@ -80,7 +90,7 @@ impl Handshakes {
     /// Writes a hello if one is due, and returns its length.
     pub fn poll_hello(
         &mut self,
-        credentials: &Credentials,
+        credentials: &Credentials<impl PrivateKey>,
         handshake_key: impl FnOnce() -> SignedHandshakeKey,
         round_trip: RoundTrip,
         now: Duration,
@@ -88,10 +98,10 @@ impl Handshakes {
         out: &mut Buffer,
     ) -> Option<usize> {
         let pending = self.pending.as_mut().filter(|pending| pending.due <= now)?;
-        pending.due = now + pending.failures.wait(round_trip.timeout(), rng);
+        pending.due = now + pending.silence.wait_in_silence(round_trip.timeout(), rng);
         pending.may_answer_cookie = !core::mem::take(&mut pending.answers_cookie);
         if pending.may_answer_cookie {
-            pending.failures.fail();
+            pending.silence.fail();
         }
         if pending.initiator.is_none() {
             let initiator = Initiator::new(credentials, &handshake_key(), Secret::random(rng));
@@ -129,7 +139,8 @@ impl Handshakes {
     /// not stop another server's welcome from opening.
     pub fn refused(&mut self, retry_ms: u16, now: Duration, rng: &mut impl CryptoRng) {
         if let Some(pending) = &mut self.pending {
-            pending.due = now + pending.failures.wait_when_busy(retry_ms, rng);
+            pending.refusals.add(core::mem::take(&mut pending.silence));
+            pending.due = now + pending.refusals.wait_when_busy(retry_ms, rng);
         }
     }
 

@@ -11,11 +11,11 @@
 //!
 //! ```no_run
 //! use std::{fs, time::Duration};
-//! use wrenfield_vehicle::{Client, ClientError, DiskOutbox, PushError};
+//! use wrenfield_vehicle::{Client, ClientError, Credentials, DiskOutbox, PushError};
 //!
 //! # fn read_position() -> Vec<u8> { Vec::new() }
 //! fn main() -> Result<(), Box<dyn std::error::Error>> {
-//!     let credentials = serde_json::from_slice(&fs::read("/etc/wrenfield/van-17.json")?)?;
+//!     let credentials: Credentials = serde_json::from_slice(&fs::read("/etc/wrenfield/van-17.json")?)?;
 //!     // Room for a day without coverage. It survives a power cut.
 //!     let outbox = DiskOutbox::open("/var/lib/wrenfield/outbox", 17_280)?;
 //!     let mut client = Client::new("192.0.2.1:7100".parse()?, credentials, outbox)?;
@@ -63,4 +63,7 @@ pub use flash::{Flash, FlashError, FlashOutbox, Geometry};
 pub use memory::MemoryOutbox;
 pub use outbox::{Outbox, PushError};
 pub use vehicle::Vehicle;
-pub use wire::{BusyReason, Credentials, MAX_REPORT_BYTES, Outcome, Position};
+pub use wire::{
+    BadCredentials, BusyReason, Credentials, MAX_REPORT_BYTES, Outcome, Position, PrivateKey, PublicKey,
+    Secret,
+};

@@ -14,6 +14,11 @@ const PATIENT_AFTER: u8 = 36;
 /// Eight seconds with jitter: acks must still resume within ten of a blackout's end.
 pub(crate) const PATIENT_WAIT: Duration = Duration::from_millis(6400);
 
+/// Ten minutes of silence are far more than a blackout of the group, so the vehicle is out of coverage.
+const OUT_OF_COVERAGE_AFTER: u8 = PATIENT_AFTER + 80;
+/// Five minutes with jitter, which is some 300 transmissions a day.
+const OUT_OF_COVERAGE_WAIT: Duration = Duration::from_secs(240);
+
 /// The time from a packet to its ack, smoothed as in RFC 6298. Every transmission has its own packet
 /// number, so retries give samples too.
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,7 +65,11 @@ impl Backoff {
         self.0 = self.0.saturating_add(1);
     }
 
-    /// `first`, and half as much again for each failure, up to the limits above.
+    pub fn add(&mut self, more: Self) {
+        self.0 = self.0.saturating_add(more.0);
+    }
+
+    /// `first`, and half as much again for each failure, up to `PATIENT_WAIT`.
     pub fn wait(self, first: Duration, rng: &mut impl Rng) -> Duration {
         let wait = match self.0 {
             0 => first,
@@ -69,6 +78,17 @@ impl Backoff {
             }
             _ => PATIENT_WAIT,
         };
+        wait + up_to(wait / 4, rng)
+    }
+
+    /// The same, when nothing at all has been heard. In the end the wait grows again, by an eighth each
+    /// time, so that it never adds much more than an eighth to the outage.
+    pub fn wait_in_silence(self, first: Duration, rng: &mut impl Rng) -> Duration {
+        if self.0 <= OUT_OF_COVERAGE_AFTER {
+            return self.wait(first, rng);
+        }
+        let longer = |wait: Duration, _| (wait * 9 / 8).min(OUT_OF_COVERAGE_WAIT);
+        let wait = (OUT_OF_COVERAGE_AFTER..self.0).fold(PATIENT_WAIT, longer);
         wait + up_to(wait / 4, rng)
     }
 

@@ -5,7 +5,7 @@ use core::{ops::Range, time::Duration};
 use rand::CryptoRng;
 use wire::{
     Buffer, Credentials, Datagram, Expected, Header, Outcome, PACKET_OVERHEAD_BYTES, PacketWriter, Position,
-    SealedAck, SealedWelcome, Secret, SessionId, SignedHandshakeKey, Welcome,
+    PrivateKey, SealedAck, SealedWelcome, Secret, SessionId, SignedHandshakeKey, Welcome,
 };
 
 use crate::{
@@ -28,7 +28,9 @@ const REVOKED_RETRY: Duration = Duration::from_secs(3600);
 /// [`next_deadline`](Self::next_deadline), call [`poll_transmit`](Self::poll_transmit) until it
 /// returns `None`. `now` is any monotonic clock; the wall clock is never used. If the clock stops while
 /// the vehicle sleeps, waking costs a round trip or two more.
-pub struct Vehicle<O> {
+///
+/// `K` is where its private key is: in memory, or in a secure element.
+pub struct Vehicle<O, K = Secret> {
     outbox: O,
     stage: Stage,
     keys: Option<Keys>,
@@ -36,7 +38,7 @@ pub struct Vehicle<O> {
     handshakes: Handshakes,
     /// No report from this sequence number on has ever been sent, so no ack can be about it.
     sent_end: u64,
-    credentials: Boxed<Credentials>,
+    credentials: Boxed<Credentials<K>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,9 +53,9 @@ enum Stage {
     Revoked,
 }
 
-impl<O: Outbox> Vehicle<O> {
+impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// Sends nothing until there is a report, or [`connect`](Self::connect) is called.
-    pub fn new(credentials: Credentials, outbox: O) -> Self {
+    pub fn new(credentials: Credentials<K>, outbox: O) -> Self {
         let mut vehicle = Self {
             sent_end: outbox.position().map_or(0, |position| position.next + outbox.len() as u64),
             outbox,
@@ -70,7 +72,10 @@ impl<O: Outbox> Vehicle<O> {
     }
 
     /// All that a reboot keeps.
-    pub fn into_parts(self) -> (Credentials, O) {
+    pub fn into_parts(self) -> (Credentials<K>, O)
+    where
+        K: Clone,
+    {
         (Credentials::clone(&self.credentials), self.outbox)
     }
 
@@ -79,6 +84,13 @@ impl<O: Outbox> Vehicle<O> {
         if self.stage == Stage::Closed {
             self.handshakes.request(Duration::ZERO);
         }
+    }
+
+    /// Says that the modem has coverage again, so that what has gone unanswered is sent again at once.
+    /// Without this, a vehicle that has heard nothing for half an hour waits up to five minutes.
+    pub fn link_is_back(&mut self) {
+        self.flight.link_is_back();
+        self.handshakes.link_is_back();
     }
 
     /// Puts a report of 1 to 1,024 bytes in the outbox, where it stays until it is acknowledged.
@@ -196,6 +208,7 @@ impl<O: Outbox> Vehicle<O> {
         self.flight.room_at().filter(|_| is_wanted)
     }
 
+    #[inline(never)] // Firmware's stack is deepest while the caller checks a signature.
     fn poll_packet(&mut self, now: Duration, rng: &mut impl CryptoRng, out: &mut Buffer) -> Option<Transmit> {
         self.packet_due_at().filter(|at| *at <= now)?;
         let (front, unsent) = (self.held().start, self.unsent());
@@ -231,6 +244,7 @@ impl<O: Outbox> Vehicle<O> {
         Some(Transmit { len, sent: Sent::Packet { header, expected } })
     }
 
+    #[inline(never)] // As for `poll_packet`.
     fn on_ack(
         &mut self,
         sealed: &SealedAck<'_>,
@@ -338,10 +352,11 @@ impl<O: Outbox> Vehicle<O> {
         Event::Hinted
     }
 
+    #[inline(never)] // As for `poll_packet`.
     fn on_welcome(&mut self, sealed: &SealedWelcome<'_>, now: Duration, rng: &mut impl CryptoRng) -> Event {
         let Some(initiator) = self.handshakes.initiator() else { return Event::Ignored(Ignored::Unexpected) };
         let series = initiator.hello.series;
-        match initiator.open(sealed) {
+        match initiator.open(sealed, &self.credentials.private_key) {
             Ok(Welcome::Granted(grant)) => {
                 self.handshakes.succeeded(now, rng);
                 let is_as_expected = self.outbox.position() == Some(grant.position);
@@ -374,7 +389,7 @@ impl<O: Outbox> Vehicle<O> {
     }
 
     /// The newest that it knows. One saved under other credentials is no use with these.
-    fn handshake_key(credentials: &Credentials, outbox: &O) -> SignedHandshakeKey {
+    fn handshake_key(credentials: &Credentials<K>, outbox: &O) -> SignedHandshakeKey {
         let enrolled = credentials.handshake_key;
         let is_better = |saved: &SignedHandshakeKey| {
             saved.series > enrolled.series && saved.verify(&credentials.root).is_ok()

@@ -14,8 +14,8 @@ use zeroize::Zeroizing;
 
 use crate::{
     Buffer, BusyReason, Cookie, Credentials, Grant, Issuer, Kind, MIN_PATH_BYTES, Malformed, Outcome,
-    PublicKey, Reply, RootPublic, Secret, SessionId, SignedHandshakeKey, Tag, Unreadable, VehicleCertificate,
-    noise, reader::Reader,
+    PrivateKey, PublicKey, Reply, RootPublic, Secret, SessionId, SignedHandshakeKey, Tag, Unreadable,
+    VehicleCertificate, noise, reader::Reader,
 };
 
 /// Longer than any reply to it, so a forged source address amplifies nothing.
@@ -64,7 +64,8 @@ impl Hello {
         signer: impl FnOnce(Issuer) -> Option<RootPublic>,
         ephemeral: Secret,
     ) -> Result<Greeted, Unwelcome> {
-        let mut noise = noise::start(self.series, handshake_key, ephemeral, None);
+        let mut noise =
+            noise::start(self.series, noise::Key::Private(handshake_key.clone()), ephemeral, None);
         let mut claim = [0; CLAIM_BYTES];
         noise.read_message(&self.message, &mut claim).map_err(|_| Unwelcome::Forged)?;
         let certificate = Self::certificate(&noise, &claim).ok_or(Unwelcome::Forged)?;
@@ -197,29 +198,40 @@ pub struct Initiator {
     /// Sent again as it is when no answer comes, so that a late welcome to any copy still opens.
     pub hello: Hello,
     noise: noise::Handshake,
+    own_public: PublicKey,
 }
 
 impl Initiator {
-    /// Fails only if `handshake_key` is a point of low order, which no server's key is.
+    /// Fails if the private key does not answer, or `handshake_key` is a point of low order, which no server's is.
+    #[inline(never)] // Firmware's stack is deepest while a caller checks a signature.
     pub fn new(
-        credentials: &Credentials,
+        credentials: &Credentials<impl PrivateKey>,
         handshake_key: &SignedHandshakeKey,
         ephemeral: Secret,
     ) -> Result<Self, Unreadable> {
         let &SignedHandshakeKey { series, public, .. } = handshake_key;
-        let mut noise = noise::start(series, &credentials.private_key, ephemeral, Some(public));
+        let own_public = credentials.private_key.public_key();
+        let own =
+            noise::Key::agreed(&credentials.private_key, own_public, &public).ok_or(Unreadable::Forged)?;
+        let mut noise = noise::start(series, own, ephemeral, Some(public));
 
         let VehicleCertificate { session, issuer, signature, .. } = &credentials.certificate;
         let claim = Reply::default().and(&session.0.to_be_bytes()).and(&issuer.0).and(signature);
         let mut message = [0; MESSAGE_1_BYTES];
         noise.write_message(&claim, &mut message).map_err(|_| Unreadable::Forged)?;
-        Ok(Self { hello: Hello { series, cookie: Cookie::default(), message }, noise })
+        Ok(Self { hello: Hello { series, cookie: Cookie::default(), message }, noise, own_public })
     }
 
     /// Works on a copy of the handshake, so that no altered welcome can use it up. The caller must drop
     /// `self` once it takes a ticket: a replay would otherwise start the same packet numbers again.
-    pub fn open(&self, welcome: &SealedWelcome<'_>) -> Result<Welcome, Unreadable> {
+    pub fn open(
+        &self,
+        welcome: &SealedWelcome<'_>,
+        private_key: &impl PrivateKey,
+    ) -> Result<Welcome, Unreadable> {
+        let own = noise::Key::agreed(private_key, self.own_public, &welcome.ephemeral());
         let mut noise = self.noise.clone();
+        noise.set_s(own.ok_or(Unreadable::Forged)?);
         noise.read_message(welcome.message, &mut []).map_err(|_| Unreadable::Forged)?;
         let mut scratch = Zeroizing::new([0; HELLO_BYTES]);
         let body = &mut scratch[..welcome.body.len() - Tag::BYTES];

@@ -5,7 +5,7 @@ use core::num::NonZeroU64;
 use arrayvec::ArrayVec;
 use sha2::{Digest, Sha256};
 
-use crate::{Malformed, Reply, Secret, SessionId, crypto, reader::Reader};
+use crate::{Malformed, PrivateKey, Reply, Secret, SessionId, crypto, reader::Reader};
 
 // The labels keep one kind of signature from passing for the other, or for an X.509 certificate's.
 pub(crate) fn vehicle_claim(session: SessionId, public: PublicKey) -> ArrayVec<u8, 64> {
@@ -116,21 +116,54 @@ impl SignedHandshakeKey {
 }
 
 /// All that a vehicle is given at enrolment.
+///
+/// A vehicle that made its own key pair gets a file with no private key. It reads that as
+/// `Credentials<Option<Secret>>`, and calls [`with_private_key`](Self::with_private_key).
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(deny_unknown_fields))]
-pub struct Credentials {
+pub struct Credentials<K = Secret> {
     pub version: CredentialsVersion,
-    pub private_key: Secret,
+    pub private_key: K,
     pub certificate: VehicleCertificate,
     pub root: RootPublic,
     /// The group's handshake key at enrolment. The vehicle learns later ones from the servers.
     pub handshake_key: SignedHandshakeKey,
 }
 
-impl Credentials {
+impl<K> Credentials<K> {
+    pub fn with_private_key<P: PrivateKey>(self, private_key: P) -> Credentials<P> {
+        let Self { version, private_key: _, certificate, root, handshake_key } = self;
+        Credentials { version, private_key, certificate, root, handshake_key }
+    }
+
+    /// Refuses what could never complete a handshake, and would otherwise look like being out of coverage.
+    pub fn check(&self) -> Result<(), BadCredentials>
+    where
+        K: PrivateKey,
+    {
+        let Self { certificate, root, handshake_key: key, .. } = self;
+        let is_blank = |field: &&[u8]| [0, 0xff].iter().any(|blank| field.iter().all(|byte| byte == blank));
+        let fields =
+            [&certificate.public.0[..], &certificate.signature, &root.0, &key.public.0, &key.signature];
+        if fields.iter().any(is_blank) {
+            return Err(BadCredentials::Blank);
+        }
+        (self.private_key.public_key() == certificate.public).then_some(()).ok_or(BadCredentials::OtherKey)
+    }
+
     pub fn session(&self) -> SessionId {
         self.certificate.session
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadCredentials {
+    #[error("the credentials are erased or zeroed; write those that `wrenfield enroll` gave")]
+    Blank,
+    #[error(
+        "the private key is not the one that was enrolled; `wrenfield enroll NAME --replace` enrols another"
+    )]
+    OtherKey,
 }
 
 /// Written as the protocol's version, and read from no other.

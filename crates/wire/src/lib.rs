@@ -17,6 +17,7 @@ mod hex_bytes;
 mod identity;
 mod noise;
 mod packet;
+mod private_key;
 mod reader;
 #[cfg(feature = "std")]
 mod root_key;
@@ -29,10 +30,11 @@ pub use datagram::{Buffer, Cookie, Datagram, Kind, Malformed, Reply, Tag, VERSIO
 pub use epoch::{Clock, Epoch};
 pub use handshake::{Greeted, HELLO_BYTES, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
 pub use identity::{
-    Credentials, CredentialsVersion, Fingerprint, Issuer, PublicKey, RootPublic, SignedHandshakeKey,
-    Untrusted, VehicleCertificate,
+    BadCredentials, Credentials, CredentialsVersion, Fingerprint, Issuer, PublicKey, RootPublic,
+    SignedHandshakeKey, Untrusted, VehicleCertificate,
 };
 pub use packet::{Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket, ShortSeq};
+pub use private_key::PrivateKey;
 #[cfg(feature = "std")]
 pub use root_key::{RootKey, Signature};
 pub use secret::{Secret, Unreadable};

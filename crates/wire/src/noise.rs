@@ -5,17 +5,17 @@
 use noise_protocol::{Cipher, CipherState, DH, HandshakeState, Hash, U8Array, patterns};
 use sha2::Digest;
 
-use crate::{PublicKey, Secret, Tag, crypto};
+use crate::{PrivateKey, PublicKey, Secret, Tag, crypto};
 
 pub(crate) type Handshake = HandshakeState<X25519, AesGcmSiv, Sha256>;
 pub(crate) type Transport = CipherState<AesGcmSiv>;
 
 /// Starts one side of one handshake. Only the initiator knows its `peer`.
-pub(crate) fn start(series: u8, private: &Secret, ephemeral: Secret, peer: Option<PublicKey>) -> Handshake {
+pub(crate) fn start(series: u8, own: Key, ephemeral: Secret, peer: Option<PublicKey>) -> Handshake {
     let mut prologue = *b"wrenfield 2?";
     prologue[11] = series;
-    let (private, peer) = (Clone::clone(private), peer.map(|peer| peer.0));
-    Handshake::new(patterns::noise_ik(), peer.is_some(), prologue, Some(private), Some(ephemeral), peer, None)
+    let (ephemeral, peer) = (Key::Private(ephemeral), peer.map(|peer| peer.0));
+    Handshake::new(patterns::noise_ik(), peer.is_some(), prologue, Some(own), Some(ephemeral), peer, None)
 }
 
 /// The library's view of a key, so that every one that it holds is wiped on drop.
@@ -45,10 +45,62 @@ impl U8Array for Secret {
     }
 }
 
+/// One side's X25519 key.
+#[derive(Clone)]
+pub(crate) enum Key {
+    Private(Secret),
+    /// Stands in, for one message, for a key that we cannot read. In each message of IK the initiator's
+    /// static key meets just one other, so what they agree on can be worked out beforehand.
+    Agreed {
+        public: PublicKey,
+        shared: Secret,
+    },
+}
+
+impl Key {
+    pub fn agreed(own: &impl PrivateKey, public: PublicKey, peer: &PublicKey) -> Option<Self> {
+        // Zeros come from a point of low order, which a secure element may not refuse.
+        let shared = own.agree(peer).filter(|shared| *shared != Secret::new([0; 32]))?;
+        Some(Self::Agreed { public, shared })
+    }
+}
+
+impl U8Array for Key {
+    fn new() -> Self {
+        Self::new_with(0)
+    }
+
+    fn new_with(byte: u8) -> Self {
+        Self::Private(Secret::new_with(byte))
+    }
+
+    fn from_slice(bytes: &[u8]) -> Self {
+        Self::Private(Secret::from_slice(bytes))
+    }
+
+    fn len() -> usize {
+        32
+    }
+
+    fn as_slice(&self) -> &[u8] {
+        let (Self::Private(secret) | Self::Agreed { shared: secret, .. }) = self;
+        secret.expose()
+    }
+
+    fn as_mut(&mut self) -> &mut [u8] {
+        let (Self::Private(secret) | Self::Agreed { shared: secret, .. }) = self;
+        &mut secret.0
+    }
+
+    fn clone(&self) -> Self {
+        Clone::clone(self)
+    }
+}
+
 pub(crate) enum X25519 {}
 
 impl DH for X25519 {
-    type Key = Secret;
+    type Key = Key;
     type Pubkey = [u8; 32];
     type Output = Secret;
 
@@ -56,16 +108,22 @@ impl DH for X25519 {
         "25519"
     }
 
-    fn genkey() -> Secret {
+    fn genkey() -> Key {
         unreachable!("`start` supplies the ephemeral key")
     }
 
-    fn pubkey(private: &Secret) -> [u8; 32] {
-        crypto::public_key(private.expose())
+    fn pubkey(own: &Key) -> [u8; 32] {
+        match own {
+            Key::Private(private) => private.public_key().0,
+            Key::Agreed { public, .. } => public.0,
+        }
     }
 
-    fn dh(private: &Secret, public: &[u8; 32]) -> Result<Secret, ()> {
-        crypto::agree(private.expose(), public).map(Secret::new).ok_or(())
+    fn dh(own: &Key, peer: &[u8; 32]) -> Result<Secret, ()> {
+        match own {
+            Key::Private(private) => private.agree(&PublicKey(*peer)).ok_or(()),
+            Key::Agreed { shared, .. } => Ok(Clone::clone(shared)),
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 /* Arm's MPS2 board with the AN386 image, as QEMU emulates it.
  *
  * It has neither data flash nor a random generator. Its PSRAM, which a reset leaves alone, is driven as
- * if it were NOR flash, and randomness comes from the host through semihosting. */
+ * if it were NOR flash, and randomness comes from the host through semihosting. A secure element may be
+ * fitted to its third serial port. */
 
 #include "board.h"
 
@@ -12,6 +13,8 @@
 enum { UART_DATA = 0, UART_STATE = 4, UART_CONTROL = 8, UART_DIVIDER = 16 };
 enum { TX_FULL = 1, RX_FULL = 2, TX_AND_RX_ON = 3 };
 #define CLOCK_100_HZ REGISTER(0x40028014)
+#define COPROCESSOR_ACCESS REGISTER(0xe000ed88)
+#define FPU_ON (0xf << 20)
 #define RESET_CONTROL REGISTER(0xe000ed0c)
 #define RESET_REQUEST 0x05fa0004
 
@@ -49,16 +52,30 @@ static void flash_write(void *context, uint32_t address, const uint8_t *bytes, s
 
 static void flash_erase(void *context, uint32_t address) { memset(OUTBOX + address, 0xff, SECTOR_BYTES); }
 
+/* The element takes a public key, and answers 1 and the shared secret, or 0 alone. */
+static bool agree(void *context, const uint8_t peer[32], uint8_t shared[32]) {
+    uint8_t is_done;
+    for (int at = 0; at < 32; at++) uart_put(SECURE_ELEMENT, peer[at]);
+    while (!uart_get(SECURE_ELEMENT, &is_done)) {}
+    for (int at = 0; is_done && at < 32;) at += uart_get(SECURE_ELEMENT, &shared[at]);
+    return is_done;
+}
+
 const wrenfield_credentials *const board_credentials = (const wrenfield_credentials *)PSRAM;
-const wrenfield_platform board_platform = {
-    .random = random_bytes,
-    .flash_read = flash_read,
-    .flash_write = flash_write,
-    .flash_erase = flash_erase,
-    .sector_bytes = SECTOR_BYTES,
-    .sectors = SECTORS,
-    .write_bytes = 8,
-};
+
+wrenfield_platform board_platform(void) {
+    static const uint8_t no_key[32];
+    return (wrenfield_platform){
+        .random = random_bytes,
+        .flash_read = flash_read,
+        .flash_write = flash_write,
+        .flash_erase = flash_erase,
+        .sector_bytes = SECTOR_BYTES,
+        .sectors = SECTORS,
+        .write_bytes = 8,
+        .agree = memcmp(board_credentials->private_key, no_key, sizeof no_key) ? NULL : agree,
+    };
+}
 
 uint64_t board_now_ms(void) { return (uint64_t)CLOCK_100_HZ * 10; }
 
@@ -97,11 +114,13 @@ void console_say(const char *word, int number) {
 }
 
 void on_reset(void) {
+    COPROCESSOR_ACCESS |= FPU_ON;
+    __asm__ volatile("dsb; isb");
     memcpy(data_start, data_in_flash, data_end - data_start);
     memset(data_end, 0, bss_end - data_end);
     /* All but the top, where this function's own frame is. */
     for (volatile uint8_t *unused = ram_start; unused + 128 < stack_top; unused++) *unused = UNUSED_STACK;
-    for (enum uart uart = CONSOLE; uart <= MODEM; uart++) {
+    for (enum uart uart = CONSOLE; uart <= SECURE_ELEMENT; uart++) {
         UART(uart, UART_DIVIDER) = 217; /* 115,200 baud */
         UART(uart, UART_CONTROL) = TX_AND_RX_ON;
     }

@@ -4,11 +4,11 @@
 
 #include "wrenfield.h"
 
-enum uart { CONSOLE, MODEM };
+enum uart { CONSOLE, MODEM, SECURE_ELEMENT };
 
 extern const wrenfield_credentials *const board_credentials;
-extern const wrenfield_platform board_platform;
 
+wrenfield_platform board_platform(void);
 uint64_t board_now_ms(void);
 /* Static data, and the deepest that the stack has been. */
 int board_peak_ram_bytes(void);

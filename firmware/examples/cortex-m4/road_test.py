@@ -1,6 +1,7 @@
 """Boots the tracker in QEMU, plays its modem, and has a real group save its reports through a flap, a rekey and a reset.
 
-Usage: road_test.py WRENFIELD TRACKER.ELF CREDENTIALS.BIN HOST:PORT, for a running group that has enrolled `tracker`.
+Usage: road_test.py WRENFIELD HOST:PORT IMAGE.ELF NAME CREDENTIALS.BIN [KEY.PEM], for a running group that has enrolled NAME.
+Given a private key, it also plays a secure element that holds it.
 """
 
 import atexit
@@ -8,10 +9,12 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 
-wrenfield, image, credentials, address = sys.argv[1:]
+wrenfield, address, image, vehicle, credentials, *element_key = sys.argv[1:]
 TIMEOUT_S = 120
 RAM_BYTES = 16 * 1024
+X25519_DER_PREFIX = bytes.fromhex("302a300506032b656e032100")
 
 
 def command(*arguments):
@@ -21,29 +24,40 @@ def command(*arguments):
 class Tracker:
     def __init__(self):
         self.reports, self.handshakes, self.peak_ram, self.hears = [], 0, 0, True
-        ports = {name: socket.socketpair() for name in ("console", "modem", "monitor")}
+        ports = {name: socket.socketpair() for name in ("console", "modem", "element", "monitor")}
         qemu = ["qemu-system-arm", "-M", "mps2-an386", "-display", "none", "-semihosting", "-kernel", image]
         qemu += ["-device", f"loader,file={credentials},addr=0x21000000,force-raw=on"]
         for name, (_, theirs) in ports.items():
             qemu += ["-chardev", f"socket,id={name},fd={theirs.fileno()}"]
-        qemu += ["-serial", "chardev:console", "-serial", "chardev:modem", "-mon", "monitor"]
+        qemu += ["-serial", "chardev:console", "-serial", "chardev:modem", "-serial", "chardev:element", "-mon", "monitor"]
         process = subprocess.Popen(qemu, pass_fds=[theirs.fileno() for _, theirs in ports.values()])
         atexit.register(process.kill)
 
-        self.console, self.modem, self.monitor = (ours for ours, _ in ports.values())
+        self.console, self.modem, self.element, self.monitor = (ours for ours, _ in ports.values())
         self.console.settimeout(TIMEOUT_S)
         self.lines = self.console.makefile()
         host, port = address.rsplit(":", 1)
         self.radio = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.radio.connect((host, int(port)))
-        for direction in (self.uplink, self.downlink):
-            threading.Thread(target=direction, daemon=True).start()
+        self.agreements, self.has_coverage = 0, True
+        for part in (self.uplink, self.downlink, self.secure_element):
+            threading.Thread(target=part, daemon=True).start()
+
+    def secure_element(self):
+        while peer := self.element.recv(32, socket.MSG_WAITALL):
+            self.agreements += 1
+            # It misses the first hello, and the first welcome.
+            if self.agreements in (2, 4):
+                self.element.sendall(b"\0")
+                continue
+            derive = ["openssl", "pkeyutl", "-derive", "-inkey", *element_key, "-peerform", "der", "-peerkey", "/dev/stdin"]
+            self.element.sendall(b"\1" + subprocess.check_output(derive, input=X25519_DER_PREFIX + peer))
 
     def uplink(self):
         unfinished = b""
         while more := self.modem.recv(4096):
             *frames, unfinished = (unfinished + more).split(b"\xc0")
-            for frame in frames:
+            for frame in frames if self.has_coverage else []:
                 self.radio.send(frame.replace(b"\xdb\xdc", b"\xc0").replace(b"\xdb\xdd", b"\xdb"))
 
     def downlink(self):
@@ -75,7 +89,7 @@ class Tracker:
 
 
 def receiver():
-    return command("vehicle", "tracker").split("through server ")[1].splitlines()[0]
+    return command("vehicle", vehicle).split("through server ")[1].splitlines()[0]
 
 
 tracker = Tracker()
@@ -93,6 +107,14 @@ for _ in range(8):
     tracker.report(50)
 assert tracker.handshakes == 1, "a flap or a rekey cost a handshake"
 
+tracker.has_coverage = False
+tracker.queue(1)
+time.sleep(3)
+tracker.modem.sendall(b"\xc0")
+assert tracker.wait_for("due"), "it would have waited for its next retry"
+tracker.has_coverage = True
+tracker.report(1)
+
 # The group saves some of these, but the tracker cannot know which.
 tracker.hears = False
 tracker.queue(40)
@@ -103,7 +125,8 @@ command("rekey", "--fresh")
 tracker.hears = True
 tracker.report(10)
 
-assert command("query", "tracker").splitlines() == tracker.reports
+assert command("query", vehicle).splitlines() == tracker.reports
+assert bool(tracker.agreements) == bool(element_key)
 assert tracker.peak_ram < RAM_BYTES
-print(f"the group saved the tracker's {len(tracker.reports)} reports, once each and in order")
+print(f"the group saved {vehicle}'s {len(tracker.reports)} reports, once each and in order")
 print(f"it used {tracker.peak_ram} bytes of RAM, its stack included")

@@ -1,5 +1,6 @@
 /* A tracker for a Cortex-M4 with no operating system. Each line that arrives on its console is a report.
- * Datagrams go through a modem on a second serial port, framed as in SLIP (RFC 1055). */
+ * Datagrams go through a modem on a second serial port, framed as in SLIP (RFC 1055). The modem
+ * sends an empty frame when it has found coverage. */
 
 #include "board.h"
 #include "wrenfield.h"
@@ -44,7 +45,10 @@ static void on_modem_byte(uint8_t byte) {
     /* The group sends nothing longer. */
     static uint8_t datagram[256], last;
     static size_t length;
-    if (byte == SLIP_END) {
+    if (byte == SLIP_END && length == 0) {
+        wrenfield_link_is_back(&vehicle);
+        console_say("due", wrenfield_next_deadline(&vehicle) <= board_now_ms());
+    } else if (byte == SLIP_END) {
         on_datagram(datagram, length);
         length = 0;
     } else if (byte != SLIP_ESC && length < sizeof datagram) {
@@ -66,7 +70,8 @@ static void on_console_byte(uint8_t byte) {
 }
 
 int main(void) {
-    if (wrenfield_init(&vehicle, board_credentials, &board_platform) != WRENFIELD_OK) wrenfield_panic();
+    const wrenfield_platform platform = board_platform();
+    if (wrenfield_init(&vehicle, board_credentials, &platform) != WRENFIELD_OK) wrenfield_panic();
     console_say("booted", wrenfield_pending(&vehicle));
     for (uint8_t byte;;) {
         if (board_now_ms() >= wrenfield_next_deadline(&vehicle)) transmit();

@@ -93,7 +93,11 @@ int main(int argc, char **argv) {
         .sectors = SECTORS,
         .write_bytes = 1,
     };
-    if (wrenfield_init(&vehicle, &credentials, &platform) != WRENFIELD_OK) errx(1, "the outbox cannot be used");
+    switch (wrenfield_init(&vehicle, &credentials, &platform)) {
+    case WRENFIELD_OK: break;
+    case WRENFIELD_BAD_CREDENTIALS: errx(1, "the credentials are blank, or have the wrong private key");
+    default: errx(1, "the outbox cannot be used");
+    }
 
     char *line = NULL;
     for (size_t capacity = 0; getline(&line, &capacity, stdin) > 0;) {

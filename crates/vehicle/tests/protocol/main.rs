@@ -2,6 +2,8 @@
 
 mod attacks;
 mod client;
+mod coverage;
+mod credentials;
 mod delivery;
 mod group;
 mod narrow_paths;

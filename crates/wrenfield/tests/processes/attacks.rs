@@ -64,7 +64,7 @@ fn a_short_packet_with_a_long_ones_tag_does_not_draw_the_long_ones_reply() {
         let len = initiator.hello.write(&mut hello);
         let reply = van.exchange(group.server(1), &hello[..len]);
         let Ok(Datagram::Welcome(welcome)) = Datagram::parse(&reply) else { return None };
-        match initiator.open(&welcome) {
+        match initiator.open(&welcome, &credentials.private_key) {
             Ok(Welcome::Granted(grant)) => Some(grant),
             _ => None,
         }
