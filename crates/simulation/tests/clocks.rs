@@ -186,3 +186,27 @@ fn a_jump_of_group_time_in_the_middle_of_an_entry_ages_no_report() {
         world.audit();
     }
 }
+
+/// Found by two storms. A pause that is shorter than the lease left the leader with an entry half filled.
+#[test]
+fn a_report_that_joins_an_entry_after_a_pause_is_not_dated_before_it_was_made() {
+    let mut world = World::new(1, Shape::calm(5, 1, 20));
+    world.run_until_whole(Duration::from_secs(10));
+    for pause_after_ms in (0..100).step_by(10) {
+        for _ in 0..5 {
+            (0..10).for_each(|vehicle| world.push_reports(vehicle, 1));
+            world.run_for(Duration::from_millis(700));
+        }
+        (0..10).for_each(|vehicle| world.push_reports(vehicle, 1));
+        world.run_for(Duration::from_millis(pause_after_ms));
+
+        world.servers().into_iter().for_each(|id| world.inflict(Fault::Pause(id)));
+        world.run_for(Duration::from_millis(770));
+        (10..20).for_each(|vehicle| world.push_reports(vehicle, 1));
+        world.run_for(Duration::from_millis(40));
+        world.servers().into_iter().for_each(|id| world.inflict(Fault::Resume(id)));
+        world.run_until_acked(Duration::from_secs(10));
+    }
+    // The world objects to any report that is dated well before it fell due.
+    world.audit();
+}

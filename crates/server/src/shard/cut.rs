@@ -136,7 +136,7 @@ mod tests {
         let (mut next, mut run) = ([0; SESSIONS as usize], Vec::new());
         let mut waiting = Vec::new();
         for second in 1..=200 {
-            let (mut draft, time) = (Draft::after(GroupTime(0), ClockOffset(0)), GroupTime(second * 1000));
+            let mut draft = Draft::after(GroupTime(second * 1000 - 1), ClockOffset(0));
             for _ in 0..rng.random_range(1..20) {
                 let session = SessionId(rng.random_range(0..SESSIONS));
                 let record = match rng.random_range(0..20) {
@@ -156,7 +156,7 @@ mod tests {
                         }
                     }
                 };
-                draft.push(&record, time);
+                draft.push(&record);
             }
             let entry = draft.finish();
             leader.add(recent.push(entry.clone()), &entry);

@@ -165,7 +165,6 @@ pub(crate) struct Draft {
     records: Vec<(Option<SessionId>, u8, Range<u32>)>,
     reports: u32,
     time: GroupTime,
-    not_before: GroupTime,
     offset: ClockOffset,
 }
 
@@ -173,25 +172,15 @@ impl Draft {
     /// An earlier leader may have told the feed that the log's `last` millisecond is complete, and our
     /// clock may be a little behind that leader's.
     pub fn after(last: GroupTime, offset: ClockOffset) -> Self {
-        let not_before = GroupTime(last.0 + 1);
-        Self { bytes: Vec::new(), records: Vec::new(), reports: 0, time: not_before, not_before, offset }
+        Self { bytes: Vec::new(), records: Vec::new(), reports: 0, time: GroupTime(last.0 + 1), offset }
     }
 
-    /// Dates the next entry by `offset`, unless the last one's is near enough. It seldom changes, so it
-    /// takes no room in segments or in the calendar.
-    pub fn follow_offset(&mut self, offset: ClockOffset) {
-        if self.is_empty() {
-            self.take_offset(offset);
-        }
-    }
-
-    /// Moves what is already drafted to `time`, since the clock has jumped.
-    pub fn redate(&mut self, time: GroupTime, offset: ClockOffset) {
+    /// Dates the whole entry now. A pause or a jump of the clock may lie between two of its records, and none
+    /// may be dated before it arrived. None is dated after its ack either, since that waits for the entry.
+    ///
+    /// The last `offset` is kept if it is near enough, so that it takes no room in segments or in the calendar.
+    pub fn follow_clock(&mut self, time: GroupTime, offset: ClockOffset) {
         self.time = self.time.max(time);
-        self.take_offset(offset);
-    }
-
-    fn take_offset(&mut self, offset: ClockOffset) {
         if offset.distance(self.offset) > MAX_DATE_ERROR {
             self.offset = offset;
         }
@@ -206,10 +195,7 @@ impl Draft {
         self.records.is_empty()
     }
 
-    pub fn push(&mut self, record: &Record<'_>, time: GroupTime) {
-        if self.is_empty() {
-            self.time = time.max(self.not_before);
-        }
+    pub fn push(&mut self, record: &Record<'_>) {
         let (start, out) = (self.bytes.len() as u32, &mut self.bytes);
         let tag = match record {
             Record::Reports { first_seq, via, reports, .. } => {

@@ -200,7 +200,8 @@ mod tests {
     #[test]
     fn a_new_leader_with_a_slow_clock_adds_nothing_to_a_millisecond_that_readers_have_left() {
         let mut draft = Draft::after(GroupTime(100), Default::default());
-        draft.push(&Record::Command(Command::Cut), GroupTime(98));
+        draft.follow_clock(GroupTime(98), Default::default());
+        draft.push(&Record::Command(Command::Cut));
         assert_eq!(Records::of(&draft.finish()).unwrap().time, GroupTime(101));
     }
 

@@ -107,11 +107,7 @@ impl Leader {
     /// Comes before anything is drafted. The calendar takes the span that leads up to an era's first entry for
     /// a blackout, so that entry must be dated in the new era, and must be the first that is.
     pub fn follow_clock(&mut self, stamp: Stamp, date: WallTime, local: &Local) {
-        let offset = ClockOffset::between(stamp.time(), date);
-        if stamp.era != self.ledger.era {
-            self.draft.redate(stamp.time(), offset);
-        }
-        self.draft.follow_offset(offset);
+        self.draft.follow_clock(stamp.time(), ClockOffset::between(stamp.time(), date));
         self.drop_unsound_keys(stamp, local);
     }
 
@@ -119,14 +115,14 @@ impl Leader {
     fn drop_unsound_keys(&mut self, stamp: Stamp, local: &Local) {
         let key = local.directory().seeds.handshake_key();
         if !self.ledger.has_reached(key, &local.directory().root) || stamp.era != self.ledger.era {
-            self.end_tickets(key, stamp.era, stamp.time(), local);
+            self.end_tickets(key, stamp.era, local);
         }
     }
 
-    fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era, time: GroupTime, local: &Local) {
+    fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era, local: &Local) {
         let series = Some(*key).filter(|key| !self.ledger.has_reached(key, &local.directory().root));
         self.grace = Grace::default();
-        self.draft_command(Command::EndTickets { series, era }, time);
+        self.draft_command(Command::EndTickets { series, era });
     }
 
     /// After a write-off, skips every grant and every key that the lost entries could have got to.
@@ -134,7 +130,7 @@ impl Leader {
     pub fn allow_for_loss(&mut self, grounds: &Grounds<'_>, local: &Local) {
         let count = local.layout().write_offs.count;
         if count > self.ledger.write_offs() {
-            self.end_tickets(local.directory().latest_key(), self.ledger.era, grounds.time, local);
+            self.end_tickets(local.directory().latest_key(), self.ledger.era, local);
             self.command(Command::WriteOff { count }, grounds);
         }
     }
@@ -166,14 +162,14 @@ impl Leader {
         self.command(Command::Rekey { id, period: grounds.epochs.period }, grounds);
     }
 
-    /// It takes `grounds`, and not a time, because those are made only after [`Self::follow_clock`].
-    pub fn command(&mut self, command: Command, grounds: &Grounds<'_>) {
-        self.draft_command(command, grounds.time);
+    /// It takes [`Grounds`] because those are made only after [`Self::follow_clock`].
+    pub fn command(&mut self, command: Command, _: &Grounds<'_>) {
+        self.draft_command(command);
     }
 
-    fn draft_command(&mut self, command: Command, time: GroupTime) {
+    fn draft_command(&mut self, command: Command) {
         self.ledger.apply(command);
-        self.draft.push(&Record::Command(command), time);
+        self.draft.push(&Record::Command(command));
     }
 
     /// Notes all of `vehicles` or, if one is registered with another key, none. A session that connected
@@ -186,7 +182,7 @@ impl Leader {
         for &(id, public_key) in vehicles {
             let session = self.session(id, grounds);
             if !session.is_a_vehicles() {
-                self.draft.push(&Record::Register { session: id, public_key }, grounds.time);
+                self.draft.push(&Record::Register { session: id, public_key });
                 self.change(id, Session { public_key: Some(public_key), ..session });
             }
         }
@@ -199,7 +195,7 @@ impl Leader {
         if { session.public_key } != Some(public_key) {
             let record = Record::ReplaceKey { session: id, public_key };
             session.apply(&record, grounds.time);
-            self.draft.push(&record, grounds.time);
+            self.draft.push(&record);
             self.change(id, session);
         }
     }
@@ -207,7 +203,7 @@ impl Leader {
     fn revoke(&mut self, id: SessionId, grounds: &Grounds<'_>) {
         let mut session = self.session(id, grounds);
         if !mem::replace(&mut session.revoked, true) {
-            self.draft.push(&Record::Revoke { session: id }, grounds.time);
+            self.draft.push(&Record::Revoke { session: id });
             self.change(id, session);
         }
     }
@@ -306,7 +302,7 @@ impl Leader {
         }
 
         if is_opening {
-            self.draft.push(&Record::Open { session: id, generation }, grounds.time);
+            self.draft.push(&Record::Open { session: id, generation });
         }
         let saves = already_saved.is_some() && new > 0;
         if saves {
@@ -314,7 +310,7 @@ impl Leader {
             self.is_pressed |= grounds.time <= session.heard_by();
             self.meter.charge(id, reports, grounds.now);
             let via = asker.origin.server;
-            self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports }, grounds.time);
+            self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports });
         }
         if is_opening || saves {
             self.change(id, session);
