@@ -6,7 +6,7 @@ use context::{GroupTime, Schedule, Seeds};
 use serde::{Deserialize, Serialize};
 use wire::{RootPublic, SignedHandshakeKey};
 
-use crate::{Archive, Layout, Quota, RedundancySetting, Retention, Statements};
+use crate::{Archive, Layout, Quota, RedundancySetting, Retention, Statements, validity::VERSION_BITS};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
@@ -34,7 +34,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 8;
+    pub const FORMAT: u32 = 9;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
 
@@ -62,12 +62,18 @@ impl Directory {
     pub fn merged(&self, other: &Directory) -> Directory {
         let mut merged = self.clone();
         merged.learn_without_quorum(other);
-        if other.version > self.version && other.latest_series() >= self.latest_series() {
+        if other.recency() > self.recency() && other.latest_series() >= self.latest_series() {
             let Directory { signed, layout: Layout { removed, write_offs, .. }, .. } = merged;
             let layout = Layout { removed, write_offs, ..other.layout.clone() };
             return Directory { signed, layout, ..other.clone() };
         }
         merged
+    }
+
+    /// Orders directories. Former voters of the control group that had elected a leader could make any number of
+    /// versions, but theirs would still lack the control group's last move.
+    fn recency(&self) -> (u64, u32, u64) {
+        (self.version >> VERSION_BITS, self.layout.control.settled_at.generation, self.version)
     }
 
     /// Takes on what the root has signed in a valid `other`, and its removals.

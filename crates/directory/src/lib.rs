@@ -29,7 +29,7 @@ pub use history::{
 pub use identity::Identity;
 pub use layout::{Layout, LayoutError, SPARE_REPLICAS, WriteOffs};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
-pub use placement::{LogId, MOST_IN_A_SITE, Milestone, Placement, REPLICAS};
+pub use placement::{LogId, LogPosition, MOST_IN_A_SITE, Milestone, Placement, REPLICAS};
 pub use quota::Quota;
 pub use recovery::ReplicaState;
 pub use retention::Retention;

@@ -42,10 +42,23 @@ pub struct Placement {
     /// Counts changes of target.
     pub revision: u32,
     /// How far the log had got when it last let holders go.
-    pub settled_at: Milestone,
+    pub settled_at: LogPosition,
 }
 
-/// A committed entry of a log. Every later leader's log ends at or after it, in this type's order.
+/// How far a log has got. Once that is committed, every later leader's log ends at or after it, in this
+/// type's order.
+///
+/// Raft orders logs by term and index alone. But voters that a log has left behind can raise both without
+/// limit, if they ever come to believe in themselves again. They cannot make up the moves that they missed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// How many changes of membership the log holds.
+    pub generation: u32,
+    pub term: u64,
+    pub index: u64,
+}
+
+/// A committed entry of a log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Milestone {
     pub term: u64,
@@ -54,7 +67,7 @@ pub struct Milestone {
 
 impl Placement {
     pub(crate) fn found(home: SiteId, founders: [ServerId; REPLICAS]) -> Self {
-        let settled_at = Milestone::default();
+        let settled_at = LogPosition::default();
         Self { home, founders, target: founders, holders: founders.into(), revision: 0, settled_at }
     }
 
@@ -65,7 +78,7 @@ impl Placement {
     }
 
     /// The log reports that it has reached `revision`'s target, so the other holders may let go.
-    pub fn settle(&mut self, revision: u32, at: Milestone) {
+    pub fn settle(&mut self, revision: u32, at: LogPosition) {
         if revision == self.revision && self.is_moving() {
             (self.holders, self.settled_at) = (self.target.into(), at);
         }

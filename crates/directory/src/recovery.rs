@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Layout, LogId, Milestone, Placement, ServerId};
+use crate::{Directory, Layout, LogId, LogPosition, Placement, ServerId};
 
 /// What one replica has applied of its log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaState {
     pub log: LogId,
-    pub applied: Milestone,
+    pub applied: LogPosition,
     pub voters: BTreeSet<ServerId>,
     /// Learners, and voters that are on their way out.
     pub others: BTreeSet<ServerId>,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Directory, Layout, Placement};
 
 /// A thousand directories a second for 34 years. With the series, it is still exact as a JSON number.
-const VERSION_BITS: u32 = 40;
+pub(crate) const VERSION_BITS: u32 = 40;
 /// 16 million moves of one log.
 const REVISION_BITS: u32 = 24;
 

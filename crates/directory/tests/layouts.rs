@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wrenfield_directory::{
-    Addresses, DiskSpace, DiskUsage, Layout, LayoutError, LogId, Member, Milestone, Placement, ServerId,
+    Addresses, DiskSpace, DiskUsage, Layout, LayoutError, LogId, LogPosition, Member, Placement, ServerId,
     Site, SiteId,
 };
 
@@ -69,7 +69,7 @@ fn settle(layout: &mut Layout, away: &BTreeSet<ServerId>) -> usize {
             return moves;
         }
         moves += moving.len();
-        moving.into_iter().for_each(|placement| placement.settle(placement.revision, Milestone::default()));
+        moving.into_iter().for_each(|placement| placement.settle(placement.revision, LogPosition::default()));
         assert!(moves < 1000, "the planner never rests");
     }
 }
@@ -173,7 +173,7 @@ fn holders_are_let_go_only_when_the_latest_target_has_been_reached() {
         layout.remove(ServerId(gone)).unwrap();
         layout.plan(&everyone(&layout), &BTreeSet::new(), &Default::default());
     }
-    let (placement, at) = (&mut layout.shards[0], Milestone { term: 1, index: 9 });
+    let (placement, at) = (&mut layout.shards[0], LogPosition { generation: 4, term: 1, index: 9 });
 
     placement.settle(1, at);
     assert_eq!(placement.holders.len(), 7);
@@ -273,6 +273,6 @@ fn replicas_leave_a_crowded_disk_one_at_a_time_and_do_not_come_back() {
         layout
             .shards
             .iter_mut()
-            .for_each(|placement| placement.settle(placement.revision, Milestone::default()));
+            .for_each(|placement| placement.settle(placement.revision, LogPosition::default()));
     }
 }

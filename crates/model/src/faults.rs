@@ -3,7 +3,7 @@
 use replication::Incarnation;
 
 use crate::{
-    Flaw, Scenario,
+    Flaw, Scenario, Start,
     state::{Disk, EntryId, FormerMachine, Loss, Server, State},
 };
 
@@ -14,6 +14,12 @@ pub enum Fault {
     Wipe(usize),
     /// From a copy whose log ends at this entry.
     Restore(usize, EntryId),
+    /// Its log is cut back to this entry. Storage is sure to notice only if a change of voters is lost.
+    Damage {
+        id: usize,
+        last: EntryId,
+        is_noticed: bool,
+    },
     /// It may go on running.
     Remove(usize),
     /// The process restarts, with its proof.
@@ -35,8 +41,17 @@ impl Scenario {
                 offer(Fault::Reboot(id));
             }
             [Fault::Wipe(id), Fault::Remove(id)].into_iter().for_each(&mut offer);
-            let copies = state.log(server.disk.last).filter(|_| server.disk.joined);
-            copies.for_each(|last| offer(Fault::Restore(id, last)));
+            for last in state.log(server.disk.last).filter(|_| server.disk.joined) {
+                if self.start != Start::RunningOnBadDisks {
+                    offer(Fault::Restore(id, last));
+                    continue;
+                }
+                let loses_a_move = state.entry(last).stage < state.entry(server.disk.last).stage;
+                offer(Fault::Damage { id, last, is_noticed: true });
+                if !loses_a_move || self.flaw == Some(Flaw::DamageGoesUnnoticed) {
+                    offer(Fault::Damage { id, last, is_noticed: false });
+                }
+            }
             if server.lineage.is_some() {
                 [Fault::Crash(id), Fault::Migrate(id)].into_iter().for_each(&mut offer);
             }
@@ -51,11 +66,17 @@ impl Scenario {
         match fault {
             Fault::Reboot(id) => self.restart(state, id),
             Fault::Wipe(id) => {
-                (state.servers[id].disk, state.servers[id].loss) = (Disk::default(), Some(Loss::Emptied));
+                (state.servers[id].disk, state.servers[id].loss) = (Disk::default(), Some(Loss::Destroyed));
                 self.restart(state, id);
             }
             Fault::Restore(id, last) => {
                 self.restore(state, id, Disk { term: state.entry(last).term, last, joined: true })
+            }
+            Fault::Damage { id, last, is_noticed } => {
+                let server = &mut state.servers[id];
+                server.disk = Disk { term: state.entries[usize::from(last)].term, last, joined: !is_noticed };
+                server.loss = Some(Loss::Destroyed);
+                self.restart(state, id);
             }
             Fault::Remove(id) => state.servers[id].is_removed = true,
             Fault::Crash(id) => {

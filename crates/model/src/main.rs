@@ -1,5 +1,5 @@
 //! Checks the quorum rule in every order of events, at small sizes: founding, elections, moves, removals,
-//! empty and old disks, and restarts with and without a proof. No committed entry may be lost.
+//! empty, old and damaged disks, and restarts with and without a proof. No committed entry may be lost.
 //!
 //! ```text
 //! cargo run --release -p wrenfield-model
@@ -75,6 +75,8 @@ enum Start {
     Running,
     /// The same, and each keeps a proof of its disk.
     RunningWithProofs,
+    /// As `Running`, but disks are damaged where they would otherwise be restored.
+    RunningOnBadDisks,
 }
 
 /// A safeguard taken out, or the limit overstepped.
@@ -86,6 +88,8 @@ enum Flaw {
     ProofsAreBelieved,
     /// A proof is believed once the log vouches for its incarnation, even if that is not committed.
     AnyVouchConfirmsAProof,
+    /// A log that is cut back at a bad checksum still counts, whatever it has lost.
+    DamageGoesUnnoticed,
     AnyCopyMayBeRestored,
     ThreeMayBeLost,
 }
@@ -120,6 +124,19 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
         (
             scenario("three voters move", Running, &[first, far], bounds(3, 0, 0, Some(4))),
             vec![BlankDisksCount],
+        ),
+        (
+            scenario("damage and a move", RunningOnBadDisks, &[first, second], bounds(3, 2, 0, None)),
+            vec![DamageGoesUnnoticed],
+        ),
+        (
+            scenario(
+                "damage and a new leader",
+                RunningOnBadDisks,
+                &[first, second],
+                bounds(4, 0, 1, Some(3)),
+            ),
+            vec![DamageGoesUnnoticed],
         ),
         (
             scenario("proofs", RunningWithProofs, &[first], bounds(4, 0, 1, Some(3))),

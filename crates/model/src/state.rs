@@ -78,7 +78,8 @@ pub struct FormerMachine {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Loss {
-    Emptied,
+    /// Emptied or damaged.
+    Destroyed,
     /// From a copy that was made at this stage.
     Restored(Stage),
 }

@@ -21,6 +21,8 @@ pub struct Checkpointed {
     /// deposed before `index` was committed could count that replica as holding its own entries.
     pub(crate) replica_term: u64,
     pub(crate) membership: Membership,
+    /// How many times that has changed.
+    pub(crate) generation: u32,
     /// The log's last few vouches for each member, newest first.
     pub(crate) vouched: BTreeMap<ServerId, Vec<Vouch>>,
 }

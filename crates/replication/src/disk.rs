@@ -38,7 +38,10 @@ pub struct LogWrite {
     /// Consecutive. They replace every saved entry from the first one's index on.
     pub entries: Vec<Entry>,
     pub hard_state: Option<HardState>,
-    /// Whether it changes the hard state in more than its commit index.
+    /// It changes who votes, or what this replica counts for. Before the disk calls it synced, the disk must be
+    /// sure to notice if it is ever lost. To lose any other write unnoticed is no worse than to be an old copy.
+    pub is_critical: bool,
+    /// Whether it matters for more than its commit index, even if it has no entries.
     pub(crate) new_promise: bool,
 }
 

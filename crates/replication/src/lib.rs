@@ -18,6 +18,9 @@
 //! A replica that can prove that its disk is the one it last wrote counts as trusted meanwhile
 //! (`replica/proof.rs`, `lineage.rs`).
 //!
+//! A damaged disk must clear [`HardState::joined`], which makes its replica blank. Should former voters ever
+//! elect a leader all the same, it is shut out by anyone who knows of the move (`replica/superseded.rs`).
+//!
 //! `docs/limits.md` states how many disks may be lost. With three of five lost the group stops,
 //! until an operator accepts the loss (`replica/write_off.rs`).
 //!

@@ -6,6 +6,7 @@ use raft::eraftpb::Snapshot;
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
+use crate::command::Kind;
 use crate::{Checkpointed, Entry, Index};
 
 /// Names one entry for good: no two different entries have the same index and term.
@@ -19,6 +20,7 @@ pub(crate) struct EntryId {
 pub(crate) struct MemoryLog {
     /// The entry just before the first that we hold. A durable checkpoint covers it.
     base: EntryId,
+    base_generation: u32,
     slots: VecDeque<Slot>,
     /// The size of all entries ever held, up to the last. Differences give sizes without a scan.
     end_bytes: u64,
@@ -29,6 +31,7 @@ pub(crate) struct MemoryLog {
 struct Slot {
     entry: Entry,
     start_bytes: u64,
+    generation: u32,
 }
 
 impl MemoryLog {
@@ -36,7 +39,7 @@ impl MemoryLog {
     /// `entries` stop short of it, start after it, or belong to a history that was overruled.
     pub fn after(checkpoint: &Checkpointed, entries: impl IntoIterator<Item = Entry>) -> Self {
         let base = EntryId { index: checkpoint.index, term: checkpoint.entry_term };
-        let mut log = Self { base, ..Self::default() };
+        let mut log = Self { base, base_generation: checkpoint.generation, ..Self::default() };
         log.initial_state.conf_state = checkpoint.membership.conf_state();
         let mut entries = entries.into_iter().skip_while(|entry| entry.index < base.index).peekable();
         if entries.next_if(|entry| entry.index == base.index).is_some_and(|entry| entry.term != base.term) {
@@ -57,6 +60,15 @@ impl MemoryLog {
 
     pub fn last(&self) -> Index {
         self.base.index + self.slots.len() as u64
+    }
+
+    /// How many changes of membership there are up to the last entry, committed or not.
+    pub fn generation(&self) -> u32 {
+        self.generation_at(self.last())
+    }
+
+    fn generation_at(&self, index: Index) -> u32 {
+        self.slot(index).map_or(self.base_generation, |slot| slot.generation)
     }
 
     pub fn get(&self, index: Index) -> Option<&Entry> {
@@ -86,11 +98,13 @@ impl MemoryLog {
         assert_eq!(entry.index, self.last() + 1, "a log has no gaps");
         let start_bytes = self.end_bytes;
         self.end_bytes += size_bytes(&entry);
-        self.slots.push_back(Slot { entry, start_bytes });
+        let generation = self.generation() + u32::from(Kind::of(&entry) == Some(Kind::Reconfigure));
+        self.slots.push_back(Slot { entry, start_bytes, generation });
     }
 
     pub fn forget_through(&mut self, index: Index) {
         if let Some(base) = self.id_at(index) {
+            self.base_generation = self.generation_at(index);
             self.slots.drain(..(index - self.base()) as usize);
             self.base = base;
         }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use directory::{Milestone, ServerId};
+use directory::{LogPosition, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// A majority of five, and the number of copies that an ack promises.
@@ -39,10 +39,10 @@ pub struct Roster {
     pub removed: BTreeSet<ServerId>,
     /// The removed servers that the group may go on without, even if that loses committed entries.
     pub written_off: BTreeSet<ServerId>,
-    /// Every server that may have a replica, member or not.
+    /// Every server that may have a replica, member or not. No other may lead, unless this is empty.
     pub holders: BTreeSet<ServerId>,
     /// Where the log last finished a move. No log that ends before this may lead.
-    pub settled_at: Milestone,
+    pub settled_at: LogPosition,
 }
 
 impl Roster {

@@ -193,7 +193,7 @@ impl Control {
             return;
         }
         if replica.settled_on(aim.target) {
-            drafted.settle(aim.revision, replica.milestone());
+            drafted.settle(aim.revision, replica.position());
         } else {
             replica.steer(aim.target);
         }

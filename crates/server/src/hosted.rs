@@ -373,7 +373,7 @@ impl Hosted {
         }
         self.catch_up(local, out);
         self.fetch = Fetch::Idle;
-        if checkpoint.at.index > self.replica.applied() {
+        if checkpoint.at.index > self.replica.applied() && !self.replica.is_of_a_fork(&checkpoint.at) {
             let jobs = out.jobs.len();
             if let Machine::Shard(shard) = &mut self.machine {
                 shard.spill_before(&checkpoint, out);
@@ -467,7 +467,7 @@ impl Hosted {
     pub fn state(&self, now: Duration) -> ReplicaState {
         let Status { voters, outgoing, learners, .. } = self.replica.status(now);
         let (voters, others) = (voters.into_iter().collect(), outgoing.into_iter().chain(learners).collect());
-        ReplicaState { log: self.log, applied: self.replica.milestone(), voters, others }
+        ReplicaState { log: self.log, applied: self.replica.position(), voters, others }
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use context::{GroupSecret, GroupTime, HandshakeSeed, Seeds};
-use directory::{Directory, Milestone, Placement, Quota, Retention, ServerId, SiteId};
+use directory::{Directory, LogPosition, Placement, Quota, Retention, ServerId, SiteId};
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use wire::RootKey;
@@ -35,7 +35,11 @@ const LIES: [Lie; 10] = [
     |it| it.layout.removed.extend((1..=3).map(ServerId)),
     |it| it.layout.removed.extend((1..=7).map(ServerId)),
     |it| it.layout.members.values_mut().for_each(|member| member.draining = true),
-    |it| each_log(it, |log| log.settled_at = Milestone { term: u64::MAX, index: u64::MAX }),
+    |it| {
+        each_log(it, |log| {
+            log.settled_at = LogPosition { generation: u32::MAX, term: u64::MAX, index: u64::MAX }
+        })
+    },
     |it| each_log(it, |log| log.revision = Directory::first_revision_of(1) - 1),
     // Every log is said to be on the five servers that do not hold it.
     |it| {

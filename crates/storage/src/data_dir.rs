@@ -17,7 +17,7 @@ use wire::ShardId;
 
 use crate::{Failure, OpenError, Tuning, list};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const MARK_PREFIX: &str = "wrenfield-v";
 
 /// A data directory that this process has locked. The lock ends with the last clone.

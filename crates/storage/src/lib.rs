@@ -1,7 +1,7 @@
 //! Everything that a server keeps on disk, and the threads that keep it.
 //!
 //! ```text
-//! wrenfield-v1.group-….server-7   an empty file, whose name says whose folder this is
+//! wrenfield-v2.group-….server-7   an empty file, whose name says whose folder this is
 //! directory                       the group's directory, as last heard
 //! scrubbed                        how far the scrubber has got
 //! log/                            the write-ahead log, shared by all replicas

@@ -18,7 +18,7 @@ use crate::memory_log::EntryId;
 use crate::quorum::Trust;
 use crate::{Entry, Incarnation, Index};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// A message between two replicas of one group. It may be lost, delayed, reordered or repeated.
 #[derive(Clone, PartialEq)]
@@ -36,6 +36,8 @@ pub(crate) struct Header {
     pub trust: Trust,
     /// Set while the sender is doubtful, but has proved that it has the disk that it last wrote.
     pub resumed: Option<Lineage>,
+    /// How many changes of membership the sender's log holds.
+    pub generation: u32,
     pub term: u64,
     pub body: Body,
 }
@@ -80,6 +82,10 @@ pub(crate) enum Body {
     },
     /// The leader asks a follower that has its whole log to campaign now.
     TakeOver,
+    /// Answers a leader or candidate that lacks a move. The sender has applied this many changes of membership.
+    Superseded {
+        generation: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -172,7 +178,8 @@ mod tests {
 
     use super::*;
 
-    const APPEND: &[u8] = b"\x04\x07\x01\x08\x02\x00\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
+    const APPEND: &[u8] =
+        b"\x05\x07\x01\x08\x02\x00\x04\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
 
     #[test]
     fn an_append_has_fixed_bytes_and_is_read_without_copying_its_data() {
@@ -182,6 +189,7 @@ mod tests {
             to: Some(Incarnation(8)),
             trust: Trust::Trusted,
             resumed: None,
+            generation: 4,
             term: 3,
             body,
         };

@@ -45,7 +45,7 @@ impl Body {
             ..of(msg_type)
         };
         Some(match self {
-            Self::Hello | Self::HeartbeatReply { .. } => return None,
+            Self::Hello | Self::HeartbeatReply { .. } | Self::Superseded { .. } => return None,
             Self::VoteRequest { ballot, last, commit } => {
                 let (msg_type, context) = match ballot {
                     Ballot::PreVote | Ballot::LongShot => (Type::MsgRequestPreVote, Bytes::new()),

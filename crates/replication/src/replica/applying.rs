@@ -72,6 +72,7 @@ impl Replica {
         }
         self.applied.vouched.retain(|&server, _| next.has_member(server));
         self.applied.membership = next;
+        self.applied.generation += 1;
         self.collect();
         if let Some(leadership) = &mut self.leadership {
             leadership.followers.retain(|&server, _| self.applied.membership.has_member(server));

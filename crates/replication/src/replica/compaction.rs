@@ -27,6 +27,7 @@ impl Replica {
         let log = MemoryLog::after(fetched, self.log().entries_after(fetched.index - 1).cloned());
         let persisted = self.persisted().clamp(fetched.index, log.last());
         self.discard_through(fetched.index);
+        self.durability.is_restarting = true;
         if self.durability.written.min(log.last()) <= fetched.index {
             // The disk has nothing beyond the checkpoint that is worth keeping.
             self.durability.rewind_to(fetched.index);

@@ -9,6 +9,7 @@ use std::mem::{self, discriminant};
 use directory::ServerId;
 
 use super::Replica;
+use crate::command::Kind;
 use crate::memory_log::MemoryLog;
 use crate::message::{Body, Header};
 use crate::{Discard, HardState, Index, LogWrite, Message};
@@ -18,8 +19,11 @@ pub(super) struct Durability {
     pub written: Index,
     /// For the next writes.
     pub discard: Option<Discard>,
+    /// The replica has just started, or started over from a fetched checkpoint, and has yet to write.
+    pub is_restarting: bool,
     /// As last handed to the disk by this process.
     hard_state: HardState,
+    pub has_synced: bool,
     pub synced_term: u64,
     pub synced_joined: bool,
     /// One for each write that we wait for, so bounded by the limits on unsynced bytes.
@@ -49,7 +53,9 @@ impl Durability {
         Self {
             written: log.last(),
             discard: Some(if log.last() > log.base() { Discard::Through(log.base()) } else { Discard::All }),
+            is_restarting: true,
             hard_state: HardState::default(),
+            has_synced: false,
             synced_term: 0,
             synced_joined: false,
             unsynced: VecDeque::new(),
@@ -82,7 +88,7 @@ impl Replica {
         let Some(write) = newest else { return };
         self.raft.raft_log.persisted = self.persisted().max(write.last);
         let HardState { term, joined, .. } = write.hard_state;
-        self.durability.synced_joined = joined;
+        (self.durability.has_synced, self.durability.synced_joined) = (true, joined);
         if mem::replace(&mut self.durability.synced_term, term) < term {
             self.on_term_synced();
         }
@@ -122,15 +128,18 @@ impl Replica {
     pub(super) fn take_write(&mut self, batch: u64) -> Option<LogWrite> {
         let hard_state = self.hard_state();
         let (log, disk) = (self.raft.store(), &mut self.durability);
-        let new_promise =
-            hard_state.term != disk.hard_state.term || hard_state.joined != disk.hard_state.joined;
+        let changes_trust = mem::take(&mut disk.is_restarting) || hard_state.joined != disk.hard_state.joined;
+        let new_promise = changes_trust || hard_state.term != disk.hard_state.term;
         if !new_promise && disk.written == log.last() && disk.discard.is_none() {
             return None;
         }
+        let entries: Vec<_> = log.entries_after(disk.written).cloned().collect();
+        let moves = entries.iter().any(|entry| Kind::of(entry) == Some(Kind::Reconfigure));
         let write = LogWrite {
+            is_critical: changes_trust || moves,
             // A discard comes first in its write, so it must not cover that write's own entries.
             discard: disk.discard.take_if(|it| !matches!(*it, Discard::Through(at) if at > disk.written)),
-            entries: log.entries_after(disk.written).cloned().collect(),
+            entries,
             // The commit index is worth no write of its own, but must go with entries: a log that
             // holds a membership change must also show that the change before it was committed.
             hard_state: Some(hard_state),

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use directory::{Milestone, ServerId};
+use directory::ServerId;
 use raft::StateRole;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use rand::{Rng, SeedableRng};
@@ -205,16 +205,10 @@ impl Replica {
     }
 
     fn may_campaign(&self) -> bool {
-        let last = self.last_entry();
         // Even where a write-off has left it the only voter, an empty disk must not begin a log.
-        let has_standing = self.could_lead(last) && (last.index > 0 || self.trust() != Trust::Blank);
+        let has_standing = self.could_lead() && (self.log().last() > 0 || self.trust() != Trust::Blank);
         let is_removed = self.roster.removed.contains(&self.setup.me);
         has_standing && self.term_is_synced() && self.raft.promotable() && !is_removed
-    }
-
-    /// Whether a log that ends at `last` has all that we were told the group has committed.
-    pub(super) fn could_lead(&self, last: EntryId) -> bool {
-        Milestone { term: last.term, index: last.index } >= self.roster.settled_at
     }
 
     /// An election's time starts when our own part in it is on disk.
@@ -225,9 +219,6 @@ impl Replica {
     }
 
     pub(super) fn on_vote_request(&mut self, from: ServerId, header: &Header, ballot: Ballot, last: EntryId) {
-        if !self.could_lead(last) {
-            return;
-        }
         if matches!(ballot, Ballot::PreVote | Ballot::LongShot)
             && header.term > self.raft.term
             && self.is_loyal()

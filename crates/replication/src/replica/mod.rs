@@ -15,6 +15,7 @@ mod rounds;
 mod stall;
 mod status;
 mod steering;
+mod superseded;
 mod trust;
 mod write_off;
 
@@ -32,6 +33,7 @@ use self::leadership::Leadership;
 use self::peers::Peer;
 pub use self::proof::Proof;
 pub use self::status::{FollowerStatus, Status};
+use self::superseded::Rebuffs;
 use crate::command::Command;
 use crate::lineage::Lineage;
 use crate::membership::{Membership, raft_id, server_id};
@@ -79,6 +81,7 @@ pub struct Replica {
     had_joined: bool,
     /// Set once we are trusted, or have shown that we have the disk of an incarnation that was.
     lineage: Option<Lineage>,
+    /// The last process's proof, if it bears on this disk: by fitting it, or by showing it to be behind.
     inherited: Option<Proof>,
     /// The newest checkpoint on our disk.
     checkpointed: Index,
@@ -89,6 +92,7 @@ pub struct Replica {
     leadership: Option<Leadership>,
     peers: BTreeMap<ServerId, Peer>,
     roster: Roster,
+    rebuffs: Rebuffs,
     /// The heartbeat round that we are sending or answering.
     round: u64,
     /// As the last append that we were sent gave it.
@@ -125,6 +129,7 @@ impl Replica {
             leadership: None,
             peers: BTreeMap::new(),
             roster: Roster::default(),
+            rebuffs: Rebuffs::default(),
             round: 0,
             leaders_commit: 0,
             messages: Vec::new(),
@@ -147,8 +152,9 @@ impl Replica {
             Body::Appended { .. } | Body::HeartbeatReply { .. } if header.term <= self.raft.term => {
                 self.on_follower_reply(from, &header)
             }
-            // From a leader that was deposed before the last move, even if our own term is too old to show it.
-            Body::Append { .. } | Body::Heartbeat { .. } if header.term < self.roster.settled_at.term => {}
+            Body::Superseded { generation } => self.on_superseded(generation),
+            Body::Append { after, .. } | Body::Offer { base: after } if self.notices_fork(&header, after) => {
+            }
             Body::Append { .. } if self.unsynced_bytes() > MAX_UNSYNCED_BYTES => {}
             Body::Append { commit, .. } => {
                 self.leaders_commit = commit;
@@ -171,6 +177,7 @@ impl Replica {
     /// Call every [`TICK`](crate::TICK). After a pause call it once, not once per missed tick.
     pub fn tick(&mut self, now: Duration) {
         self.detector.tick();
+        self.rebuffs.tick();
         if self.leadership.is_some() {
             self.tick_leadership(now);
         } else {

@@ -5,7 +5,6 @@ use std::mem;
 use std::time::Duration;
 
 use directory::ServerId;
-use raft::StateRole;
 
 use super::Replica;
 use crate::message::{Body, Header};
@@ -28,10 +27,10 @@ impl Replica {
         let before = mem::replace(&mut self.roster, roster);
         // After a write-off, any lead that we have was won without the witnesses.
         let is_newly_short = before.written_off != self.roster.written_off && self.is_short();
-        let is_superseded = self.raft.state != StateRole::Follower && !self.could_lead(self.last_entry());
-        if is_newly_short || is_superseded || self.roster.removed.contains(&self.setup.me) {
+        if is_newly_short || self.roster.removed.contains(&self.setup.me) {
             self.stand_down();
         }
+        self.stand_down_if_superseded();
         for server in &self.roster.removed - &before.removed {
             self.forget_follower(server);
         }
@@ -41,7 +40,7 @@ impl Replica {
 
     /// Notes who sent a message, and says whether to act on it.
     pub(super) fn admit(&mut self, from: ServerId, header: &Header, now: Duration) -> bool {
-        if from == self.setup.me || self.roster.removed.contains(&from) {
+        if from == self.setup.me || self.roster.removed.contains(&from) || self.has_forked() {
             return false;
         }
         // Incarnations have no order, so a late message can switch us back to a dead one. That
@@ -57,6 +56,7 @@ impl Replica {
         self.election.hear(from);
         match header.body {
             Body::Hello => false,
+            _ if self.turns_away(from, header) => false,
             // It assumes nothing about us. Followers do not talk to each other, so to insist on the
             // right incarnation here would add a round trip to most elections.
             Body::VoteRequest { .. } => true,
@@ -79,6 +79,7 @@ impl Replica {
             to: self.peers.get(&to).map(|peer| peer.incarnation),
             trust: self.trust(),
             resumed: self.resumed_lineage(),
+            generation: self.log().generation(),
             term,
             body,
         };

@@ -5,6 +5,8 @@
 //! nothing that it promised, and counts in quorums at once. It is vouched for afresh all the same, so
 //! that a copy of the proof is of no use later.
 //!
+//! A disk that is behind the proof has forgotten something, and its replica starts blank.
+//!
 //! No vote is noted, since a replica never votes in the term that it wakes up in.
 
 use directory::ServerId;
@@ -27,11 +29,13 @@ impl Replica {
     /// It must replace the last one, even with `None`, before anything from this turn leaves the server.
     /// It must never be kept where it could be rolled back together with the disk.
     pub fn proof(&self) -> Option<Proof> {
-        let lineage = self.lineage?;
-        if !self.durability.synced_joined {
-            // We have yet to sync anything, and so to promise anything.
-            return self.inherited.map(|proof| Proof { lineage, ..proof });
+        if !self.durability.has_synced {
+            // We have yet to promise anything, or to save that the proof has made us blank.
+            return self
+                .inherited
+                .map(|proof| Proof { lineage: self.lineage.unwrap_or(proof.lineage), ..proof });
         }
+        let lineage = self.lineage?;
         let last = self.log().id_at(self.persisted().max(self.log().base()))?;
         Some(Proof { lineage, term: self.durability.synced_term, last })
     }
@@ -40,7 +44,12 @@ impl Replica {
     pub fn resume(&mut self, proof: Proof) {
         let Proof { lineage, term, last } = proof;
         let holds_last = last.index < self.log().base() || self.log().id_at(last.index) == Some(last);
-        if self.had_joined && self.raft.term >= term && holds_last {
+        // A disk that lacks that entry but has gone further may have seen it overruled, which is no damage.
+        let ours = self.last_entry();
+        let is_behind = (self.raft.term, ours.term, ours.index) < (term, last.term, last.index);
+        if is_behind {
+            (self.had_joined, self.inherited) = (false, Some(proof));
+        } else if self.had_joined && holds_last {
             (self.lineage, self.inherited) =
                 (Some(lineage.continued_by(self.setup.incarnation)), Some(proof));
         }

@@ -19,6 +19,8 @@ pub struct Status {
     pub trusted: bool,
     /// See [`Replica::is_short`].
     pub short: bool,
+    /// See [`Replica::has_forked`].
+    pub forked: bool,
     pub term: u64,
     /// How often it has asked for pre-votes. Unlike the term, this rises even if it cannot win them.
     pub campaigns: u64,
@@ -75,6 +77,7 @@ impl Replica {
             blank: membership.members().filter(|&it| membership.has_voter(it)).filter(is_blank).collect(),
             trusted: self.is_trusted(),
             short: self.is_short(),
+            forked: self.has_forked(),
             term: self.raft.term,
             campaigns: self.election.campaigns,
             leader: self.leader(),

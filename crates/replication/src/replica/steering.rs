@@ -1,6 +1,6 @@
 //! Moving a group to other servers, and its leadership to another replica.
 
-use directory::{Milestone, ServerId};
+use directory::{LogPosition, Milestone, ServerId};
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Replica;
@@ -54,7 +54,13 @@ impl Replica {
         self.applied.membership == Membership::of(target)
     }
 
-    /// The last applied entry. Taken once [`Self::settled_on`], it is the roster's `settled_at`.
+    /// How far we have applied. Taken once [`Self::settled_on`], it is the roster's `settled_at`.
+    pub fn position(&self) -> LogPosition {
+        let Milestone { term, index } = self.milestone();
+        LogPosition { generation: self.applied.generation, term, index }
+    }
+
+    /// The last applied entry.
     pub fn milestone(&self) -> Milestone {
         Milestone { term: self.applied.entry_term, index: self.applied.index }
     }

@@ -1,5 +1,8 @@
 //! Server 3 restarts with a proof, beside servers 1 and 2. Servers 4 and 5 are out of reach.
 
+use directory::ServerId;
+use wrenfield_replication::{Incarnation, Replica, Setup, quorum::Trust};
+
 use crate::bench::{ALL, Bench};
 
 /// As the leader that it still believes itself to be, or by a new election.
@@ -92,4 +95,20 @@ fn a_replica_that_was_still_in_doubt_leaves_no_proof() {
     let mut bench = Bench::founded();
     bench.start(3, bench.machine(3).0);
     assert_eq!(bench.machine(3).1, None);
+}
+
+#[test]
+fn a_disk_that_is_behind_its_proof_is_blank_even_if_the_process_dies_before_it_has_saved_that() {
+    let mut bench = Bench::founded();
+    let (old_disk, _) = bench.machine(3);
+    bench.propose(1, "acknowledged");
+    bench.work(1, &[3, 4]);
+    let setup = Setup { me: ServerId(3), incarnation: Incarnation(99), founders: ALL.map(ServerId), seed: 0 };
+    let mut short_lived = Replica::new(setup, None, old_disk.clone());
+    short_lived.resume(bench.machine(3).1.unwrap());
+
+    bench.resume(3, (old_disk, short_lived.proof()));
+    assert_eq!(bench.server(3).replica.trust(), Trust::Blank);
+    bench.start(3, bench.machine(3).0);
+    assert_eq!(bench.server(3).replica.trust(), Trust::Blank);
 }

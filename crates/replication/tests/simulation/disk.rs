@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use directory::Milestone;
+use directory::LogPosition;
 use wrenfield_replication::{Checkpointed, LogWrite, SavedLog};
 
 #[derive(Clone)]
@@ -17,7 +17,7 @@ pub struct Contents {
     pub log: SavedLog,
     pub checkpoint: Option<Checkpoint>,
     /// From the directory that gave this server its replica.
-    pub settled_at: Milestone,
+    pub settled_at: LogPosition,
 }
 
 #[derive(Default)]

@@ -333,7 +333,7 @@ impl World {
         if !leader.settled_on(target) || leader.applied() < self.checker.applied {
             return;
         }
-        self.settled_at = leader.milestone();
+        self.settled_at = leader.position();
         for id in &BTreeSet::from(SERVERS) - &BTreeSet::from(target) {
             if self.servers[&id].has_replica && self.rng.random() {
                 self.log(format_args!("{id:?} is retired"));

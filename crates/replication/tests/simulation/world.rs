@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use directory::{Milestone, ServerId};
+use directory::{LogPosition, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wrenfield_replication::{Incarnation, Replica, Status};
@@ -30,7 +30,7 @@ pub struct World {
     pub checker: Checker,
     /// Every set of voters that the operator has asked for. The last is the one wanted now.
     pub targets: Vec<[ServerId; 5]>,
-    pub settled_at: Milestone,
+    pub settled_at: LogPosition,
     pub removed: BTreeSet<ServerId>,
     pub written_off: BTreeSet<ServerId>,
     /// The incarnations that the operator has named as founders, once all of them were running.
@@ -82,7 +82,7 @@ impl World {
             network: Network { delay: ms(35), ..Network::default() },
             checker: Checker::default(),
             targets: vec![FOUNDERS],
-            settled_at: Milestone::default(),
+            settled_at: LogPosition::default(),
             removed: BTreeSet::new(),
             written_off: BTreeSet::new(),
             workload: Workload { chance: 0.8, proposal_bytes: 8, proposals_per_checkpoint: 40 },

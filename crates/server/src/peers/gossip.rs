@@ -171,6 +171,11 @@ impl Gossip {
 /// FNV-1a over all that can be news whatever the version.
 fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
     let held = Vec::from_iter(secrets.iter().map(SeriesSecret::series));
-    let bytes = encoding::to_bytes(&(&directory.layout.removed, &directory.signed, held));
+    let bytes = encoding::to_bytes(&(
+        &directory.layout.removed,
+        &directory.signed,
+        held,
+        directory.layout.control.settled_at,
+    ));
     bytes.iter().fold(0x811c_9dc5, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use context::SeriesSecret;
-use directory::{CredentialList, Directory, LogId, Member, Milestone, ServerId, Site};
+use directory::{CredentialList, Directory, LogId, LogPosition, Member, ServerId, Site};
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
@@ -163,7 +163,7 @@ pub(crate) enum Call {
     Settled {
         shard: ShardId,
         revision: u32,
-        at: Milestone,
+        at: LogPosition,
     },
     Change(Box<Change>),
 }

@@ -385,7 +385,7 @@ impl Shard {
             && local.now >= self.next_settled_report
         {
             self.next_settled_report = local.now + REPORT_SETTLED_EVERY;
-            local.notify(LogId::Control, Call::Settled { shard: self.id, revision, at: replica.milestone() });
+            local.notify(LogId::Control, Call::Settled { shard: self.id, revision, at: replica.position() });
         }
     }
 

@@ -3,13 +3,15 @@
 //! The engine panics on a failed sync, and retries a write that found no space. So the first error
 //! blows a [`Fuse`] instead. From then on every change is dropped without touching the disk, and we
 //! look at the fuse before believing that the engine has written anything.
+//!
+//! Every sync, cut and deletion passes through here, so this is also where [`SyncedLengths`] is kept true.
 
 use std::{
     io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -19,7 +21,7 @@ use host::{
 };
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use super::direct::DirectFile;
+use super::{direct::DirectFile, is_unreadable, synced::SyncedLengths};
 use crate::{Failure, lock};
 
 #[derive(Default)]
@@ -52,27 +54,43 @@ impl Fuse {
         if self.is_blown() {
             return None;
         }
-        let blow = |error| {
-            lock(&self.cause).get_or_insert(Failure::writing(path)(error));
-            self.blown.store(true, Ordering::SeqCst);
-        };
-        change().map_err(blow).ok()
+        change().map_err(|error| self.blow(Failure::writing(path)(error))).ok()
+    }
+
+    fn blow(&self, cause: Failure) {
+        lock(&self.cause).get_or_insert(cause);
+        self.blown.store(true, Ordering::SeqCst);
     }
 }
 
-pub struct Files(pub Arc<Fuse>);
+#[derive(Clone, Default)]
+pub struct Files {
+    pub fuse: Arc<Fuse>,
+    /// `None` where the log is only looked at.
+    pub synced: Option<Arc<Mutex<SyncedLengths>>>,
+    /// As the log is opened. No other file may lose synced bytes, since later ones would then follow a hole.
+    pub newest: Option<PathBuf>,
+}
 
 impl Files {
+    /// Changes the record of synced lengths, unless the disk has failed.
+    pub fn record(&self, change: impl FnOnce(&mut SyncedLengths) -> Result<(), Failure>) {
+        if let Some(synced) = self.synced.as_ref().filter(|_| !self.fuse.is_blown()) {
+            let outcome = change(&mut lock(synced));
+            outcome.unwrap_or_else(|failure| self.fuse.blow(failure));
+        }
+    }
+
     /// Syncs the folder after a change of names. The engine does so next, but panics if that fails.
     fn change_names<T>(&self, path: &Path, change: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         let folder = path.parent().expect("the engine's files are in its folder");
         let changed =
-            self.0.guard(path, || change().and_then(|done| File::open(folder)?.sync_all().map(|()| done)));
+            self.fuse.guard(path, || change().and_then(|done| File::open(folder)?.sync_all().map(|()| done)));
         changed.ok_or_else(|| io::Error::other("the log takes no more changes"))
     }
 
     fn handle(&self, file: File, path: &Path, permission: Permission) -> LogFile {
-        LogFile { file, path: path.to_owned(), permission, fuse: self.0.clone() }
+        LogFile { file, path: path.to_owned(), permission, files: self.clone(), written: AtomicU64::new(0) }
     }
 }
 
@@ -88,7 +106,7 @@ impl FileSystem for Files {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        let is_writable = permission == Permission::ReadWrite && !self.0.is_blown();
+        let is_writable = permission == Permission::ReadWrite && !self.fuse.is_blown();
         let file = File::options().read(true).write(is_writable).open(&path)?;
         let file = self.handle(file, path.as_ref(), permission);
         if is_writable {
@@ -100,11 +118,13 @@ impl FileSystem for Files {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        self.0.guard(path.as_ref(), || fs::remove_file(&path));
+        self.record(|synced| synced.forget(path.as_ref()));
+        self.fuse.guard(path.as_ref(), || fs::remove_file(&path));
         Ok(())
     }
 
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        self.record(|synced| synced.forget(from.as_ref()));
         self.change_names(to.as_ref(), || fs::rename(&from, &to))
     }
 
@@ -114,7 +134,7 @@ impl FileSystem for Files {
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
         Ok(Cursor {
-            direct: self.0.guard(&file.path, || Ok(DirectFile::open(&file.path))).flatten(),
+            direct: self.fuse.guard(&file.path, || Ok(DirectFile::open(&file.path))).flatten(),
             ..self.new_reader(file)?
         })
     }
@@ -124,15 +144,17 @@ pub struct LogFile {
     file: File,
     path: PathBuf,
     permission: Permission,
-    fuse: Arc<Fuse>,
+    files: Files,
+    /// Where the last write ended, or 0 if there has been none.
+    written: AtomicU64,
 }
 
 impl LogFile {
     fn set_len(&self, bytes: usize) {
-        self.fuse.guard(&self.path, || self.file.set_len(bytes as u64));
+        self.files.fuse.guard(&self.path, || self.file.set_len(bytes as u64));
     }
 
-    /// A torn write and a flipped bit look alike, so the file is kept in case someone needs to know.
+    /// The file is kept in case someone needs to know what was in it.
     fn keep_dropped_tail(&self, offset: usize) -> io::Result<()> {
         let mut next = [0; 64];
         self.file.read_at(&mut next, offset as u64)?;
@@ -153,11 +175,18 @@ impl LogFile {
 impl Handle for LogFile {
     /// Only recovery calls this, to drop what it cannot read.
     fn truncate(&self, offset: usize) -> io::Result<()> {
-        if self.permission == Permission::ReadOnly {
+        let mut is_damage = false;
+        self.files.record(|synced| {
+            is_damage = (offset as u64) < synced.of(&self.path);
+            if is_damage { synced.mark_damaged() } else { Ok(()) }
+        });
+        if self.permission == Permission::ReadOnly
+            || is_damage && self.files.newest.as_ref() != Some(&self.path)
+        {
             // The engine would go on to the next file, and panic at the hole.
             return Err(io::Error::new(ErrorKind::InvalidData, "an older file ends in a damaged entry"));
         }
-        self.fuse.guard(&self.path, || self.keep_dropped_tail(offset));
+        self.files.fuse.guard(&self.path, || self.keep_dropped_tail(offset));
         self.set_len(offset);
         Ok(())
     }
@@ -169,7 +198,12 @@ impl Handle for LogFile {
     fn sync(&self) -> io::Result<()> {
         // After a failed sync Linux marks the unwritten pages clean, and the next recovery would read them
         // from the cache as if they were on the disk.
-        self.fuse.guard(&self.path, || self.file.sync_data().inspect_err(|_| self.file.forget_cached()));
+        self.files
+            .fuse
+            .guard(&self.path, || self.file.sync_data().inspect_err(|_| self.file.forget_cached()));
+        if let written @ 1.. = self.written.load(Ordering::Relaxed) {
+            self.files.record(|synced| synced.set(&self.path, written));
+        }
         Ok(())
     }
 }
@@ -183,7 +217,13 @@ pub struct Cursor {
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let read = self.file.file.read_at(buffer, self.offset)?;
+        let LogFile { file, path, files, .. } = &*self.file;
+        let read = file.read_at(buffer, self.offset).inspect_err(|error| {
+            // The engine takes any error for the end of the log, and would cut off what a later read could get.
+            if !is_unreadable(error) && error.kind() != ErrorKind::Interrupted {
+                files.fuse.blow(Failure::reading(path)(io::Error::new(error.kind(), error.to_string())));
+            }
+        })?;
         if self.offset == 0 {
             clear_alignment(&mut buffer[..read]);
         }
@@ -206,8 +246,12 @@ fn clear_alignment(header: &mut [u8]) {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let LogFile { file, path, fuse, .. } = &*self.file;
-        fuse.guard(path, || match &mut self.direct {
+        let LogFile { file, path, files, written, .. } = &*self.file;
+        if written.swap(self.offset + bytes.len() as u64, Ordering::Relaxed) == 0 {
+            // What came before was synced as the file was opened.
+            files.record(|synced| synced.set(path, self.offset));
+        }
+        files.fuse.guard(path, || match &mut self.direct {
             Some(direct) => direct.write_at(bytes, self.offset, file),
             None => file.write_all_at(bytes, self.offset),
         });
@@ -248,10 +292,10 @@ impl WriteExt for Cursor {
         if self.last_write_bytes >= ZEROS.len() {
             return Ok(());
         }
-        let LogFile { file, path, fuse, .. } = &*self.file;
+        let LogFile { file, path, files, .. } = &*self.file;
         let end = offset + size;
         let fill = |at: usize| file.write_all_at(&ZEROS[..ZEROS.len().min(end - at)], at as u64);
-        fuse.guard(path, || (offset..end).step_by(ZEROS.len()).try_for_each(fill));
+        files.fuse.guard(path, || (offset..end).step_by(ZEROS.len()).try_for_each(fill));
         Ok(())
     }
 }
@@ -263,7 +307,7 @@ mod tests {
     #[test]
     fn after_a_failed_sync_nothing_is_believed_and_nothing_more_is_written() {
         let folder = tempfile::tempdir().unwrap();
-        let files = Files(Arc::default());
+        let files = Files::default();
         let sound = Arc::new(files.create(folder.path().join("sound")).unwrap());
         let null = Path::new("/dev/null");
         let unsyncable = files.handle(File::open(null).unwrap(), null, Permission::ReadWrite);
@@ -271,8 +315,8 @@ mod tests {
         unsyncable.sync().expect("an error would make the engine panic");
         files.new_writer(sound.clone()).unwrap().write_all(b"later").unwrap();
 
-        assert!(matches!(files.0.check(Ok(())), Err(Failure::Write { .. })));
-        assert!(files.0.check(Ok(())).is_err());
+        assert!(matches!(files.fuse.check(Ok(())), Err(Failure::Write { .. })));
+        assert!(files.fuse.check(Ok(())).is_err());
         assert_eq!(sound.file_size().unwrap(), 0);
     }
 }

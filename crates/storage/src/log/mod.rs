@@ -5,20 +5,22 @@
 mod direct;
 mod files;
 mod recovery;
+mod synced;
 mod writer;
 
-use std::{path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 
 use directory::LogId;
-use host::{fs, thread};
+use host::{fs, thread, time::Instant};
 use raft_engine::{Command, Config, Engine, MessageExt, ReadableSize};
 use replication::{Discard, Entry, HardState};
+use rustix::io::Errno;
 use server::LogChange;
 use wire::ShardId;
 pub use writer::LogWriter;
 
-use self::files::{Files, Fuse};
-use crate::{Failure, Tuning, sealed};
+use self::{files::Files, synced::SyncedLengths};
+use crate::{Failure, Tuning, lock, sealed};
 
 /// Old files are reused once the log has this many, by when every shard has normally been flushed and sealed.
 /// Entries that linger must be picked out and written again. With 768 MiB, a busy disk stalled more often.
@@ -28,7 +30,7 @@ const HARD_STATE: &[u8] = b"hard state";
 
 pub struct Log {
     engine: Engine<Files>,
-    fuse: Arc<Fuse>,
+    files: Files,
 }
 
 struct Entries;
@@ -43,7 +45,7 @@ impl MessageExt for Entries {
 
 impl Log {
     /// A disk of `disk_bytes` that is too small for the usual length gets a short log, which keeps no spare files.
-    fn open(folder: &Path, tuning: Tuning, disk_bytes: u64, fuse: &Arc<Fuse>) -> raft_engine::Result<Self> {
+    fn open(folder: &Path, tuning: Tuning, disk_bytes: u64, files: Files) -> raft_engine::Result<Self> {
         let not_text = || raft_engine::Error::InvalidArgument("the path must be UTF-8".into());
         let purge_above_bytes = PURGE_ABOVE_FILES * tuning.log_file_bytes;
         let config = Config {
@@ -58,20 +60,35 @@ impl Log {
         };
         // The engine lists and locks its folder for itself.
         fs::show_names_to_std(folder)?;
-        let engine = Engine::open_with_file_system(config, Arc::new(Files(fuse.clone())))?;
-        Ok(Self { engine, fuse: fuse.clone() })
+        let engine = Engine::open_with_file_system(config, Arc::new(files.clone()))?;
+        Ok(Self { engine, files })
     }
 
     /// Writes and syncs `batch`, leaving it empty for reuse. Returns its length in bytes.
     fn write(&self, batch: &mut raft_engine::LogBatch) -> Result<usize, Failure> {
-        self.fuse.check(self.engine.write(batch, true))
+        self.files.fuse.check(self.engine.write(batch, true))
+    }
+
+    fn record(&self, change: impl FnOnce(&mut SyncedLengths) -> Result<(), Failure>) -> Result<(), Failure> {
+        self.files.record(change);
+        self.files.fuse.check(Ok(()))
+    }
+
+    /// When the record of synced lengths should itself be synced.
+    fn record_due(&self) -> Option<Instant> {
+        lock(self.files.synced.as_ref()?).sync_due()
     }
 
     fn purge(&self) -> Result<(), Failure> {
         // The engine caches the last block that each thread read by its place alone, and simulated servers
         // share a thread.
-        self.fuse.check(thread::with_fresh_locals(|| self.engine.purge_expired_files())).map(drop)
+        self.files.fuse.check(thread::with_fresh_locals(|| self.engine.purge_expired_files())).map(drop)
     }
+}
+
+/// Whether the disk has lost the bytes, as opposed to trouble that would pass.
+fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 fn add_change(batch: &mut raft_engine::LogBatch, log: LogId, change: &LogChange) -> Result<(), Failure> {

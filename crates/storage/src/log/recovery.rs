@@ -1,7 +1,7 @@
 //! Reads the log back, keeping for each replica the longest beginning of it that is intact.
 //!
-//! That is what an older disk would have held, which replication is built to survive. A replica that
-//! is known to have lost entries starts blank. Entries beyond a hole are of no use to Raft.
+//! Entries beyond a hole are of no use to Raft. A replica that may have lost anything that was synced starts
+//! blank, since it would otherwise be an old copy that does not know it. A torn tail costs nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,14 +12,18 @@ use std::{
 
 use directory::LogId;
 use history::create_folder;
-use host::{fs, thread};
+use host::{fs, sync::Mutex, thread};
 use raft_engine::{Command, Error};
 use replication::SavedLog;
-use rustix::io::Errno;
 use server::SavedReplica;
 
-use super::{Entries, HARD_STATE, Log, add_contents, files::Fuse, group_of, log_of};
-use crate::{Failure, Tuning, list, sealed};
+use super::{
+    Entries, HARD_STATE, Log, add_contents,
+    files::{Files, Fuse},
+    group_of, is_unreadable, log_of,
+    synced::SyncedLengths,
+};
+use crate::{Failure, Tuning, list, lock, sealed};
 
 impl Log {
     /// Opens the log, and adds what it holds to `replicas`, whose checkpoints are already there.
@@ -30,7 +34,10 @@ impl Log {
         replicas: &mut BTreeMap<LogId, SavedReplica>,
     ) -> Result<Self, Failure> {
         create_folder(folder)?;
-        let log = Self::open_past_damage(folder, tuning, disk_bytes)?;
+        let files = files_oldest_first(folder)?;
+        let synced = Arc::new(Mutex::new(SyncedLengths::open(folder, !files.is_empty())?));
+        let log = Self::open_past_damage(folder, tuning, disk_bytes, files, &synced)?;
+        let has_lost_writes = lock(&synced).is_damaged();
         let mut mends = raft_engine::LogBatch::default();
         for id in log.logs() {
             let replica = replicas.entry(id).or_default();
@@ -40,9 +47,9 @@ impl Log {
                 damage = Some("the checkpoint or the entries before them are lost".to_owned());
                 saved.entries.clear();
             }
+            saved.hard_state.joined &= damage.is_none() && !has_lost_writes;
             if let Some(why) = damage {
                 let last = saved.entries.last().map_or(0, |entry| entry.index).max(checkpointed);
-                saved.hard_state.joined = false;
                 // Only here do we know what is left to be a true beginning. Otherwise a commit index beyond it
                 // tells replication that writes are missing, and that it may hold entries which they replaced.
                 saved.hard_state.commit = saved.hard_state.commit.min(last);
@@ -51,10 +58,21 @@ impl Log {
                 );
                 mends.add_command(group_of(id), Command::Clean);
                 add_contents(&mut mends, id, &saved.entries, Some(saved.hard_state))?;
+            } else if has_lost_writes {
+                tracing::error!(
+                    "the log has lost synced writes, so {id} counts as lost until it has caught up"
+                );
+                add_contents(&mut mends, id, &[], Some(saved.hard_state))?;
             }
             replica.log = saved;
         }
         log.write(&mut mends)?;
+        let files = files_oldest_first(folder)?;
+        let lengths = files
+            .iter()
+            .map(|file| Ok((file.as_path(), length_of(file)?)))
+            .collect::<Result<_, Failure>>()?;
+        log.record(|synced| synced.finish_recovery(lengths))?;
         Ok(log)
     }
 
@@ -63,8 +81,13 @@ impl Log {
         if files_oldest_first(folder)?.is_empty() {
             return Ok(Vec::new());
         }
-        let log = Self::open(folder, Tuning::default(), u64::MAX, &Arc::new(Fuse::blown()))
-            .map_err(|error| Failure::Log(error.to_string()))?;
+        let log = Self::open(
+            folder,
+            Tuning::default(),
+            u64::MAX,
+            Files { fuse: Arc::new(Fuse::blown()), ..Files::default() },
+        )
+        .map_err(|error| Failure::Log(error.to_string()))?;
         let read = |id| match log.read(id)? {
             (saved, None) => Ok((id, saved)),
             (_, Some(damage)) => Err(Failure::Log(damage)),
@@ -73,21 +96,33 @@ impl Log {
     }
 
     /// The engine forgives damage only in its newest file, so newer ones go until that is where it is.
-    fn open_past_damage(folder: &Path, tuning: Tuning, disk_bytes: u64) -> Result<Self, Failure> {
-        let fuse = Arc::new(Fuse::default());
-        let mut files = files_oldest_first(folder)?;
-        if let Some(short) = files.iter().position(|file| is_unfinished(file, tuning)) {
-            // If it was cut between two batches, the engine would notice nothing, and panic at the hole.
-            let why = format!("it follows {}, whose end is lost", files[short].display());
-            files.drain(short + 1..).rev().try_for_each(|newer| sealed::set_aside(&newer, &why))?;
+    fn open_past_damage(
+        folder: &Path,
+        tuning: Tuning,
+        disk_bytes: u64,
+        mut paths: Vec<PathBuf>,
+        synced: &Arc<Mutex<SyncedLengths>>,
+    ) -> Result<Self, Failure> {
+        let set_aside = |path: &Path, why: &str| {
+            lock(synced).mark_damaged()?;
+            sealed::set_aside(path, why)
+        };
+        // If a file is gone, or was cut between two batches, the engine would notice nothing.
+        let short = first_short(folder, tuning, &paths, &lock(synced))?;
+        if let Some(short) = short {
+            lock(synced).mark_damaged()?;
+            let why = format!("it follows {}, whose end is lost", short.display());
+            while let Some(newer) = paths.pop_if(|path| age_order(path) > age_order(&short)) {
+                set_aside(&newer, &why)?;
+            }
         }
+        let fuse = Arc::new(Fuse::default());
         loop {
-            match (Self::open(folder, tuning, disk_bytes, &fuse), files.pop()) {
+            let newest = paths.pop();
+            let files = Files { fuse: fuse.clone(), synced: Some(synced.clone()), newest: newest.clone() };
+            match (Self::open(folder, tuning, disk_bytes, files), newest) {
                 (Err(error), Some(newest)) if is_damage(&error) && !fuse.is_blown() => {
-                    sealed::set_aside(
-                        &newest,
-                        &format!("it or an older part of the log is unreadable: {error}"),
-                    )?;
+                    set_aside(&newest, &format!("it or an older part of the log is unreadable: {error}"))?;
                 }
                 (opened, _) => return fuse.check(opened),
             }
@@ -123,26 +158,50 @@ impl Log {
     }
 }
 
-/// The engine moves long-lived entries out of its oldest `raftlog` files into `rewrite` files.
 fn files_oldest_first(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
-    let all = list(folder)?;
-    let of_kind = |kind| all.iter().filter(move |path| path.extension().is_some_and(|found| found == kind));
-    Ok(of_kind("rewrite").chain(of_kind("raftlog")).cloned().collect())
+    let mut files = list(folder)?;
+    files.retain(|path| path.extension().is_some_and(|kind| kind == "rewrite" || kind == "raftlog"));
+    files.sort_by(|a, b| age_order(a).cmp(&age_order(b)));
+    Ok(files)
 }
 
-/// The engine moves on from a `raftlog` file only when it is full, so only the newest may be shorter.
-fn is_unfinished(file: &Path, tuning: Tuning) -> bool {
+/// The engine moves long-lived entries out of its oldest `raftlog` files into `rewrite` files.
+fn age_order(file: &Path) -> (bool, &Path) {
+    (is_raftlog(file), file)
+}
+
+fn is_raftlog(file: &Path) -> bool {
     file.extension().is_some_and(|kind| kind == "raftlog")
-        && fs::metadata(file).is_ok_and(|found| found.len < tuning.log_file_bytes)
+}
+
+/// The oldest file that is missing, or that is shorter than it was when it was synced.
+fn first_short(
+    folder: &Path,
+    tuning: Tuning,
+    found: &[PathBuf],
+    synced: &SyncedLengths,
+) -> Result<Option<PathBuf>, Failure> {
+    let mut short =
+        Vec::from_iter(synced.files().map(|name| folder.join(name)).filter(|it| !found.contains(it)));
+    for file in found {
+        // The engine moves on from a `raftlog` file only when it is full, which tells even if the record is lost.
+        let was_full = is_raftlog(file) && Some(file) != found.last();
+        if length_of(file)? < synced.of(file).max(if was_full { tuning.log_file_bytes } else { 0 }) {
+            short.push(file.clone());
+        }
+    }
+    Ok(short.into_iter().min_by(|a, b| age_order(a).cmp(&age_order(b))))
+}
+
+fn length_of(file: &Path) -> Result<u64, Failure> {
+    Ok(fs::metadata(file).map_err(Failure::reading(file))?.len)
 }
 
 /// As opposed to trouble that would pass, or that setting files aside would not cure.
 fn is_damage(error: &Error) -> bool {
     match error {
         Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) => true,
-        Error::Io(error) => {
-            error.kind() == ErrorKind::InvalidData || Errno::from_io_error(error) == Some(Errno::IO)
-        }
+        Error::Io(error) => error.kind() == ErrorKind::InvalidData || is_unreadable(error),
         _ => false,
     }
 }

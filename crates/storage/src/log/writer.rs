@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use host::sync::mpsc;
+use host::{sync::mpsc, time::Instant};
 use server::{Done, LogBatch, LogChange};
 
-use super::{Log, add_change};
+use super::{Log, add_change, synced::SyncedLengths};
 use crate::{Failure, Threads, shared::Shared};
 
 /// Batches that piled up behind a slow sync are merged into writes of about this size at most.
@@ -51,20 +51,25 @@ fn keep_writing(
     let mut merged = raft_engine::LogBatch::default();
     // As if a file had just filled, or a server that restarts often would never purge.
     let mut bytes_since_purge = file_bytes;
-    while let Ok(first) = waiting.recv() {
-        let (mut number, mut frees_entries) = (first.number, false);
+    while let Some(first) = next_batch(log, waiting)? {
+        let (mut number, mut frees_entries, mut is_critical) = (first.number, false, false);
         for batch in [first].into_iter().chain(waiting.try_iter()) {
             number = batch.number;
             frees_entries |= batch
                 .changes
                 .iter()
                 .any(|(_, change)| !matches!(change, LogChange::Write(write) if write.discard.is_none()));
+            is_critical |=
+                batch.changes.iter().any(|(_, it)| matches!(it, LogChange::Write(it) if it.is_critical));
             batch.changes.iter().try_for_each(|(id, change)| add_change(&mut merged, *id, change))?;
             if merged.approximate_size() >= MOST_WRITE_BYTES {
                 break;
             }
         }
         bytes_since_purge += shared.strain.time_sync(|| log.write(&mut merged))? as u64;
+        if is_critical {
+            log.record(SyncedLengths::sync_both)?;
+        }
         shared.done(Done::Synced(number));
 
         // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
@@ -75,5 +80,18 @@ fn keep_writing(
             let _ = purge.try_send(());
         }
     }
-    Ok(())
+    log.record(SyncedLengths::sync)
+}
+
+/// Waits for a batch, and meanwhile syncs the record of synced lengths if that falls due. `None` at the stop.
+fn next_batch(log: &Log, waiting: &mpsc::Receiver<LogBatch>) -> Result<Option<LogBatch>, Failure> {
+    if let Some(wait) = log.record_due().map(|due| due - Instant::now()) {
+        if !wait.is_zero()
+            && let Ok(batch) = waiting.recv_timeout(wait)
+        {
+            return Ok(Some(batch));
+        }
+        log.record(SyncedLengths::sync)?;
+    }
+    Ok(waiting.recv().ok())
 }

@@ -24,19 +24,19 @@ fn another_servers_or_groups_or_formats_directory_is_refused() {
         fs::write(folder.path().join(mark), "").unwrap();
         DataDir::lock(folder.path(), 1, ServerId(1)).err()
     };
-    assert!(refusal("wrenfield-v1.group-0000000000000001.server-1").is_none());
+    assert!(refusal("wrenfield-v2.group-0000000000000001.server-1").is_none());
     assert!(matches!(
-        refusal("wrenfield-v1.group-0000000000000001.server-2"),
+        refusal("wrenfield-v2.group-0000000000000001.server-2"),
         Some(OpenError::NotOurs { .. })
     ));
     assert!(matches!(
-        refusal("wrenfield-v1.group-0000000000000002.server-1"),
+        refusal("wrenfield-v2.group-0000000000000002.server-1"),
         Some(OpenError::NotOurs { .. })
     ));
     assert!(matches!(refusal("log"), Some(OpenError::NotADataDir(_))));
     assert!(matches!(
-        refusal("wrenfield-v2.group-0000000000000001.server-1"),
-        Some(OpenError::Failed(Failure::UnknownFormat { version: 2, .. }))
+        refusal("wrenfield-v3.group-0000000000000001.server-1"),
+        Some(OpenError::Failed(Failure::UnknownFormat { version: 3, .. }))
     ));
 }
 

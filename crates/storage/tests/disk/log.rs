@@ -21,10 +21,12 @@ fn save_checkpoint(disk: &Disk, log: LogId, index: u64) {
 }
 
 /// Restarts, and returns how many of the shard's entries are left. They must be the first ones
-/// written, and the log must carry on from them.
-fn surviving(disk: &mut Disk, bytes: usize) -> u64 {
+/// written, and the log must carry on from them. It must be blank if they are fewer than were `synced`.
+fn surviving(disk: &mut Disk, bytes: usize, synced: u64) -> u64 {
     let saved = disk.restart().replicas.remove(&SHARD).unwrap_or_default().log;
     let kept = saved.entries.len() as u64;
+    assert!(kept >= synced || !saved.hard_state.joined, "it counts, with {kept} entries of {synced}");
+    assert_eq!(disk.restart().replicas.remove(&SHARD).unwrap_or_default().log, saved);
     assert!(saved.entries == append(1, 1..kept + 1, filled(bytes)).entries);
     assert!(saved.hard_state.commit <= kept);
     disk.write(SHARD, append(2, kept + 1..kept + 2, filled(1)));
@@ -82,10 +84,18 @@ fn any_mix_of_changes_reads_back_as_replication_expects_and_the_log_stays_small(
             let saved = disk.restart().replicas;
             expected.iter().for_each(|(log, (model, _))| assert_eq!(&saved[log].log, model));
             assert_eq!(saved[&SHARD].log.entries.len(), 99);
+            assert!(saved[&SHARD].log.hard_state.joined, "purging was taken for damage");
         }
     }
     let bytes: u64 = fs::read_dir(disk.path("log")).unwrap().map(|file| length(&file.unwrap().path())).sum();
     assert!(bytes < 400 * MIB as u64, "{bytes} bytes are left of 600 MiB");
+
+    // The entries that were carried forward are older than all the rest, which would follow a hole.
+    disk.stop();
+    let files = fs::read_dir(disk.path("log")).unwrap().map(|file| file.unwrap().path());
+    let carried = files.filter(|path| path.extension().is_some_and(|kind| kind == "rewrite")).max().unwrap();
+    flip(&carried, length(&carried) - 1);
+    assert!(disk.restart().replicas.values().all(|replica| !replica.log.hard_state.joined));
 }
 
 #[test]
@@ -103,11 +113,71 @@ fn a_log_torn_or_flipped_at_any_byte_keeps_what_came_before() {
         let before = ends.partition_point(|end| *end <= offset) as u64;
         restore(&mut disk);
         flip(&path, offset);
-        assert!(surviving(&mut disk, 8) >= before, "flipped at {offset}");
+        assert!(surviving(&mut disk, 8, 3) >= before, "flipped at {offset}");
         restore(&mut disk);
         fs::File::options().write(true).open(&path).unwrap().set_len(offset).unwrap();
-        assert_eq!(surviving(&mut disk, 8), before, "torn at {offset}");
+        assert_eq!(surviving(&mut disk, 8, 3), before, "torn at {offset}");
     }
+}
+
+const RECORDS: [&str; 2] = ["log/synced.0", "log/synced.1"];
+
+fn counts(disk: &mut Disk) -> bool {
+    disk.restart().replicas.get(&SHARD).is_some_and(|replica| replica.log.hard_state.joined)
+}
+
+#[test]
+fn a_write_torn_at_any_byte_before_it_was_synced_leaves_the_replica_counting() {
+    let mut disk = Disk::alone();
+    let path = disk.path("log/0000000000000001.raftlog");
+    disk.write(SHARD, append(1, 1..2, filled(8)));
+    disk.stop();
+    let (synced, records) = (length(&path), RECORDS.map(|name| fs::read(disk.path(name)).unwrap()));
+    disk.restart();
+    disk.write(SHARD, append(1, 2..3, filled(8)));
+    disk.stop();
+    RECORDS.iter().zip(records).for_each(|(name, bytes)| fs::write(disk.path(name), bytes).unwrap());
+    let (end, restore) = (length(&path), backup(&mut disk));
+    for offset in synced..end {
+        restore(&mut disk);
+        flip(&path, offset);
+        assert!(counts(&mut disk), "garbled at {offset}");
+        restore(&mut disk);
+        fs::File::options().write(true).open(&path).unwrap().set_len(offset).unwrap();
+        assert!(counts(&mut disk), "torn at {offset}");
+    }
+}
+
+#[test]
+fn losing_either_record_of_synced_lengths_costs_nothing_and_hides_no_lost_move() {
+    let mut disk = Disk::alone();
+    let path = disk.path("log/0000000000000001.raftlog");
+    disk.write(SHARD, append(1, 1..2, filled(8)));
+    let mut moves = append(1, 2..3, filled(8));
+    moves.is_critical = true;
+    disk.write(SHARD, moves);
+    let restore = backup(&mut disk);
+    for record in RECORDS {
+        restore(&mut disk);
+        flip(&disk.path(record), 10);
+        assert!(counts(&mut disk));
+        restore(&mut disk);
+        fs::remove_file(disk.path(record)).unwrap();
+        flip(&path, length(&path) - 1);
+        assert!(!counts(&mut disk));
+    }
+    restore(&mut disk);
+    RECORDS.iter().for_each(|record| fs::remove_file(disk.path(record)).unwrap());
+    assert!(!counts(&mut disk), "with no record, anything may be missing");
+}
+
+#[test]
+fn the_loss_of_the_newest_log_file_is_noticed() {
+    let mut disk = Disk::alone();
+    (1..=6).for_each(|index| disk.write(SHARD, append(1, index..index + 1, filled(4 * MIB))));
+    disk.stop();
+    fs::remove_file(disk.path("log/0000000000000002.raftlog")).unwrap();
+    assert_eq!(surviving(&mut disk, 4 * MIB, 6), 4);
 }
 
 #[test]
@@ -121,7 +191,7 @@ fn a_flip_in_the_header_of_a_log_that_was_never_closed_loses_nothing() {
     let alignments_highest_byte = 61;
     flip(&path, alignments_highest_byte);
 
-    assert_eq!(surviving(&mut disk, 8), 3);
+    assert_eq!(surviving(&mut disk, 8, 3), 3);
 }
 
 #[test]
@@ -141,17 +211,16 @@ fn damage_to_an_older_log_file_keeps_what_came_before() {
     for (place, offset, kept) in cases {
         restore(&mut disk);
         flip(&second, offset);
-        assert_eq!(surviving(&mut disk, 4 * MIB), kept, "{place}");
+        assert_eq!(surviving(&mut disk, 4 * MIB, 10), kept, "{place}");
     }
     assert!(disk.path("log/0000000000000003.raftlog.damaged").exists());
 
     restore(&mut disk);
     fs::remove_file(&second).unwrap();
-    // Purging leaves gaps too, so the engine starts after the last one, and no checkpoint reaches there.
-    assert_eq!(surviving(&mut disk, 4 * MIB), 0, "a missing file");
+    assert_eq!(surviving(&mut disk, 4 * MIB, 10), 4, "a missing file");
     restore(&mut disk);
     fs::File::options().write(true).open(&second).unwrap().set_len(0).unwrap();
-    assert_eq!(surviving(&mut disk, 4 * MIB), 4, "an emptied file");
+    assert_eq!(surviving(&mut disk, 4 * MIB, 10), 4, "an emptied file");
 }
 
 #[test]
@@ -167,7 +236,7 @@ fn an_older_log_file_cut_between_two_batches_keeps_what_came_before() {
 
     fs::File::options().write(true).open(&first).unwrap().set_len(between_batches).unwrap();
 
-    assert_eq!(surviving(&mut disk, 4 * MIB), 2);
+    assert_eq!(surviving(&mut disk, 4 * MIB, 6), 2);
 }
 
 /// As when the engine drops a damaged end of the file that it carries old entries forward in.
@@ -190,7 +259,7 @@ fn a_damaged_entry_costs_other_replicas_nothing() {
     }
     disk.stop();
     flip(&disk.path("log/0000000000000001.raftlog"), 15_000);
-    assert_eq!(surviving(&mut disk, 10_000), 1);
+    assert_eq!(surviving(&mut disk, 10_000, 3), 1);
     assert_eq!(disk.restart().replicas[&LogId::Control].log.entries.len(), 3);
 }
 

@@ -10,6 +10,7 @@ mod bootstrap;
 mod clocks;
 mod commands;
 mod credentials;
+mod damaged_logs;
 mod data;
 mod disks;
 mod drill;

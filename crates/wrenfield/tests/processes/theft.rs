@@ -103,7 +103,8 @@ fn recovery_undoes_false_removals_addresses_and_placements_and_loses_nothing() {
         layout["removed"] = json!([1, 2, 3]);
         (1..=5).for_each(|id| layout["members"][id.to_string()]["addresses"]["peers"] = "127.0.0.1:1".into());
         layout["members"]["7"] = layout["members"]["1"].clone();
-        layout["control"]["settled_at"] = json!({ "term": u64::MAX, "index": u64::MAX });
+        layout["control"]["settled_at"] =
+            json!({ "generation": u32::MAX, "term": u64::MAX, "index": u64::MAX });
     }));
     let _restarted = restart(&group, 1..=5);
     (1..=5).for_each(|id| wait_until("a restart", || group.api(id).health().is_ok()));
