@@ -5,6 +5,7 @@
 //! directory                       the group's directory, as last heard
 //! scrubbed                        how far the scrubber has got
 //! log/                            the write-ahead log, shared by all replicas
+//! log/synced.0, log/synced.1      how much of each of its files has been synced
 //! control/checkpoint
 //! shards/12/checkpoint
 //! shards/12/*.parquet             this server's pieces of that shard's history

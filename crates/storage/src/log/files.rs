@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicBool, Ordering},
     },
 };
 
@@ -21,7 +21,7 @@ use host::{
 };
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use super::{direct::DirectFile, is_unreadable, synced::SyncedLengths};
+use super::{direct::DirectFile, is_unreadable, prefix::Prefix, synced::SyncedLengths};
 use crate::{Failure, lock};
 
 #[derive(Default)]
@@ -90,7 +90,7 @@ impl Files {
     }
 
     fn handle(&self, file: File, path: &Path, permission: Permission) -> LogFile {
-        LogFile { file, path: path.to_owned(), permission, files: self.clone(), written: AtomicU64::new(0) }
+        LogFile { file, path: path.to_owned(), permission, files: self.clone(), written: Mutex::default() }
     }
 }
 
@@ -145,8 +145,8 @@ pub struct LogFile {
     path: PathBuf,
     permission: Permission,
     files: Files,
-    /// Where the last write ended, or 0 if there has been none.
-    written: AtomicU64,
+    /// Up to where the last write ended, if there has been one. The engine only appends.
+    written: Mutex<Option<Prefix>>,
 }
 
 impl LogFile {
@@ -201,7 +201,8 @@ impl Handle for LogFile {
         self.files
             .fuse
             .guard(&self.path, || self.file.sync_data().inspect_err(|_| self.file.forget_cached()));
-        if let written @ 1.. = self.written.load(Ordering::Relaxed) {
+        let written = *lock(&self.written);
+        if let Some(written) = written {
             self.files.record(|synced| synced.set(&self.path, written));
         }
         Ok(())
@@ -247,10 +248,17 @@ fn clear_alignment(header: &mut [u8]) {
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let LogFile { file, path, files, written, .. } = &*self.file;
-        if written.swap(self.offset + bytes.len() as u64, Ordering::Relaxed) == 0 {
+        let known = *lock(written);
+        let mut prefix = known.unwrap_or_default();
+        if known.is_none() {
             // What came before was synced as the file was opened.
-            files.record(|synced| synced.set(path, self.offset));
+            files.record(|synced| {
+                prefix = synced.prefix(path, self.offset);
+                synced.set(path, prefix)
+            });
         }
+        prefix.extend(bytes);
+        *lock(written) = Some(prefix);
         files.fuse.guard(path, || match &mut self.direct {
             Some(direct) => direct.write_at(bytes, self.offset, file),
             None => file.write_all_at(bytes, self.offset),

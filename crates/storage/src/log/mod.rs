@@ -1,10 +1,12 @@
 //! The write-ahead log: one `raft-engine` for all of a server's replicas, so that one sync serves them all.
 //!
-//! Replicas keep their entries in memory, so the log is read only at start.
+//! Replicas keep their entries in memory, so the log is read only at start, and to be scrubbed.
 
 mod direct;
 mod files;
+mod prefix;
 mod recovery;
+mod scrub;
 mod synced;
 mod writer;
 

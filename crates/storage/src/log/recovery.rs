@@ -108,7 +108,7 @@ impl Log {
             sealed::set_aside(path, why)
         };
         // If a file is gone, or was cut between two batches, the engine would notice nothing.
-        let short = first_short(folder, tuning, &paths, &lock(synced))?;
+        let short = first_short(tuning, &paths, &lock(synced))?;
         if let Some(short) = short {
             lock(synced).mark_damaged()?;
             let why = format!("it follows {}, whose end is lost", short.display());
@@ -176,13 +176,12 @@ fn is_raftlog(file: &Path) -> bool {
 
 /// The oldest file that is missing, or that is shorter than it was when it was synced.
 fn first_short(
-    folder: &Path,
     tuning: Tuning,
     found: &[PathBuf],
     synced: &SyncedLengths,
 ) -> Result<Option<PathBuf>, Failure> {
     let mut short =
-        Vec::from_iter(synced.files().map(|name| folder.join(name)).filter(|it| !found.contains(it)));
+        Vec::from_iter(synced.prefixes().into_iter().map(|(file, _)| file).filter(|it| !found.contains(it)));
     for file in found {
         // The engine moves on from a `raftlog` file only when it is full, which tells even if the record is lost.
         let was_full = is_raftlog(file) && Some(file) != found.last();

@@ -20,6 +20,7 @@ use history::sync_folder;
 use host::{fs::File, time::Instant};
 use serde::{Deserialize, Serialize};
 
+use super::prefix::Prefix;
 use crate::{Failure, sealed};
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,15 +34,16 @@ struct Record {
     /// Damage has been found, and the replicas have yet to be made blank.
     is_damaged: bool,
     /// By file name.
-    bytes: BTreeMap<String, u64>,
+    files: BTreeMap<String, Prefix>,
 }
 
 pub struct SyncedLengths {
+    folder: PathBuf,
     record: Record,
     /// The first is written next. The second is durable.
     copies: [(PathBuf, File); 2],
     /// While the log is being recovered, the record stays as it was found, and lengths are gathered here.
-    recovering: Option<BTreeMap<String, u64>>,
+    recovering: Option<BTreeMap<String, Prefix>>,
     unsynced_since: Option<Instant>,
 }
 
@@ -61,6 +63,7 @@ impl SyncedLengths {
         found.sort_by_key(|(record, _)| record.as_ref().map(|record| record.serial));
         let [(_, older), (record, newer)] = found;
         Ok(Self {
+            folder: folder.to_owned(),
             record: record.unwrap_or(Record { is_damaged: has_files, ..Record::default() }),
             copies: [older, newer],
             recovering: Some(BTreeMap::new()),
@@ -69,11 +72,24 @@ impl SyncedLengths {
     }
 
     pub fn of(&self, file: &Path) -> u64 {
-        self.record.bytes.get(name_of(file)).copied().unwrap_or(0)
+        self.record.files.get(name_of(file)).map_or(0, |prefix| prefix.bytes)
     }
 
-    pub fn files(&self) -> impl Iterator<Item = &str> {
-        self.record.bytes.keys().map(String::as_str)
+    pub fn prefixes(&self) -> Vec<(PathBuf, Prefix)> {
+        self.record.files.iter().map(|(name, prefix)| (self.folder.join(name), *prefix)).collect()
+    }
+
+    /// The first `bytes` of `file`. They are read only if the record cannot say, as after a crash.
+    pub fn prefix(&self, file: &Path, bytes: u64) -> Prefix {
+        match self.record.files.get(name_of(file)) {
+            _ if bytes == 0 => Prefix::EMPTY,
+            Some(known) if known.bytes == bytes && known.checksum.is_some() => *known,
+            _ => Prefix::read(file, bytes, |_| Ok(())).unwrap_or(Prefix { bytes, checksum: None }),
+        }
+    }
+
+    pub fn copies(&self) -> [PathBuf; 2] {
+        self.copies.each_ref().map(|(path, _)| path.clone())
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -88,31 +104,41 @@ impl SyncedLengths {
     /// Starts afresh from a recovered log, whose replicas have been made blank if it was damaged. `lengths` are
     /// those of its files, which the engine may since have padded if it has written to them.
     pub fn finish_recovery(&mut self, lengths: Vec<(&Path, u64)>) -> Result<(), Failure> {
-        let mut bytes =
-            BTreeMap::from_iter(lengths.into_iter().map(|(file, len)| (name_of(file).into(), len)));
-        bytes.extend(self.recovering.take().into_iter().flatten());
-        (self.record.bytes, self.record.is_damaged) = (bytes, false);
+        let mut files = self.recovering.take().unwrap_or_default();
+        for (file, bytes) in lengths {
+            files.entry(name_of(file).into()).or_insert_with(|| self.prefix(file, bytes));
+        }
+        (self.record.files, self.record.is_damaged) = (files, false);
         self.sync_both()
     }
 
-    /// The first `bytes` of `file` are durable.
-    pub fn set(&mut self, file: &Path, bytes: u64) -> Result<(), Failure> {
+    /// That much of `file` is durable.
+    pub fn set(&mut self, file: &Path, prefix: Prefix) -> Result<(), Failure> {
         let name = name_of(file);
         if let Some(gathered) = &mut self.recovering {
-            gathered.insert(name.to_owned(), bytes);
+            gathered.insert(name.to_owned(), prefix);
             return Ok(());
         }
-        let is_new = self.record.bytes.insert(name.to_owned(), bytes).is_none();
+        let is_distrusted = self.record.files.get(name).is_some_and(|known| known.checksum.is_none());
+        let prefix = Prefix { checksum: prefix.checksum.filter(|_| !is_distrusted), ..prefix };
+        let is_new = self.record.files.insert(name.to_owned(), prefix).is_none();
         self.write()?;
         if is_new { self.sync() } else { Ok(()) }
     }
 
     /// Call before the engine deletes or reuses `file`.
     pub fn forget(&mut self, file: &Path) -> Result<(), Failure> {
-        if self.record.bytes.remove(name_of(file)).is_none() {
+        if self.record.files.remove(name_of(file)).is_none() {
             return Ok(());
         }
         self.write().and_then(|()| self.sync())
+    }
+
+    /// Has the next start take `file` as it finds it. If the damage is in entries that no replica needs any more,
+    /// every later scrub would otherwise find it again.
+    pub fn distrust(&mut self, file: &Path) -> Result<(), Failure> {
+        self.record.files.entry(name_of(file).into()).and_modify(|prefix| prefix.checksum = None);
+        self.sync_both()
     }
 
     /// When [`Self::sync`] is next due, if anything awaits it.

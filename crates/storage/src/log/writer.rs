@@ -1,4 +1,4 @@
-//! The threads that write the log and trim it.
+//! The threads that write the log, trim it and scrub it.
 
 use std::sync::Arc;
 
@@ -28,6 +28,8 @@ impl LogWriter {
         threads.spawn("purge", move || {
             purges.iter().try_for_each(|()| log.purge()).unwrap_or_else(|failure| shared.fail(failure));
         });
+        let (log, shared) = writer.clone();
+        threads.spawn("log-scrub", move || log.keep_scrubbing(&shared).unwrap_or_else(|it| shared.fail(it)));
         let (log, shared) = writer;
         threads.spawn("log", move || {
             keep_writing(&log, &shared, &waiting, &purge).unwrap_or_else(|failure| shared.fail(failure));

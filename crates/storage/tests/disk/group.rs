@@ -27,7 +27,7 @@ use replication::{Checkpointed, Entry, HardState, LogWrite};
 use server::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Recipe, Saved, Task};
 use tempfile::TempDir;
 use wire::{RootKey, SessionId, ShardId};
-use wrenfield_storage::{CopySource, DataDir, Event, ReplicaStatus, Storage};
+use wrenfield_storage::{CopySource, DataDir, Event, ReplicaStatus, Storage, Tuning};
 
 pub const SHARD: LogId = LogId::Shard(ShardId(0));
 pub const SESSION: SessionId = SessionId(7);
@@ -77,6 +77,7 @@ pub struct Disk {
     batches: u64,
     /// For its next start.
     pub copy_bytes_per_s: u64,
+    pub tuning: Tuning,
     /// As the server would know them.
     pieces: Arc<Mutex<BTreeMap<PieceId, Description>>>,
     folder: TempDir,
@@ -105,6 +106,7 @@ impl Disk {
             network: network.clone(),
             batches: 0,
             copy_bytes_per_s: 1 << 30,
+            tuning: Tuning::default(),
             pieces: Arc::default(),
             folder,
         };
@@ -146,7 +148,7 @@ impl Disk {
 
     /// Waits, since a copy that was being served holds the lock until it sees that we have stopped.
     pub fn lock(&self) -> DataDir {
-        eventually(|| DataDir::lock(self.folder.path(), 1, self.id).ok())
+        eventually(|| DataDir::lock(self.folder.path(), 1, self.id).ok()).with_tuning(self.tuning)
     }
 
     pub fn storage(&self) -> &Storage {

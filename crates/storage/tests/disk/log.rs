@@ -1,4 +1,4 @@
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use bytes::Bytes;
 use directory::LogId;
@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use replication::{Discard, SavedLog};
 use server::LogChange;
 use wire::ShardId;
+use wrenfield_storage::{Event, Failure};
 
 use crate::group::{Disk, SHARD, append, checkpoint_job, flip};
 
@@ -288,5 +289,50 @@ fn two_logs_read_on_one_thread_are_not_mistaken_for_each_other() {
         let mut disk = Disk::alone();
         disk.write(SHARD, append(1, 1..2, |_| data.into()));
         assert_eq!(disk.restart().replicas[&SHARD].log.entries[0].data, data);
+    }
+}
+
+#[test]
+fn damage_to_the_log_of_a_running_server_is_found_without_a_restart() {
+    const FIRST: &str = "log/0000000000000001.raftlog";
+    let harms: [fn(&Disk); 4] = [
+        |disk| flip(&disk.path(FIRST), 1000),
+        |disk| fs::File::options().write(true).open(disk.path(FIRST)).unwrap().set_len(1000).unwrap(),
+        |disk| fs::remove_file(disk.path(FIRST)).unwrap(),
+        |disk| RECORDS.iter().for_each(|name| fs::remove_file(disk.path(name)).unwrap()),
+    ];
+    for harm in harms {
+        let mut disk = Disk::alone();
+        disk.tuning.log_scrub_interval = Duration::ZERO;
+        disk.write(SHARD, append(1, 1..2, filled(5000)));
+        disk.restart();
+        disk.write(SHARD, append(1, 2..3, filled(5000)));
+
+        harm(&disk);
+
+        assert!(matches!(disk.event(), Event::Failed(Failure::Log(_))));
+        assert!(!counts(&mut disk));
+    }
+}
+
+#[test]
+fn damage_to_entries_that_are_no_longer_needed_is_found_once_and_costs_nothing() {
+    let mut disk = Disk::alone();
+    disk.tuning.log_scrub_interval = Duration::ZERO;
+    disk.write(SHARD, append(1, 1..2, filled(5000)));
+    save_checkpoint(&disk, SHARD, 1);
+    disk.restart();
+    let mut write = append(1, 2..3, filled(8));
+    write.discard = Some(Discard::Through(1));
+    disk.write(SHARD, write);
+
+    flip(&disk.path("log/0000000000000001.raftlog"), 1000);
+    assert!(matches!(disk.event(), Event::Failed(Failure::Log(_))));
+    assert!(counts(&mut disk));
+
+    // Each write fails the test if a scrub has failed the disk, and these span several scrubs and files.
+    for index in 3..53 {
+        disk.write(SHARD, append(1, index..index + 1, filled(MIB)));
+        std::thread::sleep(Duration::from_millis(200));
     }
 }
