@@ -1,15 +1,16 @@
-"""Summarises the reports in a folder that is a group's archive, with no help from the group."""
+"""Summarises the reports in a folder that is an archive, with no help from the groups that share it."""
 
 import sys
 
 import duckdb
 
-reports = duckdb.read_parquet(f"{sys.argv[1]}/group-*/shard-*/*.parquet")
+reports = duckdb.read_parquet(f"{sys.argv[1]}/group-*/shard-*/*.parquet", filename=True)
 # An upload that was overtaken may leave a second copy of some reports for an hour, so they are counted by seq.
 duckdb.sql("""
-    SELECT printf('%016x', session) AS session,
+    SELECT regexp_extract(filename, 'group-[0-9a-f]{16}') AS "group",
+           printf('%016x', session) AS session,
            count(DISTINCT seq) AS reports,
            epoch_ms(max(received_ms)) AS last_heard,
            decode(arg_max(payload, seq)) AS last_report
-    FROM reports GROUP BY session ORDER BY reports DESC, session LIMIT 5
+    FROM reports GROUP BY ALL ORDER BY reports DESC, session LIMIT 5
 """).show(max_width=200)
