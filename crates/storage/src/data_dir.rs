@@ -116,6 +116,10 @@ impl DataDir {
         self.used_bytes.store(bytes_under(&self.path), Ordering::Relaxed);
     }
 
+    pub(crate) fn count_log_bytes(&self) -> u64 {
+        bytes_under(&log_folder(&self.path))
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

@@ -21,6 +21,7 @@ mod data_dir;
 mod error;
 mod fetch;
 mod flush;
+mod forecast;
 mod inspect;
 mod jobs;
 mod log;

@@ -147,12 +147,17 @@ impl Page {
     }
 
     fn disk(&self, storage: &storage::Status) {
-        let storage::DiskStatus { space, used_bytes, seconds_left } = storage.disk;
+        let storage::DiskStatus { space, used_bytes, seconds_left, has_forecast } = storage.disk;
         self.gauge("disk_size_bytes", "Of the filesystem, or tuning.capacity_mib.", space.total_bytes as f64);
         self.gauge("disk_free_bytes", "Of that size.", space.free_bytes as f64);
         self.gauge("disk_used_bytes", "By the data directory.", used_bytes as f64);
-        let seconds_left = seconds_left.map_or(f64::INFINITY, |seconds| seconds as f64);
-        self.gauge("disk_left_seconds", "Until the disk is low, at the last day's growth.", seconds_left);
+        let seconds_left = seconds_left
+            .map_or(if has_forecast { f64::INFINITY } else { f64::NAN }, |seconds| seconds as f64);
+        self.gauge(
+            "disk_left_seconds",
+            "Until the disk is low, as it has been growing. NaN if it is too soon to say.",
+            seconds_left,
+        );
         let of_each = |name, help, value: fn(&storage::ReplicaStatus) -> u64| {
             self.gauges(
                 name,
