@@ -20,6 +20,9 @@ pub struct Counters {
     pub entries_proposed: u64,
     /// Input that saved nothing, by reason.
     pub dropped: BTreeMap<Dropped, u64>,
+    /// Only the metrics give these.
+    #[serde(skip)]
+    pub latencies: crate::Latencies,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

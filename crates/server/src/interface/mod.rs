@@ -4,6 +4,7 @@ mod archive;
 mod counters;
 mod disk;
 mod feed;
+mod latencies;
 mod outbox;
 mod request;
 mod status;
@@ -16,6 +17,7 @@ pub use disk::{
 };
 pub(crate) use feed::PartlyRead;
 pub use feed::{BadCursor, Batch, BatchedReport, Cursor, FeedPage, ReportKey};
+pub use latencies::{Histogram, Latencies};
 pub use outbox::{Outbox, Replies, ReturnPath};
 pub use replication::Incarnation;
 pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Start, Summary};

@@ -176,6 +176,9 @@ impl Receiver {
         let Some(slot) = self.pending.get_mut(id) else { return };
         match &mut slot.about {
             About::Packet { packet, verdict: kept @ None } => {
+                if matches!(verdict, Verdict::Saved { .. }) {
+                    local.counters.latencies.ack.record(local.now.saturating_sub(slot.arrived));
+                }
                 let mut answer = |path, verdict| {
                     let sealer = self.nonces.sealer.as_mut();
                     out.replies.push_any(path, answers::to_packet(packet, verdict, sealer, local));

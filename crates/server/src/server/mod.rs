@@ -199,7 +199,7 @@ impl Server {
         self.local.now = now;
         let log = match &done {
             Done::Synced(batch) => {
-                self.slow.checks.synced(*batch, now);
+                self.slow.checks.synced(*batch, now, &mut self.local.counters.latencies.sync);
                 return self.hosted.values_mut().for_each(|hosted| hosted.replica.synced(*batch));
             }
             Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,

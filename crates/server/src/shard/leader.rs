@@ -64,6 +64,8 @@ pub(crate) struct Leader {
 #[derive(Default)]
 struct Withheld {
     draft: u64,
+    /// `None` if there was no entry to propose.
+    proposed_at: Option<Duration>,
     sessions: Vec<SessionId>,
     tells: Vec<(Asker, Told)>,
 }
@@ -384,6 +386,7 @@ impl Leader {
             let Some(index) = replica.propose(self.compression.apply(self.draft.finish())) else { return };
             local.counters.entries_proposed += 1;
             self.draft.clear();
+            self.drafted.proposed_at = Some(local.now);
             index
         } else if !self.drafted.tells.is_empty() {
             // They wait only for what is queued ahead of them.
@@ -398,6 +401,9 @@ impl Leader {
     /// Tells all that was waiting for entries up to `applied`. While our term lasts, they are ours.
     pub fn release(&mut self, applied: replication::Index, log: LogId, local: &mut Local) {
         while let Some((_, withheld)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
+            if let Some(proposed_at) = withheld.proposed_at {
+                local.counters.latencies.commit.record(local.now.saturating_sub(proposed_at));
+            }
             for id in withheld.sessions {
                 if let Entry::Occupied(changing) = self.sessions.entry(id)
                     && changing.get().1 == withheld.draft

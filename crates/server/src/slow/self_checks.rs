@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use directory::REPLICAS;
 
 use super::rate::Rate;
-use crate::local::Local;
+use crate::{Histogram, local::Local};
 
 /// A finished sync is reported for this long, which spans the gap until the next is as old.
 const SYNC_REMEMBERED_FOR: Duration = Duration::from_secs(1);
@@ -45,10 +45,12 @@ impl SelfChecks {
         self.unsynced.push_back((batch, now));
     }
 
-    pub fn synced(&mut self, batch: u64, now: Duration) {
+    pub fn synced(&mut self, batch: u64, now: Duration, times: &mut Histogram) {
         if let Some(&(_, began)) = self.unsynced.front().filter(|(oldest, _)| *oldest <= batch) {
             self.last_sync = (now - began, now);
-            self.unsynced.retain(|(unsynced, _)| *unsynced > batch);
+        }
+        while let Some((_, began)) = self.unsynced.pop_front_if(|(oldest, _)| *oldest <= batch) {
+            times.record(now - began);
         }
     }
 
