@@ -58,6 +58,7 @@ impl Process {
         // Before the ports, since it says more about a server that was started twice.
         let capacity_bytes = config.tuning.capacity_mib.map(|mib| mib.saturating_mul(1 << 20));
         let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
+        log_data_dir(&data_dir);
         let runtime_dir = config.runtime_dir.clone().unwrap_or_else(ProofFile::default_folder);
         let proof_file = ProofFile::open(&runtime_dir, &config.data_dir, founding.group, id);
 
@@ -159,6 +160,16 @@ impl Process {
 enum AfterOutage {
     Retry,
     Exit,
+}
+
+/// A disk that failed to mount, or a wrong path, looks just like a new server's. Only an operator can tell.
+fn log_data_dir(data_dir: &DataDir) {
+    let path = std::path::absolute(data_dir.path()).unwrap_or_else(|_| data_dir.path().into());
+    if data_dir.was_empty() {
+        warn!(path = %path.display(), "the data directory is empty; unless this server or its disk is new, check the path and the mount");
+    } else {
+        info!(path = %path.display(), "using the data directory");
+    }
 }
 
 /// At the first start, anything else is more likely an operator's mistake, and is best said by exiting.

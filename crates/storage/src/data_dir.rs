@@ -25,6 +25,7 @@ const MARK_PREFIX: &str = "wrenfield-v";
 pub struct DataDir {
     path: PathBuf,
     server: ServerId,
+    was_empty: bool,
     /// The most that it may hold, if that is less than its filesystem.
     capacity_bytes: Option<u64>,
     tuning: Tuning,
@@ -40,15 +41,17 @@ impl DataDir {
         let lock = lock_folder(path, |folder| folder.try_lock())?;
         // The owner is in a file's name, where a damaged block cannot make it look like a stranger.
         let expected = format!("group-{group:016x}.server-{}", server.0);
+        let was_empty = !fs::exists(log_folder(path));
         match owner(path)? {
             Some(found) if found == expected => {}
             Some(found) => return Err(OpenError::NotOurs { path: path.to_owned(), found, expected }),
-            None if fs::exists(log_folder(path)) => return Err(OpenError::NotADataDir(path.to_owned())),
+            None if !was_empty => return Err(OpenError::NotADataDir(path.to_owned())),
             None => NewFile::create(path)?.commit(&path.join(format!("{MARK_PREFIX}{FORMAT}.{expected}")))?,
         }
         Ok(Self {
             path: path.to_owned(),
             server,
+            was_empty,
             capacity_bytes: None,
             tuning: Tuning::default(),
             used_bytes: Arc::default(),
@@ -122,6 +125,11 @@ impl DataDir {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Whether it had no log when it was locked.
+    pub fn was_empty(&self) -> bool {
+        self.was_empty
     }
 
     pub(crate) fn server(&self) -> ServerId {

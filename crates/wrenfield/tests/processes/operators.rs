@@ -103,3 +103,19 @@ fn away_from_up_the_page_changes_nothing_and_is_shown_to_no_stranger() {
     assert_mentions(&call("GET /overview".into()), &["404 Not Found"]);
     assert_mentions(&call(format!("POST /{secret}press/rekey")), &["only the page of `wrenfield up`"]);
 }
+
+#[test]
+fn a_server_logs_its_data_directory_and_warns_if_it_was_empty() {
+    let group = Group::new();
+    let data_dir = group.paths.data_dir(ServerId(1));
+    let first_line = || {
+        let server = group.start_server(1);
+        wait_until("it to listen", || server.stderr().contains("listening"));
+        server.stderr().lines().next().unwrap().to_owned()
+    };
+    group.kill(1);
+    assert_mentions(&first_line(), &["INFO", data_dir.to_str().unwrap()]);
+
+    fs::remove_dir_all(&data_dir).unwrap();
+    assert_mentions(&first_line(), &["WARN", "is empty", data_dir.to_str().unwrap()]);
+}
