@@ -467,6 +467,11 @@ paths:
       summary: Move a server's replicas elsewhere
       parameters: [{ $ref: "#/components/parameters/server" }]
       responses: *command
+    delete:
+      operationId: cancelDrain
+      summary: Let a draining or drained server hold replicas again
+      parameters: [{ $ref: "#/components/parameters/server" }]
+      responses: *command
 
   /v1/write-off:
     post:

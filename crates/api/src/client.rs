@@ -270,6 +270,10 @@ impl Client {
         self.call(self.request(Method::POST, &format!("servers/{id}/drain")))
     }
 
+    pub fn cancel_drain(&self, id: ServerId) -> Result<Progress, Error> {
+        self.call(self.request(Method::DELETE, &format!("servers/{id}/drain")))
+    }
+
     /// Declares a server gone for good. It takes effect without a quorum; the wait is for repair.
     pub fn remove(&self, id: ServerId) -> Result<Progress, Error> {
         self.call(self.request(Method::DELETE, &format!("servers/{id}")))

@@ -176,6 +176,13 @@ impl Layout {
         Ok(())
     }
 
+    /// The replicas that have left it come back only as the planner evens out the load.
+    pub fn cancel_drain(&mut self, id: ServerId) -> Result<(), LayoutError> {
+        let member = self.members.get_mut(&id).filter(|_| !self.removed.contains(&id));
+        member.ok_or(LayoutError::UnknownServer(id))?.draining = false;
+        Ok(())
+    }
+
     /// Declares a server gone for good. Its copies count as lost, and a log can spare only two.
     pub fn remove(&mut self, id: ServerId) -> Result<(), LayoutError> {
         self.members.get(&id).ok_or(LayoutError::UnknownServer(id))?;

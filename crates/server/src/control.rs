@@ -266,6 +266,7 @@ impl Leader {
         match change {
             Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
             Change::Drain(id) => draft.layout.drain(*id)?,
+            Change::CancelDrain(id) => draft.layout.cancel_drain(*id)?,
             Change::Remove(id) => draft.layout.remove(*id)?,
             // Gossip brings these.
             Change::WriteOff(_) | Change::FreshRekey | Change::Credentials(_) => {}
@@ -318,6 +319,9 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Add { id, .. } if layout.members.contains_key(id) => Vec::new(),
         Change::Drain(id) if layout.members.get(id).is_some_and(|member| member.draining) => {
             layout.logs_held_by(*id).collect()
+        }
+        Change::CancelDrain(id) if layout.members.get(id).is_some_and(|member| !member.draining) => {
+            Vec::new()
         }
         Change::Remove(id) if layout.removed.contains(id) => layout.logs_held_by(*id).collect(),
         Change::WriteOff(servers)

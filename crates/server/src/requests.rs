@@ -163,6 +163,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),
         Request::Drain { id } => to_control(Change::Drain(id)),
+        Request::CancelDrain { id } => to_control(Change::CancelDrain(id)),
         Request::Remove { id } => {
             change_by_gossip(local, None, |directory| Ok(directory.layout.remove(id)?))?;
             to_control(Change::Remove(id))

@@ -122,7 +122,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ("/v1/compact", post(async |api, Json(Compact { id })| ask(api, Request::Compact { id }).await)),
         ("/v1/write-off/history", post(async |api| ask(api, Request::WriteOffHistory).await)),
         ("/v1/servers/{id}", put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await)),
-        ("/v1/servers/{id}/drain", post(async |api, Path(id)| ask(api, Request::Drain { id }).await)),
+        (
+            "/v1/servers/{id}/drain",
+            post(async |api, Path(id)| ask(api, Request::Drain { id }).await)
+                .delete(async |api, Path(id)| ask(api, Request::CancelDrain { id }).await),
+        ),
         (
             "/v1/write-off",
             post(async |api, Json(WriteOff { write_offs, secret })| {

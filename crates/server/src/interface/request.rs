@@ -108,6 +108,10 @@ pub enum Request {
     Drain {
         id: ServerId,
     },
+    /// Lets it hold replicas, and be in the routes, again.
+    CancelDrain {
+        id: ServerId,
+    },
     /// Declares a server gone for good. It takes effect without a quorum; the wait is for repair.
     Remove {
         id: ServerId,

@@ -181,6 +181,7 @@ pub(crate) enum Change {
     Quota(directory::Quota),
     Archive(Option<directory::Archive>),
     Redundancy(directory::Redundancy),
+    CancelDrain(ServerId),
 }
 
 #[derive(Serialize, Deserialize)]

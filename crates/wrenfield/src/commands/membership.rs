@@ -3,11 +3,11 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
-use api::Health;
 use api::credentials::REVOKED_FILE;
+use api::{Health, Progress, PublicDirectory};
 use authority::{Authority, Paths, Plan, Provisioner, ServerPlan};
 use daemon::Listen;
-use directory::{Addresses, Layout, LayoutError, Member, ServerId, Site};
+use directory::{Addresses, Layout, LayoutError, LogId, Member, ServerId, Site};
 
 use crate::{
     group::{Group, PROBE_TIMEOUT, Target, find_server, router_control},
@@ -108,6 +108,9 @@ impl Add {
 pub struct Drain {
     /// Its id or name
     server: String,
+    /// Put it back in service instead. Any `drain` or `remove` that is waiting for it then fails
+    #[arg(long)]
+    cancel: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -116,10 +119,40 @@ impl Drain {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let (id, member) = look_up(&mut group, &self.server)?;
-        group.finish(|server| server.drain(id))?;
+        if self.cancel {
+            group.finish(|server| server.cancel_drain(id))?;
+            println!(
+                "server {id} ({}) is back in service, and the group will move replicas to it",
+                member.name
+            );
+            return Ok(());
+        }
+        drain(&mut group, id)?;
         println!("server {id} ({}) holds no replicas now; `wrenfield remove {id}` retires it", member.name);
         Ok(())
     }
+}
+
+/// Once the drain has begun this only watches, since to go on asking for it would undo a cancellation.
+fn drain(group: &mut Group, id: ServerId) -> anyhow::Result<()> {
+    let (mut begun_by, mut is_cancelled) = (None, false);
+    group.finish(|server| {
+        let asked = begun_by.is_none().then(|| server.drain(id)).transpose()?;
+        let PublicDirectory { version, layout, .. } = server.directory()?;
+        let is_draining = layout.members.get(&id).is_some_and(|member| member.draining);
+        is_cancelled = !is_draining && begun_by.is_some_and(|begun_by| version > begun_by);
+        begun_by = begun_by.or(is_draining.then_some(version));
+        let waiting_for = match asked {
+            Some(progress) => progress.waiting_for,
+            None if is_cancelled => Vec::new(),
+            None if is_draining => layout.logs_held_by(id).collect(),
+            // This server's directory is from before the drain.
+            None => vec![LogId::Control],
+        };
+        Ok(Progress { waiting_for })
+    })?;
+    ensure!(!is_cancelled, "the drain of server {id} has been cancelled, so it stays in service");
+    Ok(())
 }
 
 /// Take a server out of the group for good, and wait until its replicas are rebuilt elsewhere
@@ -153,7 +186,7 @@ impl Remove {
                     | Health::SlowCpu)
             );
         if retires {
-            group.finish(|server| server.drain(id))?;
+            drain(&mut group, id)?;
         }
 
         // The removal holds from the first answer on. What is left after that is repair.

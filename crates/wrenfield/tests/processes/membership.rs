@@ -152,3 +152,22 @@ fn a_server_joins_and_rejoins_from_nothing_when_every_founder_is_gone() {
     van.report(group.server(13));
     assert_eq!(group.query("van --server 13"), van.reports);
 }
+
+#[test]
+fn a_cancelled_drain_ends_the_removal_that_awaits_it_and_the_server_takes_replicas_again() {
+    let group = Group::new();
+    // With server 2 away, some of the replicas of server 1 have nowhere to go.
+    group.kill(2);
+    let mut removal = group.start("remove 1", "");
+    wait_until("the drain to be under way", || removal.stderr().contains("waiting for"));
+
+    group.run("drain 1 --cancel");
+    assert_mentions(&removal.fails(), &["cancelled"]);
+    let _restarted = group.start_server(2);
+    group.wait_until_healthy();
+
+    group.run("drain 1");
+    group.run("drain 1 --cancel");
+    wait_until("it to hold replicas", || group.of_each_server("/holds")[0] > 0);
+    assert_eq!(group.wait_until_healthy()["servers"][0]["health"], "healthy");
+}
