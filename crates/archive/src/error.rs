@@ -7,6 +7,11 @@ pub enum Error {
     Unavailable(String),
     #[error("the store refuses this server's credentials; check its archive.env ({0})")]
     Denied(String),
+    #[error(
+        "it has no credentials for the store; put AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in archive.env beside \
+         its other credentials, or in its environment, or give its machine a role"
+    )]
+    NoCredentials,
     #[error("the store has no object {0}")]
     Missing(String),
     /// A mistake in the URL or in the credentials file.

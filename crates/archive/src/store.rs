@@ -14,8 +14,11 @@ use std::{
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3ConfigKey,
-    local::LocalFileSystem, path::Path as Key, prefix::PrefixStore,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3ConfigKey, AwsCredentialProvider},
+    local::LocalFileSystem,
+    path::Path as Key,
+    prefix::PrefixStore,
 };
 use serde::{Deserialize, Serialize};
 use tokio::{runtime, sync::watch};
@@ -28,6 +31,8 @@ use crate::{Error, Location, Upload, credentials};
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// For each step of work that nobody waits for. One part of an upload must go in this time: 2 Mbit/s.
 pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// A key in hand takes no time, and a cloud gives a role's from the same machine.
+const CREDENTIALS_TIMEOUT: Duration = Duration::from_millis(500);
 const LIST_PAGE_OBJECTS: u64 = 1000;
 
 pub struct Store {
@@ -42,6 +47,8 @@ pub struct Store {
 
 struct Client {
     objects: Arc<dyn ObjectStore>,
+    /// `None` if requests are not signed.
+    keys: Option<AwsCredentialProvider>,
     /// What the credentials file held when this was made.
     credentials: String,
     has_failed: bool,
@@ -200,7 +207,8 @@ impl Store {
         step: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Error> {
         let mut is_closed = self.is_closed.subscribe();
-        let outcome = self.runtime.as_ref().expect("it has not been dropped").block_on(async {
+        let runtime = self.runtime.as_ref().expect("it has not been dropped");
+        let outcome = runtime.block_on(async {
             tokio::select! {
                 outcome = step => outcome.map_err(Error::from),
                 () = tokio::time::sleep(timeout) => Err(Error::Unavailable(format!("no answer in {timeout:?}"))),
@@ -211,7 +219,21 @@ impl Store {
             self.counts.failures.fetch_add(1, Relaxed);
             self.client.lock().expect(POISONED).iter_mut().for_each(|client| client.has_failed = true);
         }
-        outcome
+        outcome.map_err(|error| match error {
+            Error::Unavailable(_) if !*is_closed.borrow() && self.lacks_credentials(runtime) => {
+                Error::NoCredentials
+            }
+            error => error,
+        })
+    }
+
+    /// With no key, the library asks the cloud for the machine's role, and reports that failure as the store's.
+    fn lacks_credentials(&self, runtime: &runtime::Runtime) -> bool {
+        let keys = self.client.lock().expect(POISONED).as_ref().and_then(|client| client.keys.clone());
+        keys.is_some_and(|keys| {
+            let fetch = async { tokio::time::timeout(CREDENTIALS_TIMEOUT, keys.get_credential()).await };
+            !matches!(runtime.block_on(fetch), Ok(Ok(_)))
+        })
     }
 
     pub(crate) fn objects(&self) -> Result<Arc<dyn ObjectStore>, Error> {
@@ -221,11 +243,11 @@ impl Store {
         }
         // An operator may have mended the file, and should not have to restart the server too.
         let credentials = credentials::read(&self.credentials_file)?;
-        let objects = match client.take().filter(|client| client.credentials == credentials) {
-            Some(client) => client.objects,
+        let (objects, keys) = match client.take().filter(|client| client.credentials == credentials) {
+            Some(client) => (client.objects, client.keys),
             None => connect(&self.location, &credentials)?,
         };
-        *client = Some(Client { objects: objects.clone(), credentials, has_failed: false });
+        *client = Some(Client { objects: objects.clone(), keys, credentials, has_failed: false });
         Ok(objects)
     }
 }
@@ -245,13 +267,19 @@ impl Drop for Store {
     }
 }
 
-fn connect(location: &Location, credentials: &str) -> Result<Arc<dyn ObjectStore>, Error> {
+fn connect(
+    location: &Location,
+    credentials: &str,
+) -> Result<(Arc<dyn ObjectStore>, Option<AwsCredentialProvider>), Error> {
     let (bucket, prefix, endpoint, region) = match location {
         // It is not created, since a folder that is absent is most likely one that is not mounted.
         Location::Folder(folder) => {
             let absent =
                 |_| Error::Unavailable(format!("there is no folder {} on this machine", folder.display()));
-            return Ok(Arc::new(LocalFileSystem::new_with_prefix(folder).map_err(absent)?.with_fsync(true)));
+            return Ok((
+                Arc::new(LocalFileSystem::new_with_prefix(folder).map_err(absent)?.with_fsync(true)),
+                None,
+            ));
         }
         Location::S3 { bucket, prefix, endpoint, region } => (bucket, prefix, endpoint, region),
     };
@@ -280,9 +308,12 @@ fn connect(location: &Location, credentials: &str) -> Result<Arc<dyn ObjectStore
     if let Some(region) = region {
         builder = builder.with_region(region);
     }
+    let is_signed =
+        builder.get_config_value(&AmazonS3ConfigKey::SkipSignature).is_none_or(|skip| skip == "false");
     let bucket = builder.build().map_err(|error| Error::Invalid(error.to_string()))?;
     let prefix = Key::from_url_path(prefix).map_err(|error| Error::Invalid(error.to_string()))?;
-    Ok(Arc::new(PrefixStore::new(bucket, prefix)))
+    let keys = is_signed.then(|| bucket.credentials().clone());
+    Ok((Arc::new(PrefixStore::new(bucket, prefix)), keys))
 }
 
 fn is_on_this_machine(endpoint: &str) -> bool {

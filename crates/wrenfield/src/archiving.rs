@@ -40,6 +40,20 @@ pub fn set(
     leave(group, present, holds_all, &wanted)
 }
 
+/// Where history is, in a group that names no store. It may have forgotten one, which only the shards can tell.
+pub fn without_an_archive(status: &GroupStatus) -> String {
+    let seen = status.logs.iter().filter_map(|(_, seen)| seen.as_ref());
+    match (seen.map(|seen| seen.archive.bytes).sum(), leaders(status)) {
+        (0, Ok(_)) => "there is no archive, so all history is on the servers' own disks".into(),
+        (0, Err(unknown)) => format!("no archive is set, but {unknown}"),
+        (bytes, _) => format!(
+            "no archive is set, but {} of history is only in the store that was, and cannot be read. Keep that \
+             store, and run `wrenfield archive set` with its URL",
+            text::bytes(bytes)
+        ),
+    }
+}
+
 pub fn turn_off(group: &mut Group) -> anyhow::Result<()> {
     let is_empty = |group: &mut Group| {
         let bytes: u64 = leaders(&group.ask(api::Client::status)?)?

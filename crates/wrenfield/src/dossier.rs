@@ -20,6 +20,8 @@ pub struct Dossier {
     summary: Option<Summary>,
     /// The newest that are kept, oldest first.
     pub reports: Vec<Report>,
+    /// Why `reports` is empty, if they could not be read.
+    pub unreadable: Option<String>,
     #[serde(skip)]
     status: GroupStatus,
 }
@@ -27,11 +29,18 @@ pub struct Dossier {
 impl Dossier {
     pub fn gather(group: &mut Group, paths: &Paths, name: &Name, reports: u64) -> anyhow::Result<Self> {
         let session = group.find_session(paths, name)?;
+        let summary = group.ask(|server| server.summary(session))?;
+        // The shard has just answered, so what fails now is most likely its history. The rest is still worth having.
+        let reports = group.ask(|server| match server.reports(session, Start::Last(reports)) {
+            Err(error @ api::Error::Unreachable { .. }) => Err(error),
+            answer => Ok(answer),
+        })?;
         Ok(Self {
             name: name.to_string(),
             session,
-            summary: group.ask(|server| server.summary(session))?,
-            reports: group.ask(|server| server.reports(session, Start::Last(reports)))?,
+            summary,
+            unreadable: reports.as_ref().err().map(ToString::to_string),
+            reports: reports.unwrap_or_default(),
             status: group.ask(Client::status)?,
         })
     }
@@ -52,6 +61,7 @@ impl Dossier {
             lines.push(("last heard", self.when_and_where(at, via)));
         }
         lines.extend(self.reports.last().map(|it| ("last report", format!("{}: {}", it.seq, excerpt(it)))));
+        lines.extend(self.unreadable.iter().map(|why| ("last report", format!("cannot be read: {why}"))));
         let refusal = summary
             .last_refusal
             .map(|it| format!("{}: {}", self.when_and_where(it.at, it.via), explain(it.why)));

@@ -70,7 +70,7 @@ impl Archive {
         }
         match Overview::gather(group, paths)?.archive_line() {
             Some(line) => println!("{line}"),
-            None => println!("there is no archive, so all history is on the servers' own disks"),
+            None => println!("{}", archiving::without_an_archive(&group.ask(api::Client::status)?)),
         }
         Ok(())
     }

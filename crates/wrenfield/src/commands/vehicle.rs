@@ -20,12 +20,13 @@ pub struct Vehicle {
 
 impl Vehicle {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let dossier = Dossier::gather(&mut self.target.connect(paths)?, paths, &self.name, 1)?;
+        let known = Dossier::gather(&mut self.target.connect(paths)?, paths, &self.name, 1)?;
         if self.json {
-            println!("{}", serde_json::to_string_pretty(&dossier)?);
+            println!("{}", serde_json::to_string_pretty(&known)?);
         } else {
-            dossier.lines().iter().for_each(|(heading, text)| println!("{heading:13}{text}"));
+            known.lines().iter().for_each(|(heading, text)| println!("{heading:13}{text}"));
         }
+        anyhow::ensure!(known.unreadable.is_none(), "its last report cannot be read; see `wrenfield status`");
         Ok(())
     }
 }

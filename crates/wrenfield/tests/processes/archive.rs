@@ -365,3 +365,31 @@ fn a_bucket_that_shows_nothing_is_unavailable_and_none_of_its_objects_can_be_wri
     group.wait_until_healthy();
     assert!(group.query("lorry") == saved);
 }
+
+#[test]
+fn after_a_recovery_commands_say_that_history_is_in_the_forgotten_store() {
+    let (group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    send(&group, &mut saved, 100);
+    wait_until_archived(&group, &saved);
+    group.run("recover");
+
+    assert_mentions(&group.run("archive"), &["KiB of history is only in the store"]);
+    let mut vehicle = group.start("vehicle lorry", "");
+    vehicle.fails();
+    assert_mentions(&vehicle.stdout(), &["100 reports saved", "last heard", "last report  cannot be read"]);
+
+    group.run("archive set lake");
+    wait_until("its last report", || group.start("vehicle lorry", "").wait().success());
+}
+
+#[test]
+fn a_server_with_no_credentials_is_told_from_a_store_that_is_down() {
+    let group = Group::new();
+    let set = "archive set s3://lake?endpoint=http://127.0.0.1:1";
+    // As on a machine that is in no cloud, but without asking the network for a role.
+    group.paths.set_archive_credentials(Some("AWS_METADATA_ENDPOINT=http://127.0.0.1:1")).unwrap();
+    assert_mentions(&group.refuse(set), &["no credentials", "archive.env"]);
+
+    group.paths.set_archive_credentials(Some(S3Server::CREDENTIALS)).unwrap();
+    assert_mentions(&group.refuse(set), &["the store is unavailable"]);
+}
