@@ -48,9 +48,19 @@ added, within the same time, and five copies after two more. A second reader agr
 The story of a repair that waits for room gave disks half as much again as they held. In some seeds that left no room for even the small shards,
 so one added server could not be enough. They now have room for those, and still none for the largest.
 
-## Still open
+## The last reserve
 
 On two busy cores, at `59d1cba`, `a_group_at_its_capacity_refuses_reports_answers_queries_and_resumes_after_retain` failed. One server of five used up its last
 reserve and took itself out of service. The others applied `retain` and resumed, and nothing was lost. But a server that is out of service applies nothing, so retention
-could not free its disk, and it stayed out. The reserve on that 64 MiB disk is 3 MiB, far less than one flush, and we take that for the cause without having shown it.
-A server in that state should still learn what has expired, and delete it.
+could not free its disk, and it stayed out. We did not reproduce that run. By reading, a memtable is allowed for once, while a holder of parity may write it twice, as
+its own piece and then as a whole copy. The reserve on that 64 MiB disk is 3 MiB, far less than one flush.
+
+| Option | Why not, or why |
+|---|---|
+| Stay in service below the reserve, and only stop growing | To follow the log or to save a checkpoint is to write, so it fails when there is no room at all |
+| Keep a ballast file, and delete it in an emergency | Whatever filled the disk takes that room too |
+| **While out of service, fetch the peers' checkpoints, and delete what they show to have expired or been archived** | Chosen (`storage/src/outage.rs`). It writes nothing |
+| **Write no pieces that would take the last reserve** | Chosen as well. Otherwise a server that came back could replay its log, write the same flush, and stop again. The log keeps those reports, as it does until any seal |
+
+Only the last two were built. A server that is out does not delete pieces that have merely moved elsewhere, since it cannot ask a leader whether that is safe.
+With neither retention nor an archive, room must still be made by hand.

@@ -13,14 +13,15 @@ use context::GroupSecret;
 use directory::Directory;
 use mio::{Token, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use server::Proofs;
 use socket2::SockRef;
-use storage::{DataDir, Failure, OpenError, ProofFile};
+use storage::{DataDir, Failure, OpenError, Outage, ProofFile, Storage};
 use tracing::{error, info, warn};
 
 use crate::{
     Config, Error, clock, http,
     inbox::{Inbox, Input},
-    mesh::Endpoint,
+    mesh::{Endpoint, copies::Dialler},
     pacer::{NextTurn, Pacer},
     papers::Papers,
     service::{Ended, Service},
@@ -30,8 +31,8 @@ use crate::{
 pub const INBOX: Token = Token(0);
 pub const VEHICLES: Token = Token(1);
 
-/// How long a server stays out after its disk fails, before it looks for room and tries again.
-const RETRY_DISK_AFTER: Duration = Duration::from_secs(3);
+/// How soon a server that is out of service notices that its disk works.
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Room for every peer to dial at once.
 const LISTEN_BACKLOG: i32 = 1024;
 
@@ -41,6 +42,8 @@ pub struct Process {
     pub disk_key: wire::Secret,
     pub founding: Directory,
     pub data_dir: DataDir,
+    /// The replicas' latest, for the next service of this process. The file is for the next process.
+    pub proofs: Proofs,
     pub proof_file: Option<ProofFile>,
     pub endpoint: Arc<Endpoint>,
     pub peer_listener: TcpListener,
@@ -79,6 +82,7 @@ impl Process {
             warn!(folder = %runtime_dir.display(), %why, "no proof of the disk can be kept, so a restart will be doubted");
         };
         Ok(Self {
+            proofs: proof_file.as_ref().map(ProofFile::load).unwrap_or_default(),
             proof_file: proof_file.inspect_err(unusable).ok(),
             config,
             secret,
@@ -98,21 +102,19 @@ impl Process {
     pub fn run(mut self) -> Result<(), Error> {
         let mut has_served = false;
         loop {
-            let failure = match Service::start(&mut self) {
+            let (failure, storage) = match Service::start(&mut self) {
                 Ok(service) => {
                     has_served = true;
                     match service.run()? {
                         Ended::Stopped => break,
-                        Ended::DiskFailed(failure) => failure.to_string(),
+                        Ended::DiskFailed(failure, storage) => (failure.to_string(), Some(*storage)),
                     }
                 }
-                Err(Error::Storage(error)) if has_served || may_pass(&error) => error.to_string(),
+                Err(Error::Storage(error)) if has_served || may_pass(&error) => (error.to_string(), None),
                 Err(error) => return Err(error),
             };
-            // After a failed write, what is read back may not be what is on the disk.
-            self.proof_file.iter().try_for_each(|file| file.replace(&Vec::new()))?;
             error!(%failure, "out of service; this server will rejoin by itself once its disk works");
-            if self.sit_out(&failure)? == AfterOutage::Exit {
+            if self.sit_out(&failure, storage)? == AfterOutage::Exit {
                 break;
             }
         }
@@ -129,10 +131,16 @@ impl Process {
     }
 
     /// Tells routers and callers that this server is out, until its disk is worth another try.
-    fn sit_out(&mut self, failure: &str) -> io::Result<AfterOutage> {
-        let mut retry_at = clock::now() + RETRY_DISK_AFTER;
+    fn sit_out(&mut self, failure: &str, storage: Option<Storage>) -> io::Result<AfterOutage> {
+        let endpoint = self.endpoint.clone();
+        let outage = Outage::begin(storage, &self.data_dir, move |saved| {
+            endpoint.set_members_unless_known(saved);
+            Dialler::new(endpoint.clone()).for_storage()
+        });
         let mut inputs = Vec::new();
         loop {
+            // Read before the inbox is emptied, so that the next service gets none of the last one's events.
+            let is_over = outage.is_over();
             self.vehicles.receive(false, |_, _, _| {})?;
             self.vehicles.flush();
             self.inbox.collect(&mut inputs);
@@ -144,12 +152,10 @@ impl Process {
                     Input::Storage(_) | Input::Handshakes(_) => {}
                 }
             }
-            if clock::now() >= retry_at {
-                if self.data_dir.has_room() {
-                    return Ok(AfterOutage::Retry);
-                }
-                retry_at = clock::now() + RETRY_DISK_AFTER;
+            if is_over {
+                return Ok(AfterOutage::Retry);
             }
+            let retry_at = clock::now() + OUTAGE_POLL_INTERVAL;
             let next = if self.vehicles.is_backed_up() { NextTurn::AtOnce } else { NextTurn::By(retry_at) };
             self.pacer.wait(next, Duration::ZERO, |_| self.vehicles.note_readable())?;
         }

@@ -27,7 +27,7 @@ const READ_CPU_EVERY: Duration = Duration::from_millis(100);
 
 pub enum Ended {
     Stopped,
-    DiskFailed(storage::Failure),
+    DiskFailed(storage::Failure, Box<Storage>),
 }
 
 pub struct Service<'p> {
@@ -56,12 +56,11 @@ impl<'p> Service<'p> {
     pub fn start(process: &'p mut Process) -> Result<Self, Error> {
         let tuning = process.config.tuning;
         let (dialler, inbox) = (copies::Dialler::new(process.endpoint.clone()), process.inbox.sender());
-        let for_storage = dialler.clone();
-        let dial: storage::Dial = Arc::new(move |to, timeout| Ok(Box::new(for_storage.dial(to, timeout)?)));
         let notify = move |event| inbox.send(Input::Storage(event));
         let repair_bytes_per_s = tuning.repair_mib_per_s.saturating_mul(1 << 20);
-        let (storage, mut saved) = Storage::open(&process.data_dir, repair_bytes_per_s, dial, notify)?;
-        process.proof_file.iter().for_each(|file| saved.add_proofs(&file.load()));
+        let (storage, mut saved) =
+            Storage::open(&process.data_dir, repair_bytes_per_s, dialler.for_storage(), notify)?;
+        saved.add_proofs(&process.proofs);
 
         storage.set_archive_credentials(process.config.credentials_dir.join(archive::CREDENTIALS_FILE));
 
@@ -103,13 +102,16 @@ impl<'p> Service<'p> {
     pub fn run(mut self) -> io::Result<Ended> {
         loop {
             let due = self.turn()?;
-            let ended = self.ended();
+            let has_ended = self.has_ended();
             // Whoever has the socket next must be woken by it.
-            let doze_until = if ended.is_some() { Duration::ZERO } else { self.server.takes_datagrams_at() };
+            let doze_until = if has_ended { Duration::ZERO } else { self.server.takes_datagrams_at() };
             let Process { pacer, vehicles, .. } = self.process;
             vehicles.doze(doze_until, clock::now(), pacer.registry(), VEHICLES)?;
-            if let Some(ended) = ended {
-                return Ok(ended);
+            if has_ended {
+                return Ok(match self.failure.filter(|_| self.stop_by.is_none()) {
+                    Some(failure) => Ended::DiskFailed(failure, Box::new(self.storage)),
+                    None => Ended::Stopped,
+                });
             }
             let next = self.next_turn(due.min(self.process.vehicles.dozes_until.unwrap_or(due)));
             let Process { pacer, vehicles, .. } = self.process;
@@ -138,8 +140,9 @@ impl<'p> Service<'p> {
             self.server.on_cpu_time(now, clock::thread_cpu());
         }
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
-        if let (Some(proofs), Some(file)) = (self.out.proofs.take(), &self.process.proof_file) {
-            file.replace(&proofs)?;
+        if let Some(proofs) = self.out.proofs.take() {
+            self.process.proof_file.iter().try_for_each(|file| file.replace(&proofs))?;
+            self.process.proofs = proofs;
         }
         self.carry_out(now);
 
@@ -269,14 +272,9 @@ impl<'p> Service<'p> {
         }
     }
 
-    fn ended(&mut self) -> Option<Ended> {
-        match self.stop_by {
-            None => self.failure.take().map(Ended::DiskFailed),
-            Some(limit) => {
-                let over = self.server.has_stopped() || self.failure.is_some() || clock::now() >= limit;
-                over.then_some(Ended::Stopped)
-            }
-        }
+    fn has_ended(&self) -> bool {
+        self.failure.is_some()
+            || self.stop_by.is_some_and(|limit| self.server.has_stopped() || clock::now() >= limit)
     }
 
     fn next_turn(&self, due: Duration) -> NextTurn {

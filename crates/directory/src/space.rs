@@ -8,7 +8,7 @@
 //! | 6 | Nothing that can wait is written here: no compaction, and no copy of another replica |
 //! | 4 | [`DiskLevel::Low`]: a shard without three voters above this refuses new reports |
 //! | 2 | [`DiskLevel::Full`]: its shards go on without it, if they can |
-//! | 1 | The server takes itself out of service |
+//! | 1 | No flush is written. The server takes itself out of service, and only deletes what has expired |
 
 use std::collections::BTreeMap;
 

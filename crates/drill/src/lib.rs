@@ -33,7 +33,7 @@ use std::sync::{Mutex, MutexGuard};
 
 pub use age::Age;
 pub use elsewhere::{Load, record_disk};
-pub use host::Dials;
+pub use host::{Dials, Syncs};
 pub use network::serve_standard_input as relay;
 pub use run::{CANNOT_RUN, Drill};
 pub use s3::S3Server;

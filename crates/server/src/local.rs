@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use directory::{Directory, Layout, LogId, ServerId};
+use directory::{Directory, DiskSpace, Layout, LogId, ServerId};
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha12Rng;
 use replication::Replica;
@@ -28,6 +28,8 @@ pub(crate) struct Local {
     pub gossip: Gossip,
     pub leaders: Leaders,
     pub disk_levels: DiskLevels,
+    /// This server's, as last measured.
+    pub disk_space: Option<DiskSpace>,
     pub post: Post,
     /// The neighbours that this server suspects of being slow, or that say they are.
     pub slow_peers: BTreeSet<ServerId>,

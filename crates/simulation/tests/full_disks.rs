@@ -100,6 +100,30 @@ fn two_full_disks_refuse_no_report_and_catch_up_once_reports_expire() {
     finish(world);
 }
 
+/// With two voters away, each of the others would write a whole copy of the flush.
+#[test]
+fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
+    let mut world = World::new(1, Shape { cut_bytes: 1 << 20, ..Shape::calm(5, 1, 1) });
+    world.run_until_whole(seconds(10));
+    let [.., short, away] = world.founders_of(0);
+    world.push_reports(0, 3000);
+    world.run_until_acked(seconds(30));
+    // Three reserves are free, which is less than the flush.
+    let free_bytes = world.disk_usage(short).replica_bytes.values().sum::<u64>() + 150_000;
+    world.inflict(Fault::ResizeDisk(short, Some(DiskSpace { total_bytes: 1_000_000, free_bytes })));
+    world.inflict(Fault::Kill(away));
+    world.command(Request::Cut);
+    world.inflict(Fault::Kill(world.founders_of(0)[2]));
+    run_for(&mut world, seconds(30));
+    assert_eq!(world.cuts_of(0), 1);
+
+    world.inflict(Fault::ResizeDisk(short, None));
+    [away, world.founders_of(0)[2]]
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    finish(world);
+}
+
 #[test]
 fn a_full_disk_does_not_keep_the_group_from_recovering_after_a_blackout() {
     let mut world = with_small_disks(5, 5, []);

@@ -25,6 +25,7 @@ mod forecast;
 mod inspect;
 mod jobs;
 mod log;
+mod outage;
 mod proof_file;
 mod reads;
 mod replica;
@@ -57,6 +58,7 @@ use host::{
     thread::{self, JoinHandle},
 };
 pub use inspect::{Inspection, ShardOnDisk, inspect, inspect_after};
+pub use outage::Outage;
 pub use proof_file::ProofFile;
 use server::{Done, Job, LogBatch, Saved, SavedReplica};
 pub use space::DiskStatus;
@@ -72,7 +74,7 @@ use crate::{
 
 pub enum Event {
     Done(Done),
-    /// The last event. Drop the [`Storage`], and open it again once [`DataDir::has_room`].
+    /// The last event. Give the [`Storage`] to an [`Outage`], and open another once that is over.
     Failed(Failure),
 }
 
@@ -99,6 +101,8 @@ impl Storage {
         let space = data_dir.check_room()?;
         let shared =
             Shared::new(data_dir.clone(), copy::Limits::new(copy_bytes_per_s), dial, Box::new(notify));
+        // The first turn may begin a flush, and must know whether that fits.
+        lock(&shared.measured).usage = Some(DiskUsage { space, ..DiskUsage::default() });
         let mut saved = Saved { directory: sealed::load(&data_dir.directory_file())?, ..Saved::default() };
         for id in data_dir::replica_folders(data_dir.path())? {
             let replica = shared.open_replica(id)?;

@@ -40,6 +40,11 @@ impl Dialler {
         Arc::new(Self { endpoint, open: Mutex::new(Some(Vec::new())) })
     }
 
+    pub fn for_storage(self: &Arc<Self>) -> storage::Dial {
+        let dialler = self.clone();
+        Arc::new(move |to, timeout| Ok(Box::new(dialler.dial(to, timeout)?)))
+    }
+
     /// Blocks until `to` has proved who it is.
     pub fn dial(
         &self,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use api::{Credentials, Holder, Identity, Revoked};
-use directory::{Layout, ServerId};
+use directory::{Directory, Layout, ServerId};
 use rustls::{ClientConfig, ClientConnection, CommonState, ServerConfig, ServerConnection};
 use socket2::{Domain, Socket, Type};
 
@@ -81,6 +81,13 @@ impl Endpoint {
 
     pub(super) fn set_members(&self, members: Members) {
         *self.members.write().expect("no holder of the lock panics") = Arc::new(members);
+    }
+
+    /// For a process that has yet to serve, and knows only the directory on its disk.
+    pub fn set_members_unless_known(&self, saved: &Directory) {
+        if self.members().addresses.is_empty() {
+            self.set_members(Members::new(&saved.layout, &Revoked::from(&saved.signed.credentials)));
+        }
     }
 
     /// A socket that is ready to connect to `to`.

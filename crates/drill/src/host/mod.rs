@@ -8,7 +8,7 @@ mod sys;
 mod volume;
 
 pub use device::disk_totals;
-pub use preload::Dials;
+pub use preload::{Dials, Syncs};
 pub use process::Process;
 pub use scratch::{Scratch, remove_if_present};
 pub use sys::{drop_from_page_cache, raise_file_limit};

@@ -7,7 +7,9 @@
 #include <fcntl.h>
 #include <stdatomic.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/time.h>
 #include <time.h>
@@ -15,11 +17,16 @@
 
 #define NS_PER_S 1000000000
 
+enum { WORKS, HANGS, FAILS };
+
 /* The layout of `Shared` in preload.rs. */
 struct shared {
     _Atomic int64_t sync_delay_ns;
     _Atomic int64_t clock_offset_ns;
     _Atomic int64_t syncs_seen;
+    /* What becomes of the syncs of files whose paths contain `broken_path`. */
+    _Atomic int64_t breakage;
+    char broken_path[64];
 };
 
 static struct shared *shared;
@@ -39,6 +46,14 @@ __attribute__((constructor)) static void attach(void) {
     shared = mapped;
 }
 
+static int breakage_of(int fd) {
+    int breakage = shared->breakage;
+    if (breakage == WORKS) return WORKS;
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, shared->broken_path) ? breakage : WORKS;
+}
+
 /* The delay comes first, so that a power loss during it finds the data still unsynced. */
 static int sync_slowly(const char *name, int fd) {
     attach();
@@ -46,6 +61,11 @@ static int sync_slowly(const char *name, int fd) {
     int64_t delay_ns = shared->sync_delay_ns;
     struct timespec left = {delay_ns / NS_PER_S, delay_ns % NS_PER_S};
     while (delay_ns > 0 && nanosleep(&left, &left) == -1 && errno == EINTR) {}
+    while (breakage_of(fd) == HANGS) usleep(10000);
+    if (breakage_of(fd) == FAILS) {
+        errno = EIO;
+        return -1;
+    }
     int (*real)(int) = dlsym(RTLD_NEXT, name);
     return real(fd);
 }

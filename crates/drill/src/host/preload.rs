@@ -1,4 +1,4 @@
-//! Slow syncs and a stepped wall clock, imposed on a process from outside.
+//! Slow or broken syncs and a stepped wall clock, imposed on a process from outside.
 //!
 //! `preload.c` stands between the process and the C library, and reads its settings from a file that
 //! both sides map. The file outlives the process, so a setting holds across restarts.
@@ -7,7 +7,10 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     process::Command,
-    sync::atomic::{AtomicI64, Ordering::Relaxed},
+    sync::atomic::{
+        AtomicI64, AtomicU8,
+        Ordering::{Relaxed, Release},
+    },
     time::Duration,
 };
 
@@ -29,6 +32,16 @@ struct Shared {
     sync_delay_ns: AtomicI64,
     clock_offset_ns: AtomicI64,
     syncs_seen: AtomicI64,
+    breakage: AtomicI64,
+    broken_path: [AtomicU8; 64],
+}
+
+/// What becomes of a sync.
+#[derive(Clone, Copy, Debug)]
+pub enum Syncs {
+    Work,
+    Hang,
+    Fail,
 }
 
 impl Dials {
@@ -48,6 +61,14 @@ impl Dials {
 
     pub fn delay_syncs(&self, by: Duration) {
         self.shared().sync_delay_ns.store(i64::try_from(by.as_nanos()).unwrap_or(i64::MAX), Relaxed);
+    }
+
+    /// It applies to the files whose paths contain `path`.
+    pub fn set_syncs(&self, syncs: Syncs, path: &str) {
+        let Shared { breakage, broken_path, .. } = self.shared();
+        assert!(path.len() < broken_path.len(), "{path} is too long");
+        broken_path.iter().zip(path.bytes().chain([0])).for_each(|(cell, byte)| cell.store(byte, Relaxed));
+        breakage.store(syncs as i64, Release);
     }
 
     pub fn step_clock(&self, offset_s: f64) {

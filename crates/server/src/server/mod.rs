@@ -92,6 +92,7 @@ impl Server {
             gossip,
             leaders,
             disk_levels: Default::default(),
+            disk_space: None,
             post,
             slow_peers: Default::default(),
             counters,
@@ -219,6 +220,7 @@ impl Server {
 
     /// Takes a fresh measurement of the disk. The memtables count as written, since they soon must be.
     pub fn on_disk_usage(&mut self, mut usage: DiskUsage) {
+        self.local.disk_space = Some(usage.space);
         usage.space = usage.space.after(self.hosted.values().map(Hosted::unflushed_bytes).sum());
         let Local { me, disk_levels, .. } = &mut self.local;
         disk_levels.set(*me, usage.space.level_after(disk_levels.of(*me)));

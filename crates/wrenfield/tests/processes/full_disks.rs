@@ -1,7 +1,15 @@
 //! A whole group whose disks fill up, and the remedies that its operator has.
 
-use std::{fs, process::Command, thread, time::Duration};
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::Path,
+    process::Command,
+    thread,
+    time::Duration,
+};
 
+use api::Health;
 use directory::ServerId;
 use rand::distr::{Alphanumeric, SampleString};
 use serde_json::Value;
@@ -76,6 +84,44 @@ fn a_group_at_its_capacity_refuses_reports_answers_queries_and_resumes_after_ret
     let mut group = group();
     group.restart_with(|tuning| tuning.capacity_mib = Some(DISK_MIB));
     retention_makes_room(&group);
+}
+
+/// It is restarted while it is out, so all that it knows of its peers is what its disk says.
+#[test]
+fn a_server_that_has_used_its_last_reserve_deletes_what_expires_and_comes_back() {
+    let mut group = group();
+    group.restart_with(|tuning| tuning.capacity_mib = Some(2 * DISK_MIB));
+    let shard = group.van("lorry").vehicle.session().shard();
+    let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
+    group.start("send lorry", &(0..22_000).map(noise).collect::<String>()).succeeds();
+    group.cut(1);
+    // The last voter holds parity, which is as long as the part that has the lorry's reports.
+    let server = group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)].target[4].0;
+    let history_bytes =
+        || group.segments(server, shard).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+    wait_until("its piece", || history_bytes() > 15 << 20);
+    group.wait_until_healthy();
+
+    let (api, data_dir) = (group.api(server), group.paths.data_dir(ServerId(server)));
+    let is_out = || api.health().is_err_and(|why| why.to_string().contains("full"));
+    let mut filler = File::create(data_dir.join("filler")).unwrap();
+    while bytes_in(&data_dir) < (2 * DISK_MIB - 1) << 20 {
+        filler.write_all(&[1; 1 << 19]).unwrap();
+    }
+    wait_until("it to step out", is_out);
+    group.kill(server);
+    let _restarted = group.start_server(server);
+    wait_until("it to stay out", is_out);
+    thread::sleep(Duration::from_secs(4));
+    assert!(is_out() && history_bytes() > 15 << 20, "it deleted history that has not expired");
+
+    group.run("retain 1s --delete-older");
+    wait_until("it to come back", || api.health().is_ok_and(|health| health == Health::Healthy));
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    let du = Command::new("du").arg("-sB1").arg(folder).output().unwrap().stdout;
+    String::from_utf8(du).unwrap().split_whitespace().next().unwrap().parse().unwrap()
 }
 
 #[test]

@@ -4,6 +4,7 @@
 use std::{fs, process::Command};
 
 use directory::ServerId;
+use drill::Syncs;
 
 use crate::rig::ManualGroup;
 
@@ -55,6 +56,41 @@ fn two_that_crash_need_neither_the_one_that_is_away_nor_an_operator() {
         group.send(report, 1, 100).succeeds();
     }
     assert_eq!(group.shell.run("query van"), "first\nsecond\nthird\n");
+}
+
+#[test]
+fn nor_do_two_whose_disks_are_full_for_a_moment() {
+    let mut group = with_one_away();
+    for id in [3, 4] {
+        let file = group.paths.server_config(ServerId(id));
+        let mut config = daemon::Config::load(&file).unwrap();
+        config.tuning.capacity_mib = Some(64);
+        fs::write(file, config.to_toml().unwrap()).unwrap();
+    }
+    group.kill(&[3, 4]);
+    group.start(&[3, 4]);
+    let fillers = [3, 4].map(|id| group.paths.data_dir(ServerId(id)).join("filler"));
+    fillers.iter().for_each(|filler| fs::write(filler, vec![1; 64 << 20]).unwrap());
+    [3, 4].into_iter().for_each(|id| group.wait_until_out_of_service(id, "full"));
+    // A process that has not ended needs no runtime directory.
+    fs::write(group.shell.proof_file(4), []).unwrap();
+    fillers.iter().for_each(|filler| fs::remove_file(filler).unwrap());
+
+    group.send("second", 1, 100).succeeds();
+}
+
+#[test]
+fn nor_do_two_whose_syncs_fail_for_a_moment() {
+    let mut group = with_one_away();
+    let disks = [3, 4].map(|id| group.restart_with_dials(id));
+    disks.iter().for_each(|disk| disk.set_syncs(Syncs::Fail, "/log/"));
+    let mut sender = group.send("second", 1, 100);
+    [3, 4].into_iter().for_each(|id| group.wait_until_out_of_service(id, "Input/output error"));
+    assert!(!sender.has_ended(), "a report that only two servers could sync was acknowledged");
+    disks.iter().for_each(|disk| disk.set_syncs(Syncs::Work, ""));
+
+    sender.succeeds();
+    assert_eq!(group.shell.run("query van"), "first\nsecond\n");
 }
 
 #[test]

@@ -2,10 +2,13 @@
 //!
 //! The log is a whole copy of a flush's reports, and perhaps one of only three. So it is kept until the
 //! flush is sealed, or until this replica has *spilled* it: written all its parts, and not just its own pieces.
+//!
+//! Pieces that would take the disk's last reserve are not written, since that would stop the server. The log
+//! then stays until there is room, or until the flush has been sealed by repair or has expired.
 
 use std::{collections::VecDeque, time::Duration};
 
-use directory::{LogId, Manifest, Pieces, SegmentId, ServerId};
+use directory::{DiskSpace, LogId, Manifest, Pieces, SegmentId, ServerId};
 use wire::ShardId;
 
 use super::Holding;
@@ -25,6 +28,8 @@ pub(crate) struct Flushes {
 struct Pending {
     cut: Cut,
     segment: SegmentId,
+    /// Of its entries. No job for it writes much more.
+    bytes: u64,
     /// How many jobs the disk has for it, and the pieces that they will write.
     writing: (usize, Pieces),
     /// The checkpoint that the first of those jobs made, and when it did.
@@ -37,7 +42,8 @@ impl Flushes {
     }
 
     pub fn push(&mut self, cut: Cut, segment: SegmentId) {
-        self.pending.push_back(Pending { cut, segment, writing: (0, Pieces::NONE), made: None });
+        let bytes = cut.entries.iter().map(|entry| entry.len() as u64).sum();
+        self.pending.push_back(Pending { cut, segment, bytes, writing: (0, Pieces::NONE), made: None });
     }
 
     /// The first flush that has yet to be written.
@@ -59,6 +65,7 @@ impl Flushes {
         manifest: &Manifest,
         holding: &Holding,
         is_short_of_memory: bool,
+        space: Option<DiskSpace>,
         now: Duration,
         jobs: &mut Vec<Job>,
     ) {
@@ -69,7 +76,8 @@ impl Flushes {
                 .as_ref()
                 .is_some_and(|(_, at)| is_in_the_way || now >= *at + SEAL_TIMEOUT);
             let must_spill = is_overdue || manifest.is_degraded || manifest.target.is_none();
-            self.write(place, must_spill, manifest, holding, jobs);
+            let has_room = space.is_none_or(|space| !space.after(self.bytes_with(place)).is_exhausted());
+            self.write(place, must_spill, has_room, manifest, holding, jobs);
         }
         let is_safe = |flush: &mut Pending| {
             flush.made.is_some()
@@ -91,8 +99,16 @@ impl Flushes {
         jobs: &mut Vec<Job>,
     ) {
         for place in 0..self.pending.len() {
-            self.write(place, awaits_seal(self.pending[place].segment, fetched), ours, holding, jobs);
+            // A spill cannot be skipped. If it fills the disk, the outage that follows deletes what has expired.
+            let must_spill = awaits_seal(self.pending[place].segment, fetched);
+            self.write(place, must_spill, true, ours, holding, jobs);
         }
+    }
+
+    /// The most that the disk would have yet to write, if it were given one more job for this flush.
+    fn bytes_with(&self, place: usize) -> u64 {
+        self.pending.iter().map(|flush| flush.bytes * flush.writing.0 as u64).sum::<u64>()
+            + self.pending[place].bytes
     }
 
     /// The first job also makes the checkpoint, so there is one even if there is no piece to write.
@@ -100,11 +116,12 @@ impl Flushes {
         &mut self,
         place: usize,
         must_spill: bool,
+        has_room: bool,
         manifest: &Manifest,
         holding: &Holding,
         jobs: &mut Vec<Job>,
     ) {
-        let Pending { cut, segment, writing: (writes, writing), made } = &mut self.pending[place];
+        let Pending { cut, segment, writing: (writes, writing), made, .. } = &mut self.pending[place];
         let is_new = made.is_none() && *writes == 0;
         let listed = manifest.holding(segment.last).filter(|listed| is_new && listed.id == *segment);
         let mut pieces = listed
@@ -113,7 +130,7 @@ impl Flushes {
         if must_spill && awaits_seal(*segment, manifest) {
             pieces = Pieces::PARTS;
         }
-        let pieces = pieces - holding.of(*segment) - *writing;
+        let pieces = if has_room { pieces - holding.of(*segment) - *writing } else { Pieces::NONE };
         if is_new || !pieces.is_empty() {
             (*writes, *writing) = (*writes + 1, *writing | pieces);
             jobs.push(Job::Flush { shard: self.shard, cut: cut.clone(), segment: *segment, pieces });

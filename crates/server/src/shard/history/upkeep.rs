@@ -28,7 +28,7 @@ impl Shard {
             self.delete_garbage(false, local, out);
         }
         let (manifest, is_swamped) = (&self.state.manifest, self.is_swamped(local));
-        self.flushes.advance(manifest, &self.holding, is_swamped, local.now, &mut out.jobs);
+        self.flushes.advance(manifest, &self.holding, is_swamped, local.disk_space, local.now, &mut out.jobs);
 
         let last_synced = manifest.segments().iter().rfind(|it| it.last_index <= replica.persisted());
         let state = ReplicaState {

@@ -1,12 +1,13 @@
 //! One server in each of five sites, started and stopped by hand, and a vehicle called "van".
 
-use std::{collections::BTreeMap, fs, net::Ipv4Addr};
+use std::{collections::BTreeMap, fs, net::Ipv4Addr, process::Command};
 
+use api::Health;
 use authority::Paths;
 use directory::ServerId;
 use serde_json::Value;
 
-use super::{Process, Shell, wait_for, wait_until};
+use super::{BINARY, Process, Shell, wait_for, wait_until};
 
 pub const FOUNDERS: [u16; 5] = [1, 2, 3, 4, 5];
 
@@ -64,6 +65,23 @@ impl ManualGroup {
             self.servers.insert(id, self.shell.start(&line, ""));
         }
         ids.iter().for_each(|&id| wait_until("a server to answer", || self.api(id).health().is_ok()));
+    }
+
+    /// Restarts a server with dials on its disk and its clock.
+    pub fn restart_with_dials(&mut self, id: u16) -> drill::Dials {
+        let (folder, mut command) = (self.shell.path(format!("dials-{id}")), Command::new(BINARY));
+        fs::create_dir(&folder).unwrap();
+        let dials = drill::Dials::create(&folder).unwrap();
+        dials.attach(&mut command);
+        self.kill(&[id]);
+        let line = format!("server --config wrenfield-group/servers/{id}/server.toml");
+        self.servers.insert(id, self.shell.start_with(command, &line, ""));
+        wait_until("it to be healthy", || self.api(id).health().is_ok_and(|it| it == Health::Healthy));
+        dials
+    }
+
+    pub fn wait_until_out_of_service(&self, id: u16, reason: &str) {
+        wait_until(reason, || self.api(id).health().is_err_and(|why| why.to_string().contains(reason)));
     }
 
     pub fn kill(&mut self, ids: &[u16]) {

@@ -1,0 +1,96 @@
+//! What happens to a disk while its server is out of service: it is closed, cleared of what has expired,
+//! and tried again. All of that has a thread of its own, since any of it may hang.
+//!
+//! Restart proofs are left alone. They record only syncs that succeeded, so no later failure makes one
+//! false, and if that failure has destroyed something, the proof is how the next start finds out.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use directory::{Directory, PieceId};
+use host::thread::{self, JoinHandle};
+use server::{SavedDirectory, manifest_at};
+
+use crate::{
+    DataDir, Dial, Failure, Storage, copy::Limits, data_dir::replica_folders, fetch::fetch, sealed,
+    shared::Shared,
+};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Dropping it gives up, and does not wait for the disk.
+pub struct Outage {
+    thread: JoinHandle,
+    is_abandoned: Arc<AtomicBool>,
+}
+
+impl Outage {
+    /// `failed` is the storage that was open, if any was. `dial_in` gives the way to a directory's servers.
+    pub fn begin(
+        failed: Option<Storage>,
+        data_dir: &DataDir,
+        dial_in: impl Fn(&Directory) -> Dial + Send + 'static,
+    ) -> Self {
+        let is_abandoned = Arc::new(AtomicBool::new(false));
+        let (data_dir, gives_up) = (data_dir.clone(), is_abandoned.clone());
+        let thread = thread::spawn("outage", move || {
+            drop(failed);
+            loop {
+                thread::sleep(RETRY_INTERVAL);
+                if gives_up.load(Ordering::Relaxed) || data_dir.has_room() {
+                    return;
+                }
+                if let Err(failure) = delete_expired(&data_dir, &dial_in) {
+                    tracing::debug!("no room can be made: {failure}");
+                }
+            }
+        });
+        Self { thread, is_abandoned }
+    }
+
+    /// Whether to open the storage again. The last one has then sent all the events that it ever will.
+    pub fn is_over(&self) -> bool {
+        self.thread.is_finished()
+    }
+}
+
+impl Drop for Outage {
+    fn drop(&mut self) {
+        self.is_abandoned.store(true, Ordering::Relaxed);
+    }
+}
+
+/// A server without room applies no entries, so retention would never reach it. But what a peer's checkpoint
+/// shows to have expired or been archived has committed, and to delete that needs no room at all.
+fn delete_expired(data_dir: &DataDir, dial_in: impl Fn(&Directory) -> Dial) -> Result<(), Failure> {
+    let Some(SavedDirectory { directory, .. }) = sealed::peek(&data_dir.directory_file()) else {
+        return Ok(());
+    };
+    let shared = Shared::new(data_dir.clone(), Limits::new(1 << 20), dial_in(&directory), Box::new(drop));
+    shared.set_directory(directory);
+    for log in replica_folders(data_dir.path())? {
+        let replica = shared.open_replica(log)?;
+        let Some(folder) = replica.folder.as_ref().filter(|folder| folder.bytes() > 0) else { continue };
+        let mut latest = replica.checkpoint();
+        // Any one of them may be out of date, for the same reason as we are.
+        for peer in shared.peers_of(log) {
+            let after = latest.as_ref().map_or(0, |checkpoint| checkpoint.at.index);
+            let Some(later) = fetch(&shared, &replica, peer, after) else { break };
+            latest = Some(later);
+        }
+        let Some(manifest) = latest.as_ref().and_then(manifest_at) else { continue };
+        let is_gone = |&PieceId { segment, .. }: &PieceId| match manifest.holding(segment.last) {
+            Some(covering) => covering.archived.is_some(),
+            None => segment.last < manifest.flushes(),
+        };
+        for id in folder.list().into_iter().map(|(id, _)| id).filter(is_gone) {
+            folder.delete(id)?;
+        }
+    }
+    Ok(())
+}
