@@ -27,6 +27,30 @@ A hand-over needs the successor to hold the whole log and then to get an order, 
 either: the leader goes on appending, so the candidate's log is stale by the time that it is compared. And one follower that stops listening by itself only
 becomes a lost copy. So suspicions are shared, and followers act when three of them agree, which is exactly when they can elect someone else.
 
+## A leader whose disk hangs
+
+We had written that a quorum hides a slow disk by itself. That is true of the log, and not of flushes. A leader whose flushes hung kept its memtables, refused
+backlogs at two and every report at fourteen, and went on leading four sound followers for as long as it lived. Pulses told only of the log's syncs, which were prompt.
+With the whole disk hung it was no better in sites of 2, 2 and 1 with a server away: a judge needed two freshly timed links outside the leader's site, and had one.
+
+| Option | Why not, or why |
+|---|---|
+| A watchdog takes the server out of service after a fixed time, as CockroachDB does for a stalled disk | A limit short enough to help would stop all five at once under a shared stall or overload. A disk just inside it is never caught |
+| A leader steps down whenever it has been refusing reports | At twice capacity every leader is refusing, so leadership would go round and round |
+| The leader compares its flushes with its followers' inventories | The bound on memtables is the whole server's, so a quiet shard is refused because of a busy one, with no flush of its own to compare. It would also be a second detector |
+| **Pulses tell of the oldest unfinished flush or checkpoint, and neighbours judge that as they judge syncs** | Chosen, and the only one built. `status`, the alert, and the rule that a slow server is not handed its shard back all follow with no new code |
+
+Three things keep leadership from wandering, and each has a test in `simulation/tests/hung_disks.rs`.
+
+- **A judge compares with its own disk,** and not only with the median. The five replicas of an overloaded shard all stand out among idle neighbours, but not among
+  themselves. Those neighbours may still name them and move routes away, within the cap, which costs no report.
+- **It remembers its own worst flush for a minute or two.** Otherwise, after a stall that all five shared, the first three to recover would depose the leader. The price
+  is that a leader which stays hung after such a stall is replaced only when it has been hung three times as long.
+- **The leader hands over to one of its accusers.** A server whose log hangs cannot win an election, but one whose flushes hang can, so a takeover could pass a shard
+  between two such servers. A disk does not delay a hand-over's messages, so takeovers are now only for slow links.
+
+A hung flush is acted on after about 6.5 s, and a hung log after about 2 s. Reads and repairs that hang are not timed here.
+
 ## Coming back
 
 A narrow link looks perfect once the load has left it. A fixed penalty would have to guess how long the fault lasts, and each wrong guess costs vehicles

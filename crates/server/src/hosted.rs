@@ -3,7 +3,11 @@
 //! Shards and the control group differ in what they decide. They are elected, checkpointed, copied
 //! and moved in the same way, and that part is here.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use directory::{DiskLevel, Layout, LogId, Placement, ReplicaState, ServerId};
 use rand::Rng;
@@ -15,7 +19,7 @@ use crate::{
     local::Local,
     peers::{Asked, Asker, Call, Message, Reply, Told},
     shard::{Orders, Shard},
-    slow::{SlowServers, Takeover},
+    slow::{Remedy, SlowServers, Takeover},
 };
 
 /// A leader waits this long before it hands back to the preferred one, which may be on its way out.
@@ -32,8 +36,8 @@ pub(crate) struct Hosted {
     machine: Machine,
     replace_after: Duration,
     fetch: Fetch,
-    /// The flushes and checkpoints that the disk has been given, and has yet to finish.
-    writes_in_flight: usize,
+    /// When the disk was given each flush and checkpoint that it has yet to finish. It does them in order.
+    writes_in_flight: VecDeque<Duration>,
     /// Its leader has said that it is not a member, and holds no history that is needed.
     pub has_left: bool,
     next_discard_ask: Duration,
@@ -93,7 +97,7 @@ impl Hosted {
             machine: Machine::new(log, checkpoint, replace_after, local),
             replace_after,
             fetch: Fetch::Idle,
-            writes_in_flight: 0,
+            writes_in_flight: VecDeque::new(),
             has_left: false,
             next_discard_ask: local.now,
             known_leader: None,
@@ -134,7 +138,9 @@ impl Hosted {
     }
 
     pub fn replace_a_slow_leader(&mut self, slow: &SlowServers, local: &Local) {
-        if let Some(leader) = self.other_leader(local).filter(|&leader| slow.is_outvoted(leader, self.log)) {
+        if let Some(leader) = self.other_leader(local)
+            && let Some(Remedy::TakeOver) = slow.remedy(leader, self.log)
+        {
             self.takeover.begin(leader, &mut self.replica, local.now);
         }
     }
@@ -146,7 +152,7 @@ impl Hosted {
                 Machine::Shard(shard) => shard.apply(&entry, &self.replica, local),
                 Machine::Control(control) => {
                     control.apply(&entry, &self.replica, local, out);
-                    self.writes_in_flight += 1;
+                    self.writes_in_flight.push_back(local.now);
                 }
             }
         }
@@ -247,7 +253,7 @@ impl Hosted {
         local.tell_leaderless(self.log, asker, Told::Reply { id, reply: Reply::Status { log, servers } });
     }
 
-    pub fn tick(&mut self, stopping: bool, local: &mut Local, out: &mut Outbox) {
+    pub fn tick(&mut self, stopping: bool, slow: &SlowServers, local: &mut Local, out: &mut Outbox) {
         self.replica.tick(local.now);
         self.catch_up(local, out);
         match &mut self.machine {
@@ -267,13 +273,18 @@ impl Hosted {
             if stopping {
                 self.replica.hand_over(None);
             } else if self.is_left_behind(local.me) {
-                let mut voters = self.replica.status(local.now).voters.into_iter();
-                voters.any(|to| !self.is_left_behind(to) && self.replica.hand_over(Some(to)));
+                self.hand_over_to_any(self.replica.status(local.now).voters);
+            } else if let Some(Remedy::HandOver(quicker)) = slow.remedy(local.me, self.log) {
+                self.hand_over_to_any(quicker);
             } else {
                 self.hand_back(local);
             }
         }
         self.poll_for_expiry(local, out);
+    }
+
+    fn hand_over_to_any(&mut self, voters: Vec<ServerId>) {
+        voters.into_iter().any(|to| !self.is_left_behind(to) && self.replica.hand_over(Some(to)));
     }
 
     fn is_left_behind(&self, server: ServerId) -> bool {
@@ -358,7 +369,7 @@ impl Hosted {
             let jobs = out.jobs.len();
             shard.keep_history(&self.replica, local, out);
             shard.release(&self.replica, local, out);
-            self.writes_in_flight += count_writes(&out.jobs[jobs..]);
+            self.note_writes(&out.jobs[jobs..], local.now);
         }
         output.write.take().map(LogChange::Write)
     }
@@ -380,13 +391,23 @@ impl Hosted {
             }
             self.fetch = Fetch::Saving(checkpoint.at.index);
             out.jobs.push(Job::SaveCheckpoint { log: self.log, checkpoint });
-            self.writes_in_flight += count_writes(&out.jobs[jobs..]);
+            self.note_writes(&out.jobs[jobs..], local.now);
         }
     }
 
+    fn note_writes(&mut self, jobs: &[Job], now: Duration) {
+        let writes = jobs.iter().filter(|job| matches!(job, Job::Flush { .. } | Job::SaveCheckpoint { .. }));
+        self.writes_in_flight.extend(writes.map(|_| now));
+    }
+
+    pub fn oldest_write(&self) -> Option<Duration> {
+        self.writes_in_flight.front().copied()
+    }
+
     pub fn on_done(&mut self, done: Done, local: &mut Local) {
-        self.writes_in_flight -=
-            usize::from(matches!(done, Done::Flushed { .. } | Done::Checkpointed { .. }));
+        if matches!(done, Done::Flushed { .. } | Done::Checkpointed { .. }) {
+            self.writes_in_flight.pop_front();
+        }
         match (done, &mut self.machine) {
             (Done::Fetched { checkpoint, .. }, _) if matches!(self.fetch, Fetch::Asking) => {
                 self.fetch =
@@ -449,7 +470,7 @@ impl Hosted {
     /// The disk owes it no answer that a successor in this process could take for its own. A fetch's could
     /// do no harm, since any checkpoint is good for any replica of the log.
     fn is_at_rest(&self) -> bool {
-        self.writes_in_flight == 0
+        self.writes_in_flight.is_empty()
     }
 
     /// Whether both the directory and the log's own leader say that this replica is no longer needed, so that
@@ -469,8 +490,4 @@ impl Hosted {
         let (voters, others) = (voters.into_iter().collect(), outgoing.into_iter().chain(learners).collect());
         ReplicaState { log: self.log, applied: self.replica.position(), voters, others }
     }
-}
-
-fn count_writes(jobs: &[Job]) -> usize {
-    jobs.iter().filter(|job| matches!(job, Job::Flush { .. } | Job::SaveCheckpoint { .. })).count()
 }

@@ -200,7 +200,7 @@ impl Server {
         self.local.now = now;
         let log = match &done {
             Done::Synced(batch) => {
-                self.slow.checks.synced(*batch, now, &mut self.local.counters.latencies.sync);
+                self.slow.checks.disk.synced(*batch, now, &mut self.local.counters.latencies.sync);
                 return self.hosted.values_mut().for_each(|hosted| hosted.replica.synced(*batch));
             }
             Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
@@ -371,7 +371,7 @@ impl Server {
         }
         if self.beat.writes(!self.changes.is_empty(), &self.local) {
             self.last_batch = number;
-            self.slow.checks.wrote(number, self.local.now);
+            self.slow.checks.disk.wrote(number, self.local.now);
             out.log = Some(LogBatch { number, changes: std::mem::take(&mut self.changes) });
         }
     }
@@ -400,7 +400,7 @@ impl Server {
         self.requests.tick(local, out);
         self.slow.tick(&self.hosted, local);
         for hosted in self.hosted.values_mut() {
-            hosted.tick(self.stopping_since.is_some(), local, out);
+            hosted.tick(self.stopping_since.is_some(), &self.slow, local, out);
         }
 
         if self.vitals.directory_is_current(local) {

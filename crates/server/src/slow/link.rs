@@ -7,7 +7,7 @@ use std::time::Duration;
 use directory::SiteId;
 use serde::{Deserialize, Serialize};
 
-use super::self_checks::SelfChecks;
+use super::{disk::DiskLag, peak::Peak, self_checks::SelfChecks};
 
 const fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
@@ -26,9 +26,8 @@ const MIN_LAG: Duration = ms(75);
 const SERIOUS_LAG: Duration = ms(150);
 /// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.
 const OUTAGE: Duration = Duration::from_secs(1);
-/// Syncs this slow are beyond any busy disk. They delay no commit at first, so there is time to be sure.
-const MIN_SYNC_LAG: Duration = ms(200);
-const SYNC_EVIDENCE_IS_SLOWER_BY: u32 = 5;
+/// A slow disk delays no commit at first, so there is time to be sure.
+const DISK_EVIDENCE_IS_SLOWER_BY: u32 = 5;
 
 /// A link's worst lag is remembered for one to two such spans.
 const WORST_LAG_SPAN: Duration = Duration::from_secs(15);
@@ -43,7 +42,7 @@ pub(crate) struct Pulse {
     /// Of the pulses that the sender has read since its last, the `sent_us` of the one that took longest,
     /// and how long it has held it. Any other could hide a stall, during which that one waited unread.
     echo: Option<(u64, u32)>,
-    sync_lag_ms: u16,
+    disk_lag: DiskLag,
     is_busy: bool,
     is_slow: bool,
     /// No round trip of the sender's to another site has lately been on time.
@@ -53,7 +52,7 @@ pub(crate) struct Pulse {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Symptom {
     RoundTrips,
-    Syncs,
+    Disk,
 }
 
 pub(super) struct Link {
@@ -72,12 +71,11 @@ pub(super) struct Link {
     last_lag: Duration,
     /// The worst lag since it was last judged, and in the span before that.
     lags: [Duration; 2],
-    /// The worst lag in the present [`WORST_LAG_SPAN`] and in the one before, and when the present one ends.
-    worst: ([Duration; 2], Duration),
     /// What the lags since then amount to, if they turn out to be unusual.
     pending: Duration,
+    worst: Peak,
     round_trips: Evidence,
-    syncs: Evidence,
+    disk: Evidence,
 }
 
 /// The medians that a link is compared with.
@@ -85,7 +83,6 @@ pub(super) struct Link {
 pub(super) struct Usual {
     lag: Duration,
     worst_lag: Duration,
-    sync_lag: Duration,
 }
 
 impl Usual {
@@ -96,15 +93,13 @@ impl Usual {
     pub fn among<'a>(
         links: impl Iterator<Item = &'a Link>,
         home: Option<SiteId>,
-        own_sync_lag: Duration,
         now: Duration,
     ) -> Option<Self> {
         let fresh = Vec::from_iter(links.filter(|link| now < link.timed_at + FRESH_FOR));
         let far = || fresh.iter().filter(|link| Some(link.site) != home);
         (fresh.len() >= 2).then(|| Self {
             lag: median(far().map(|link| link.lag().max(link.last_lag))),
-            worst_lag: median(far().map(|Link { worst: ([this, last], _), .. }| *this.max(last))),
-            sync_lag: median(fresh.iter().map(|link| link.sync_lag(now)).chain([own_sync_lag])),
+            worst_lag: median(far().map(|link| link.worst.get())),
         })
     }
 }
@@ -118,7 +113,7 @@ fn median(values: impl Iterator<Item = Duration>) -> Duration {
 
 impl Link {
     pub fn new(site: SiteId, now: Duration) -> Self {
-        let (heard, unechoed, timed_at, lags, worst, pending, round_trips, syncs) = Default::default();
+        let (heard, unechoed, timed_at, lags, pending, round_trips, disk) = Default::default();
         let (began, sent_at, prompt_at, distance) = (now, now, now, Duration::MAX);
         Self {
             site,
@@ -131,10 +126,10 @@ impl Link {
             timed_at,
             last_lag: Duration::ZERO,
             lags,
-            worst,
+            worst: Peak::over(WORST_LAG_SPAN),
             pending,
             round_trips,
-            syncs,
+            disk,
         }
     }
 
@@ -154,7 +149,7 @@ impl Link {
         Pulse {
             sent_us: now.as_micros() as u64,
             echo: self.unechoed.take().and_then(|(sent_us, since)| Some((sent_us, held_us(since)?))),
-            sync_lag_ms: own.sync_lag(now).as_millis().try_into().unwrap_or(u16::MAX),
+            disk_lag: own.disk.lag(now),
             is_busy: own.is_busy(now),
             is_slow,
             sees_only_lag,
@@ -192,34 +187,25 @@ impl Link {
         }
     }
 
-    pub fn needs_judging(&self) -> bool {
-        self.is_lagging() || self.heard.is_some_and(|(pulse, _)| ms(pulse.sync_lag_ms.into()) > MIN_SYNC_LAG)
-    }
-
     /// Call it at least every tick. With nothing `usual` to go by, nothing counts against the neighbour.
-    pub fn judge(&mut self, usual: Option<Usual>, elapsed: Duration, now: Duration) {
+    pub fn judge(&mut self, usual: Option<Usual>, is_disk_slow: bool, elapsed: Duration, now: Duration) {
         // To take work from a server that is late because it is flat out would only move the overload on.
         let is_busy = self.heard.is_some_and(|(pulse, _)| pulse.is_busy);
         let lags = usual.is_some_and(|usual| self.lags[0] > MIN_LAG + 2 * usual.lag) && !is_busy;
-        let syncs_lag = usual.is_some_and(|usual| self.sync_lag(now) > MIN_SYNC_LAG + 3 * usual.sync_lag);
         // Where every machine stalls now and then, one stall singles nobody out.
         let is_common = usual.is_some_and(|usual| self.lags[0] < 2 * usual.worst_lag);
         let evidence = if is_common { self.pending.min(Evidence::ENOUGH * 2 / 3) } else { self.pending };
         self.round_trips.update(lags.then_some(evidence), elapsed);
-        self.syncs.update(syncs_lag.then_some(elapsed / SYNC_EVIDENCE_IS_SLOWER_BY), elapsed);
+        self.disk.update(is_disk_slow.then_some(elapsed / DISK_EVIDENCE_IS_SLOWER_BY), elapsed);
 
-        let (worst, span_ends) = &mut self.worst;
-        if now >= *span_ends {
-            (*worst, *span_ends) = ([Duration::ZERO, worst[0]], now + WORST_LAG_SPAN);
-        }
-        worst[0] = worst[0].max(self.lags[0]);
+        self.worst.update(self.lags[0], now);
         (self.lags, self.pending) = ([Duration::ZERO, self.lags[0]], Duration::ZERO);
     }
 
     /// Why the neighbour is suspected, if it is.
     pub fn symptom(&self) -> Option<Symptom> {
         let round_trips = self.round_trips.is_enough.then_some(Symptom::RoundTrips);
-        round_trips.or(self.syncs.is_enough.then_some(Symptom::Syncs))
+        round_trips.or(self.disk.is_enough.then_some(Symptom::Disk))
     }
 
     pub fn is_about_to_be_suspected(&self) -> bool {
@@ -253,10 +239,8 @@ impl Link {
         self.lags[0].max(self.lags[1])
     }
 
-    fn sync_lag(&self, now: Duration) -> Duration {
-        self.heard
-            .filter(|_| self.is_heard(now))
-            .map_or(Duration::ZERO, |(pulse, _)| ms(pulse.sync_lag_ms.into()))
+    pub fn disk_lag(&self, now: Duration) -> Option<DiskLag> {
+        self.heard.filter(|_| self.is_heard(now)).map(|(pulse, _)| pulse.disk_lag)
     }
 }
 

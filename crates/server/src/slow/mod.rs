@@ -2,17 +2,20 @@
 //!
 //! A server is a poor judge of itself, so its *neighbours* judge it: those with which it shares a log.
 //!
-//! 1. Each neighbour times its round trips ([`link`]), and *suspects* a server that lags far more than
-//!    its other neighbours do. If most lag alike, or the judge is itself the slow one, nobody stands out.
-//! 2. Three voters that suspect their leader elect another, without a word from it ([`takeover`]).
+//! 1. Each neighbour times its round trips ([`link`]) and hears of its [`disk`], and *suspects* a server that lags
+//!    far more than its other neighbours do. If most lag alike, or the judge is itself the slow one, nobody stands out.
+//! 2. A leader whose disk three voters suspect hands over to one of them. If they suspect its round trips, they
+//!    elect another without a word from it ([`takeover`]).
 //! 3. A server that enough neighbours suspect leaves the routes, until it has passed a trial ([`ejection`]).
 //! 4. The control group limits how many may be out at once ([`cap`]).
 //!
 //! All that it can do is drop Raft messages and change a server's health, so no promise rests on it.
 
 mod cap;
+mod disk;
 mod ejection;
 mod link;
+mod peak;
 mod rate;
 mod self_checks;
 mod takeover;
@@ -21,6 +24,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use cap::Cap;
 use directory::{Layout, LogId, ServerId};
+use disk::DiskLag;
 use ejection::{Ejection, Standing};
 pub(crate) use link::Pulse;
 use link::{Link, Symptom, Usual};
@@ -51,6 +55,13 @@ pub(crate) struct Suspicion {
     symptom: Symptom,
     /// The logs that it leads in which the sender's vote counts.
     logs: Vec<LogId>,
+}
+
+/// How a log gets rid of a slow leader.
+pub(crate) enum Remedy {
+    /// To one of these, whose disks are far quicker. An election could be won by another whose flushes hang.
+    HandOver(Vec<ServerId>),
+    TakeOver,
 }
 
 pub(crate) struct SlowServers {
@@ -115,9 +126,15 @@ impl SlowServers {
         }
     }
 
-    /// Whether enough of `log`'s voters suspect `server` to do without it.
-    pub fn is_outvoted(&self, server: ServerId, log: LogId) -> bool {
-        self.suspicions_of(server).filter(|(_, suspicion)| suspicion.logs.contains(&log)).count() >= QUORUM
+    /// What to do about `leader`, if enough of `log`'s voters suspect it to do without it.
+    pub fn remedy(&self, leader: ServerId, log: LogId) -> Option<Remedy> {
+        let of_voters = || self.suspicions_of(leader).filter(|(_, suspicion)| suspicion.logs.contains(&log));
+        (of_voters().count() >= QUORUM).then(|| {
+            match of_voters().all(|(_, it)| it.symptom == Symptom::Disk) {
+                true => Remedy::HandOver(of_voters().map(|(voter, _)| voter).collect()),
+                false => Remedy::TakeOver,
+            }
+        })
     }
 
     fn suspicions_of(&self, server: ServerId) -> impl Iterator<Item = (ServerId, &Suspicion)> {
@@ -128,6 +145,7 @@ impl SlowServers {
     pub fn tick(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
         let now = local.now;
         self.checks.count_work(local);
+        self.checks.disk.time_flushes(hosted.values().filter_map(Hosted::oldest_write).min(), now);
         self.suspicions.retain(|(_, by), (_, repeated_at)| {
             let heard_at = self.links.get(by).and_then(|link| link.heard_at(now));
             heard_at.unwrap_or(now) < *repeated_at + SUSPICION_TIMEOUT
@@ -186,12 +204,18 @@ impl SlowServers {
     fn compare_links(&mut self, local: &Local) {
         let (now, home) = (local.now, local.layout().members.get(&local.me).map(|me| me.site));
         let elapsed = now - std::mem::replace(&mut self.compared_at, now);
-        let usual_for = |link: &Link| {
-            let others = self.links.values().filter(|other| other.site != link.site);
-            link.needs_judging().then(|| Usual::among(others, home, self.checks.sync_lag(now), now)).flatten()
+        let compare = |link: &Link| {
+            let others = || self.links.values().filter(|other| other.site != link.site);
+            let usual_disk = || self.checks.disk.usual_among(others().filter_map(|it| it.disk_lag(now)), now);
+            let is_slow =
+                |lag: DiskLag| lag.is_far_beyond(DiskLag::default()) && lag.is_far_beyond(usual_disk());
+            let usual = link.is_lagging().then(|| Usual::among(others(), home, now)).flatten();
+            (usual, link.disk_lag(now).is_some_and(is_slow))
         };
-        let usual = Vec::from_iter(self.links.values().map(usual_for));
-        self.links.values_mut().zip(usual).for_each(|(link, usual)| link.judge(usual, elapsed, now));
+        let compared = Vec::from_iter(self.links.values().map(compare));
+        for (link, (usual, is_disk_slow)) in self.links.values_mut().zip(compared) {
+            link.judge(usual, is_disk_slow, elapsed, now);
+        }
     }
 
     /// If the way *in* is too narrow, suspicions queue for seconds behind the entries on it. So a server whose
@@ -225,7 +249,7 @@ impl SlowServers {
         let standing = match suspecting {
             0 | 1 => Standing::Clear,
             _ if suspecting < enough => Standing::Doubted,
-            _ if 2 * suspicions().filter(|(_, it)| it.symptom == Symptom::Syncs).count() > suspecting => {
+            _ if 2 * suspicions().filter(|(_, it)| it.symptom == Symptom::Disk).count() > suspecting => {
                 Standing::Slow(Slowness::Disk)
             }
             _ if self.checks.is_starved(local.now) => Standing::Slow(Slowness::Cpu),

@@ -1,14 +1,12 @@
 //! What a server can measure of itself. None of it is a verdict: its neighbours compare, and decide.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use directory::REPLICAS;
 
-use super::rate::Rate;
-use crate::{Histogram, local::Local};
+use super::{disk::DiskTimer, rate::Rate};
+use crate::local::Local;
 
-/// A finished sync is reported for this long, which spans the gap until the next is as old.
-const SYNC_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 /// A loop that uses this much of a core is late because of its load. A starved one uses little.
 const BUSY_SHARE: f32 = 0.75;
 const CPU_WINDOW: Duration = Duration::from_millis(100);
@@ -22,10 +20,7 @@ const BUSY_FOR: Duration = Duration::from_secs(2);
 const STARVED_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct SelfChecks {
-    /// When each log write that is not yet synced was begun. Replicas bound how many there can be.
-    unsynced: VecDeque<(u64, Duration)>,
-    /// How long the last sync took, and when it ended.
-    last_sync: (Duration, Duration),
+    pub disk: DiskTimer,
     /// When the present window began, and the CPU time then.
     cpu_window: Option<(Duration, Duration)>,
     busy_until: Duration,
@@ -36,22 +31,9 @@ pub(crate) struct SelfChecks {
 
 impl SelfChecks {
     pub fn new() -> Self {
-        let (unsynced, last_sync, cpu_window, busy_until, turn_due, starved_until) = Default::default();
+        let (cpu_window, busy_until, turn_due, starved_until) = Default::default();
         let work = Rate::over(Duration::from_secs(1));
-        Self { unsynced, last_sync, cpu_window, busy_until, work, turn_due, starved_until }
-    }
-
-    pub fn wrote(&mut self, batch: u64, now: Duration) {
-        self.unsynced.push_back((batch, now));
-    }
-
-    pub fn synced(&mut self, batch: u64, now: Duration, times: &mut Histogram) {
-        if let Some(&(_, began)) = self.unsynced.front().filter(|(oldest, _)| *oldest <= batch) {
-            self.last_sync = (now - began, now);
-        }
-        while let Some((_, began)) = self.unsynced.pop_front_if(|(oldest, _)| *oldest <= batch) {
-            times.record(now - began);
-        }
+        Self { disk: DiskTimer::new(), cpu_window, busy_until, work, turn_due, starved_until }
     }
 
     /// `cpu` is all that the thread which drives the server has used.
@@ -74,12 +56,6 @@ impl SelfChecks {
         if self.turn_due.replace(next_due.max(now)).is_some_and(|due| now > due + STARVED_AFTER) {
             self.starved_until = now + STARVED_FOR;
         }
-    }
-
-    pub(super) fn sync_lag(&self, now: Duration) -> Duration {
-        let (took, ended) = self.last_sync;
-        let waiting = self.unsynced.front().map_or(Duration::ZERO, |(_, began)| now - *began);
-        if now < ended + SYNC_REMEMBERED_FOR { waiting.max(took) } else { waiting }
     }
 
     pub(super) fn is_busy(&self, now: Duration) -> bool {

@@ -1,4 +1,4 @@
-//! How followers replace a leader that three of them find slow.
+//! How followers replace a leader whose round trips three of them find slow.
 //!
 //! A hand-over would cross the slow link twice, behind all that is queued on it. So they stop listening
 //! to the leader instead, and hold the election that its death would have caused. To Raft that is only

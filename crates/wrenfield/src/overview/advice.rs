@@ -184,7 +184,7 @@ pub fn ailment(health: Health) -> Option<&'static str> {
         Health::CutOff => "cannot reach other sites, or most of the shards around it",
         Health::CatchingUp => "is catching up on what it missed",
         Health::SlowNetwork => "is slow: its network is late, narrow or lossy, compared with its peers'",
-        Health::SlowDisk => "is slow: its disk takes far longer to sync than its peers' disks",
+        Health::SlowDisk => "is slow: its disk takes far longer to write than its peers' disks",
         Health::SlowCpu => "is slow: it is starved of CPU, or keeps being frozen",
         Health::Stopping => "is stopping",
         Health::Draining => "is draining",

@@ -19,6 +19,7 @@ mod feed;
 mod floods;
 mod full_disks;
 mod history;
+mod hung_disks;
 mod keys;
 mod main_job;
 mod membership;
