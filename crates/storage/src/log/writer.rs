@@ -72,7 +72,6 @@ fn keep_writing(
         if is_critical {
             log.record(SyncedLengths::sync_both)?;
         }
-        log.record(SyncedLengths::sync)?;
         shared.done(Done::Synced(number));
 
         // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
