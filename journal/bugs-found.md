@@ -84,12 +84,18 @@ two lost disks and a power cut would have lost reports. Inventories now say how 
 
 **A revoked credential was served once, at a server's start.** The audit saw it in 1 restart of 12. Our first guess was that the loop checked callers against a list one turn
 old, and mending that changed nothing: 28 restarts of 96 still leaked. The queries were those under way when the list arrived, so the caller is now checked again when the
-answer is ready, and 0 of 48 leak. We have not shown why the server took itself for current so soon. Frames that peers queued for it before the revocation would explain it,
-and a query that finished before the list came would then still be answered. The simulation has no API. Earlier the
+answer is ready, and 0 of 48 leak. The server had taken itself for current because peers queue frames for a second while it is down, and two
+frames with its own old list were all that it asked for. We logged the first frames of 12 such restarts: in 10, two or more peers' frames still carried the old list. A frame
+now counts only if it answers a question from this very process, which none of those did. Pinned by `frames_from_before_a_restart_...`. Earlier the
 audit had found two more: two servers on old disks could vouch for each other's list, and the API dropped clients that send the root in their chain, as curl does.
 
-**Open: a false alarm in the simulation.** Seed 13372 at `23c1e1f` reported that keys had split. After a blackout with slow wall clocks, the server's time was an hour behind
-when it tried the packet, and was put right before its turn ended, which is when the check reads it. The check should use the time of the datagram. It is unchanged.
+**Two false alarms of split keys, with a real flaw behind them.** Seeds 13372 at `23c1e1f` and 7102580 at `40f9010`. After a blackout with slow wall clocks, a server's time
+was 1 and 25 hours behind when it tried a packet, and was put right before its turn ended, which is when the check read it. The check now uses what the server knew when it was
+given the datagram, and with that change alone both seeds pass. But no server should have been so far behind its peers' logs: see [cold starts](cold-starts.md).
+
+**Reports were dated before they were made.** Seeds 7200126 and 7201156 at `40f9010`. An entry took its date from its first record. In both seeds a
+later record joined the same entry 938 ms afterwards, which a pause shorter than the lease allows. With the entry dated by its last record, and no other change, both pass.
+Pinned by `a_report_that_joins_an_entry_after_a_pause_...`.
 
 **A backlog drained too slowly.** Seeds 11237, 11551 and 7101859 at `40f9010` failed to empty a vehicle's outbox within 15 s of calm. A shard refused backlogs
 while it held two memtables, which was meant to say that its disk was behind. But a memtable is also held while its seal commits and its checkpoint is saved, and

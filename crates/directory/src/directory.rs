@@ -39,7 +39,6 @@ impl Directory {
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
 
     /// A time that the group has surely reached, since it has erased seeds or expired reports up to it.
-    /// The founding is left out: that time came from one wall clock, which may have been ahead.
     pub fn time_reached(&self) -> Option<GroupTime> {
         let first_kept = self.seeds.first().filter(|seed| *seed > 0);
         let by_seeds = first_kept.map(|seed| self.schedule.seed_starts(seed));

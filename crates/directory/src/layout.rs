@@ -132,6 +132,13 @@ impl Layout {
         self.members.iter().filter(|(id, _)| !self.removed.contains(id)).map(|(&id, member)| (id, member))
     }
 
+    /// Those of them that hold a replica. A dead server that has been replaced is a member until it is removed,
+    /// but is not among these, so majorities of the group are counted from here.
+    pub fn holders(&self) -> BTreeSet<ServerId> {
+        let holders = self.placements().flat_map(|(_, placement)| &placement.holders);
+        holders.filter(|id| !self.removed.contains(id)).copied().collect()
+    }
+
     /// The shards whose home is nearest to `site`: where a vehicle based there is best enrolled.
     pub fn shards_near(&self, site: SiteId) -> Vec<ShardId> {
         let remoteness = |placement: &Placement| self.remoteness(site, placement.home);

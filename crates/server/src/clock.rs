@@ -4,7 +4,7 @@
 //! learns it from any peer that has it, and from then on moves up to any peer that is ahead. It can
 //! therefore run a little fast, which only shortens a key's life, but never slow and never back.
 //!
-//! Wall clocks are read only when nobody has kept time: at the founding, and after a blackout. That
+//! Wall clocks are read only at a [`ColdStart`]: at the founding, and after a blackout. That
 //! starts a new *era*. Nobody can say for sure how long the gap was, so on seeing a new era each
 //! shard moves to a new key. So does a jump to the time of some other era: within an era, all time has
 //! been measured, which retention relies on too.
@@ -12,30 +12,30 @@
 //! The *date* is kept beside it, and decides nothing about keys. It too runs on the monotonic clock,
 //! but it is set again and again to what most wall clocks say, backwards if need be.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use context::{GroupTime, WallTime};
-use directory::{Directory, Layout, ServerId};
+use directory::{Directory, LogId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::wall_clocks::Reading;
+use crate::{cold_start::ColdStart, wall_clocks::Reading};
 
 /// An answer that took longer may have sat out a pause, and would set this clock behind.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Clocks of one era differ by less than this, even just after a start.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
-/// How long a majority with no time waits for the rest, one of which may have kept it.
-const WAIT_FOR_STRAGGLERS: Duration = Duration::from_secs(1);
-/// Enough that a few wrong wall clocks are outvoted, and few enough that 480 servers can all ask them.
-const MOST_TIMEKEEPERS: usize = 15;
 /// How far ahead of our own wall clock, or the founding, anyone can put us. Time never goes back, and a
 /// stolen server could otherwise take it to where it overflows. Each series adds a year, so a fresh rekey
 /// leaves room above wherever a thief has put it. With all 255 that is the 24th century, and 64 bits of
 /// nanoseconds last into the 26th.
 const MAX_YEARS_AHEAD: u32 = 50;
+/// How far past the founding wall clocks can start an era. Group time then stays well under the ceiling above
+/// when they turn out to have been wrong. In an older group blackouts add no time, which nothing relies on.
+const MAX_YEARS_FROM_WALL_CLOCKS: u32 = 25;
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
-/// Named by the time at which it began.
+/// Named by the time at which it began, plus up to [`MAX_CLOCK_ERROR`] at random. Two eras can begin at the
+/// same group time, and a shard that took them for one would keep its keys through the gap between them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Era(pub u64);
 
@@ -56,8 +56,23 @@ impl Stamp {
     }
 }
 
+/// What a peer says when it is asked for the time.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum TimeAnswer {
+    /// `stamp` is read after the question came. The frame's own may date from before a pause.
+    Known {
+        stamp: Stamp,
+        date: Duration,
+    },
+    Unknown {
+        wall: Duration,
+    },
+}
+
 #[derive(Default)]
 pub(crate) struct Clock {
+    /// What this process adds to the name of an era that it begins.
+    salt_ns: u64,
     /// The era, once known.
     era: Option<Era>,
     /// The latest time known to have been reached, and when we knew it.
@@ -70,14 +85,16 @@ pub(crate) struct Clock {
     foreign_ns: u64,
     /// Later times than this are not believed.
     ceiling_ns: u64,
-    /// Wall clocks of peers that have no time either, and when each was read.
-    walls: BTreeMap<ServerId, (Duration, Duration)>,
-    majority_since: Option<Duration>,
+    cold_start: ColdStart,
     /// The date as it was last set, and when that was. It is known whenever the era is.
     date: Option<(WallTime, Duration)>,
 }
 
 impl Clock {
+    pub fn new(random: u64) -> Self {
+        Self { salt_ns: random % MAX_CLOCK_ERROR.as_nanos() as u64, ..Self::default() }
+    }
+
     pub fn read(&self, now: Duration) -> Option<Stamp> {
         self.era.map(|era| Stamp { era, since_1970_ns: self.nanos(now) })
     }
@@ -131,33 +148,38 @@ impl Clock {
         self.foreign_ns = self.foreign_ns.max(time.0.saturating_mul(1_000_000));
     }
 
-    /// A peer's answer to a question that this process sent at `asked_at`. `wall` is its date or, if it
-    /// has no time yet, its wall clock.
+    pub fn answer(&self, wall: Duration, now: Duration) -> TimeAnswer {
+        match self.read(now).zip(self.date(now)) {
+            Some((stamp, date)) => TimeAnswer::Known { stamp, date: date.since(WallTime(0)) },
+            None => TimeAnswer::Unknown { wall },
+        }
+    }
+
+    /// A peer's answer to a question that this process sent at `asked_at`. `wall` is our own wall clock.
     pub fn answered(
         &mut self,
         by: ServerId,
         asked_at: Duration,
-        stamp: Option<Stamp>,
+        answer: TimeAnswer,
         wall: Duration,
         now: Duration,
     ) {
-        let is_news = self.era.is_none() || stamp.is_some_and(|stamp| self.is_of_later_era(stamp));
-        if !is_news || now.saturating_sub(asked_at) > LONGEST_ROUND_TRIP {
-            return;
-        }
-        match stamp {
-            Some(stamp) if !self.believes(stamp) => {}
-            Some(stamp) => {
+        let round_trip = now.saturating_sub(asked_at);
+        match answer {
+            _ if round_trip > LONGEST_ROUND_TRIP => {}
+            TimeAnswer::Known { stamp, date } if self.era < Some(stamp.era) && self.believes(stamp) => {
+                // The date has aged by anything up to the round trip. If our own clock agrees, it knows how much.
+                let date = wall.clamp(date, date.saturating_add(round_trip));
                 self.era = Some(stamp.era);
-                self.date = Some((WallTime::from_unix(wall), now));
+                // One that we have kept is better than one that a few servers have just read from their clocks.
+                self.date.get_or_insert((WallTime::from_unix(date), now));
                 self.foreign_ns = self.foreign_ns.max(self.heard_ns).max(self.nanos(now));
                 (self.reached_ns, self.reached_at) = (stamp.since_1970_ns, now);
                 self.heard_ns = stamp.since_1970_ns;
                 self.end_turn(now);
             }
-            None => {
-                self.walls.insert(by, (wall, now));
-            }
+            TimeAnswer::Unknown { wall } if self.era.is_none() => self.cold_start.answered(by, wall, now),
+            _ => {}
         }
     }
 
@@ -167,37 +189,38 @@ impl Clock {
         }
         let measured_ns = self.nanos(now).max(self.heard_ns);
         if Duration::from_nanos(self.foreign_ns.saturating_sub(measured_ns)) > MAX_CLOCK_ERROR {
-            self.era = self.era.map(|_| Era(self.foreign_ns));
+            self.era = self.era.map(|_| Era(self.foreign_ns.saturating_add(self.salt_ns)));
         }
         (self.reached_ns, self.reached_at) = (measured_ns.max(self.foreign_ns), now);
     }
 
-    /// Starts an era if most `timekeepers` have lately said that they have no time.
-    pub fn try_to_found(&mut self, timekeepers: &[ServerId], now: Duration) {
-        self.walls.retain(|_, (_, read_at)| now < *read_at + WAIT_FOR_STRAGGLERS);
-        let readings = timekeepers.iter().filter_map(|id| self.walls.get(id));
-        let mut walls: Vec<_> = readings.map(|&(wall, read_at)| wall.saturating_add(now - read_at)).collect();
-        let majority = timekeepers.len() / 2 + 1;
-        if walls.len() < majority {
-            self.majority_since = None;
-        } else if walls.len() == timekeepers.len()
-            || now >= *self.majority_since.get_or_insert(now) + WAIT_FOR_STRAGGLERS
-        {
-            // The latest time that a majority of all timekeepers has reached. One of them is right,
-            // so wrong clocks cannot push the group into a future that it could never come back from.
-            walls.sort_unstable();
-            self.heard_ns = self.heard_ns.max(walls[walls.len() - majority].as_nanos() as u64);
-            self.end_turn(now);
-            self.era = Some(Era(self.reached_ns + 1));
-            // A wrong date can be taken back, so it gets the best guess rather than the cautious one.
-            self.date = Some((WallTime::from_unix(walls[walls.len() / 2]), now));
-        }
+    /// Starts an era if enough servers have lately said that they have no time. We lead the logs in `led`.
+    pub fn try_to_found(&mut self, directory: &Directory, led: &[LogId], now: Duration) {
+        let Some(walls) = self.cold_start.decide(&directory.layout, led, now) else { return };
+        // Before the founding, the first period would last until time got there.
+        let earliest = directory.schedule.founded.since(GroupTime(0));
+        let latest = earliest + YEAR * MAX_YEARS_FROM_WALL_CLOCKS;
+        let start = walls.cautious.unwrap_or(earliest).clamp(earliest, latest);
+        self.heard_ns = self.heard_ns.max(start.as_nanos().try_into().unwrap_or(u64::MAX));
+        self.end_turn(now);
+        self.era = Some(Era(self.reached_ns.saturating_add(self.salt_ns)));
+        self.date = Some((WallTime::from_unix(walls.median), now));
     }
 }
 
-/// The servers whose wall clocks count, spread evenly over the group.
-pub(crate) fn timekeepers(layout: &Layout) -> Vec<ServerId> {
-    let servers: Vec<_> = layout.servers().map(|(id, _)| id).collect();
-    let count = servers.len().min(MOST_TIMEKEEPERS);
-    (0..count).map(|nth| servers[nth * servers.len() / count]).collect()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As when wall clocks are slow at two cold starts, and an idle shard's log is the latest that is known.
+    #[test]
+    fn two_processes_that_jump_to_the_same_time_begin_different_eras() {
+        let era_after_jump = |random| {
+            let mut clock = Clock { era: Some(Era(1)), ceiling_ns: u64::MAX, ..Clock::new(random) };
+            clock.recall(GroupTime(60_000));
+            clock.end_turn(Duration::ZERO);
+            clock.era
+        };
+        assert_ne!(era_after_jump(1), era_after_jump(2));
+    }
 }

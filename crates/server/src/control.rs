@@ -211,6 +211,13 @@ impl Leader {
         lately.map(|(&id, (_, status))| (id, status))
     }
 
+    /// The servers of which a majority speaks for the group: all but those that are absent and hold nothing.
+    fn counted(&self, now: Duration) -> BTreeSet<ServerId> {
+        let layout = &self.draft.layout;
+        let is_member = |id: &ServerId| layout.members.contains_key(id) && !layout.removed.contains(id);
+        self.present(now).map(|(id, _)| id).filter(is_member).chain(layout.holders()).collect()
+    }
+
     /// The secret is in no log, so a series must not begin until it would survive what an entry would.
     fn is_secret_saved(&self, series: u8, is_short: bool, now: Duration) -> bool {
         let saved = self.present(now).filter(|(_, status)| status.saved_series >= series).count();
@@ -224,7 +231,8 @@ impl Leader {
         let servers = || self.draft.layout.servers().map(|(id, _)| id);
         let mut away: BTreeSet<_> = servers().filter(|id| now >= last_heard(id) + replace_after).collect();
         // If most servers seem to be away, it is more likely we who are, and their shards are fine.
-        if away.len() * 2 > servers().count() {
+        let counted = self.counted(now);
+        if counted.intersection(&away).count() * 2 > counted.len() {
             away.clear();
         }
         // Planning holds up this server's reports, for 10 ms in a group of 1,000.
@@ -249,12 +257,10 @@ impl Leader {
 
     /// Finds the date, and with it which reports are old.
     fn poll_wall_clocks(&mut self, time: GroupTime, now: Duration) {
-        let layout = &self.draft.layout;
-        let members = self
-            .present(now)
-            .filter(|(id, _)| layout.members.contains_key(id) && !layout.removed.contains(id));
+        let counted = self.counted(now);
+        let members = self.present(now).filter(|(id, _)| counted.contains(id));
         let readings = members.filter_map(|(_, it)| Some(Reading { time: it.time?, date: it.wall_clock }));
-        self.date = wall_clocks::agreed(readings, layout.servers().count(), time);
+        self.date = wall_clocks::agreed(readings, counted.len(), time);
         if let Some((retention, agreed)) = self.draft.retention.as_mut().zip(self.date) {
             retention.advance(time, agreed.date);
         }

@@ -347,9 +347,10 @@ impl Hosted {
     ) -> Option<LogChange> {
         self.save_any_fetched(local, out);
         self.replica.drain(local.now, batch, output);
+        let may_detour = !output.messages.is_empty() && self.replica.may_need_every_voter(local.now);
         for (to, message) in output.messages.drain(..) {
             if !(message.has_entries() && self.is_left_behind(to)) {
-                local.post.send_raft(to, self.log, &message);
+                local.send_raft(to, self.log, &message, may_detour);
             }
         }
         for event in output.events.drain(..) {

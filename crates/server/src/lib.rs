@@ -10,6 +10,7 @@
 
 mod beat;
 mod clock;
+mod cold_start;
 mod control;
 mod encoding;
 #[cfg(fuzzing)]

@@ -10,7 +10,10 @@ use replication::Replica;
 use crate::{
     Counters,
     clock::{Clock, Stamp},
-    peers::{Ask, Asked, Asker, Call, DiskLevels, Gossip, Leaders, Message, Origin, Post, Reply, Tell, Told},
+    peers::{
+        Ask, Asked, Asker, Call, Detoured, Detours, DiskLevels, Gossip, Leaders, Message, Origin, Post,
+        Reply, Tell, Told,
+    },
 };
 
 /// A leader decides from its own memory only if a quorum has answered heartbeats sent this recently.
@@ -27,6 +30,7 @@ pub(crate) struct Local {
     pub clock: Clock,
     pub gossip: Gossip,
     pub leaders: Leaders,
+    pub detours: Detours,
     pub disk_levels: DiskLevels,
     /// This server's, as last measured.
     pub disk_space: Option<DiskSpace>,
@@ -81,6 +85,17 @@ impl Local {
             others.map(|(id, _)| id).choose(&mut self.rng)
         };
         Some(self.leaders.route(log, layout.placement(log)?, self.now, neighbour))
+    }
+
+    pub fn send_raft(&mut self, to: ServerId, log: LogId, message: &replication::Message, may_detour: bool) {
+        let placement = self.layout().placement(log).filter(|_| may_detour);
+        let Some(through) = placement.and_then(|it| self.detours.way_round(to, it, self.now)) else {
+            return self.post.send_raft(to, log, message);
+        };
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        self.post
+            .send(through, Message::Detoured(Detoured { log, from: self.me, to, message: bytes.into() }));
     }
 
     pub fn call(&mut self, log: LogId, id: u64, call: Call) {

@@ -6,7 +6,7 @@ use directory::{Layout, LogId, ServerId};
 use wire::ShardId;
 
 use crate::{
-    Health, ServerStatus, clock,
+    Health, ServerStatus, cold_start,
     control::CHECK_IN_EVERY,
     isolation::Isolation,
     local::Local,
@@ -70,10 +70,11 @@ impl Vitals {
         };
         let now = local.now;
         let is_due = |next: &mut Duration, every| (now >= *next).then(|| *next = now + every).is_some();
-        if local.stamp().is_none() {
-            let mut peers = clock::timekeepers(local.layout());
+        // The answers also show whether our list of revocations is current.
+        if local.stamp().is_none() || !local.gossip.may_serve_data() {
+            let mut peers = cold_start::servers_to_ask(local.me, local.layout());
             peers.extend(self.has_time);
-            self.ask_time(&peers, local);
+            self.ask_time(peers, local);
         }
         self.isolation.tick(&self.nearby, local);
         if is_due(&mut self.next_ping, PING_EVERY) {
@@ -93,11 +94,11 @@ impl Vitals {
     }
 
     /// Does nothing if the time has only just been asked for.
-    pub fn ask_time(&mut self, peers: &[ServerId], local: &mut Local) {
+    pub fn ask_time(&mut self, peers: impl IntoIterator<Item = ServerId>, local: &mut Local) {
         if local.now >= self.next_time_ask {
             self.next_time_ask = local.now + ASK_TIME_EVERY;
             let (run, asked_at) = (local.run, local.now);
-            peers.iter().for_each(|&peer| local.post.send(peer, Message::WhatTime { run, asked_at }));
+            peers.into_iter().for_each(|peer| local.post.send(peer, Message::WhatTime { run, asked_at }));
         }
     }
 

@@ -73,6 +73,8 @@ pub enum Fault {
     Retire(ServerId),
     /// Removes a server whether or not it is still running.
     Remove(ServerId),
+    /// Cuts its power for good. Nobody removes it, so the group must replace it by itself.
+    Abandon(ServerId),
     /// Removes servers that have stopped, however many replicas that loses.
     WriteOff(Vec<ServerId>),
     /// Runs `bootstrap` again, as if it had been interrupted just before it finished.
@@ -197,6 +199,11 @@ impl World {
                 self.disks_lost += usize::from(holds_any);
                 self.gone.insert(id);
                 self.command(Request::Remove { id });
+            }
+            Fault::Abandon(id) => {
+                self.disks_lost += 1;
+                self.gone.insert(id);
+                self.inflict(Fault::CutPower(id));
             }
             Fault::WriteOff(servers) => {
                 self.disks_lost += servers.len();

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{Ipv6Addr, SocketAddr},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     time::Duration,
 };
 
@@ -144,7 +144,7 @@ impl World {
 
     /// Gives a server this many datagrams of junk.
     pub fn flood(&mut self, server: ServerId, datagrams: usize) {
-        let nowhere = SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0));
+        let nowhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
         let path = ReturnPath { vehicle: nowhere, to: nowhere, router: None };
         (0..datagrams).for_each(|_| self.feed(server, Input::Datagram(path, Vec::new())));
     }
@@ -159,11 +159,11 @@ impl World {
     }
 
     pub(crate) fn send_reply(&mut self, from: ServerId, path: ReturnPath, reply: &[u8]) {
-        let SocketAddr::V6(to) = path.to else { unreachable!("deliveries are named in IPv6") };
+        let delivery = delivery_of(path).expect("junk gets no reply");
         let server = &self.machines[&from].process.as_ref().expect("it has just replied").server;
         let time = server.time().expect("it replies only with the time");
-        self.promises.check_opened(to.ip().to_bits() as usize, reply, server.directory(), time);
-        if let Some(vehicle) = self.promises.replied(to.ip().to_bits() as usize, reply, self.agenda.now) {
+        self.promises.check_opened(delivery, reply, server.directory(), time);
+        if let Some(vehicle) = self.promises.replied(delivery, reply, self.agenda.now) {
             let uplink = &mut self.machines.get_mut(&from).expect("it is a machine").uplink;
             let Some(late) = uplink.send_datagram(reply.len(), self.agenda.now, &mut self.rng) else {
                 return;
@@ -173,4 +173,10 @@ impl World {
             }
         }
     }
+}
+
+/// `None` for the junk of a flood.
+pub(crate) fn delivery_of(path: ReturnPath) -> Option<usize> {
+    let SocketAddr::V6(to) = path.to else { return None };
+    Some(to.ip().to_bits() as usize)
 }

@@ -14,7 +14,7 @@ use crate::{
     World,
     agenda::{Event, ms},
     disk::{Disk, DiskWork, Platter, Queue},
-    history,
+    fleet, history,
     space::SmallDisk,
     uplink::Uplink,
     world::FOUNDED,
@@ -147,7 +147,7 @@ impl World {
 
     pub(crate) fn feed(&mut self, id: ServerId, input: Input) {
         let (true_now, turn) = (self.agenda.now, self.shape.turn);
-        let Some(process) = self.process(id) else { return };
+        let Some(process) = self.machines.get_mut(&id).and_then(|it| it.process.as_mut()) else { return };
         if let Some(waiting) = &mut process.paused {
             return waiting.push(input);
         }
@@ -160,7 +160,10 @@ impl World {
         match input {
             Input::Frame(from, frame) => server.on_frame(now, from, frame, out),
             Input::Closed(peer) => server.on_connection_closed(now, peer),
-            Input::Datagram(path, datagram) => server.on_datagram(now, path, &datagram, out),
+            Input::Datagram(path, datagram) => {
+                server.on_datagram(now, path, &datagram, out);
+                fleet::delivery_of(path).into_iter().for_each(|it| self.promises.tried(it, server));
+            }
             Input::Request(id, request) => server.on_request(now, id, request, out),
             Input::Done(done) => server.on_done(now, done),
             Input::Handshake(worked) => server.on_handshake(now, worked),

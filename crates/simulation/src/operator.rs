@@ -1,7 +1,10 @@
 //! The people around the group: readers with queries, and an operator who repeats each command,
 //! to whichever server is up, until it is done.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use directory::{LayoutError, ServerId};
 use rand::{Rng, seq::IteratorRandom};
@@ -33,6 +36,8 @@ pub(crate) struct Operator {
     pub audited: BTreeMap<SessionId, u64>,
     pub queries_answered: u64,
     pub reports_fed: u64,
+    /// Those that have refused a query until they know who has been revoked.
+    not_current: BTreeSet<ServerId>,
 }
 
 #[derive(Debug)]
@@ -103,6 +108,16 @@ impl World {
         *self.operator.status.take().expect("it has answered")
     }
 
+    /// Whether a server takes on a query, rather than saying that it has yet to learn who has been revoked.
+    pub fn serves_data(&mut self, server: ServerId) -> bool {
+        let (session, start) = (self.session_of(0), Start::Last(1));
+        let purpose = Purpose::Query { session, start, acked: self.promises.acked(session) };
+        self.operator.not_current.remove(&server);
+        self.ask_at(server, Request::Reports { session, start, limit: 1 }, purpose);
+        self.run_for(ROUND);
+        !self.operator.not_current.contains(&server)
+    }
+
     pub(crate) fn ask_status(&mut self) {
         self.ask(Request::Status, Purpose::Status);
     }
@@ -134,6 +149,9 @@ impl World {
                 {
                     *read = page.kept_from.unwrap_or(*read) + page.reports.len() as u64;
                 }
+            }
+            (Purpose::Query { .. }, Err(Refusal::NotCurrent)) => {
+                self.operator.not_current.insert(server);
             }
             (Purpose::Feed(asked), Ok(Answer::Feed(page))) => self.on_feed(asked, Ok(page)),
             (Purpose::Feed(asked), Err(refusal)) => self.on_feed(asked, Err(refusal)),

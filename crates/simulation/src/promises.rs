@@ -10,7 +10,7 @@ use std::{
 
 use context::{GroupTime, Schedule, WallTime};
 use directory::{Directory, ServerId, SiteId};
-use server::{Page, Start};
+use server::{Page, Server, Start};
 use wire::{AckNonce, Datagram, Expected, Header, Outcome, Position, Secret, SessionId, Ticket};
 
 use crate::world::FOUNDED;
@@ -48,6 +48,14 @@ struct Delivery {
     at: Duration,
     replayed: bool,
     answered: bool,
+    tried: Option<Tried>,
+}
+
+/// What a server knew when it tried to open a datagram. It may have learnt more by the end of its turn.
+#[derive(Clone, Copy)]
+struct Tried {
+    time: GroupTime,
+    first_seed: Option<u32>,
 }
 
 #[derive(Default)]
@@ -120,7 +128,7 @@ impl Promises {
     }
 
     pub fn delivered(&mut self, datagram: usize, replayed: bool, at: Duration) -> (usize, &Captured) {
-        self.deliveries.push(Delivery { datagram, at, replayed, answered: false });
+        self.deliveries.push(Delivery { datagram, at, replayed, answered: false, tried: None });
         (self.deliveries.len() - 1, &self.captured[datagram])
     }
 
@@ -132,8 +140,14 @@ impl Promises {
         self.synced.entry((session, seq)).or_default().insert(server, site);
     }
 
+    /// `server` has just been given the datagram of this delivery.
+    pub fn tried(&mut self, delivery: usize, server: &Server) {
+        let first_seed = server.directory().seeds.first();
+        self.deliveries[delivery].tried = server.time().map(|time| Tried { time, first_seed });
+    }
+
     /// Any server decrypts. One that fails to, with the right series, must have the excuse that the packet's
-    /// ticket or period is far from its own `time`. Otherwise the group's keys have split.
+    /// ticket or period was far from its own time. Otherwise the group's keys have split. The reply leaves at `time`.
     pub fn check_opened(&mut self, delivery: usize, reply: &[u8], directory: &Directory, time: GroupTime) {
         let schedule = &directory.schedule;
         let Captured { session, packet, welcomed_at, .. } =
@@ -143,6 +157,8 @@ impl Promises {
             (Ok(Datagram::Expired { series, .. }), Some((Header { epoch, ticket, .. }, ..)))
                 if series == epoch.series =>
             {
+                let Tried { time, first_seed } =
+                    self.deliveries[delivery].tried.expect("it tries a packet only with the time");
                 // The welcome was dated at the end of its turn, which may have been in the next seed.
                 let (period, dated) = (schedule.period_at(time), schedule.seed_at(*welcomed_at));
                 let seed = dated
@@ -150,7 +166,7 @@ impl Promises {
                 let is_near = (epoch.period.saturating_sub(3)..=epoch.period + 11).contains(&period);
                 let is_alive = (seed..seed + Schedule::TICKET_SEEDS).contains(&schedule.seed_at(time))
                     // A blackout may put the time back to before a seed was erased.
-                    && directory.seeds.first() <= Some(seed);
+                    && first_seed <= Some(seed);
                 assert!(
                     !(is_near && is_alive),
                     "keys split: a packet of {session} under {epoch} and seed {seed} did not open at {time:?}"

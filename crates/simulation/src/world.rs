@@ -101,7 +101,7 @@ pub struct World {
     pub(crate) founding: Directory,
     pub(crate) series: u8,
     pub(crate) machines: BTreeMap<ServerId, Machine>,
-    /// Servers that the operator has begun to remove.
+    /// Servers that the operator has begun to remove, or has abandoned.
     pub(crate) gone: BTreeSet<ServerId>,
     /// Those that it has begun to drain, and means to keep.
     pub(crate) drained: BTreeSet<ServerId>,
@@ -447,6 +447,11 @@ impl World {
     /// `None` unless it has a process.
     pub fn health_of(&self, server: ServerId) -> Option<Health> {
         Some(self.machines[&server].process.as_ref()?.server.health())
+    }
+
+    /// `None` unless it has a process that knows the time.
+    pub fn time_of(&self, server: ServerId) -> Option<GroupTime> {
+        self.machines[&server].process.as_ref()?.server.time()
     }
 
     /// The epoch that each of a server's shards gives its sessions.

@@ -210,3 +210,28 @@ fn a_report_that_joins_an_entry_after_a_pause_is_not_dated_before_it_was_made() 
     // The world objects to any report that is dated well before it fell due.
     world.audit();
 }
+
+/// The world must judge a packet that did not open by the time that its server had then, and not by the
+/// time that it has learnt before it replies.
+#[test]
+fn a_server_that_is_behind_when_it_tries_a_packet_has_not_split_the_keys() {
+    let mut world = running();
+    let holders = world.shard_servers(0);
+    let outsider = world.servers().into_iter().find(|id| !holders.contains(id)).unwrap();
+    let (from, to, lasts) = (holders.clone(), vec![outsider], Duration::from_secs(15));
+    world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: true });
+    world.inflict(Fault::ClockLeap(holders[0], Duration::from_secs(300)));
+    world.run_for(Duration::from_secs(5));
+    world.push_reports(0, 1);
+    world.run_until_acked(Duration::from_secs(5));
+
+    world.inflict(Fault::Pause(outsider));
+    world.inflict(Fault::Spray(0));
+    world.run_for(lasts);
+    let (unopened, behind) = (world.count(|it| it.dropped.values().sum()), world.time_of(outsider).unwrap());
+    world.inflict(Fault::Resume(outsider));
+    world.run_for(Duration::from_millis(1));
+
+    assert!(world.count(|it| it.dropped.values().sum()) > unopened);
+    assert!(world.time_of(outsider).unwrap().since(behind) > Duration::from_secs(300));
+}

@@ -8,8 +8,11 @@ use directory::ServerId;
 
 use super::Replica;
 use crate::message::{Body, Header};
-use crate::quorum::Trust;
+use crate::quorum::{MAJORITY, Trust};
 use crate::{Entry, Incarnation, Message, Roster};
+
+/// A leader hears from each follower several times in this span.
+const LATELY: Duration = Duration::from_secs(1);
 
 pub(super) struct Peer {
     pub incarnation: Incarnation,
@@ -36,6 +39,16 @@ impl Replica {
         }
         self.count_grants();
         self.count_acks();
+    }
+
+    /// False if three voters have lately been trusted, so that a quorum can do without the other two.
+    pub fn may_need_every_voter(&self, now: Duration) -> bool {
+        let counts = |(server, peer): &(&ServerId, &Peer)| {
+            peer.trust == Trust::Trusted
+                && now < peer.heard_at + LATELY
+                && self.applied.membership.has_voter(**server)
+        };
+        self.peers.iter().filter(counts).count() + usize::from(self.is_trusted()) < MAJORITY
     }
 
     /// Notes who sent a message, and says whether to act on it.

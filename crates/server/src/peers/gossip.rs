@@ -72,15 +72,23 @@ impl Gossip {
         header.gossip_digest = self.digest;
     }
 
-    /// Whether to ask the sender of `header` for its directory.
-    pub fn should_ask(&mut self, from: ServerId, header: &Header, now: Duration) -> bool {
-        let differs =
-            header.directory_version > self.directory.version || header.gossip_digest != self.digest;
-        let matches = !differs && (header.directory_version > 0 || self.directory.version == 0);
+    fn differs_from(&self, header: &Header) -> bool {
+        header.directory_version > self.directory.version || header.gossip_digest != self.digest
+    }
+
+    /// `header` came with an answer to this process. No other frame shows what its sender knows *now*: it
+    /// may have been queued for our last process, before a revocation.
+    pub fn compare_with(&mut self, peer: ServerId, header: &Header) {
+        let matches =
+            !self.differs_from(header) && (header.directory_version > 0 || self.directory.version == 0);
         if matches && self.matched.len() < PEERS_TO_MATCH {
-            self.matched.insert(from);
+            self.matched.insert(peer);
         }
-        let ask = differs && now >= self.next_ask;
+    }
+
+    /// Whether to ask the sender of `header` for its directory.
+    pub fn should_ask(&mut self, header: &Header, now: Duration) -> bool {
+        let ask = self.differs_from(header) && now >= self.next_ask;
         if ask {
             self.next_ask = now + ASK_EVERY;
         }

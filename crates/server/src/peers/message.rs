@@ -12,9 +12,10 @@ use directory::{CredentialList, Directory, LogId, LogPosition, Member, ServerId,
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
+use super::Detoured;
 use crate::{
     Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
-    clock::Stamp,
+    clock::TimeAnswer,
     shard::{Inventory, Offer, Orders, Verdict},
     slow::{Pulse, Suspicion},
     wall_clocks::Reading,
@@ -29,12 +30,10 @@ pub(crate) enum Message {
         run: u64,
         asked_at: Duration,
     },
-    /// `stamp` is read after the question came. The frame's own may date from before a pause.
     Time {
         run: u64,
         asked_at: Duration,
-        stamp: Option<Stamp>,
-        wall: Duration,
+        answer: TimeAnswer,
     },
     WantDirectory,
     Directory(Arc<Directory>, Vec<SeriesSecret>),
@@ -56,6 +55,8 @@ pub(crate) enum Message {
     Suspicion(Suspicion),
     /// Loads the link of a slow server that is on trial.
     Padding(Bytes),
+
+    Detoured(Detoured),
 }
 
 /// The process that asked. A later process of the same server must not take the answer for its own.

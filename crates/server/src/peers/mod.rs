@@ -1,11 +1,13 @@
 //! How servers talk to each other.
 
+mod detours;
 mod disks;
 mod frame;
 mod gossip;
 mod leaders;
 mod message;
 
+pub(crate) use detours::{Detoured, Detours};
 pub(crate) use disks::{DiskLevels, Shortage};
 pub(crate) use frame::{Frame, Header, Post};
 pub(crate) use gossip::Gossip;

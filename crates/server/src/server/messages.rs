@@ -1,12 +1,12 @@
 //! Takes each message from a peer, or from this server itself, to the part that it is for.
 
-use context::{NonceRange, WallTime};
+use context::NonceRange;
 use directory::{LogId, ServerId};
 
 use super::Server;
 use crate::{
     Dropped, Job, Outbox,
-    peers::{Ask, Asked, Asker, Message, Reply, Tell, Told},
+    peers::{Ask, Asked, Asker, Detoured, Message, Reply, Tell, Told},
     shard::Forwarded,
 };
 
@@ -18,7 +18,7 @@ impl Server {
     }
 
     pub(super) fn on_message(&mut self, from: ServerId, message: Message, out: &mut Outbox) {
-        let local = &mut self.local;
+        let (wall, local) = (self.wall_clock(), &mut self.local);
         match message {
             Message::Ask(ask) => self.on_ask(from, ask, out),
             Message::Tell(tell) if tell.origin == local.origin() => self.on_tell(from, tell, out),
@@ -27,18 +27,13 @@ impl Server {
                 self.local.post.send(tell.origin.server, Message::Tell(tell))
             }
             Message::WhatTime { run, asked_at } => {
-                let date = local.clock.date(local.now).map(|date| date.since(WallTime(0)));
-                if let Some(wall) = date.or(self.wall.map(|(wall, read_at)| wall + (local.now - read_at))) {
-                    local.post.send(from, Message::Time { run, asked_at, stamp: local.stamp(), wall });
+                if let Some(wall) = wall {
+                    let answer = local.clock.answer(wall, local.now);
+                    local.post.send(from, Message::Time { run, asked_at, answer });
                 }
             }
-            Message::Time { run, asked_at, stamp, wall } if run == local.run => {
-                // A date has aged by anything up to the round trip. If our own clock agrees, it knows how much.
-                let ours =
-                    self.wall.map(|(wall, read_at)| wall + (local.now - read_at)).filter(|_| stamp.is_some());
-                let latest = wall.saturating_add(local.now.saturating_sub(asked_at));
-                let wall = ours.map_or(wall, |ours| ours.clamp(wall, latest));
-                local.clock.answered(from, asked_at, stamp, wall, local.now);
+            Message::Time { run, asked_at, answer } if run == local.run => {
+                local.clock.answered(from, asked_at, answer, wall.unwrap_or_default(), local.now);
             }
             Message::WantDirectory => {
                 if let Some(copy) = local.gossip.give(local.now) {
@@ -63,9 +58,24 @@ impl Server {
                 self.slow.on_suspicion(from, suspicion, local);
                 self.hosted.values_mut().for_each(|hosted| hosted.replace_a_slow_leader(&self.slow, local));
             }
+            Message::Detoured(detoured) => self.on_detoured(from, detoured),
             Message::Hail | Message::Padding(_) => {}
             // For an earlier process of this server.
             Message::Tell(_) | Message::Time { .. } => {}
+        }
+    }
+
+    fn on_detoured(&mut self, sender: ServerId, detoured: Detoured) {
+        let (local, &Detoured { log, from, to, .. }) = (&mut self.local, &detoured);
+        let is_sound = local.layout().placement(log).is_some_and(|it| detoured.stays_within(it, sender));
+        let Some(hosted) = self.hosted.get_mut(&log).filter(|_| is_sound) else { return };
+        if to != local.me {
+            if from == sender {
+                local.post.send(to, Message::Detoured(detoured));
+            }
+        } else if let Ok(message) = replication::Message::decode(detoured.message) {
+            local.detours.on_detoured(from, local.now);
+            hosted.step(from, message, local);
         }
     }
 

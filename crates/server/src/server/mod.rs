@@ -20,10 +20,10 @@ use crate::{
     Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Proofs, Request, RequestId,
     ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, Slowness, WorkedHandshake,
     beat::Beat,
-    clock::{self, Clock},
+    clock::Clock,
     hosted::Hosted,
     local::Local,
-    peers::{Frame, Gossip, Leaders, Message, Post},
+    peers::{Detours, Frame, Gossip, Leaders, Message, Post},
     receiver::Receiver,
     requests::Requests,
     shard::Reads,
@@ -82,15 +82,17 @@ impl Server {
         let directory = saved.directory.map(|saved| Arc::unwrap_or_clone(saved.directory));
         let gossip = Gossip::new(founding, directory, secrets);
         let mut rng = ChaCha12Rng::from_seed(seed);
+        let run = rng.random();
         let (clock, leaders, post, counters) =
-            (Clock::default(), Leaders::default(), Post::new(me), Counters::default());
+            (Clock::new(run), Leaders::default(), Post::new(me), Counters::default());
         let local = Local {
             me,
-            run: rng.random(),
+            run,
             now,
             clock,
             gossip,
             leaders,
+            detours: Detours::new(now),
             disk_levels: Default::default(),
             disk_space: None,
             post,
@@ -166,13 +168,17 @@ impl Server {
         if let Some(stamp) = frame.header.stamp {
             local.clock.hear(stamp);
             if local.clock.is_of_later_era(stamp) {
-                self.vitals.ask_time(&[from], local);
+                self.vitals.ask_time([from], local);
             }
             self.vitals.has_time = Some(from);
         }
         self.vitals.isolation.on_frame(from, local);
+        local.detours.on_frame(from, now);
         local.disk_levels.set(from, frame.header.disk_level);
-        if local.gossip.should_ask(from, &frame.header, now) {
+        if frame.messages.iter().any(|it| matches!(it, Message::Time { run, .. } if *run == local.run)) {
+            local.gossip.compare_with(from, &frame.header);
+        }
+        if local.gossip.should_ask(&frame.header, now) {
             local.post.send(from, Message::WantDirectory);
         }
         for (log, message) in frame.raft {
@@ -344,8 +350,7 @@ impl Server {
     fn status(&self) -> ServerStatus {
         let health = self.health();
         let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.is_fetching()).map(|(&log, _)| log);
-        let wall = self.wall.map(|(wall, read_at)| wall + self.local.now.saturating_sub(read_at));
-        let wall_clock = WallTime::from_unix(wall.unwrap_or_default());
+        let wall_clock = WallTime::from_unix(self.wall_clock().unwrap_or_default());
         ServerStatus {
             health,
             slow: self.slowness(),
@@ -355,6 +360,11 @@ impl Server {
             time: self.time(),
             disk: self.disk.clone(),
         }
+    }
+
+    /// `None` until the first turn has ended.
+    fn wall_clock(&self) -> Option<Duration> {
+        self.wall.map(|(wall, read_at)| wall + self.local.now.saturating_sub(read_at))
     }
 
     fn has_proposal(&self) -> bool {
@@ -387,11 +397,10 @@ impl Server {
     fn tick(&mut self, out: &mut Outbox) {
         let status = self.status();
         let local = &mut self.local;
-        // Servers that every log has left behind may be most of the timekeepers that they know of. They
-        // can elect nobody, and so begin no era, which would end every key once they were back in touch.
-        let knows_a_leader = || self.hosted.values().any(|hosted| hosted.replica.leader().is_some());
-        if local.stamp().is_none() && knows_a_leader() {
-            local.clock.try_to_found(&clock::timekeepers(&local.gossip.directory().layout), local.now);
+        if local.stamp().is_none() {
+            let led = self.hosted.iter().filter(|(_, hosted)| local.holds_lease(&hosted.replica));
+            let led = Vec::from_iter(led.map(|(&log, _)| log));
+            local.clock.try_to_found(local.gossip.directory(), &led, local.now);
         }
         let is_behind = self.hosted.values().any(|hosted| hosted.replica.is_catching_up());
         self.vitals.tick(status, is_behind, local);

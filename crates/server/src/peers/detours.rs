@@ -1,0 +1,68 @@
+//! Takes Raft messages round a broken link, while their log cannot do without it.
+//!
+//! After a blackout a quorum is all five voters, and only the one with the longest log can be elected. One broken
+//! link of that server's would stop the log for as long as it lasted. So until three voters are trusted again, a
+//! message for a peer that cannot be reached goes through a third holder. It goes *instead* of directly, and is
+//! passed on only once, so a log never sends more than twice what it would have.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use directory::{LogId, Placement, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// Even idle neighbours exchange a pulse every second.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// A link can be broken in one direction alone, and then only its far end knows. This outlasts the gap between
+/// that end's requests for votes.
+const RETURN_ROUTE_LASTS: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Detoured {
+    pub log: LogId,
+    pub from: ServerId,
+    pub to: ServerId,
+    /// An encoded [`replication::Message`].
+    pub message: Bytes,
+}
+
+impl Detoured {
+    /// A holder can already say what it likes about its own logs. This lets it say nothing about any other.
+    pub fn stays_within(&self, placement: &Placement, sender: ServerId) -> bool {
+        [self.from, self.to, sender].iter().all(|id| placement.holders.contains(id))
+    }
+}
+
+pub(crate) struct Detours {
+    started: Duration,
+    heard_directly: BTreeMap<ServerId, Duration>,
+    heard_by_detour: BTreeMap<ServerId, Duration>,
+}
+
+impl Detours {
+    pub fn new(now: Duration) -> Self {
+        Self { started: now, heard_directly: BTreeMap::new(), heard_by_detour: BTreeMap::new() }
+    }
+
+    pub fn on_frame(&mut self, from: ServerId, now: Duration) {
+        self.heard_directly.insert(from, now);
+    }
+
+    pub fn on_detoured(&mut self, from: ServerId, now: Duration) {
+        self.heard_by_detour.insert(from, now);
+    }
+
+    /// The holder through which to reach `to`, if the direct link seems broken. They take turns by the
+    /// second, since some may be unable to reach it either.
+    pub fn way_round(&self, to: ServerId, placement: &Placement, now: Duration) -> Option<ServerId> {
+        let works = |peer: &ServerId| {
+            self.heard_directly.get(peer).is_some_and(|&at| now < at + SILENCE)
+                && self.heard_by_detour.get(peer).is_none_or(|&at| now >= at + RETURN_ROUTE_LASTS)
+        };
+        if now < self.started + SILENCE || works(&to) || !placement.holders.contains(&to) {
+            return None;
+        }
+        let others = Vec::from_iter(placement.holders.iter().copied().filter(works));
+        others.get(now.as_secs() as usize % others.len().max(1)).copied()
+    }
+}
