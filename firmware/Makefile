@@ -4,11 +4,15 @@ CFLAGS = -std=c11 -Os -g -Wall -Wextra -Wno-unused-parameter -Werror -Iinclude -
 # With rustup, `rustup target add thumbv7em-none-eabi thumbv7em-none-eabihf` is all that this needs.
 ARM_CARGO_BUILD ?= cargo build
 
-.PHONY: linux cortex-m4 cortex-m4f
+.PHONY: linux worn-flash cortex-m4 cortex-m4f
 
 linux:
 	cargo build --release --locked
 	$(CC) $(CFLAGS) -o target/send examples/linux/send.c target/release/libwrenfield.a
+
+worn-flash: linux
+	$(CC) $(CFLAGS) -D_GNU_SOURCE= -U_FORTIFY_SOURCE -Wl,--wrap=pread,--wrap=pwrite -o target/$@ \
+		examples/linux/send.c tests/worn_flash.c target/release/libwrenfield.a
 
 # The library passes no floats, but a linker refuses to mix the two conventions for passing them.
 cortex-m4: ARM = thumbv7em-none-eabi

@@ -45,7 +45,7 @@ typedef struct {
 
     /* NOR flash for the outbox alone, addressed from 0. Nothing is written twice between erasures, and
      * every write is read back, so failures need not be reported. `bytes` may have any alignment. Give
-     * any bytes for what cannot be read. Erase it all before giving a device other credentials. */
+     * zeros for what cannot be read. Erase it all before giving a device another vehicle's credentials. */
     void (*flash_read)(void *context, uint32_t address, uint8_t *bytes, size_t length);
     void (*flash_write)(void *context, uint32_t address, const uint8_t *bytes, size_t length);
     void (*flash_erase)(void *context, uint32_t sector_address);
@@ -73,15 +73,20 @@ enum {
     /* The flash was rolled back, or another device has these credentials. Nothing is lost, but held
      * reports may be saved twice. This is the only sign of a clone, so report it. */
     WRENFIELD_RENUMBERED = 6,
+    /* Some reports decayed in flash before the group had them. The rest go on, and some may have been
+     * acknowledged just now. wrenfield_flash_damage has the count. */
+    WRENFIELD_REPORTS_LOST = 7,
 
     WRENFIELD_BAD_GEOMETRY = -1,
     WRENFIELD_BAD_LENGTH = -2, /* a report is 1 to WRENFIELD_MAX_REPORT_BYTES */
     WRENFIELD_FULL = -3,       /* push it again once some have been acknowledged */
-    WRENFIELD_FLASH_FAILED = -4,
+    WRENFIELD_FLASH_FAILED = -4, /* no sector took the write; a report so refused may count as lost, or arrive */
     WRENFIELD_BAD_CREDENTIALS = -5, /* erased or zeroed, or the private key is not the one that was enrolled */
+    WRENFIELD_FOREIGN_FLASH = -6,   /* another vehicle, or another version of this library, wrote it */
 };
 
-/* Takes up whatever the flash holds. Both arguments are copied. If it fails, make no other call. */
+/* Takes up whatever the flash holds, so the chip must be awake. Both arguments are copied. If it fails, make
+ * no other call, though WRENFIELD_FLASH_FAILED may pass if it is called again. */
 wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_credentials *credentials,
                                 const wrenfield_platform *platform);
 
@@ -107,11 +112,19 @@ uint64_t wrenfield_next_deadline(const wrenfield_vehicle *vehicle);
 /* How many reports are not yet acknowledged. */
 size_t wrenfield_pending(const wrenfield_vehicle *vehicle);
 
+/* The signs that the flash is wearing out. Put them in a report when they rise. */
+typedef struct {
+    uint32_t lost_reports;    /* in the flash's whole life */
+    uint32_t corrected_reads; /* since wrenfield_init; one wrong bit in a record costs nothing */
+    uint32_t failed_writes;   /* and erasures, since wrenfield_init; another sector is then used */
+} wrenfield_damage;
+
+wrenfield_damage wrenfield_flash_damage(const wrenfield_vehicle *vehicle);
+
 /* 0, or the length of datagram that the oldest report needs, if the path drops those and passes short ones. */
 size_t wrenfield_too_long_for_path(const wrenfield_vehicle *vehicle);
 
-/* You define this. It is called if the flash loses a report while running, or on a bug in the library.
- * It must not return: reset the device. If a report has really decayed, the rest of its sector goes with it. */
+/* You define this. It is called only on a bug in the library, and must not return: reset the device. */
 void wrenfield_panic(void);
 
 #ifdef __cplusplus

@@ -11,7 +11,7 @@ use core::{mem::MaybeUninit, panic::PanicInfo, slice, time::Duration};
 use credentials::Credentials;
 use platform::Platform;
 use private_key::Key;
-use vehicle::{Acked, BusyReason, Event, FlashOutbox, Outbox, Outcome, PushError};
+use vehicle::{Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outbox, Outcome, PushError};
 
 /// What a `wrenfield_vehicle` really is.
 pub struct Vehicle {
@@ -31,11 +31,13 @@ pub enum Status {
     OverQuota = 4,
     Revoked = 5,
     Renumbered = 6,
+    ReportsLost = 7,
     BadGeometry = -1,
     BadLength = -2,
     Full = -3,
     FlashFailed = -4,
     BadCredentials = -5,
+    ForeignFlash = -6,
 }
 
 #[unsafe(no_mangle)]
@@ -45,7 +47,12 @@ pub extern "C" fn wrenfield_init(
     platform: &Platform,
 ) -> Status {
     let Ok(credentials) = credentials.checked(platform) else { return Status::BadCredentials };
-    let Ok(outbox) = FlashOutbox::open(*platform) else { return Status::BadGeometry };
+    let outbox = match FlashOutbox::open(*platform, &credentials.certificate) {
+        Ok(outbox) => outbox,
+        Err(FlashError::Geometry) => return Status::BadGeometry,
+        Err(FlashError::OtherSession(_) | FlashError::UnknownFormat) => return Status::ForeignFlash,
+        Err(FlashError::NotWritten | FlashError::Unsteady) => return Status::FlashFailed,
+    };
     vehicle.write(Vehicle { logic: vehicle::Vehicle::new(credentials, outbox), rng: *platform });
     Status::Ok
 }
@@ -88,6 +95,7 @@ pub unsafe extern "C" fn wrenfield_receive(
     match vehicle.logic.handle_datagram(Duration::from_millis(now_ms), &mut vehicle.rng, datagram) {
         Err(_) => Status::FlashFailed,
         Ok(Event::Acked(Acked { renumbered: Some(_), .. })) => Status::Renumbered,
+        Ok(Event::Acked(Acked { lost: 1.., .. })) => Status::ReportsLost,
         Ok(Event::Acked(Acked { released, .. })) if !released.is_empty() => Status::Acked,
         Ok(Event::Acked(Acked { outcome: Outcome::Busy { reason: BusyReason::OverQuota, .. }, .. })) => {
             Status::OverQuota
@@ -114,6 +122,11 @@ pub extern "C" fn wrenfield_next_deadline(vehicle: &Vehicle) -> u64 {
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_pending(vehicle: &Vehicle) -> usize {
     vehicle.logic.outbox().len()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_flash_damage(vehicle: &Vehicle) -> Damage {
+    vehicle.logic.outbox().damage()
 }
 
 #[unsafe(no_mangle)]

@@ -41,13 +41,13 @@ impl Outbox for CountingOutbox<'_> {
         (self.counters.end - self.counters.start) as usize
     }
 
-    fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> R {
+    fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> Option<R> {
         assert!(index < self.len());
-        read(self.workload.payload(
+        Some(read(self.workload.payload(
             self.vehicle,
             self.counters.start + index as u64,
             &mut [0; MAX_REPORT_BYTES],
-        ))
+        )))
     }
 
     fn position(&self) -> Option<Position> {

@@ -45,6 +45,11 @@ pub enum ClientError {
         .0.from.next, .0.to.next
     )]
     Renumbered(Renumbered),
+    /// Also a warning.
+    #[error(
+        "damage to the outbox has destroyed {0} of its reports, which are lost; check this vehicle's storage"
+    )]
+    Lost(usize),
     #[error("the UDP socket failed: {0}")]
     Socket(io::Error),
     #[error("the outbox failed: {0}")]
@@ -118,6 +123,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
                 let event = self.vehicle.handle_datagram(self.started.elapsed(), rng, &buffer[..len]);
                 match event.map_err(ClientError::Outbox)? {
                     Event::Acked(Acked { renumbered: Some(it), .. }) => Err(ClientError::Renumbered(it)),
+                    Event::Acked(Acked { lost: count @ 1.., .. }) => Err(ClientError::Lost(count)),
                     Event::Revoked | Event::Acked(Acked { outcome: Outcome::Revoked, .. }) => {
                         Err(ClientError::Revoked)
                     }

@@ -48,6 +48,9 @@ pub struct Acked {
     /// The sequence numbers of the reports that it erased from the front of the outbox.
     pub released: Range<u64>,
     pub renumbered: Option<Renumbered>,
+    /// How many reports, next after those, the outbox could not read and the group does not have. They are
+    /// gone, and the reports behind them take their sequence numbers.
+    pub lost: usize,
 }
 
 /// The session is not where the outbox thought: the vehicle's storage was rolled back, or another

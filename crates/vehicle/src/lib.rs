@@ -17,7 +17,7 @@
 //! fn main() -> Result<(), Box<dyn std::error::Error>> {
 //!     let credentials: Credentials = serde_json::from_slice(&fs::read("/etc/wrenfield/van-17.json")?)?;
 //!     // Room for a day without coverage. It survives a power cut.
-//!     let outbox = DiskOutbox::open("/var/lib/wrenfield/outbox", 17_280)?;
+//!     let outbox = DiskOutbox::open("/var/lib/wrenfield/outbox", &credentials.certificate, 17_280)?;
 //!     let mut client = Client::new("192.0.2.1:7100".parse()?, credentials, outbox)?;
 //!
 //!     loop {
@@ -27,7 +27,7 @@
 //!         }
 //!         // Handshakes, sends, retries and changes keys as it must.
 //!         match client.run_for(Duration::from_secs(5)) {
-//!             Err(warning @ ClientError::Renumbered(_)) => eprintln!("{warning}"),
+//!             Err(warning @ (ClientError::Renumbered(_) | ClientError::Lost(_))) => eprintln!("{warning}"),
 //!             ran => ran?,
 //!         }
 //!     }
@@ -58,12 +58,12 @@ pub use client::{Client, ClientError};
 #[cfg(feature = "std")]
 pub use disk::{DiskOutbox, OpenError};
 pub use event::{Acked, Event, Ignored, Renumbered, Sent, Transmit};
-pub use flash::{Flash, FlashError, FlashOutbox, Geometry};
+pub use flash::{Damage, Flash, FlashError, FlashOutbox, Geometry};
 #[cfg(feature = "std")]
 pub use memory::MemoryOutbox;
 pub use outbox::{Outbox, PushError};
 pub use vehicle::Vehicle;
 pub use wire::{
     BadCredentials, BusyReason, Credentials, MAX_REPORT_BYTES, Outcome, Position, PrivateKey, PublicKey,
-    Secret,
+    Secret, VehicleCertificate,
 };

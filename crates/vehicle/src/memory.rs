@@ -35,8 +35,8 @@ impl Outbox for MemoryOutbox {
         self.reports.len()
     }
 
-    fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> R {
-        read(&self.reports[index])
+    fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> Option<R> {
+        Some(read(&self.reports[index]))
     }
 
     fn position(&self) -> Option<Position> {

@@ -19,8 +19,15 @@ pub trait Outbox {
         self.len() == 0
     }
 
-    /// Shows `read` the report that is `index` places from the front.
-    fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> R;
+    /// Shows `read` the report that is `index` places from the front. `None` is a *hole*: storage has
+    /// lost the report, but it keeps its place, since the group may have it.
+    fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> Option<R>;
+
+    /// Removes the holes at the front and counts them. The position stays, so later reports move up. It must
+    /// be durable before this returns.
+    fn discard_holes(&mut self) -> Result<usize, Self::Error> {
+        Ok(0)
+    }
 
     /// Where the session stood before the front report. `None` until a server has said.
     fn position(&self) -> Option<Position>;
@@ -39,7 +46,8 @@ pub trait Outbox {
     fn save_handshake_key(&mut self, key: SignedHandshakeKey) -> Result<(), Self::Error>;
 }
 
-/// Why a report was not taken. The caller still has it, and the outbox is as it was.
+/// Why a report was not taken. The caller still has it, and the outbox is as it was, except that a failure
+/// of storage may leave a hole, or the report after all.
 #[derive(Debug, thiserror::Error)]
 pub enum PushError<E> {
     #[error("a report must be 1 to {MAX_REPORT_BYTES} bytes, but this one is {0}")]

@@ -21,6 +21,7 @@ use crate::{
 const HANDSHAKE_SPREAD: Duration = Duration::from_millis(250);
 /// A replacement tracker may be switched on before its operator has told the group of its key.
 const REVOKED_RETRY: Duration = Duration::from_secs(3600);
+const NO_HOLE: u64 = u64::MAX;
 
 /// One vehicle's session, as a state machine.
 ///
@@ -38,6 +39,8 @@ pub struct Vehicle<O, K = Secret> {
     handshakes: Handshakes,
     /// No report from this sequence number on has ever been sent, so no ack can be about it.
     sent_end: u64,
+    /// The sequence number of a report that the outbox could not read, or `NO_HOLE`. Nothing is sent past it.
+    hole: u64,
     credentials: Boxed<Credentials<K>>,
 }
 
@@ -45,7 +48,7 @@ pub struct Vehicle<O, K = Secret> {
 enum Stage {
     /// It has no ticket that it may send under.
     Closed,
-    /// The welcome's position was not the outbox's, so an empty packet is to commit the new generation.
+    /// The welcome's position was not the outbox's, or a hole is next, so an empty packet is to commit the new generation.
     /// That fences off every older packet, so the position in its ack is final, and is the only one
     /// that may renumber reports.
     Opening,
@@ -58,6 +61,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     pub fn new(credentials: Credentials<K>, outbox: O) -> Self {
         let mut vehicle = Self {
             sent_end: outbox.position().map_or(0, |position| position.next + outbox.len() as u64),
+            hole: NO_HOLE,
             outbox,
             stage: Stage::Closed,
             keys: None,
@@ -189,17 +193,17 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let held = self.held();
         let first = self.flight.resume_at().map_or(held.start, |first| first.max(held.start));
         let keys = self.keys.as_ref().filter(|_| self.stage == Stage::Open);
-        first..keys.map_or(first, |keys| held.end.min(keys.seq_limit()))
+        first..keys.map_or(first, |keys| held.end.min(keys.seq_limit()).min(self.hole))
     }
 
     /// Where the session stands once the reports held before `next` are saved. Packets remember where
-    /// they end, so each report is usually hashed just once.
-    fn position_at(&self, next: u64) -> Position {
+    /// they end, so each report is usually hashed just once. `None` if there is a hole on the way.
+    fn position_at(&self, next: u64) -> Option<Position> {
         let front = self.outbox.position().unwrap_or_default();
         let known = self.flight.last_end_within(front.next + 1..=next).unwrap_or(front);
         let after =
             |at: Position, seq| self.outbox.with_report((seq - front.next) as usize, |it| at.after(it));
-        (known.next..next).fold(known, after)
+        (known.next..next).try_fold(known, after)
     }
 
     fn packet_due_at(&self) -> Option<Duration> {
@@ -212,21 +216,34 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     fn poll_packet(&mut self, now: Duration, rng: &mut impl CryptoRng, out: &mut Buffer) -> Option<Transmit> {
         self.packet_due_at().filter(|at| *at <= now)?;
         let (front, unsent) = (self.held().start, self.unsent());
-        let Some(header) = self.keys.as_mut()?.next_header(now) else {
+        let (Some(header), Some(mut end)) =
+            (self.keys.as_mut()?.next_header(now), self.position_at(unsent.start))
+        else {
             self.close(now);
             return None;
         };
 
         let (limit, must_be_short) = (self.flight.path.limit(now), self.flight.path.is_testing());
         let mut writer = PacketWriter::new(out, unsent.start).within(limit);
-        let mut end = self.position_at(unsent.start);
         let mut add = |report: &[u8]| {
             let fits =
                 !(must_be_short && PACKET_OVERHEAD_BYTES + report.len() > limit) && writer.push(report);
             fits.then(|| end = end.after(report)).is_some()
         };
-        let fits = |seq: &u64| self.outbox.with_report((seq - front) as usize, &mut add);
+        let fits = |seq: &u64| {
+            self.outbox.with_report((seq - front) as usize, &mut add).unwrap_or_else(|| {
+                self.hole = *seq;
+                false
+            })
+        };
         let reports = unsent.clone().take_while(fits).count() as u8;
+        if self.hole == unsent.start && self.stage == Stage::Open {
+            // Only an opening position can say whether the group has that report, or ever will.
+            if self.hole == front {
+                self.close(now);
+            }
+            return None;
+        }
         let keys = self.keys.as_ref()?;
         let (len, tag) = writer.seal(header, unsent.start < self.sent_end, &keys.key(&header)?);
 
@@ -265,8 +282,14 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let (is_outrun, has_moved_on) = (keys.is_outrun(), keys.epoch(now) != answers.epoch);
 
         let (front, outcome) = (self.held().start, ack.outcome);
-        let mut acked =
-            Acked { answers, nonce: sealed.nonce, outcome, released: front..front, renumbered: None };
+        let mut acked = Acked {
+            answers,
+            nonce: sealed.nonce,
+            outcome,
+            released: front..front,
+            renumbered: None,
+            lost: 0,
+        };
         match outcome {
             Outcome::Saved { position, .. } => {
                 self.handshakes.key_worked(answers.packet_number);
@@ -301,7 +324,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             (None, Stage::Opening) => {
                 acked.renumbered = self.outbox.position().map(|from| Renumbered { from, to: position });
                 self.outbox.number_from(position)?;
-                (self.sent_end, acked.released) = (position.next, position.next..position.next);
+                acked.released = position.next..position.next;
             }
             // An older position is only a late ack. Any other is a true mismatch, but packets with
             // the old numbers may still be on their way, so they are fenced off before renumbering.
@@ -314,21 +337,31 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         }
 
         if let (Stage::Opening, Some(keys)) = (self.stage, &mut self.keys) {
+            if self.hole == position.next && acked.renumbered.is_none() {
+                acked.lost = self.outbox.discard_holes()?;
+            }
+            (self.hole, self.sent_end) = (NO_HOLE, position.next);
             keys.open_at(position.next);
             self.stage = Stage::Open;
             self.flight.restart();
         } else {
+            if self.hole <= position.next {
+                self.hole = NO_HOLE; // Now that it is at the front, it is read again.
+            }
             self.flight.saved(position.next, !acked.released.is_empty(), now, rng);
         }
         Ok(())
     }
 
     /// Erases the reports that take the session to `position`, if their very bytes do. Nothing else
-    /// ever erases a report.
+    /// ever erases a report that can be read.
+    ///
+    /// No hash can be taken across a hole. An opening position beyond one is believed by its count, which is
+    /// wrong only if the storage was also rolled back or cloned. To doubt it would save every report twice.
     fn release_up_to(&mut self, position: Position) -> Result<Option<Range<u64>>, O::Error> {
         let Some(front) = self.outbox.position() else { return Ok(None) };
         if !(front.next..=self.sent_end).contains(&position.next)
-            || self.position_at(position.next) != position
+            || !self.position_at(position.next).map_or(self.stage == Stage::Opening, |own| own == position)
         {
             return Ok(None);
         }
@@ -359,7 +392,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         match initiator.open(sealed, &self.credentials.private_key) {
             Ok(Welcome::Granted(grant)) => {
                 self.handshakes.succeeded(now, rng);
-                let is_as_expected = self.outbox.position() == Some(grant.position);
+                let is_as_expected =
+                    self.outbox.position() == Some(grant.position) && self.hole != grant.position.next;
                 self.stage = if is_as_expected { Stage::Open } else { Stage::Opening };
                 self.flight.restart();
                 Event::Welcomed { epoch: self.keys.insert(Keys::new(grant, series, now, rng)).epoch(now) }

@@ -63,6 +63,7 @@ static void step(void) {
 
     switch (wrenfield_receive(&vehicle, now_ms(), datagram, (size_t)received)) {
     case WRENFIELD_RENUMBERED: warnx("the session was renumbered: is another device using these credentials?"); break;
+    case WRENFIELD_REPORTS_LOST: warnx("reports lost so far: %u", wrenfield_flash_damage(&vehicle).lost_reports); break;
     case WRENFIELD_REVOKED: errx(1, "this vehicle has been revoked");
     case WRENFIELD_FLASH_FAILED: errx(1, "the outbox failed");
     }
@@ -96,6 +97,7 @@ int main(int argc, char **argv) {
     switch (wrenfield_init(&vehicle, &credentials, &platform)) {
     case WRENFIELD_OK: break;
     case WRENFIELD_BAD_CREDENTIALS: errx(1, "the credentials are blank, or have the wrong private key");
+    case WRENFIELD_FOREIGN_FLASH: errx(1, "the outbox is another vehicle's, or another version's");
     default: errx(1, "the outbox cannot be used");
     }
 
@@ -107,4 +109,5 @@ int main(int argc, char **argv) {
     }
     free(line);
     while (wrenfield_pending(&vehicle)) step();
+    if (wrenfield_flash_damage(&vehicle).corrected_reads) warnx("a wrong bit in the outbox was corrected");
 }

@@ -106,42 +106,38 @@ pub const WRITE_AHEAD_LOG: Target = Target {
     },
 };
 
-const OUTBOX_HEADER: &[u8] = b"wrenfield outbox\x01";
+/// The sectors of an outbox's file.
+const OUTBOX_SECTOR_BYTES: usize = 16 << 10;
 
 pub const OUTBOX: Target = Target {
     name: "outbox",
-    // Every piece is a record, but the last, which is the file's torn end.
+    // Every piece is the start of a sector. The outbox corrects one wrong bit, so some mutants still parse.
     run: |input| {
-        let pieces: Vec<_> = split(input).collect();
-        let Some((end, records)) = pieces.split_last() else { return };
-        let mut file = OUTBOX_HEADER.to_vec();
-        for record in records {
-            let record = [&(record.len() as u16).to_be_bytes(), *record].concat();
-            file.extend([&record[..], &xxh3_64(&record).to_be_bytes()].concat());
+        let mut file = Vec::new();
+        for (sector, piece) in split(input).take(8).enumerate() {
+            file.resize(sector * OUTBOX_SECTOR_BYTES, 0);
+            file.extend(piece);
         }
         let folder = scratch();
-        write_in(&folder, "reports", &[&file, *end].concat());
-        if let Ok(outbox) = DiskOutbox::open(folder.path(), usize::MAX) {
-            vehicle::Vehicle::new(FOUNDING.vehicle.clone(), outbox).push(b"north").unwrap();
+        write_in(&folder, "reports", &file);
+        if let Ok(mut outbox) = DiskOutbox::open(folder.path(), &FOUNDING.vehicle.certificate, 99) {
+            outbox.discard_holes().unwrap();
+            if outbox.push(b"north").is_ok() {
+                assert_eq!(outbox.with_report(outbox.len() - 1, |report| report == b"north"), Some(true));
+            }
         }
     },
     seeds: || {
         let folder = scratch();
-        let mut outbox = DiskOutbox::open(folder.path(), 9).unwrap();
+        let mut outbox = DiskOutbox::open(folder.path(), &FOUNDING.vehicle.certificate, 9).unwrap();
         outbox.number_from(wire::Position::default()).unwrap();
         outbox.save_handshake_key(FOUNDING.vehicle.handshake_key).unwrap();
-        outbox.push(b"north").and_then(|()| outbox.push(b"east")).unwrap();
+        outbox.push(b"north").unwrap();
         outbox.release(1, wire::Position::default().after(b"north")).unwrap();
+        outbox.push(b"east").unwrap();
         drop(outbox);
         let file = fs::read(folder.path().join("reports")).unwrap();
-        let (mut rest, mut pieces) = (&file[OUTBOX_HEADER.len()..], Vec::new());
-        while let Some((length, after)) = rest.split_first_chunk() {
-            let (record, after) = after.split_at(u16::from_be_bytes(*length).into());
-            pieces.push(record);
-            rest = &after[8..];
-        }
-        pieces.push(&file[OUTBOX_HEADER.len()..]);
-        vec![join(&pieces)]
+        vec![join(&Vec::from_iter(file.chunks(OUTBOX_SECTOR_BYTES).map(|sector| &sector[..640])))]
     },
 };
 

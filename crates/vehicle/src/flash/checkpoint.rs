@@ -1,95 +1,205 @@
-//! What the log does not say, kept in two sectors that take turns. The one that holds the latest
-//! checkpoint is never the one that is erased.
+//! What the reports do not say, mirrored in two sectors. One is erased only while the other is as new.
 
-use wire::{Position, PublicKey, SignedHandshakeKey};
+use wire::{Position, SessionId, SignedHandshakeKey};
 
 use super::{
-    Flash, FlashError, Place,
-    record::{self, Kind, POSITION_BYTES, Sector},
+    Flash, FlashError,
+    record::{Kind, Place, Records, Span, Tail, Written},
 };
 
-pub const SECTORS: u32 = 2;
-/// `serial 4 | front's sector 4 | its offset 4 | has a position 1 | position | has a key 1 | key 97`
-const BYTES: usize = 12 + 1 + POSITION_BYTES + 1 + 97;
+const VERSION: u8 = 3;
+pub const POSITION_BYTES: usize = 8 + 16;
+/// `version 1 | session 8 | enrolment 8 | front 8 | lost 4 | has a position 1 | position | has a key 1 | key`
+const BYTES: usize = 1 + 8 + 8 + 8 + 4 + 1 + POSITION_BYTES + 1 + SignedHandshakeKey::BYTES;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Checkpoint {
-    /// Where the oldest report is, or the next will be.
-    pub front: Place,
+    pub session: SessionId,
+    /// The start of the certificate's signature, which tells one enrolment of a session from another.
+    pub enrolment: [u8; 8],
+    /// The serial of the oldest report held, or of the next to come.
+    pub front: u64,
+    pub lost_reports: u32,
     pub position: Option<Position>,
     pub handshake_key: Option<SignedHandshakeKey>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Checkpoints {
-    pub latest: Checkpoint,
-    /// The latest's, or 0 if none has been saved.
-    serial: u32,
-    sector: u32,
-    /// Where the next may go in that sector, unless a torn write is in the way.
-    free_from: Option<u32>,
+    /// The front in the latest. Reports from there on are what a reboot would look for.
+    pub durable_front: Option<u64>,
+    /// The highest that has been tried, since a write that seemed to fail may yet be read.
+    serial: u64,
+    /// The older comes first.
+    mirrors: [Option<Mirror>; 2],
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Mirror {
+    /// Of its latest checkpoint, and the place just past that.
+    serial: u64,
+    end: Place,
+    is_erased_after: bool,
 }
 
 impl Checkpoints {
-    pub fn load(flash: &impl Flash) -> Self {
-        let (mut loaded, buffer) = (Self::default(), &mut [0; _]);
-        for index in 0..SECTORS {
-            let (sector, mut offset) = (sector(index, flash), 0);
-            while let Some(found) = sector.read(offset, flash, buffer) {
-                offset = found.end;
-                if let Some((serial, latest)) =
-                    decode(&buffer[found.body]).filter(|(serial, _)| *serial > loaded.serial)
-                {
-                    loaded = Self { latest, serial, sector: index, free_from: Some(offset) };
+    pub fn load(records: &Records<impl Flash>) -> Result<(Self, Option<Checkpoint>), FlashError> {
+        let (mut loaded, mut latest, buffer) = (Self::default(), None, &mut [0; _]);
+        for sector in 0..records.geometry.sectors {
+            let mut mirror = None;
+            for record in records.in_sector(sector).take_while(|record| record.kind == Kind::Checkpoint) {
+                loaded.serial = loaded.serial.max(record.serial);
+                let Some(body) = records.body(&record, buffer) else { continue };
+                let checkpoint = Checkpoint::decode(body).ok_or(FlashError::UnknownFormat)?;
+                if latest.is_none_or(|(serial, _)| serial < record.serial) {
+                    latest = Some((record.serial, checkpoint));
                 }
+                mirror = Some((record.serial, record.end));
+            }
+            if let Some((serial, end)) = mirror.filter(|(serial, _)| Some(*serial) > loaded.serial_of(0)) {
+                loaded.mirrors[0] =
+                    Some(Mirror { serial, end, is_erased_after: records.tail(end) == Tail::Erased });
+                loaded.put_older_first();
             }
         }
-        loaded.free_from.take_if(|offset| !sector(loaded.sector, flash).is_erased_from(*offset, flash));
-        loaded
+        let latest = latest.map(|(_, checkpoint)| checkpoint);
+        loaded.durable_front = latest.map(|checkpoint| checkpoint.front);
+        Ok((loaded, latest))
     }
 
-    pub fn save(&mut self, latest: Checkpoint, flash: &mut impl Flash) -> Result<(), FlashError> {
-        let (index, offset) = match self.free_from.take() {
-            Some(offset) if sector(self.sector, flash).has_room(offset, BYTES) => (self.sector, offset),
-            _ => ((self.sector + 1) % SECTORS, 0),
+    /// None has been found, and none tried.
+    pub fn are_none(&self) -> bool {
+        self.serial == 0
+    }
+
+    pub fn are_in(&self, sector: u32) -> bool {
+        self.mirrors.iter().flatten().any(|mirror| mirror.end.sector == sector)
+    }
+
+    /// One copy is enough to succeed. Sectors `in_use` are left alone, whatever they seem to hold.
+    pub fn save(
+        &mut self,
+        checkpoint: &Checkpoint,
+        in_use: Option<Span>,
+        records: &mut Records<impl Flash>,
+    ) -> Result<(), FlashError> {
+        let body = checkpoint.encode();
+        // As a last resort, a mirror takes a sector whose reports only this checkpoint releases. If the power
+        // then fails they are holes, which the next ack releases again.
+        for front in [self.durable_front.unwrap_or(0), checkpoint.front] {
+            self.serial += 1;
+            for index in 0..2 {
+                self.write_mirror(index, &body, front, in_use, records);
+            }
+            self.put_older_first();
+            if self.serial_of(1) == Some(self.serial) {
+                self.durable_front = Some(checkpoint.front);
+                return Ok(());
+            }
+        }
+        Err(FlashError::NotWritten)
+    }
+
+    fn write_mirror<F: Flash>(
+        &mut self,
+        index: usize,
+        body: &[u8],
+        front: u64,
+        in_use: Option<Span>,
+        records: &mut Records<F>,
+    ) {
+        let serial = self.serial;
+        let write =
+            |place, records: &mut Records<F>| match records.write(place, Kind::Checkpoint, serial, body) {
+                Written::Well(end) => Some(Mirror { serial, end, is_erased_after: true }),
+                Written::Barely | Written::Badly => None,
+            };
+        if let Some(mirror) = self.mirrors[index].as_mut()
+            && core::mem::take(&mut mirror.is_erased_after)
+            && records.has_room(mirror.end, body.len())
+            && let Some(written) = write(mirror.end, records)
+        {
+            *mirror = written;
+            return;
+        }
+        // It moves on through the free sectors, so that it wears none more than the rest.
+        let own = self.mirrors[index].map(|mirror| mirror.end.sector);
+        for sector in records.sectors_after(own.unwrap_or(records.geometry.sectors - 1)) {
+            if Some(sector) == own && self.serial_of(1 - index) >= self.serial_of(index) {
+                self.mirrors[index] = None;
+            }
+            if !self.are_in(sector)
+                && (Some(sector) == own || !in_use.is_some_and(|span| span.contains(sector)))
+                && !records.has_reports_from(front, sector)
+                && let Some(written) = records.erase(sector).and_then(|start| write(start, records))
+            {
+                self.mirrors[index] = Some(written);
+                return;
+            }
+        }
+    }
+
+    fn serial_of(&self, index: usize) -> Option<u64> {
+        self.mirrors[index].map(|mirror| mirror.serial)
+    }
+
+    fn put_older_first(&mut self) {
+        if self.serial_of(0) > self.serial_of(1) {
+            self.mirrors.swap(0, 1);
+        }
+    }
+}
+
+impl Checkpoint {
+    fn encode(&self) -> [u8; BYTES] {
+        let (mut bytes, mut filled) = ([0; BYTES], 0);
+        let mut put = |field: &[u8]| {
+            bytes[filled..][..field.len()].copy_from_slice(field);
+            filled += field.len();
         };
-        let serial = self.serial + 1;
-        let end = sector(index, flash).write(offset, Kind::Position, &encode(serial, &latest), flash)?;
-        *self = Self { latest, serial, sector: index, free_from: Some(end) };
-        Ok(())
+        put(&[VERSION]);
+        put(&self.session.0.to_le_bytes());
+        put(&self.enrolment);
+        put(&self.front.to_le_bytes());
+        put(&self.lost_reports.to_le_bytes());
+        put(&[self.position.is_some().into()]);
+        put(&position_bytes(self.position.unwrap_or_default()));
+        if let Some(key) = &self.handshake_key {
+            put(&[1]);
+            put(&key.to_bytes());
+        }
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+            bytes.split_off(..N)?.try_into().ok()
+        }
+
+        let bytes = &mut bytes.strip_prefix(&[VERSION])?;
+        let (session, enrolment) = (SessionId(u64::from_le_bytes(take(bytes)?)), take(bytes)?);
+        let (front, lost_reports) = (u64::from_le_bytes(take(bytes)?), u32::from_le_bytes(take(bytes)?));
+        let ([has_position], position) = (take(bytes)?, take::<POSITION_BYTES>(bytes)?);
+        let ([has_key], key) = (take(bytes)?, take(bytes)?);
+        Some(Self {
+            session,
+            enrolment,
+            front,
+            lost_reports,
+            position: position_in(&position).filter(|_| has_position == 1),
+            handshake_key: (has_key == 1).then(|| SignedHandshakeKey::from_bytes(&key)),
+        })
     }
 }
 
-fn sector(index: u32, flash: &impl Flash) -> Sector {
-    Sector::new(flash.geometry(), index, 0)
-}
-
-fn encode(serial: u32, Checkpoint { front, position, handshake_key }: &Checkpoint) -> [u8; BYTES] {
-    let (mut bytes, mut filled) = ([0; BYTES], 0);
-    let mut put = |field: &[u8]| {
-        bytes[filled..][..field.len()].copy_from_slice(field);
-        filled += field.len();
-    };
-    [serial, front.sector, front.offset].iter().for_each(|word| put(&word.to_le_bytes()));
-    put(&[position.is_some().into()]);
-    put(&record::position_bytes(position.unwrap_or_default()));
-    if let Some(key) = handshake_key {
-        [&[1, key.series][..], &key.public.0, &key.signature].into_iter().for_each(put);
-    }
+pub fn position_bytes(position: Position) -> [u8; POSITION_BYTES] {
+    let mut bytes = [0; _];
+    bytes[..8].copy_from_slice(&position.next.to_le_bytes());
+    bytes[8..].copy_from_slice(&position.hash);
     bytes
 }
 
-fn decode(mut bytes: &[u8]) -> Option<(u32, Checkpoint)> {
-    fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
-        bytes.split_off(..N)?.try_into().ok()
-    }
-
-    let mut word = || take(&mut bytes).map(u32::from_le_bytes);
-    let (serial, front) = (word()?, Place { sector: word()?, offset: word()? });
-    let ([has_position], position) = (take(&mut bytes)?, take::<POSITION_BYTES>(&mut bytes)?);
-    let [has_key, series] = take(&mut bytes)?;
-    let key =
-        SignedHandshakeKey { series, public: PublicKey(take(&mut bytes)?), signature: take(&mut bytes)? };
-    let position = record::position_in(&position).filter(|_| has_position == 1);
-    Some((serial, Checkpoint { front, position, handshake_key: (has_key == 1).then_some(key) }))
+pub fn position_in(bytes: &[u8]) -> Option<Position> {
+    let (next, hash) = bytes.split_first_chunk()?;
+    Some(Position { next: u64::from_le_bytes(*next), hash: hash.try_into().ok()? })
 }

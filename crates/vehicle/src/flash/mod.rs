@@ -1,32 +1,44 @@
-//! An outbox on raw NOR flash, which survives a power cut at any byte and needs no heap.
+//! An outbox on raw NOR flash. It needs no heap, and survives a power cut at any byte and flash that ages.
+//!
+//! Each report is a record with a *serial*, which counts the reports ever pushed. A checkpoint says which
+//! serial is at the front. Reports fill the sectors as a ring, passing over those that hold checkpoints or fail.
+//!
+//! A chip that does not answer reads as erased, so nothing is given up because one look failed to find it.
+//! The sectors from the front to the head are never erased, whatever they seem to hold.
+//!
+//! | Fault | What it costs |
+//! |---|---|
+//! | A misread | Nothing: it is read again |
+//! | One wrong bit in a record | Nothing: it is corrected |
+//! | Worse damage | The reports that it touches. Each leaves a *hole*, so the others keep their places |
+//! | A write or an erasure that does not take | Nothing: the record goes in another sector |
 //!
 //! Nothing is ever written twice between erasures, so it suits flash with ECC too.
-//!
-//! ```text
-//! | checkpoints | checkpoints | log sector | log sector | log sector | ...
-//! ```
-//!
-//! The log is a ring of records: reports, and marks that say that all before them were acknowledged. A
-//! checkpoint says where the oldest report is. At boot the log is replayed from there, and so a sector is
-//! erased only once a checkpoint has moved past it. There is one checkpoint for each sector filled, so with
-//! sectors of 4 KiB the first two wear as fast as those of a ring of 56.
 
 mod checkpoint;
+mod checksum;
 mod record;
+mod scan;
 
 use core::cell::Cell;
 
 use checkpoint::{Checkpoint, Checkpoints};
-use record::{Buffer, Kind, Sector};
-use wire::{Position, SignedHandshakeKey};
+#[cfg(feature = "std")]
+pub(crate) use record::OVERHEAD_BYTES;
+use record::{Kind, Place, Record, Records, Span, Written};
+use scan::Scan;
+use wire::{Position, SessionId, SignedHandshakeKey, VehicleCertificate};
 
 use crate::{Outbox, PushError};
+
+/// Enough for one spell of misreads: a sound scan, three that it spoils each in its own way, and two that agree.
+const MAX_SCANS: usize = 6;
 
 /// A range of flash that the outbox has to itself, addressed from 0.
 pub trait Flash {
     fn geometry(&self) -> Geometry;
 
-    /// What cannot be read, as after an ECC fault, may be given as any bytes.
+    /// Give zeros for what cannot be read, as after an ECC fault.
     fn read(&self, address: u32, bytes: &mut [u8]);
 
     /// The range is erased, lies in one sector, and is whole units of `write_bytes`. What was written is
@@ -35,9 +47,14 @@ pub trait Flash {
 
     /// Sets the sector at `address` to 0xff.
     fn erase(&mut self, address: u32);
+
+    /// For storage behind a cache: says whether all that has been written is now durable.
+    fn sync(&mut self) -> bool {
+        true
+    }
 }
 
-/// It must stay the same for as long as the contents are wanted.
+/// It must stay the same for as long as the contents are wanted, except that sectors may be added.
 #[derive(Clone, Copy, Debug)]
 pub struct Geometry {
     /// What one erasure clears: a power of two, from 2,048.
@@ -54,104 +71,175 @@ pub enum FlashError {
     Geometry,
     #[error("the flash did not keep what was written to it; it may be worn out")]
     NotWritten,
+    #[error("the flash reads differently from one moment to the next; open it again")]
+    Unsteady,
+    #[error("it belongs to session {0}; use that vehicle's credentials, or erase it")]
+    OtherSession(SessionId),
+    #[error("it was written by another version of this library; use that version, or erase it")]
+    UnknownFormat,
 }
 
-/// A place in the log. Sectors are numbered on through every lap of the ring.
+/// The signs that storage is wearing out.
+#[repr(C)]
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Place {
-    sector: u32,
-    offset: u32,
+pub struct Damage {
+    /// Reports that could not be read and had not been saved, in the outbox's whole life.
+    pub lost_reports: u32,
+    /// Since it was opened. Neither has cost a report.
+    pub corrected_reads: u32,
+    pub failed_writes: u32,
 }
 
 pub struct FlashOutbox<F> {
-    flash: F,
+    records: Records<F>,
     checkpoints: Checkpoints,
     /// As a checkpoint taken now would be.
     state: Checkpoint,
-    len: usize,
-    /// Just past the last record.
-    back: Place,
-    /// Whether what follows `back` in its sector is still erased. A torn write spoils it.
-    is_back_erased: bool,
-    /// The index and place of the report after the last one read, since they are mostly read in order.
-    cursor: Cell<(usize, Place)>,
+    /// The next report's serial.
+    back: u64,
+    /// Just past the newest record, and whether the next may go there.
+    head: Place,
+    is_head_erased: bool,
+    /// The ring has no report that is held before this.
+    front_hint: Place,
+    /// Where the last report to be read was, since the next is usually just after it.
+    cursor: Cell<(u64, Place)>,
 }
 
 impl<F: Flash> FlashOutbox<F> {
-    /// Writes nothing. Flash that is blank, or holds anything else, is an empty outbox.
-    pub fn open(flash: F) -> Result<Self, FlashError> {
+    /// Writes nothing. Flash that is blank, or holds junk, is an empty outbox.
+    pub fn open(flash: F, owner: &VehicleCertificate) -> Result<Self, FlashError> {
         let Geometry { sector_bytes, sectors, write_bytes } = flash.geometry();
         let is_usable = sector_bytes.is_power_of_two()
             && sector_bytes >= 2048
             && write_bytes.is_power_of_two()
             && write_bytes <= record::MAX_WRITE_BYTES
-            && sectors >= checkpoint::SECTORS + 2
+            && sectors >= 4
             && sectors.checked_mul(sector_bytes).is_some();
         if !is_usable {
             return Err(FlashError::Geometry);
         }
-        let checkpoints = Checkpoints::load(&flash);
-        let state = checkpoints.latest;
-        let (back, cursor) = (state.front, Cell::default());
-        let mut outbox = Self { flash, checkpoints, state, len: 0, back, is_back_erased: false, cursor };
-        outbox.replay();
-        Ok(outbox)
+        let records = Records::new(flash);
+        let mut last = None;
+        let agreed = (0..MAX_SCANS).find_map(|_| {
+            let scan = Scan::of(&records, owner);
+            last.replace(scan).filter(|last| *last == scan)
+        });
+        let Scan { checkpoints, state, back, head, is_head_erased, front_hint } =
+            agreed.ok_or(FlashError::Unsteady)??;
+        let cursor = Cell::new((state.front, front_hint));
+        Ok(Self { records, checkpoints, state, back, head, is_head_erased, front_hint, cursor })
     }
 
-    fn replay(&mut self) {
-        let buffer = &mut [0; _];
-        while let Some((kind, body, after)) = self.read_from(self.back, buffer) {
-            self.back = after;
-            match kind {
-                Kind::Report => self.len += 1,
-                Kind::Position => {
-                    (self.state.front, self.state.position, self.len) = (after, record::position_in(body), 0)
-                }
-            }
+    pub fn damage(&self) -> Damage {
+        Damage {
+            lost_reports: self.state.lost_reports,
+            corrected_reads: self.records.corrected_reads.get(),
+            failed_writes: self.records.failed_writes,
         }
-        self.is_back_erased = self.sector(self.back.sector).is_erased_from(self.back.offset, &self.flash);
-        self.cursor.set((0, self.state.front));
     }
 
-    fn ring_sectors(&self) -> u32 {
-        self.flash.geometry().sectors - checkpoint::SECTORS
+    #[cfg(feature = "std")]
+    pub(crate) fn flash(&mut self) -> &mut F {
+        &mut self.records.flash
     }
 
-    /// Its number is in each of its checksums, so what an earlier lap left is never taken for new.
-    fn sector(&self, number: u32) -> Sector {
-        Sector::new(self.flash.geometry(), checkpoint::SECTORS + number % self.ring_sectors(), number)
+    /// The records of one report, usually just one. It searches the whole flash before it gives up.
+    fn copies(&self, serial: u64) -> impl Iterator<Item = Record> {
+        let (from, place) = self.cursor.get();
+        let records =
+            self.records.all_from(if (1..=serial).contains(&from) { place } else { self.front_hint });
+        records.filter(move |record| record.kind == Kind::Report && record.serial == serial)
     }
 
-    /// The record at `place` or, if its sector has no more, the first of the next sector.
-    fn read_from<'b>(&self, place: Place, buffer: &'b mut Buffer) -> Option<(Kind, &'b [u8], Place)> {
-        let next_sector = Place { sector: place.sector + 1, offset: 0 };
-        let (sector, found) = [place, next_sector].into_iter().find_map(|Place { sector, offset }| {
-            Some((sector, self.sector(sector).read(offset, &self.flash, buffer)?))
-        })?;
-        Some((found.kind, &buffer[found.body], Place { sector, offset: found.end }))
+    /// If the front report cannot be found the hint stays behind it, which only keeps more sectors.
+    fn find_front(&mut self) {
+        let front = || self.copies(self.state.front).next().map_or(self.front_hint, |record| record.place);
+        self.front_hint = if self.is_empty() { self.head } else { front() };
+        self.cursor.set((self.state.front, self.front_hint));
     }
 
+    /// The sectors that may hold reports, or are about to.
+    fn in_use(&self) -> Span {
+        Span { first: self.front_hint.sector, last: self.head.sector }
+    }
+
+    /// Writes a report or a mark with the serial `back`, in as many sectors as it takes.
     fn append(&mut self, kind: Kind, body: &[u8]) -> Result<(), PushError<FlashError>> {
-        let mut at = self.back;
-        if at.offset > 0 && !(self.is_back_erased && self.sector(at.sector).has_room(at.offset, body.len())) {
-            at = Place { sector: at.sector + 1, offset: 0 };
-        }
-        if at.offset == 0 {
-            if at.sector - self.state.front.sector >= self.ring_sectors() {
-                return Err(PushError::Full);
+        let (mut is_readable, mut was_tried) = (false, false);
+        let mut error = FlashError::NotWritten.into();
+        for _ in 0..self.records.geometry.sectors {
+            let has_room = self.is_head_erased && self.records.has_room(self.head, body.len());
+            if !has_room && let Err(refusal) = self.start_sector() {
+                error = refusal;
+                break;
             }
-            if self.state.front.sector != self.checkpoints.latest.front.sector {
-                self.checkpoints.save(self.state, &mut self.flash)?;
+            let written = self.records.write(self.head, kind, self.back, body);
+            is_readable |= !matches!(written, Written::Badly);
+            was_tried = true;
+            if let Written::Well(end) = written {
+                self.head = end;
+                break;
             }
+            self.is_head_erased = false;
         }
-        let end = self.sector(at.sector).write(at.offset, kind, body, &mut self.flash);
-        self.is_back_erased = end.is_ok();
-        self.back = Place { offset: end?, ..at };
-        Ok(())
+        // What was written badly may yet be read one day, so no other report may have its serial.
+        self.back += u64::from(was_tried && kind == Kind::Report);
+        match (is_readable, was_tried) {
+            (true, _) => Ok(()),
+            (false, true) => Err(FlashError::NotWritten.into()),
+            (false, false) => Err(error),
+        }
+    }
+
+    /// Moves the head to the next sector that is free and works.
+    fn start_sector(&mut self) -> Result<(), PushError<FlashError>> {
+        if self.checkpoints.durable_front != Some(self.state.front) {
+            self.save(self.state)?;
+        }
+        let (mut full, mut failed) = (0, 0);
+        for sector in self.records.sectors_after(self.head.sector) {
+            if self.checkpoints.are_in(sector) {
+                continue;
+            }
+            let is_in_use = !self.is_empty() && self.in_use().contains(sector);
+            if is_in_use || self.records.has_reports_from(self.state.front, sector) {
+                full += 1;
+                continue;
+            }
+            self.is_head_erased &= sector != self.head.sector;
+            if let Some(start) = self.records.erase(sector)
+                && let Written::Well(end) = self.records.write(start, Kind::Start, self.back, &[])
+            {
+                (self.head, self.is_head_erased) = (end, true);
+                if self.is_empty() {
+                    self.find_front();
+                }
+                return Ok(());
+            }
+            failed += 1;
+        }
+        Err(if full >= failed.max(1) { PushError::Full } else { FlashError::NotWritten.into() })
     }
 
     fn save(&mut self, state: Checkpoint) -> Result<(), FlashError> {
-        self.checkpoints.save(state, &mut self.flash).map(|()| self.state = state)
+        // Flash that seemed blank may only have been slow to wake.
+        if self.checkpoints.are_none() && Checkpoints::load(&self.records)?.1.is_some() {
+            return Err(FlashError::Unsteady);
+        }
+        let in_use = (self.is_head_erased || self.back > state.front).then(|| self.in_use());
+        self.checkpoints.save(&state, in_use, &mut self.records).map(|()| self.state = state)
+    }
+
+    /// The serial of the oldest report that can be read, or else of the next to come.
+    #[inline(never)] // As for `with_report`.
+    fn first_readable(&self) -> u64 {
+        let buffer = &mut [0; _];
+        self.records.all_from(self.front_hint).fold(self.back, |first, record| {
+            let is_earlier =
+                record.kind == Kind::Report && (self.state.front..first).contains(&record.serial);
+            if is_earlier && self.records.body(&record, buffer).is_some() { record.serial } else { first }
+        })
     }
 }
 
@@ -159,33 +247,38 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     type Error = FlashError;
 
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<FlashError>> {
-        PushError::check(report, self.len, usize::MAX)?;
-        self.append(Kind::Report, report).map(|()| self.len += 1)
+        PushError::check(report, self.len(), usize::MAX)?;
+        self.append(Kind::Report, report)
     }
 
     fn len(&self) -> usize {
-        self.len
+        (self.back - self.state.front) as usize
     }
 
-    /// # Panics
-    /// If the flash has lost a report since it was opened. Sending the next in its place would be wrong,
-    /// and after a restart the outbox holds what is really there.
-    // Its buffer must not be on the stack of a caller that goes on to check a signature.
-    #[inline(never)]
-    fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> R {
-        let (mut next, mut place) =
-            Some(self.cursor.get()).filter(|(next, _)| *next <= index).unwrap_or((0, self.state.front));
-        let buffer = &mut [0; _];
-        loop {
-            let Some((Kind::Report, report, after)) = self.read_from(place, buffer) else {
-                panic!("the flash has lost a report")
-            };
-            (next, place) = (next + 1, after);
-            if next > index {
-                self.cursor.set((next, place));
-                return read(report);
+    #[inline(never)] // Its buffer must not be on the stack of a caller that goes on to check a signature.
+    fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> Option<R> {
+        let (serial, buffer) = (self.state.front + index as u64, &mut [0; _]);
+        for record in self.copies(serial) {
+            if let Some(report) = self.records.body(&record, buffer) {
+                self.cursor.set((serial, record.place));
+                return Some(read(report));
             }
         }
+        None
+    }
+
+    fn discard_holes(&mut self) -> Result<usize, FlashError> {
+        // A write that reads back shows that the holes are not just a chip that has stopped answering.
+        self.save(self.state)?;
+        // It looks twice, in case the chip stops again.
+        let front = self.first_readable().min(self.first_readable());
+        let count = front - self.state.front;
+        if count > 0 {
+            let lost_reports = self.state.lost_reports.saturating_add(count as u32);
+            self.save(Checkpoint { front, lost_reports, ..self.state })?;
+            self.find_front();
+        }
+        Ok(count as usize)
     }
 
     fn position(&self) -> Option<Position> {
@@ -197,21 +290,13 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     }
 
     fn release(&mut self, count: usize, position: Position) -> Result<(), FlashError> {
-        if count > 0 {
-            // A record that is misread looks like the end of its sector, and unsent reports would go with it.
-            let front = self.state.position.expect("reports are numbered before they are sent");
-            let walked =
-                (0..count).fold(front, |at, index| self.with_report(index, |report| at.after(report)));
-            assert!(walked == position, "the flash has lost a report");
-            self.state.front = self.cursor.get().1;
-        }
-        (self.state.position, self.len) = (Some(position), self.len - count);
-        if self.len == 0 {
+        self.state.front += count as u64;
+        self.state.position = Some(position);
+        if self.is_empty() {
             // The mark spares a round trip after a reboot. Nothing else depends on it.
-            let _ = self.append(Kind::Position, &record::position_bytes(position));
-            self.state.front = self.back;
+            let _ = self.append(Kind::Mark, &checkpoint::position_bytes(position));
         }
-        self.cursor.set((0, self.state.front));
+        self.find_front();
         Ok(())
     }
 

@@ -1,132 +1,271 @@
-//! Checksummed records in one sector of flash.
+//! Records on flash that may be misread, decay, or not take what is written.
 //!
 //! ```text
-//! kind, 1 bit, and length, 15 bits | body | CRC-32C 4 | padding to a whole unit of writing
+//! kind 1 | length 2 | serial 5 | checksum 4 | body | checksum 8 | padding to a whole unit of writing
 //! ```
+//!
+//! Both checksums cover the record's address. No record is needed in order to find another.
 
-use core::ops::Range;
+use core::{cell::Cell, iter};
 
-use crc::{CRC_32_ISCSI, Crc};
-use wire::{MAX_REPORT_BYTES, Position};
+use wire::MAX_REPORT_BYTES;
 
-use super::{Flash, FlashError, Geometry};
+use super::{Flash, Geometry, checksum};
 
-const VERSION: u32 = 1;
-const HEADER_BYTES: usize = 2;
-const CHECKSUM_BYTES: usize = 4;
-const KIND_SHIFT: u32 = 15;
-const ERASED: u8 = 0xff;
+const HEADER_CHECKSUM_BYTES: usize = 4;
+const HEADER_BYTES: usize = 8 + HEADER_CHECKSUM_BYTES;
+const CHECKSUM_BYTES: usize = 8;
+pub const OVERHEAD_BYTES: usize = HEADER_BYTES + CHECKSUM_BYTES;
 pub const MAX_WRITE_BYTES: u32 = 32;
-pub const POSITION_BYTES: usize = 8 + 16;
+const ERASED: u8 = 0xff;
+/// Nothing is taken for damaged until it has been read this many times.
+const READS: usize = 3;
+/// How much is read at a time where there is no record to go by.
+const PIECE_BYTES: usize = 128;
 
-static CRC: Crc<u32> = Crc::<u32>::new(&CRC_32_ISCSI);
-
-pub type Buffer =
-    [u8; (HEADER_BYTES + MAX_REPORT_BYTES + CHECKSUM_BYTES).next_multiple_of(MAX_WRITE_BYTES as usize)];
+pub type Buffer = [u8; (MAX_REPORT_BYTES + OVERHEAD_BYTES).next_multiple_of(MAX_WRITE_BYTES as usize)];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
-    Report = 0,
-    /// In the log, a mark. In the first two sectors, a checkpoint.
-    Position = 1,
+    Report = 1,
+    /// All reports before its serial were acknowledged. Its body is the position after them.
+    Mark,
+    /// Begins a sector of reports, so that the newest sector is known even if its first report is destroyed.
+    Start,
+    Checkpoint,
 }
 
-pub struct Found {
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Place {
+    pub sector: u32,
+    pub offset: u32,
+}
+
+/// Sectors around the ring, both ends included.
+#[derive(Clone, Copy)]
+pub struct Span {
+    pub first: u32,
+    pub last: u32,
+}
+
+impl Span {
+    pub fn contains(self, sector: u32) -> bool {
+        sector.wrapping_sub(self.first) <= self.last.wrapping_sub(self.first)
+    }
+}
+
+/// What a sound header says. The body may yet be damaged.
+#[derive(Clone, Copy)]
+pub struct Record {
     pub kind: Kind,
-    /// In the buffer that it was read into.
-    pub body: Range<usize>,
-    /// The offset just past it.
-    pub end: u32,
+    pub serial: u64,
+    length: usize,
+    pub place: Place,
+    pub end: Place,
 }
 
-pub struct Sector {
-    geometry: Geometry,
-    address: u32,
-    salt: u32,
+pub enum Written {
+    /// And the next record may go here.
+    Well(Place),
+    /// It can be read only by correcting a bit, so one more would destroy it.
+    Barely,
+    Badly,
 }
 
-impl Sector {
-    /// Records are found only under the `salt` that they were written with.
-    pub fn new(geometry: Geometry, index: u32, salt: u32) -> Self {
-        Self { geometry, address: index * geometry.sector_bytes, salt }
+/// What follows the last record of a sector.
+#[derive(PartialEq)]
+pub enum Tail {
+    Erased,
+    /// A write that was never finished, or a stray bit.
+    Spoilt,
+    /// Perhaps a whole record, once.
+    Destroyed,
+}
+
+pub struct Records<F> {
+    pub flash: F,
+    pub geometry: Geometry,
+    pub corrected_reads: Cell<u32>,
+    pub failed_writes: u32,
+}
+
+impl<F: Flash> Records<F> {
+    pub fn new(flash: F) -> Self {
+        Self { geometry: flash.geometry(), flash, corrected_reads: Cell::new(0), failed_writes: 0 }
     }
 
-    pub fn has_room(&self, offset: u32, body_bytes: usize) -> bool {
-        self.end(offset, body_bytes) <= self.geometry.sector_bytes
+    /// Every sector, ending with `sector` itself.
+    pub fn sectors_after(&self, sector: u32) -> impl Iterator<Item = u32> + use<F> {
+        (sector + 1..self.geometry.sectors).chain(0..=sector)
     }
 
-    pub fn is_erased_from(&self, offset: u32, flash: &impl Flash) -> bool {
-        let mut piece = [0; 32];
-        (offset..self.geometry.sector_bytes).step_by(piece.len()).all(|at| {
-            let length = piece.len().min((self.geometry.sector_bytes - at) as usize);
-            flash.read(self.address + at, &mut piece[..length]);
-            piece[..length].iter().all(|byte| *byte == ERASED)
+    pub fn in_sector(&self, sector: u32) -> impl Iterator<Item = Record> {
+        self.in_rest_of_sector(Place { sector, offset: 0 })
+    }
+
+    pub fn has_reports_from(&self, serial: u64, sector: u32) -> bool {
+        self.in_sector(sector).any(|record| record.kind == Kind::Report && record.serial >= serial)
+    }
+
+    /// Every record in the flash, starting at `place`. Some may come twice.
+    pub fn all_from(&self, place: Place) -> impl Iterator<Item = Record> {
+        let starts = self.sectors_after(place.sector).map(|sector| Place { sector, offset: 0 });
+        iter::once(place).chain(starts).flat_map(|start| self.in_rest_of_sector(start))
+    }
+
+    fn in_rest_of_sector(&self, mut place: Place) -> impl Iterator<Item = Record> {
+        let next = move || {
+            let record = self.header_at(place).or_else(|| self.search_from(place))?;
+            place = record.end;
+            Some(record)
+        };
+        iter::from_fn(next).filter(|record| self.was_finished(record))
+    }
+
+    pub fn body<'b>(&self, record: &Record, buffer: &'b mut Buffer) -> Option<&'b [u8]> {
+        let address = self.address(record.place) + HEADER_BYTES as u32;
+        let bytes = &mut buffer[..record.length + CHECKSUM_BYTES];
+        self.read_checked::<CHECKSUM_BYTES>(address, body_salt(address, record.serial), bytes)?;
+        Some(&buffer[..record.length])
+    }
+
+    pub fn tail(&self, place: Place) -> Tail {
+        let beyond_header = Place { offset: place.offset + HEADER_BYTES as u32, ..place };
+        if self.programmed_bits_from(place) == 0 {
+            Tail::Erased
+        } else if self.header_at(place).is_some() || self.programmed_bits_from(beyond_header) <= 1 {
+            Tail::Spoilt
+        } else {
+            Tail::Destroyed
+        }
+    }
+
+    pub fn has_room(&self, place: Place, body_bytes: usize) -> bool {
+        self.end(place, body_bytes).offset <= self.geometry.sector_bytes
+    }
+
+    /// Gives the sector's start, if all of it reads as erased afterwards.
+    pub fn erase(&mut self, sector: u32) -> Option<Place> {
+        let start = Place { sector, offset: 0 };
+        self.flash.erase(self.address(start));
+        let is_erased = self.programmed_bits_from(start) == 0;
+        self.failed_writes = self.failed_writes.saturating_add((!is_erased).into());
+        is_erased.then_some(start)
+    }
+
+    #[inline(never)] // Its buffer must not stay on the stack of its callers.
+    pub fn write(&mut self, place: Place, kind: Kind, serial: u64, body: &[u8]) -> Written {
+        let (address, end) = (self.address(place), self.end(place, body.len()));
+        let mut buffer: Buffer = [ERASED; _];
+        let (header, rest) = buffer.split_at_mut(HEADER_BYTES);
+        header[..8]
+            .copy_from_slice(&((kind as u64) << 56 | (body.len() as u64) << 40 | serial).to_be_bytes());
+        checksum::write::<HEADER_CHECKSUM_BYTES>(address.into(), header);
+        rest[..body.len()].copy_from_slice(body);
+        let salt = body_salt(address + HEADER_BYTES as u32, serial);
+        checksum::write::<CHECKSUM_BYTES>(salt, &mut rest[..body.len() + CHECKSUM_BYTES]);
+        self.flash.write(address, &buffer[..(end.offset - place.offset) as usize]);
+
+        let is_durable = matches!(kind, Kind::Mark | Kind::Start) || self.flash.sync();
+        let pieces =
+            buffer[..body.len() + OVERHEAD_BYTES].chunks(PIECE_BYTES).zip((address..).step_by(PIECE_BYTES));
+        let wrong_bits: u32 = pieces.map(|(piece, address)| self.bits_unlike(address, piece)).sum();
+        if is_durable && wrong_bits == 0 {
+            return Written::Well(end);
+        }
+        self.failed_writes = self.failed_writes.saturating_add(1);
+        if is_durable && wrong_bits == 1 { Written::Barely } else { Written::Badly }
+    }
+
+    fn header_at(&self, place: Place) -> Option<Record> {
+        let (address, mut header) = (self.address(place), [0; HEADER_BYTES]);
+        self.has_room(place, 0).then_some(())?;
+        self.read_checked::<HEADER_CHECKSUM_BYTES>(address, address.into(), &mut header)?;
+        self.parse(&header, place)
+    }
+
+    /// Finds the first header beyond damage. It corrects none, since junk would then pass too easily.
+    fn search_from(&self, Place { sector, offset }: Place) -> Option<Record> {
+        let Geometry { sector_bytes, write_bytes, .. } = self.geometry;
+        let mut buffer = [0; PIECE_BYTES + HEADER_BYTES - 1];
+        (offset..sector_bytes).step_by(PIECE_BYTES).find_map(|offset| {
+            let length = buffer.len().min((sector_bytes - offset) as usize);
+            self.read_steadily(self.address(Place { sector, offset }), &mut buffer[..length]);
+            let mut headers =
+                buffer[..length].windows(HEADER_BYTES).zip(offset..).step_by(write_bytes as usize);
+            headers.find_map(|(header, offset)| {
+                let record = self.parse(header, Place { sector, offset })?;
+                checksum::holds::<HEADER_CHECKSUM_BYTES>(self.address(record.place).into(), header)
+                    .then_some(record)
+            })
         })
     }
 
-    /// `None` if no whole record is there.
-    pub fn read(&self, offset: u32, flash: &impl Flash, buffer: &mut Buffer) -> Option<Found> {
-        self.has_room(offset, 0).then(|| flash.read(self.address + offset, &mut buffer[..HEADER_BYTES]))?;
-        let header = u16::from_be_bytes([buffer[0], buffer[1]]);
-        let kind = if header >> KIND_SHIFT == 0 { Kind::Report } else { Kind::Position };
-        let length = usize::from(header & !(1 << KIND_SHIFT));
-        if !(1..=MAX_REPORT_BYTES).contains(&length) || !self.has_room(offset, length) {
-            return None;
+    fn parse(&self, header: &[u8], place: Place) -> Option<Record> {
+        let kinds = [Kind::Report, Kind::Mark, Kind::Start, Kind::Checkpoint];
+        let kind = *kinds.get(usize::from(header[0]).checked_sub(1)?)?;
+        let word = u64::from_be_bytes(*header.first_chunk()?);
+        let (length, serial) = (usize::from((word >> 40) as u16), word % (1 << 40));
+        let record = Record { kind, serial, length, place, end: self.end(place, length) };
+        (length <= MAX_REPORT_BYTES && self.has_room(place, length)).then_some(record)
+    }
+
+    /// A write that was cut off before its checksum was never promised to anyone, so it is no loss.
+    fn was_finished(&self, record: &Record) -> bool {
+        let checksum_at = self.address(record.place) + (HEADER_BYTES + record.length) as u32;
+        self.bits_unlike(checksum_at, &[ERASED; CHECKSUM_BYTES]) > 0
+    }
+
+    fn programmed_bits_from(&self, Place { sector, offset }: Place) -> u32 {
+        let sector_bytes = self.geometry.sector_bytes;
+        let in_piece = |offset| {
+            let length = PIECE_BYTES.min((sector_bytes - offset) as usize);
+            self.bits_unlike(self.address(Place { sector, offset }), &[ERASED; PIECE_BYTES][..length])
+        };
+        (offset..sector_bytes).step_by(PIECE_BYTES).map(in_piece).sum()
+    }
+
+    fn bits_unlike(&self, address: u32, expected: &[u8]) -> u32 {
+        let found = &mut [0; PIECE_BYTES][..expected.len()];
+        self.read_steadily(address, found);
+        found.iter().zip(expected).map(|(found, expected)| (found ^ expected).count_ones()).sum()
+    }
+
+    /// For bytes that no checksum vouches for: reads until two reads in a row agree.
+    fn read_steadily(&self, address: u32, bytes: &mut [u8]) {
+        let again = &mut [0; PIECE_BYTES + HEADER_BYTES][..bytes.len()];
+        self.flash.read(address, bytes);
+        for _ in 0..READS {
+            self.flash.read(address, again);
+            if bytes == again {
+                return;
+            }
+            bytes.copy_from_slice(again);
         }
-        let body = HEADER_BYTES..HEADER_BYTES + length;
-        flash.read(self.address + offset, &mut buffer[..body.end + CHECKSUM_BYTES]);
-        let is_whole = buffer[body.end..].starts_with(&self.checksum(offset, &buffer[..body.end]));
-        is_whole.then(|| Found { kind, body, end: self.end(offset, length) })
     }
 
-    /// A write at offset 0 erases the sector first. Returns the offset just past the record.
-    pub fn write(
-        &self,
-        offset: u32,
-        kind: Kind,
-        body: &[u8],
-        flash: &mut impl Flash,
-    ) -> Result<u32, FlashError> {
-        if offset == 0 {
-            flash.erase(self.address);
-        }
-        let (mut buffer, body_end): (Buffer, _) = ([ERASED; _], HEADER_BYTES + body.len());
-        // Big-endian, so that the first byte is never 0xff and a write that was begun always shows.
-        buffer[..HEADER_BYTES]
-            .copy_from_slice(&((kind as u16) << KIND_SHIFT | body.len() as u16).to_be_bytes());
-        buffer[HEADER_BYTES..body_end].copy_from_slice(body);
-        let checksum = self.checksum(offset, &buffer[..body_end]);
-        buffer[body_end..][..CHECKSUM_BYTES].copy_from_slice(&checksum);
-        flash.write(self.address + offset, &buffer[..(self.end(offset, body.len()) - offset) as usize]);
-
-        let found = self.read(offset, flash, &mut buffer).filter(|found| buffer[found.body.clone()] == *body);
-        found.map(|found| found.end).ok_or(FlashError::NotWritten)
+    /// Fills `bytes`, which end in a checksum of `N`.
+    fn read_checked<const N: usize>(&self, address: u32, salt: u64, bytes: &mut [u8]) -> Option<()> {
+        (0..READS).find_map(|_| {
+            self.flash.read(address, bytes);
+            if !checksum::holds::<N>(salt, bytes) {
+                checksum::correct::<N>(salt, bytes).then_some(())?;
+                self.corrected_reads.update(|count| count.saturating_add(1));
+            }
+            Some(())
+        })
     }
 
-    fn end(&self, offset: u32, body_bytes: usize) -> u32 {
-        offset
-            + ((HEADER_BYTES + body_bytes + CHECKSUM_BYTES) as u32)
-                .next_multiple_of(self.geometry.write_bytes)
+    fn address(&self, place: Place) -> u32 {
+        place.sector * self.geometry.sector_bytes + place.offset
     }
 
-    fn checksum(&self, offset: u32, record: &[u8]) -> [u8; CHECKSUM_BYTES] {
-        let mut digest = CRC.digest();
-        [VERSION, self.salt, self.address + offset]
-            .iter()
-            .for_each(|word| digest.update(&word.to_le_bytes()));
-        digest.update(record);
-        digest.finalize().to_le_bytes()
+    fn end(&self, place: Place, body_bytes: usize) -> Place {
+        let bytes = ((body_bytes + OVERHEAD_BYTES) as u32).next_multiple_of(self.geometry.write_bytes);
+        Place { offset: place.offset + bytes, ..place }
     }
 }
 
-pub fn position_bytes(position: Position) -> [u8; POSITION_BYTES] {
-    let mut bytes = [0; _];
-    bytes[..8].copy_from_slice(&position.next.to_le_bytes());
-    bytes[8..].copy_from_slice(&position.hash);
-    bytes
-}
-
-pub fn position_in(bytes: &[u8]) -> Option<Position> {
-    let (next, hash) = bytes.split_first_chunk()?;
-    Some(Position { next: u64::from_le_bytes(*next), hash: hash.try_into().ok()? })
+fn body_salt(address: u32, serial: u64) -> u64 {
+    serial << 32 | u64::from(address)
 }

@@ -15,8 +15,14 @@ fn reports_taken_while_the_group_is_away_are_delivered_by_the_next_process() {
     let (mut group, directory) = (Group::new(1, HOUR), tempfile::tempdir().unwrap());
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     let (address, credentials) = (socket.local_addr().unwrap(), group.enroll());
-    let start =
-        || Client::new(address, credentials.clone(), DiskOutbox::open(&directory, 50).unwrap()).unwrap();
+    let start = || {
+        Client::new(
+            address,
+            credentials.clone(),
+            DiskOutbox::open(&directory, &credentials.certificate, 50).unwrap(),
+        )
+        .unwrap()
+    };
     let reports: Vec<Vec<u8>> = (0..50).map(|number| vec![number; 300]).collect();
 
     let mut client = start();

@@ -131,7 +131,8 @@ impl World {
 
     /// Restarts the vehicle with `outbox`, which a rollback may have made older than its own.
     pub fn reboot_with(&mut self, outbox: MemoryOutbox) {
-        let held = (0..outbox.len()).map(|index| (self.now, outbox.with_report(index, <[u8]>::to_vec)));
+        let held =
+            (0..outbox.len()).map(|index| (self.now, outbox.with_report(index, <[u8]>::to_vec).unwrap()));
         self.waiting = held.collect();
         self.vehicle = Vehicle::new(self.group.enroll(), outbox);
     }

@@ -54,7 +54,7 @@ impl Send {
         let credentials: Credentials = fs::read(&file)
             .and_then(|json| Ok(serde_json::from_slice(&json)?))
             .with_context(|| format!("cannot read a vehicle's credentials from {}", file.display()))?;
-        let outbox = DiskOutbox::open(file.with_extension("outbox"), BATCH_LINES)?;
+        let outbox = DiskOutbox::open(file.with_extension("outbox"), &credentials.certificate, BATCH_LINES)?;
         if !outbox.is_empty() {
             eprintln!(
                 "first sending {} that an earlier run left in the outbox",
@@ -66,6 +66,10 @@ impl Send {
             Sender { client: Client::new(to, credentials, outbox)?, patience: self.patience, taken: 0 };
         sender.flush()?;
         sender.send_all(&read_lines())?;
+        let damage = sender.client.vehicle().outbox().damage();
+        if damage.corrected_reads > 0 || damage.failed_writes > 0 {
+            eprintln!("warning: the outbox worked around faults in its file; check this vehicle's storage");
+        }
         let newest = sender.client.vehicle().outbox().position().and_then(|at| at.next.checked_sub(1));
         let newest = newest.map(|seq| format!("; the newest is number {seq}")).unwrap_or_default();
         eprintln!("{} saved and acknowledged{newest}", count(sender.taken, "report"));
@@ -135,14 +139,16 @@ impl Sender {
         })
     }
 
-    /// Does `work` to its end. A renumbering loses nothing, so it is only a warning.
+    /// Does `work` to its end. Neither a renumbering nor a lost report is a reason to stop.
     fn carry_on<T>(
         &mut self,
         work: impl Fn(&mut Client<DiskOutbox>) -> Result<T, ClientError>,
     ) -> Result<T, ClientError> {
         loop {
             match work(&mut self.client) {
-                Err(warning @ ClientError::Renumbered(_)) => eprintln!("warning: {warning}"),
+                Err(warning @ (ClientError::Renumbered(_) | ClientError::Lost(_))) => {
+                    eprintln!("warning: {warning}")
+                }
                 done => return done,
             }
         }

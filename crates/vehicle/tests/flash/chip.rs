@@ -1,0 +1,135 @@
+//! A flash chip, and the ways in which it fails.
+
+use std::{cell::RefCell, ops::Range, rc::Rc, sync::LazyLock, time::Duration};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use wrenfield_vehicle::{Flash, FlashOutbox, Geometry, VehicleCertificate};
+
+use crate::group::Group;
+
+pub static OWNER: LazyLock<VehicleCertificate> =
+    LazyLock::new(|| Group::new(1, Duration::from_secs(3600)).enroll().certificate);
+
+/// NOR flash that allows each unit one write between erasures, as flash with ECC does.
+#[derive(Clone)]
+pub struct Chip {
+    geometry: Geometry,
+    pub bytes: Vec<u8>,
+    is_written: Vec<bool>,
+    /// How many more bytes it changes. The last is left half changed, and then the power is gone.
+    pub power: usize,
+    /// The address of a byte, and the bits of it that never change.
+    pub stuck: Vec<(usize, u8)>,
+    pub misread: Option<Misread>,
+    /// How many reads there have been since it booted.
+    pub reads: usize,
+}
+
+/// A fault that passes, and leaves the cells as they were.
+#[derive(Clone, Debug)]
+pub enum Misread {
+    /// The next read of this byte has a wrong bit.
+    Bit(usize),
+    /// These reads, counted from the boot, give this for every byte.
+    Spell(Range<usize>, u8),
+    /// These bytes read as erased.
+    Blank(Range<usize>),
+}
+
+#[derive(Clone)]
+pub struct Shared(pub Rc<RefCell<Chip>>);
+
+impl Chip {
+    /// It holds junk, as if it had been used for something else.
+    pub fn new(sectors: u32, write_bytes: u32) -> Self {
+        let (geometry, size) =
+            (Geometry { sector_bytes: 2048, sectors, write_bytes }, sectors as usize * 2048);
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
+        Self {
+            geometry,
+            bytes: Vec::from_iter((0..size).map(|_| rng.random())),
+            is_written: vec![true; size],
+            power: usize::MAX,
+            stuck: Vec::new(),
+            misread: None,
+            reads: 0,
+        }
+    }
+
+    /// A copy of it, with the power on.
+    pub fn powered(&self) -> Shared {
+        Shared(Rc::new(RefCell::new(Self { power: usize::MAX, reads: 0, ..self.clone() })))
+    }
+
+    pub fn boot(&self) -> (FlashOutbox<Shared>, Shared) {
+        let shared = self.powered();
+        (FlashOutbox::open(shared.clone(), &OWNER).unwrap(), shared)
+    }
+
+    /// Where the last report with these bytes is.
+    pub fn find(&self, report: &[u8]) -> usize {
+        self.bytes.windows(report.len()).rposition(|bytes| bytes == report).unwrap()
+    }
+
+    fn movable_bits(&self, at: usize) -> u8 {
+        self.stuck.iter().filter(|(stuck, _)| *stuck == at).fold(0xff, |bits, (_, stuck)| bits & !stuck)
+    }
+
+    /// Which bits of the next byte still change.
+    fn draw_power(&mut self) -> u8 {
+        self.power = self.power.saturating_sub(1);
+        [0, 0b0110_1001].get(self.power).copied().unwrap_or(0xff)
+    }
+}
+
+impl Flash for Shared {
+    fn geometry(&self) -> Geometry {
+        self.0.borrow().geometry
+    }
+
+    fn read(&self, address: u32, bytes: &mut [u8]) {
+        let (chip, range) = (&mut *self.0.borrow_mut(), address as usize..address as usize + bytes.len());
+        bytes.copy_from_slice(&chip.bytes[range.clone()]);
+        match &chip.misread {
+            Some(Misread::Bit(at)) if range.contains(at) => {
+                bytes[at - range.start] ^= 1 << (at % 8);
+                chip.misread = None;
+            }
+            Some(Misread::Spell(reads, byte)) if reads.contains(&chip.reads) => bytes.fill(*byte),
+            Some(Misread::Blank(blank)) if blank.contains(&range.start) => bytes.fill(0xff),
+            _ => {}
+        }
+        chip.reads += 1;
+    }
+
+    fn write(&mut self, address: u32, bytes: &[u8]) {
+        let (chip, address) = (&mut *self.0.borrow_mut(), address as usize);
+        let unit = chip.geometry.write_bytes as usize;
+        assert!(address.is_multiple_of(unit) && bytes.len().is_multiple_of(unit));
+        assert_eq!(address / 2048, (address + bytes.len() - 1) / 2048);
+        for (at, byte) in (address..).zip(bytes) {
+            let mask = chip.draw_power();
+            assert!(mask == 0 || !chip.is_written[at], "byte {at} was written twice");
+            chip.bytes[at] &= byte | !(mask & chip.movable_bits(at));
+            chip.is_written[at] |= mask == 0xff || chip.bytes[at] != 0xff;
+        }
+    }
+
+    /// From the end, which is the worse order: the old records at the start stay readable the longest.
+    fn erase(&mut self, address: u32) {
+        let chip = &mut *self.0.borrow_mut();
+        for at in (address as usize..address as usize + 2048).rev() {
+            let mask = chip.draw_power();
+            chip.bytes[at] |= mask & chip.movable_bits(at);
+            chip.is_written[at] &= mask != 0xff;
+        }
+    }
+}
+
+impl Shared {
+    /// The chip as it is now, with no misread to come.
+    pub fn copy(&self) -> Chip {
+        Chip { misread: None, ..self.0.borrow().clone() }
+    }
+}

@@ -1,0 +1,183 @@
+//! Damage that cannot be corrected costs the reports that it touches. The group gets the rest once, in
+//! order, and with no gap in their numbers.
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use wire::{Credentials, MAX_DATAGRAM_BYTES};
+use wrenfield_vehicle::{Event, FlashOutbox, Outbox, Sent, Vehicle};
+
+use crate::{
+    chip::{Chip, Misread, Shared},
+    group::Group,
+};
+
+struct Tracker {
+    group: Group,
+    credentials: Credentials,
+    vehicle: Vehicle<FlashOutbox<Shared>>,
+    chip: Shared,
+    now: Duration,
+    rng: ChaCha8Rng,
+    /// As the application was told.
+    lost: usize,
+}
+
+fn report(number: usize) -> Vec<u8> {
+    format!("{:-<100}", format!("report {number} ")).into_bytes()
+}
+
+impl Tracker {
+    /// It has had report 0 acknowledged, and holds 1 to 40.
+    fn new() -> Self {
+        let mut group = Group::new(1, Duration::from_secs(3600));
+        let (credentials, (outbox, chip)) = (group.enroll(), Chip::new(8, 8).boot());
+        let vehicle = Vehicle::new(credentials.clone(), outbox);
+        let rng = ChaCha8Rng::seed_from_u64(0);
+        let mut tracker = Self { group, credentials, vehicle, chip, now: Duration::ZERO, rng, lost: 0 };
+        tracker.vehicle.push(&report(0)).unwrap();
+        tracker.drain();
+        (1..=40).for_each(|number| tracker.vehicle.push(&report(number)).unwrap());
+        tracker
+    }
+
+    fn reboot(&mut self) {
+        let (outbox, chip) = self.chip.copy().boot();
+        (self.vehicle, self.chip) = (Vehicle::new(self.credentials.clone(), outbox), chip);
+    }
+
+    /// Spoils two bytes, `offset` from the start of a report.
+    fn damage(&self, number: usize, offset: isize) {
+        let chip = &mut *self.chip.0.borrow_mut();
+        let at = chip.find(&report(number)).wrapping_add_signed(offset);
+        chip.bytes[at..at + 2].iter_mut().for_each(|byte| *byte ^= 0x5a);
+    }
+
+    fn transmit(&mut self) -> Option<(Sent, Vec<u8>)> {
+        self.now = self.vehicle.next_deadline().unwrap().max(self.now);
+        assert!(self.now.as_secs() < 600, "the outbox never emptied");
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let transmit = self.vehicle.poll_transmit(self.now, &mut self.rng, &mut buffer)?;
+        Some((transmit.sent, buffer[..transmit.len].to_vec()))
+    }
+
+    fn deliver(&mut self, datagram: &[u8]) {
+        for reply in self.group.receive(datagram, self.now) {
+            if let Ok(Event::Acked(acked)) = self.vehicle.handle_datagram(self.now, &mut self.rng, &reply) {
+                assert_eq!(acked.renumbered, None);
+                self.lost += acked.lost;
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        if let Some((_, datagram)) = self.transmit() {
+            self.deliver(&datagram);
+        }
+    }
+
+    fn drain(&mut self) {
+        while !self.vehicle.outbox().is_empty() {
+            self.step();
+        }
+    }
+
+    fn assert_saves_all_but(&mut self, lost: &[usize]) {
+        self.vehicle.push(&report(41)).unwrap();
+        self.drain();
+        let expected = (0..=41).filter(|number| !lost.contains(number)).map(report);
+        assert!(self.group.session.saved.iter().cloned().eq(expected), "without {lost:?}");
+        self.reboot();
+        assert_eq!(
+            (self.lost, self.vehicle.outbox().damage().lost_reports as usize),
+            (lost.len(), lost.len())
+        );
+    }
+}
+
+#[test]
+fn damage_to_any_report_costs_that_one_and_is_made_known() {
+    for number in 1..=40 {
+        // Its header's length, serial and checksum; its bytes; and their checksum.
+        for (offset, reboots) in [-11, -6, -2, 50, 104].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let mut tracker = Tracker::new();
+            tracker.damage(number, offset);
+            if reboots {
+                tracker.reboot();
+            }
+            tracker.assert_saves_all_but(&[number]);
+        }
+    }
+}
+
+#[test]
+fn a_report_that_decays_after_it_was_saved_is_no_loss_and_nothing_is_saved_twice() {
+    for (number, reboots) in (1..=11).flat_map(|number| [(number, false), (number, true)]) {
+        let mut tracker = Tracker::new();
+        let (_, packet) = tracker.transmit().unwrap();
+        tracker.group.receive(&packet, tracker.now);
+        tracker.damage(number, 50);
+        if reboots {
+            tracker.reboot();
+        }
+        tracker.assert_saves_all_but(&[]);
+    }
+}
+
+#[test]
+fn a_packet_that_was_delayed_cannot_put_a_lost_report_in_the_place_of_the_next() {
+    for arrives_after in 0..8 {
+        let mut tracker = Tracker::new();
+        let (_, delayed) = tracker.transmit().unwrap();
+        tracker.damage(1, 50);
+        tracker.reboot();
+        (0..arrives_after).for_each(|_| tracker.step());
+        tracker.group.receive(&delayed, tracker.now);
+
+        let is_saved = tracker.group.session.saved.get(1) == Some(&report(1));
+        tracker.assert_saves_all_but(if is_saved { &[] } else { &[1] });
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_byte_while_a_lost_report_is_given_up_saves_the_rest_once() {
+    for power in 1..1000 {
+        let mut tracker = Tracker::new();
+        tracker.damage(5, 50);
+        tracker.chip.0.borrow_mut().power = power;
+        while tracker.chip.0.borrow().power > 1 && !tracker.vehicle.outbox().is_empty() {
+            tracker.step();
+        }
+        tracker.reboot();
+        tracker.lost = tracker.vehicle.outbox().damage().lost_reports as usize;
+        tracker.assert_saves_all_but(&[5]);
+    }
+}
+
+#[test]
+fn a_dead_sector_costs_only_the_reports_in_it() {
+    let newest = Tracker::new().chip.copy().find(&report(40)) / 2048;
+    for (sector, byte) in (0..8).filter(|it| *it != newest).flat_map(|it| [(it, 0), (it, 0xff)]) {
+        let mut tracker = Tracker::new();
+        let chip = tracker.chip.copy();
+        let lost = Vec::from_iter((1..=40).filter(|number| chip.find(&report(*number)) / 2048 == sector));
+        let dead = 2048 * sector..2048 * (sector + 1);
+        tracker.chip.0.borrow_mut().bytes[dead.clone()].fill(byte);
+        tracker.chip.0.borrow_mut().stuck.extend(dead.step_by(64).map(|at| (at, 0xff)));
+        tracker.reboot();
+        tracker.assert_saves_all_but(&lost);
+    }
+}
+
+#[test]
+fn a_chip_that_reads_as_erased_through_a_handshake_costs_no_report() {
+    for length in (1..6000).step_by(7) {
+        let mut tracker = Tracker::new();
+        let first = tracker.chip.copy().reads;
+        tracker.chip.0.borrow_mut().misread = Some(Misread::Spell(first..first + length, 0xff));
+        tracker.drain();
+        tracker.chip.0.borrow_mut().misread = None;
+        tracker.assert_saves_all_but(&[]);
+    }
+}
