@@ -7,7 +7,7 @@ info:
     and an admin's may do everything. A scraper's may get `/metrics` and `/v1/health`. An enroller's may look vehicles up and
     register them. A revoked one is answered with 403. Each may keep 256 connections to a server, and one more gets 503.
     Server N's own certificate is for the names `N.server.wrenfield` and
-    `server.wrenfield`, and may ask that server for its health.
+    `server.wrenfield`, and may get `/v1/health` and `/v1/status` from any server.
 
     Times are milliseconds since 1970. Status 503 means that the same call is worth making again, here or at another
     server. Every command is safe to repeat, and is done when its `waiting_for` is empty.
@@ -194,6 +194,12 @@ paths:
     get:
       operationId: replicas
       summary: The replicas on this server, and the membership that each has committed
+      responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
+
+  /v1/server:
+    get:
+      operationId: server
+      summary: What this server says of itself, such as its version and whether its disk is verified
       responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
 
   /v1/counters:

@@ -12,7 +12,8 @@ use wire::{SessionId, ShardId};
 use crate::{
     Compact, Counters, Credentials, Cursor, FeedPage, Founders, FreshRekey, GroupStatus, Health, NewServer,
     Page, Problem, Progress, PublicDirectory, Recover, Refusal, Registration, Rekey, Replicas, Report,
-    ReportsQuery, Retain, RevokeQuery, Start, Summary, Vehicle, WriteOff, any_server::AnyServer, feed,
+    ReportsQuery, Retain, RevokeQuery, ServerStatus, Start, Summary, Vehicle, WriteOff,
+    any_server::AnyServer, feed,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -156,6 +157,11 @@ impl Client {
     /// This server's copy, which needs no quorum and may lag.
     pub fn directory(&self) -> Result<PublicDirectory, Error> {
         self.call(self.request(Method::GET, "directory"))
+    }
+
+    /// What this server says of itself. It fails as [`Self::health`] does.
+    pub fn server_status(&self) -> Result<ServerStatus, Error> {
+        self.call(self.request(Method::GET, "server"))
     }
 
     pub fn counters(&self) -> Result<Counters, Error> {

@@ -25,7 +25,7 @@ pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
 pub use server::{
     BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health, HistoryStatus, LogStatus, Refusal,
-    ServerStatus, Slowness, Start, Summary,
+    Scrub, ServerStatus, Slowness, Start, Summary,
 };
 pub use storage::{ArchiveProbe, ProbeStep, Probed};
 pub use trust::{Holder, Revoked};

@@ -196,8 +196,7 @@ impl<'p> Service<'p> {
                 self.storage.probe_archive(probe, |probed| responder.answer(probed))
             }
             Call::Look(responder) => responder.answer(Snapshot {
-                health: self.server.health(),
-                slow: self.server.slowness(),
+                status: self.server.status(),
                 time: self.server.time(),
                 date: self.server.date(),
                 logs: self.server.logs(),

@@ -38,6 +38,8 @@ pub enum DiskLevel {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskUsage {
     pub space: DiskSpace,
+    /// Until it is low, if it goes on filling as it has lately.
+    pub seconds_left: Option<u64>,
     /// How much of it each replica's history takes.
     #[serde(with = "as_pairs")]
     pub replica_bytes: BTreeMap<LogId, u64>,

@@ -239,7 +239,10 @@ fn disks(layout: &Layout, total_gib: impl Fn(ServerId) -> u64) -> BTreeMap<Serve
         let shards = layout.logs_held_by(id).filter(|log| *log != LogId::Control);
         let replica_bytes = BTreeMap::from_iter(shards.map(|log| (log, 100 * GIB)));
         let empty = DiskSpace { total_bytes: total_gib(id) * GIB, free_bytes: total_gib(id) * GIB };
-        (id, DiskUsage { space: empty.after(replica_bytes.values().sum()), replica_bytes })
+        (
+            id,
+            DiskUsage { space: empty.after(replica_bytes.values().sum()), seconds_left: None, replica_bytes },
+        )
     };
     everyone(layout).into_iter().map(usage).collect()
 }

@@ -119,7 +119,7 @@ impl Control {
             Call::CheckIn(status) => {
                 let may_leave_routes =
                     leader.slow_cap.admits(asker.origin.server, &status, &committed.layout);
-                leader.check_ins.insert(asker.origin.server, (local.now, status));
+                leader.check_ins.insert(asker.origin.server, (local.now, *status));
                 Reply::CheckedIn { directory_version: committed.version, may_leave_routes, date: leader.date }
             }
             Call::Settled { shard, revision, at } => {

@@ -236,6 +236,7 @@ impl Hosted {
             out_of_space: false,
             archive: Default::default(),
             history: Default::default(),
+            evidence: None,
         };
         if let Machine::Shard(shard) = &self.machine {
             shard.describe(&mut log, local);
@@ -260,6 +261,8 @@ impl Hosted {
             Machine::Shard(shard) => {
                 shard.tick(&self.replica, local);
                 shard.archive(&self.replica, local, out);
+                shard.record_bad_objects(&self.replica, local);
+                shard.check(&self.replica, local, out);
                 // A hand-over refuses proposals, so what has been accepted goes first. Ticks are on the beat.
                 shard.propose(&mut self.replica, local);
                 shard.steer(&mut self.replica, local);
@@ -422,11 +425,12 @@ impl Hosted {
             (Done::Transferred { id, outcome, .. }, _) => {
                 local.notify(self.log, Call::Transferred { id, outcome })
             }
-            (Done::Swept { damaged, undeleted, .. }, Machine::Shard(shard)) => {
+            (Done::Swept { damaged, intact, undeleted, .. }, Machine::Shard(shard)) => {
                 if let Some(archiver) = &mut shard.archiver {
-                    archiver.on_swept(damaged, undeleted);
+                    archiver.on_swept(damaged, &intact, undeleted);
                 }
             }
+            (Done::Sampled { object, fault, .. }, Machine::Shard(shard)) => shard.on_sampled(object, fault),
             (Done::Read { id, found }, Machine::Shard(shard)) => shard.read_from_disk(id, found, local),
             _ => {}
         }

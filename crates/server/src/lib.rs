@@ -23,6 +23,7 @@ mod peers;
 mod prefetch;
 mod receiver;
 mod requests;
+mod scrubbed;
 mod server;
 mod shard;
 mod slow;

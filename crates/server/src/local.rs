@@ -14,6 +14,7 @@ use crate::{
         Ask, Asked, Asker, Call, Detoured, Detours, DiskLevels, Gossip, Leaders, Message, Origin, Post,
         Reply, Tell, Told,
     },
+    scrubbed::Scrubbed,
 };
 
 /// A leader decides from its own memory only if a quorum has answered heartbeats sent this recently.
@@ -34,6 +35,7 @@ pub(crate) struct Local {
     pub disk_levels: DiskLevels,
     /// This server's, as last measured.
     pub disk_space: Option<DiskSpace>,
+    pub scrubbed: Scrubbed,
     pub post: Post,
     /// The neighbours that this server suspects of being slow, or that say they are.
     pub slow_peers: BTreeSet<ServerId>,

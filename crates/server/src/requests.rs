@@ -40,7 +40,7 @@ struct Open {
     give_up_at: Duration,
     /// What a request for status has gathered.
     logs: BTreeMap<LogId, LogStatus>,
-    servers: Option<BTreeMap<ServerId, ServerStatus>>,
+    servers: BTreeMap<ServerId, ServerStatus>,
 }
 
 impl Requests {
@@ -55,11 +55,32 @@ impl Requests {
         };
         let patience = if matches!(call, Call::Status) { GIVE_UP_ON_STATUS_AFTER } else { GIVE_UP_AFTER };
         let (retry_at, give_up_at) = (local.now, local.now + patience);
-        let mut open =
-            Open { request, call, unanswered, retry_at, give_up_at, logs: BTreeMap::new(), servers: None };
+        let mut open = Open {
+            request,
+            call,
+            unanswered,
+            retry_at,
+            give_up_at,
+            logs: BTreeMap::new(),
+            servers: BTreeMap::new(),
+        };
         self.last_call += 1;
         open.send(self.last_call, local);
         self.open.insert(self.last_call, open);
+    }
+
+    /// The answer has this server's `own` status, which is fresher than the control group's copy.
+    pub fn begin_status(
+        &mut self,
+        request: RequestId,
+        own: ServerStatus,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        self.begin(request, Request::Status, local, out);
+        if let Some(open) = self.open.get_mut(&self.last_call).filter(|open| open.request == request) {
+            open.servers.insert(local.me, own);
+        }
     }
 
     pub fn on_reply(&mut self, log: LogId, id: u64, reply: Reply, local: &Local, out: &mut Outbox) {
@@ -76,7 +97,7 @@ impl Requests {
             Reply::Answer(answer) => Some(answer),
             Reply::Status { log: status, servers } => {
                 open.logs.insert(log, *status);
-                open.servers = open.servers.take().or(servers.map(BTreeMap::from_iter));
+                open.servers.extend(servers.into_iter().flatten().filter(|(id, _)| *id != local.me));
                 None
             }
             _ => None,
@@ -256,6 +277,7 @@ impl Open {
         let directory = local.directory();
         match (&self.call, self.unanswered.first()) {
             (Call::Status, _) => Ok(Answer::Status(Box::new(GroupStatus {
+                seen_by: local.me,
                 time: local.stamp().map(|stamp| stamp.time()),
                 date: local.clock.date(local.now),
                 keys_until: directory.seeds.last_until(&directory.schedule),

@@ -1,6 +1,6 @@
 //! A server's periodic questions to the group, and what it concludes about itself from the answers.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, LogId, ServerId};
 use wire::ShardId;
@@ -28,6 +28,8 @@ pub(crate) struct Vitals {
     started: Duration,
     /// The shards that this site's vehicles are enrolled in.
     pub nearby: Vec<ShardId>,
+    /// Since when each of those, or any shard that owes us a verdict, has been asked in vain.
+    awaited: BTreeMap<ShardId, Duration>,
     pub isolation: Isolation,
     /// For how much longer it may stay out of the routes in order to catch up.
     catch_up_ticks: u32,
@@ -46,6 +48,7 @@ impl Vitals {
         Self {
             started: now,
             nearby: Vec::new(),
+            awaited: BTreeMap::new(),
             isolation: Isolation::default(),
             catch_up_ticks: 0,
             next_ping: now,
@@ -77,20 +80,33 @@ impl Vitals {
             self.ask_time(peers, local);
         }
         self.isolation.tick(&self.nearby, local);
+        self.awaited.retain(|&shard, since| {
+            let log = LogId::Shard(shard);
+            local.layout().placement(log).is_some() && !local.leaders.answered_within(log, now - *since, now)
+        });
         if is_due(&mut self.next_ping, PING_EVERY) {
-            for log in self.nearby.iter().copied().map(LogId::Shard) {
-                if !local.leaders.answered_within(log, PING_EVERY / 2, now) {
-                    local.notify(log, Call::Ping);
-                }
-            }
+            let is_quiet =
+                |shard: &ShardId| !local.leaders.answered_within(LogId::Shard(*shard), PING_EVERY / 2, now);
+            self.await_answers(Vec::from_iter(self.nearby.iter().copied().filter(is_quiet)), now);
+            self.awaited.keys().for_each(|&shard| local.notify(LogId::Shard(shard), Call::Ping));
         }
         // The first answer lets this server give out reports.
         let every = if self.current_version.is_some() { CHECK_IN_EVERY } else { ASK_TIME_EVERY };
         // The control group must hear of slowness at once, to keep to its cap.
         let is_news = std::mem::replace(&mut self.was_slow, status.slow.is_some()) != self.was_slow;
         if is_due(&mut self.next_check_in, every) || is_news {
-            local.notify(LogId::Control, Call::CheckIn(status));
+            local.notify(LogId::Control, Call::CheckIn(Box::new(status)));
         }
+    }
+
+    /// They are pinged until they answer.
+    pub fn await_answers(&mut self, shards: impl IntoIterator<Item = ShardId>, now: Duration) {
+        shards.into_iter().for_each(|shard| _ = self.awaited.entry(shard).or_insert(now));
+    }
+
+    pub fn unreached(&self, now: Duration) -> Vec<ShardId> {
+        let unreached = self.awaited.iter().filter(|(_, since)| now >= **since + UNREACHABLE_AFTER);
+        unreached.map(|(shard, _)| *shard).take(MOST_SHARDS_WATCHED).collect()
     }
 
     /// Does nothing if the time has only just been asked for.

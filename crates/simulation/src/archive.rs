@@ -92,6 +92,19 @@ impl World {
                 (*epoch, file.filter(|file| file.description.fingerprint == object.fingerprint).cloned())
             }
             Job::Sweep(sweep) => (sweep.epoch, None),
+            &Job::Sample(server::Sample { shard, object, .. }) => {
+                let is_shared = !self.store_suffers(StoreFault::Unshared(me));
+                let fault = match self.store_for(me).filter(|_| is_shared).map(|it| it.get(&(shard, object)))
+                {
+                    Some(Some(Some(_))) => None,
+                    Some(_) => Some(directory::ObjectFault::Damaged),
+                    None => Some(directory::ObjectFault::Refused),
+                };
+                let (life, input) =
+                    (self.machines[&me].life, Input::Done(Done::Sampled { shard, object, fault }));
+                self.agenda.after(ms(50), Event::Input { server: me, life, input });
+                return None;
+            }
             _ => return Some(job),
         };
         let (life, delay) = (self.machines[&me].life, ms(MAX_REQUEST_MS.powf(self.rng.random()) as u64));
@@ -153,13 +166,13 @@ impl World {
                         .get(&(shard, *object))
                         .is_none_or(|found| found.is_none() && to_read.contains(object))
                 };
-                let damaged = manifest.objects().map(|(object, _)| object).filter(is_damaged).collect();
+                let (damaged, intact) = manifest.objects().map(|(object, _)| object).partition(is_damaged);
                 // With no grace at all, since safety must not depend on one.
                 store.retain(|&(of, object), _| {
                     of != shard || !(manifest.has_expired(object) || manifest.is_superseded(object))
                 });
                 self.check_copies(shard);
-                Done::Swept { shard, damaged, undeleted: None }
+                Done::Swept { shard, damaged, intact, undeleted: None }
             }
             _ => unreachable!("no other job is for the archive"),
         };

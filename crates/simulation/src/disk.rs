@@ -132,7 +132,7 @@ impl Disk {
             Job::Delete { .. } => Queue::Deletions,
             Job::Read { .. } => Queue::Reads,
             Job::SaveDirectory(_) => Queue::Directory,
-            Job::Transfer(_) | Job::Sweep(_) => unreachable!("they are for the archive"),
+            Job::Transfer(_) | Job::Sweep(_) | Job::Sample(_) => unreachable!("they are for the archive"),
             Job::Manifest { shard, manifest } => {
                 self.manifests.insert(shard, manifest);
                 return None;

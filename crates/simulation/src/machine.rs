@@ -193,6 +193,8 @@ impl World {
             return;
         };
         let wall = Duration::from_secs(FOUNDED.as_secs().saturating_add_signed(machine.wall_offset_s)) + now;
+        let listed = Done::Listed { seconds_left: None, can_use_archive: true };
+        process.server.on_done(now + process.uptime_offset, listed);
         process.server.on_cpu_time(now + process.uptime_offset, now * u32::from(machine.is_busy));
         let due = process.server.end_turn(now + process.uptime_offset, wall, &mut process.out)
             - process.uptime_offset;
@@ -316,7 +318,9 @@ impl World {
                 self.machine(me).disk.platter.directory = Some(directory.clone());
                 return Some(Done::DirectorySaved(directory));
             }
-            Job::Manifest { .. } | Job::Transfer(_) | Job::Sweep(_) => unreachable!("they are never queued"),
+            Job::Manifest { .. } | Job::Transfer(_) | Job::Sweep(_) | Job::Sample(_) => {
+                unreachable!("they are never queued")
+            }
 
             Job::SaveCheckpoint { log, checkpoint } => {
                 self.machine(me).disk.platter.save_checkpoint(log, &checkpoint);

@@ -50,6 +50,6 @@ impl World {
             *replica_bytes.entry(LogId::Shard(*shard)).or_default() += file.bytes();
         }
         let empty = machine.small_disk.as_ref().map_or(UNLIMITED, |disk| disk.empty);
-        DiskUsage { space: empty.after(replica_bytes.values().sum()), replica_bytes }
+        DiskUsage { space: empty.after(replica_bytes.values().sum()), seconds_left: None, replica_bytes }
     }
 }

@@ -249,8 +249,7 @@ fn no_more_than_the_cap_leave_the_routes_but_all_are_named() {
     world.run_for(seconds(2));
 
     assert_eq!(out_of_routes(&world), slow[..3]);
-    let named =
-        world.status().servers.unwrap().into_iter().filter(|(_, it)| it.slow == Some(Slowness::Network));
+    let named = world.status().servers.into_iter().filter(|(_, it)| it.slow == Some(Slowness::Network));
     assert_eq!(Vec::from_iter(named.map(|(id, _)| id)), slow);
 }
 

@@ -91,6 +91,7 @@ impl Jobs {
             }
             Job::Transfer(transfer) => archive::transfer(shared, transfer),
             Job::Sweep(sweep) => archive::sweep(shared, sweep),
+            Job::Sample(sample) => archive::sample(shared, sample),
             Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
         }
     }
@@ -187,7 +188,7 @@ fn carry_out(shared: &Arc<Shared>, job: Job, haste: impl Fn() -> Haste) -> Resul
             sealed::save(&shared.data_dir.directory_file(), &directory, drop)?;
             Some(Done::DirectorySaved(directory))
         }
-        Job::Manifest { .. } | Job::Make { .. } | Job::Transfer(_) | Job::Sweep(_) => {
+        Job::Manifest { .. } | Job::Make { .. } | Job::Transfer(_) | Job::Sweep(_) | Job::Sample(_) => {
             unreachable!("they are begun when they are submitted")
         }
     })

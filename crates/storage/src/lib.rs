@@ -3,7 +3,7 @@
 //! ```text
 //! wrenfield-v2.group-….server-7   an empty file, whose name says whose folder this is
 //! directory                       the group's directory, as last heard
-//! scrubbed                        how far the scrubber has got
+//! scrubbed                        how far the scrubber has got, and whether the server stopped cleanly
 //! log/                            the write-ahead log, shared by all replicas
 //! log/synced.0, log/synced.1      how much of each of its files has been synced
 //! control/checkpoint
@@ -175,6 +175,7 @@ fn start_upkeep(shared: &Arc<Shared>) -> Threads {
         ("repair", repair),
         ("compact", |shared| tasks::keep_working(shared, Crew::Compaction)),
         ("scrub", scrub::keep_scrubbing),
+        ("list", scrub::keep_listing),
         ("archive", archive::keep_checking),
         ("space", space::keep_measuring),
     ] {

@@ -55,6 +55,10 @@ impl Replica {
         })
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         lock(&self.checkpoint).clone()
     }

@@ -22,6 +22,7 @@ use crate::{
     flush::Buffers,
     lock,
     replica::Replica,
+    scrub,
     space::Measured,
     strain::Strain,
     tasks::Tasks,
@@ -36,6 +37,7 @@ pub struct Shared {
     pub tasks: Mutex<Tasks>,
     pub copy_limits: Limits,
     pub measured: Mutex<Measured>,
+    pub scrub: Mutex<scrub::Progress>,
     /// Taken away by the first failure, so that nothing is reported as done after it.
     notify: Mutex<Option<Notify>>,
     replicas: Mutex<BTreeMap<LogId, Arc<Replica>>>,
@@ -62,6 +64,7 @@ impl Shared {
             tasks: Mutex::default(),
             copy_limits,
             measured: Mutex::default(),
+            scrub: Mutex::default(),
             notify: Mutex::new(Some(notify)),
             replicas: Mutex::default(),
             opening: Mutex::default(),

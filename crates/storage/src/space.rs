@@ -90,7 +90,7 @@ fn measure(shared: &Shared, record: &mut Record) -> Result<Duration, Failure> {
             seconds_left,
             has_forecast: forecast != Forecast::TooSoonToSay,
         },
-        usage: Some(DiskUsage { space, replica_bytes: replica_bytes.collect() }),
+        usage: Some(DiskUsage { space, seconds_left, replica_bytes: replica_bytes.collect() }),
     };
     let interval = if space.bytes_until_low() > FAR_FROM_LOW_BYTES { SLOW_INTERVAL } else { FAST_INTERVAL };
     // Counting a folder of many files must not take more than a few hundredths of a core.

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    net::SocketAddr,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
     sync::{Arc, Mutex, PoisonError},
     thread,
@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail};
-use api::{Client, Credentials, Health, Progress, PublicDirectory};
+use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory};
 use authority::{Name, Paths};
 use directory::{Member, ServerId};
 use rand::seq::IteratorRandom;
@@ -49,6 +49,8 @@ pub struct Group {
     servers: VecDeque<Client>,
     /// The latest that [`Self::watch_members`] has seen. `None` if only one server may be asked.
     directory: Option<Arc<Mutex<Option<PublicDirectory>>>>,
+    /// Set if the credentials are a server's own, which may ask only for status.
+    pub as_server: Option<ServerId>,
 }
 
 /// Why nothing came of asking, when that may yet change.
@@ -72,14 +74,55 @@ impl Target {
             }
             addresses.extend(members.into_values().map(|member| member.addresses.api));
         }
-        let credentials = Credentials::load(&self.credentials(paths))?;
-        let client = Client::new(&credentials, addresses.first().context("the group has no servers left")?);
-        let servers = addresses.iter().map(|address| client.at(address)).collect();
-        Ok(Group { servers, directory: self.only.is_none().then(Arc::default) })
+        let group = Group::new(&Credentials::load(&self.credentials(paths))?, &addresses)?;
+        Ok(Group { directory: self.only.is_none().then(Arc::default), ..group })
+    }
+}
+
+/// The flags of a command that also works on a server's own machine, which has no operator's files.
+#[derive(clap::Args)]
+pub struct TargetOrServer {
+    /// Ask as the server that has this configuration: itself first, and then the other founders or --api
+    #[arg(long, value_name = "FILE", conflicts_with = "only", help_heading = "Reaching the group")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl TargetOrServer {
+    pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
+        let Some(file) = &self.config else { return self.target.connect(paths) };
+        let config = daemon::Config::load(file)?;
+        let founding = daemon::read_founding_file(&config.founding_file)?;
+        let founders = founding.layout.servers().filter(|(id, _)| *id != config.id);
+        let mut addresses = vec![own_api_address(&config).to_string()];
+        addresses.extend(self.target.api.iter().cloned());
+        addresses.extend(founders.map(|(_, member)| member.addresses.api.clone()));
+        Group::new(&Credentials::load(&config.credentials_dir)?, &addresses)
+    }
+}
+
+/// Where a server's API is, from its own machine.
+pub fn own_api_address(config: &daemon::Config) -> SocketAddr {
+    match config.listen.api {
+        SocketAddr::V4(any) if any.ip().is_unspecified() => (Ipv4Addr::LOCALHOST, any.port()).into(),
+        SocketAddr::V6(any) if any.ip().is_unspecified() => (Ipv6Addr::LOCALHOST, any.port()).into(),
+        address => address,
     }
 }
 
 impl Group {
+    fn new(credentials: &Credentials, addresses: &[String]) -> anyhow::Result<Self> {
+        let client = Client::new(credentials, addresses.first().context("the group has no servers left")?);
+        let as_server = if let Identity::Server(id) = credentials.identity() { Some(*id) } else { None };
+        Ok(Self { servers: addresses.iter().map(|it| client.at(it)).collect(), directory: None, as_server })
+    }
+
+    /// Makes the next call at another server, if there is one.
+    pub fn move_on(&mut self) {
+        self.servers.rotate_left(1);
+    }
+
     pub fn at(&self, member: &Member) -> Client {
         self.servers[0].at(&member.addresses.api)
     }
@@ -107,7 +150,7 @@ impl Group {
         let mut servers = self.servers.clone();
         let position = servers.iter().position(|server| server.address() == member.addresses.api);
         servers.rotate_left(position.unwrap_or(0));
-        Self { servers, directory: self.directory.clone() }
+        Self { servers, directory: self.directory.clone(), as_server: self.as_server }
     }
 
     /// Asks `member` no more, unless it is the only one to ask.

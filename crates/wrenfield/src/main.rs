@@ -12,7 +12,9 @@ mod logging;
 mod overview;
 mod page;
 mod readers;
+mod safety;
 mod text;
+mod waiting;
 
 use std::{io, path::PathBuf, process::ExitCode};
 

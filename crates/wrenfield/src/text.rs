@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, time::Duration};
 
-use directory::LogId;
+use directory::{LogId, ServerId};
 
 /// A longer list is cut short, with a count of the rest.
 const LONGEST_LIST: usize = 8;
@@ -49,6 +49,11 @@ pub fn list(items: impl IntoIterator<Item: Display>) -> String {
         Some((last, before @ [_, ..])) => format!("{} and {last}", before.join(", ")),
         _ => items.concat(),
     }
+}
+
+/// `server 1`, `servers 1 and 2`
+pub fn servers(ids: &[ServerId]) -> String {
+    format!("server{} {}", if ids.len() == 1 { "" } else { "s" }, list(ids))
 }
 
 /// `the control group and shards 1, 2 and 5`

@@ -149,7 +149,11 @@ fn data_dir() -> (TempDir, DataDir) {
 
 fn open(data_dir: &DataDir, dial: Dial) -> Result<(Storage, mpsc::Receiver<Event>), OpenError> {
     let (notify, events) = mpsc::channel();
-    let (storage, _) = Storage::open(data_dir, 1 << 40, dial, move |event| _ = notify.send(event))?;
+    let notify = move |event| match event {
+        Event::Done(Done::Listed { .. }) => {}
+        event => _ = notify.send(event),
+    };
+    let (storage, _) = Storage::open(data_dir, 1 << 40, dial, notify)?;
     Ok((storage, events))
 }
 

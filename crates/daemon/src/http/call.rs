@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use api::{Holder, Identity, Replicas, Revoked};
 use context::{GroupTime, WallTime};
 use directory::{Directory, LogId, ServerId};
-use server::{Answer, Health, LogStatus, Refusal, Request, Slowness};
+use server::{Answer, LogStatus, Refusal, Request, ServerStatus};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time,
@@ -24,8 +24,7 @@ pub enum Call {
 
 /// What a server can say about itself without asking anyone.
 pub struct Snapshot {
-    pub health: Health,
-    pub slow: Option<Slowness>,
+    pub status: ServerStatus,
     pub time: Option<GroupTime>,
     pub date: Option<WallTime>,
     pub logs: Vec<(LogId, LogStatus)>,

@@ -60,7 +60,7 @@ impl Gate {
             revoked: credentials.revoked().clone(),
             shares: Shares::new(credentials.identity().clone()),
             turned_away: Arc::new(Semaphore::new(MAX_TURNED_AWAY)),
-            router: routes::router(credentials.identity().clone()),
+            router: routes::router(),
             inbox,
             for_data,
             for_admins,

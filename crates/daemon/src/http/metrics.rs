@@ -3,15 +3,17 @@
 
 use context::WallTime;
 use directory::LogId;
+use health::{Claim, Doubt, Standing};
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder, proto};
 use serde::Serialize;
-use server::{Dropped, Health, LogStatus, Slowness};
+use server::{Dropped, Health, LogStatus, ServerStatus, Slowness};
 
 use super::Snapshot;
 use crate::clock;
 
 pub fn render(seen: &Snapshot) -> String {
     let page = Page(Registry::new_custom(Some("wrenfield".into()), None).expect("the prefix is not empty"));
+    page.claims(seen);
     page.condition(seen);
     page.traffic(&seen.counters);
     page.logs(seen);
@@ -55,7 +57,50 @@ fn histogram(name: &str, help: &str, counted: &server::Histogram) -> proto::Metr
 struct Page(Registry);
 
 impl Page {
-    fn condition(&self, Snapshot { health, slow, directory, counters, time, date, .. }: &Snapshot) {
+    /// This server's share of the verdict that `wrenfield status` gives.
+    fn claims(&self, Snapshot { status, directory, logs, replicas, date, .. }: &Snapshot) {
+        let set = |gauges: &GaugeVec, subject: &[&str], claim: Claim, doubts: &[Doubt]| {
+            for standing in Standing::ALL {
+                let (labels, is_so) =
+                    ([word(&claim), word(&standing)], Standing::of(claim, doubts) == standing);
+                gauges.with_label_values(&[subject, &[&labels[0], &labels[1]]].concat()).set(is_so.into());
+            }
+        };
+        let help = "1 for how the claim stands. Only a leader can say more than unproven.";
+        let of_logs = self.add(GaugeVec::new(Opts::new("log_claim", help), &["log", "claim", "standing"]));
+        for (log, seen) in logs {
+            let mut doubts = health::judge_log(*log, Some(seen), &directory.layout, &Default::default());
+            if seen.replica.leader.is_some_and(|leader| leader != seen.seen_by) {
+                doubts.iter_mut().for_each(|doubt| doubt.standing = Standing::Unproven);
+            }
+            let claims = Claim::ALL.into_iter().filter(|claim| claim.is_made_of(*log));
+            claims.for_each(|claim| set(&of_logs, &[&label(*log)], claim, &doubts));
+        }
+
+        let help = "1 for how the claim stands, as far as this server goes.";
+        let of_server = self.add(GaugeVec::new(Opts::new("server_claim", help), &["claim", "standing"]));
+        let skew_ms = date.map(|date| status.wall_clock.ms_ahead_of(date));
+        let doubts = health::judge_server(replicas.server, status, skew_ms);
+        [Claim::Room, Claim::Service].into_iter().for_each(|claim| set(&of_server, &[], claim, &doubts));
+        self.gauge(
+            "can_receive",
+            "1 if it has the time, keys and nonces to answer a vehicle, even if routes should avoid it.",
+            health::can_receive(status.health).into(),
+        );
+        self.gauge(
+            "shards",
+            "In the group, by this server's directory.",
+            directory.layout.shards.len() as f64,
+        );
+        self.gauge(
+            "shards_unreached",
+            "That have not answered this server for seconds, counting 8 at most.",
+            status.unreached.len() as f64,
+        );
+    }
+
+    fn condition(&self, Snapshot { status, directory, counters, time, date, .. }: &Snapshot) {
+        let ServerStatus { health, slow, .. } = status;
         self.gauges("build_info", "Always 1.", "version", [(env!("CARGO_PKG_VERSION").into(), 1.0)]);
         let healthy = [(word(health), f64::from(*health == Health::Healthy))];
         self.gauges(

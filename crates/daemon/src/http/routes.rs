@@ -33,8 +33,7 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 pub type Api = Extension<Caller>;
 pub type Reply = Result<Response, Failure>;
 
-/// `me` is this server.
-pub fn router(me: Identity) -> Router {
+pub fn router() -> Router {
     let routed =
         routes().into_iter().fold(Router::new(), |router, (path, methods)| router.route(path, methods));
     routed
@@ -42,7 +41,7 @@ pub fn router(me: Identity) -> Router {
             Failure::new(StatusCode::NOT_FOUND, "there is no such call; /v1/openapi.yaml lists them")
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .layer(middleware::from_fn_with_state(me, roles::authorise))
+        .layer(middleware::from_fn(roles::authorise))
         .layer(middleware::map_response(as_problem))
 }
 
@@ -90,7 +89,8 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ("/v1/directory", get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await)),
         ("/v1/counters", get(async |api| look(api, |seen| seen.counters).await)),
         ("/v1/replicas", get(async |api| look(api, |seen| seen.replicas).await)),
-        ("/v1/health", get(async |api| look(api, |seen| seen.health).await)),
+        ("/v1/health", get(async |api| look(api, |seen| seen.status.health).await)),
+        ("/v1/server", get(async |api| look(api, |seen| seen.status).await)),
         (
             "/metrics",
             get(async |Extension(caller): Api| -> Reply {

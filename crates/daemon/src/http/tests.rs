@@ -124,8 +124,8 @@ fn a_reader_may_read_an_admin_may_do_all_and_nobody_else_anything() {
 
     assert_eq!(served.reached_by(&group.admin(), &group), (8, 10));
     assert_eq!(served.reached_by(&group.reader(), &group), (8, 0));
-    assert_eq!(served.reached_by(&group.server(1), &group), (1, 0), "only its own health");
-    assert_eq!(served.reached_by(&group.server(2), &group), (0, 0));
+    assert_eq!(served.reached_by(&group.server(1), &group), (2, 0), "only health and status");
+    assert_eq!(served.reached_by(&group.server(2), &group), (2, 0));
     assert_eq!(served.reached_by(&group.posing_with(&other.paths.admin()), &group), (0, 0));
 
     let refused = Client::new(&group.reader(), served.address).cut().unwrap_err();
@@ -151,7 +151,7 @@ fn a_provisioner_can_certify_only_servers() {
         std::fs::write(folder.join("cert.pem"), made.unwrap().pem() + &chain).unwrap();
         served.reached_by(&Credentials::load(&folder).unwrap(), &group)
     };
-    assert_eq!(["1.server.wrenfield", "eve.admin.wrenfield"].map(reached_as), [(1, 0), (0, 0)]);
+    assert_eq!(["1.server.wrenfield", "eve.admin.wrenfield"].map(reached_as), [(2, 0), (0, 0)]);
 }
 
 #[test]

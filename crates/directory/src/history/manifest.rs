@@ -1,10 +1,12 @@
 //! The list of a shard's segments. It is replicated state, changed only by the shard's log.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Description, Holders, PARTS, PieceId, Pieces, RedundancySetting, SegmentId};
+use super::{
+    Description, Holders, Object, ObjectFault, PARTS, PieceId, Pieces, RedundancySetting, SegmentId,
+};
 use crate::{Milestone, ServerId};
 
 /// How many are compacted into one: a gibibyte of log, or two and a half hours of a typical shard.
@@ -32,6 +34,8 @@ pub struct Manifest {
     pub revision: u64,
     /// Of the latest [`Archive`](crate::Archive) settings that a leader has acted on.
     pub archive_epoch: u64,
+    /// The objects that a leader has failed to read, so that the next does not have to find them again.
+    pub bad_objects: BTreeMap<Object, ObjectFault>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +78,8 @@ pub enum ManifestChange {
         parts: [Description; PARTS],
         checksums: [u64; PARTS],
     },
+    /// With `None`, the object has been read again, or is no longer needed.
+    BadObject(Object, Option<ObjectFault>),
 }
 
 impl Segment {
@@ -193,6 +199,8 @@ impl Manifest {
                     self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
                 }
             }
+            ManifestChange::BadObject(object, Some(fault)) => drop(self.bad_objects.insert(object, fault)),
+            ManifestChange::BadObject(object, None) => drop(self.bad_objects.remove(&object)),
             // The seal names the objects of its other parts.
             ManifestChange::Lose(id, parts) if self.is_archived(id) => {
                 self.change(id, |segment| segment.lost = segment.lost | parts)

@@ -15,6 +15,15 @@ pub struct Object {
     pub fingerprint: u64,
 }
 
+/// Why an object cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectFault {
+    /// The store is the right one, and the object is missing from it or fails its checksums.
+    Damaged,
+    /// The store is down, or will not give this object, as when a rule has moved it to cold storage.
+    Refused,
+}
+
 impl Object {
     /// Where a shard's objects are, within the store. Several groups may share one.
     pub fn folder(group: u64, shard: ShardId) -> String {

@@ -43,6 +43,7 @@ struct Shared {
     /// Outages may overlap.
     outages: AtomicUsize,
     fails_after_a_part: AtomicBool,
+    refuses_objects: AtomicBool,
     requests: AtomicU64,
 }
 
@@ -57,6 +58,7 @@ impl S3Server {
             bucket,
             outages: 0.into(),
             fails_after_a_part: false.into(),
+            refuses_objects: false.into(),
             requests: 0.into(),
         });
         let listener = TcpListener::bind((ip, 0))?;
@@ -101,6 +103,11 @@ impl S3Server {
         self.shared.outages.fetch_sub(1, Relaxed);
     }
 
+    /// While it does, it lists history but will not give it, as if a rule had moved it to cold storage.
+    pub fn refuse_objects(&self, refuses: bool) {
+        self.shared.refuses_objects.store(refuses, Relaxed);
+    }
+
     pub fn requests(&self) -> u64 {
         self.shared.requests.load(Relaxed)
     }
@@ -121,6 +128,9 @@ async fn answer(
     let signed_by = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()).unwrap_or_default();
     if !signed_by.contains(&format!("Credential={ACCESS_KEY}/")) {
         return (StatusCode::FORBIDDEN, "<Error><Code>InvalidAccessKeyId</Code></Error>").into_response();
+    }
+    if shared.refuses_objects.load(Relaxed) && method == Method::GET && uri.path().ends_with(".parquet") {
+        return (StatusCode::FORBIDDEN, "<Error><Code>InvalidObjectState</Code></Error>").into_response();
     }
     if options.part_number.is_some() && shared.fails_after_a_part.swap(false, Relaxed) {
         shared.outages.fetch_add(1, Relaxed);

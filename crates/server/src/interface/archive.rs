@@ -46,6 +46,13 @@ pub struct Sweep {
     pub to_read: Vec<Object>,
 }
 
+/// Reads and checks the start of an object, from the store and not from any cache.
+pub struct Sample {
+    pub shard: ShardId,
+    pub object: Object,
+    pub bytes: u64,
+}
+
 /// How far a shard has got with the archive. Only its leader knows more than `epoch` and `bytes`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveProgress {
@@ -58,4 +65,6 @@ pub struct ArchiveProgress {
     pub obstacle: Option<String>,
     /// The paths of some objects that are missing or damaged.
     pub damaged: Vec<String>,
+    /// The path of one that the store would not give, and has not given since.
+    pub refused: Option<String>,
 }

@@ -16,7 +16,7 @@ pub struct Counters {
     pub handshakes: u64,
     pub frames_sent: u64,
     pub frame_bytes_sent: u64,
-    /// Entries that shards led from here have proposed. Replays must not add to it.
+    /// Entries that shards led from here have proposed, not counting those with only a probe. Replays must not add to it.
     pub entries_proposed: u64,
     /// Input that saved nothing, by reason.
     pub dropped: BTreeMap<Dropped, u64>,

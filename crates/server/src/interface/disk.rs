@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use context::{GroupTime, WrappedSecret};
 use directory::{
-    Description, Directory, LogId, Manifest, Object, PARTS, Piece, PieceId, Pieces, SegmentId, ServerId,
+    Description, Directory, LogId, Manifest, Object, ObjectFault, PARTS, Piece, PieceId, Pieces, SegmentId,
+    ServerId,
 };
 use replication::{Checkpointed, Index, LogWrite, Proof, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use crate::{Batch, Cut, Report, ReportKey, Sweep, Transfer, Transferred};
+use crate::{Batch, Cut, Report, ReportKey, Sample, Sweep, Transfer, Transferred};
 
 /// What a starting server found on its disk. Any part may be old or missing.
 #[derive(Default)]
@@ -118,9 +119,10 @@ pub enum Job {
         lookup: Lookup,
         silent: Vec<ServerId>,
     },
-    /// These two wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
+    /// These three wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
     Transfer(Transfer),
     Sweep(Sweep),
+    Sample(Sample),
     /// Replaces the saved directory. If several wait, only the last matters.
     SaveDirectory(SavedDirectory),
 }
@@ -229,8 +231,22 @@ pub enum Done {
     Swept {
         shard: ShardId,
         damaged: Vec<Object>,
+        /// Those that it read whole, and found right.
+        intact: Vec<Object>,
         /// Why some garbage is still there.
         undeleted: Option<String>,
+    },
+    Sampled {
+        shard: ShardId,
+        object: Object,
+        fault: Option<ObjectFault>,
+    },
+    /// Every piece that has not been reported gone has just been seen in its folder. The disk says this
+    /// unasked, every few seconds.
+    Listed {
+        /// While some must be read before they can be relied on, how long that will take.
+        seconds_left: Option<u64>,
+        can_use_archive: bool,
     },
 }
 

@@ -3,18 +3,20 @@
 mod archive;
 mod counters;
 mod disk;
+mod evidence;
 mod feed;
 mod latencies;
 mod outbox;
 mod request;
 mod status;
 
-pub use archive::{ArchiveProgress, Sweep, Transfer, TransferStep, Transferred};
+pub use archive::{ArchiveProgress, Sample, Sweep, Transfer, TransferStep, Transferred};
 pub use counters::{Counters, Dropped};
 pub use disk::{
     Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Recipe, Saved, SavedDirectory,
     SavedReplica, Scan, Task,
 };
+pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
 pub(crate) use feed::PartlyRead;
 pub use feed::{BadCursor, Batch, BatchedReport, Cursor, FeedPage, ReportKey};
 pub use latencies::{Histogram, Latencies};

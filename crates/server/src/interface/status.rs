@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use context::{ClockOffset, GroupTime, WallTime};
 use directory::{DiskUsage, Layout, LogId, ServerId};
 use serde::{Deserialize, Serialize};
-use wire::{Epoch, SessionId};
+use wire::{Epoch, SessionId, ShardId};
+
+use crate::{Scrub, ShardEvidence};
 
 /// Whether routes should lead to a server, and if not, why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,7 @@ impl From<Slowness> for Health {
 /// What one server could find out within about a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupStatus {
+    pub seen_by: ServerId,
     pub time: Option<GroupTime>,
     /// What a report would be dated at that time.
     pub date: Option<WallTime>,
@@ -62,8 +65,8 @@ pub struct GroupStatus {
     pub keys_until: Option<GroupTime>,
     pub layout: Layout,
     pub archive: Option<directory::Archive>,
-    /// The servers that have checked in with the control group lately. `None` if it did not answer.
-    pub servers: Option<BTreeMap<ServerId, ServerStatus>>,
+    /// The server that was asked, and those that have lately checked in with the control group, if it answered.
+    pub servers: BTreeMap<ServerId, ServerStatus>,
     /// Every log; `None` where no replica answered.
     pub logs: Vec<(LogId, Option<LogStatus>)>,
 }
@@ -71,6 +74,21 @@ pub struct GroupStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerStatus {
     pub health: Health,
+    /// Of the release that it runs.
+    pub version: String,
+    /// Random for each process.
+    pub run: u64,
+    /// It gives out no reports until it is sure who has been revoked.
+    pub serves_queries: bool,
+    pub scrub: Scrub,
+    /// Since its folders were last listed, if they have been.
+    pub listed_ms_ago: Option<u64>,
+    /// The shards that it has been asking for some seconds, and has had no answer from.
+    pub unreached: Vec<ShardId>,
+    /// The logs in which its replica has [forked](replication::Replica::has_forked). No leader hears from those.
+    pub forked: Vec<LogId>,
+    /// Its last request to the store was answered, or there is no archive.
+    pub can_use_archive: bool,
     /// The latest series whose secret is on its disk.
     pub saved_series: u8,
     /// Set even while it stays in the routes because too many are out.
@@ -100,12 +118,13 @@ pub struct LogStatus {
     pub out_of_space: bool,
     pub archive: crate::ArchiveProgress,
     pub history: HistoryStatus,
+    pub evidence: Option<ShardEvidence>,
 }
 
 impl GroupStatus {
     /// How far a server's wall clock is ahead of the dates that reports are given.
     pub fn clock_skew_ms(&self, id: ServerId) -> Option<i64> {
-        let server = self.servers.as_ref()?.get(&id)?;
+        let server = self.servers.get(&id)?;
         let date = ClockOffset::between(self.time?, self.date?).date_at(server.time?);
         Some(server.wall_clock.ms_ahead_of(date))
     }

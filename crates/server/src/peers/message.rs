@@ -160,7 +160,7 @@ pub(crate) enum Call {
     Inventory(Box<Inventory>),
 
     // To the control group.
-    CheckIn(ServerStatus),
+    CheckIn(Box<ServerStatus>),
     Settled {
         shard: ShardId,
         revision: u32,

@@ -21,7 +21,7 @@ pub use greeter::{Handshake, WorkedHandshake};
 use nonces::Nonces;
 use pending::{About, Pending, SHARE_FOR, Slot, ToAnswer};
 use unanswered::Unanswered;
-use wire::{Buffer, Datagram, Fingerprint, Malformed, Reply, SealedPacket};
+use wire::{Buffer, Datagram, Fingerprint, Malformed, Reply, SealedPacket, ShardId};
 
 use crate::{
     Dropped, Outbox, ReturnPath, encoding,
@@ -234,9 +234,13 @@ impl Receiver {
             self.on_verdicts(refusals, Offer::default(), local, out);
         }
         // If no other report comes for a silent shard, this is what finds its new leader.
-        for shard in self.unanswered.owed_since(local.now.saturating_sub(ASK_TIMEOUT)) {
+        for shard in self.overdue_shards(local.now) {
             local.notify(LogId::Shard(shard), Call::Ping);
         }
+    }
+
+    pub fn overdue_shards(&self, now: Duration) -> impl Iterator<Item = ShardId> {
+        self.unanswered.owed_since(now.saturating_sub(ASK_TIMEOUT))
     }
 
     pub fn forget_the_old(&mut self, local: &mut Local) {

@@ -26,6 +26,7 @@ use crate::{
     peers::{Detours, Frame, Gossip, Leaders, Message, Post},
     receiver::Receiver,
     requests::Requests,
+    scrubbed::Scrubbed,
     shard::Reads,
     slow::SlowServers,
     vitals::Vitals,
@@ -62,6 +63,7 @@ pub struct Server {
     /// The wall clock as of the last turn, and when that was.
     wall: Option<(Duration, Duration)>,
     disk: Option<DiskUsage>,
+    can_use_archive: bool,
     beat: Beat,
     /// The log write that has been begun.
     changes: Vec<(LogId, LogChange)>,
@@ -95,6 +97,7 @@ impl Server {
             detours: Detours::new(now),
             disk_levels: Default::default(),
             disk_space: None,
+            scrubbed: Default::default(),
             post,
             slow_peers: Default::default(),
             counters,
@@ -116,6 +119,7 @@ impl Server {
             replace_after,
             wall: None,
             disk: None,
+            can_use_archive: true,
             beat: Beat::new(now),
             changes: Vec::new(),
             last_batch: 0,
@@ -154,6 +158,7 @@ impl Server {
                 out.answers.push((id, self.offer_founders()));
             }
             Request::Bootstrap { founders } => out.answers.push((id, self.found(&founders))),
+            Request::Status => self.requests.begin_status(id, self.status(), &mut self.local, out),
             request => self.requests.begin(id, request, &mut self.local, out),
         }
     }
@@ -213,7 +218,12 @@ impl Server {
             Done::Flushed { shard, .. }
             | Done::Pieces { shard, .. }
             | Done::Transferred { shard, .. }
-            | Done::Swept { shard, .. } => LogId::Shard(*shard),
+            | Done::Swept { shard, .. }
+            | Done::Sampled { shard, .. } => LogId::Shard(*shard),
+            &Done::Listed { seconds_left, can_use_archive } => {
+                self.can_use_archive = can_use_archive;
+                return self.local.scrubbed = Scrubbed { listed_at: Some(now), seconds_left };
+            }
             Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
                 return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
             }
@@ -347,12 +357,23 @@ impl Server {
             && self.hosted.values().all(|hosted| hosted.replica.leading().is_none())
     }
 
-    fn status(&self) -> ServerStatus {
+    /// What it tells the control group of itself.
+    pub fn status(&self) -> ServerStatus {
         let health = self.health();
         let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.is_fetching()).map(|(&log, _)| log);
+        let forked =
+            self.hosted.iter().filter(|(_, hosted)| hosted.replica.has_forked()).map(|(&log, _)| log);
         let wall_clock = WallTime::from_unix(self.wall_clock().unwrap_or_default());
         ServerStatus {
             health,
+            version: env!("CARGO_PKG_VERSION").into(),
+            run: self.local.run,
+            serves_queries: self.local.gossip.may_serve_data(),
+            scrub: self.local.scrubbed.at(self.local.now),
+            listed_ms_ago: self.local.scrubbed.listed_at.map(|at| (self.local.now - at).as_millis() as u64),
+            unreached: self.vitals.unreached(self.local.now),
+            forked: forked.collect(),
+            can_use_archive: self.can_use_archive,
             slow: self.slowness(),
             saved_series: self.saved_series,
             fetching: fetching.collect(),
@@ -403,6 +424,7 @@ impl Server {
             local.clock.try_to_found(local.gossip.directory(), &led, local.now);
         }
         let is_behind = self.hosted.values().any(|hosted| hosted.replica.is_catching_up());
+        self.vitals.await_answers(self.receiver.overdue_shards(local.now), local.now);
         self.vitals.tick(status, is_behind, local);
         self.receiver.tick(self.vitals.isolation.is_isolated(), local, out);
         self.receiver.nonces.tick(&self.vitals.nearby, local);

@@ -26,12 +26,12 @@ use super::{
     meter::Meter,
     refusals::Refusals,
     reorder::{Held, Reorder},
-    room::Room,
+    room::{LastRoom, Room},
     session::Session,
     state::State,
 };
 use crate::{
-    Refusal,
+    ProbeRefusal, Refusal,
     clock::{Era, Stamp},
     local::Local,
     peers::{Asker, Call, Reply, Told},
@@ -52,6 +52,9 @@ pub(crate) struct Leader {
     pub refusals: Refusals,
     pub meter: Meter,
     draft: Draft,
+    /// The length of the draft, if it began with a probe.
+    lone_probe_bytes: Option<usize>,
+    pub last_room: LastRoom,
     compression: Compression,
     /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
     is_pressed: bool,
@@ -94,6 +97,8 @@ impl Leader {
             refusals: Refusals::default(),
             meter: Meter::new(local.directory().quota),
             draft: Draft::after(state.time, state.calendar.offset()),
+            lone_probe_bytes: None,
+            last_room: LastRoom::new(local.now),
             compression: Compression::default(),
             is_pressed: false,
             drafted: Withheld::default(),
@@ -174,6 +179,28 @@ impl Leader {
         self.draft.push(&Record::Command(command));
     }
 
+    /// In a surge, room is taken as soon as it appears. So it is looked for with each batch, and not only on a tick.
+    pub fn look_for_room(&mut self, grounds: &Grounds<'_>) {
+        if self.withheld_count < MOST_WITHHELD {
+            self.last_room.note(&grounds.room, self.draft.bytes(), grounds.now);
+        }
+    }
+
+    /// Drafts a probe if fresh reports are being accepted.
+    pub fn probe(&mut self, grounds: &Grounds<'_>, local: &Local) -> Result<(), ProbeRefusal> {
+        if grounds.out_of_space {
+            return Err(ProbeRefusal::OutOfSpace);
+        } else if !self.last_room.admits_a_probe(grounds.now) {
+            return Err(ProbeRefusal::Overloaded);
+        } else if grounds.epochs.offer.series != local.directory().seeds.series() {
+            return Err(ProbeRefusal::NoKeys);
+        }
+        let is_alone = self.draft.is_empty();
+        self.command(Command::Probe, grounds);
+        self.lone_probe_bytes = is_alone.then(|| self.draft.bytes());
+        Ok(())
+    }
+
     /// Notes all of `vehicles` or, if one is registered with another key, none. A session that connected
     /// before it was registered is left as it is, since nothing shows that this is the key that it used.
     pub fn register(&mut self, vehicles: &[(SessionId, Fingerprint)], grounds: &Grounds<'_>) -> Reply {
@@ -219,6 +246,7 @@ impl Leader {
         log: LogId,
         local: &mut Local,
     ) {
+        self.look_for_room(grounds);
         let batch: Vec<_> = Forwarded::all_in(batch).collect();
         grounds.index.prefetch(batch.iter().map(Forwarded::session));
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
@@ -383,8 +411,10 @@ impl Leader {
     /// Proposes the draft. If the replica cannot take it just now, it stays for the next beat.
     pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
         let index = if !self.draft.is_empty() {
+            let is_work = self.lone_probe_bytes != Some(self.draft.bytes());
             let Some(index) = replica.propose(self.compression.apply(self.draft.finish())) else { return };
-            local.counters.entries_proposed += 1;
+            local.counters.entries_proposed += u64::from(is_work);
+            self.lone_probe_bytes = None;
             self.draft.clear();
             self.drafted.proposed_at = Some(local.now);
             index

@@ -85,6 +85,8 @@ pub(crate) enum Command {
     WriteOff {
         count: u8,
     },
+    /// Changes nothing, and shows that a report would have been saved.
+    Probe,
 }
 
 impl Ledger {
@@ -131,7 +133,7 @@ impl Ledger {
             Command::GrantNonces => self.grants += 1,
             Command::Aim(aim) => self.aim = Some(aim),
             Command::WriteOff { count } => self.grants = u32::from(count) << GRANT_BITS,
-            Command::Cut | Command::Manifest(_) => {}
+            Command::Cut | Command::Manifest(_) | Command::Probe => {}
             Command::ResizeFlushes { extra_eighths } => self.flush_extra_eighths = extra_eighths.min(8),
             Command::Compact { id } => {
                 self.compactions.push_back(id);

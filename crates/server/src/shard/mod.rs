@@ -1,6 +1,7 @@
 //! One replica of a shard: its sessions, its recent reports and, while it leads, its judgements.
 
 mod calendar;
+mod checks;
 mod compression;
 mod cut;
 mod entry;
@@ -28,10 +29,11 @@ mod verdict;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use checks::Checks;
 pub use compression::decompress;
 use context::GroupTime;
 pub use cut::Cut;
-use directory::{LogId, Manifest, ManifestChange};
+use directory::{LogId, Manifest, ManifestChange, Object, ObjectFault};
 pub use entry::{LoggedReport, reports_in};
 use epochs::Epochs;
 pub(crate) use epochs::Offer;
@@ -86,6 +88,7 @@ pub(crate) struct Shard {
     /// Present along with `leader`.
     coordinator: Option<Coordinator>,
     pub archiver: Option<Archiver>,
+    checks: Option<Checks>,
     /// The last that the disk was shown, and whether it was last given any tasks.
     manifest_on_disk: Option<Arc<Manifest>>,
     has_tasks: bool,
@@ -111,6 +114,7 @@ impl Shard {
             holding: Holding::default(),
             coordinator: None,
             archiver: None,
+            checks: None,
             manifest_on_disk: None,
             has_tasks: false,
             next_settled_report: Duration::ZERO,
@@ -137,6 +141,9 @@ impl Shard {
             && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
             || self.recent.is_due_for_a_cut(self.state.time, self.state.ledger.flush_extra_eighths);
         let segment = is_flushing.then(|| self.state.flush(replica.milestone()));
+        if let Some(checks) = self.checks.as_mut().filter(|_| effects.probe) {
+            checks.probe_applied();
+        }
         if effects.compact {
             let manifest = Arc::make_mut(&mut self.state.manifest);
             manifest.apply(ManifestChange::CompactBefore(manifest.flushes()));
@@ -178,9 +185,15 @@ impl Shard {
 
     pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
         if let (Some(Found::ArchiveDamaged(object)), Some(archiver)) = (&found, &mut self.archiver) {
-            archiver.note_damage(*object);
+            archiver.bad_objects.note(*object, Some(ObjectFault::Damaged));
         }
+        self.checks.iter_mut().for_each(|checks| checks.on_read(id, found.as_ref()));
         self.reads.read_from_disk(id, found, &self.state, local);
+    }
+
+    pub fn on_sampled(&mut self, object: Object, fault: Option<ObjectFault>) {
+        self.archiver.iter_mut().for_each(|archiver| archiver.bad_objects.note(object, fault));
+        self.checks.iter_mut().for_each(|checks| checks.on_sampled(object, fault));
     }
 
     fn unwritten(&self, local: &Local) -> Unwritten {
@@ -198,7 +211,8 @@ impl Shard {
             self.reads.abandon();
             self.leader = term.map(|term| Leader::new(term, &self.state, local));
             self.coordinator = term.map(|_| Coordinator::new(self.log(), local.now));
-            self.archiver = term.map(|_| Archiver::new(self.id));
+            self.archiver = term.map(|_| Archiver::new(self.id, &self.state.manifest));
+            self.checks = term.map(|_| Checks::new(local.now));
             if self.leader.is_some() {
                 self.index.get_or_insert_with(|| Index::of(&self.recent));
             }
@@ -449,6 +463,7 @@ impl Shard {
         status.reports = self.state.reports;
         status.archive = self.archive_progress(local);
         status.history = self.history_status(local);
+        status.evidence = self.evidence(local);
         status.last_rekey = ledger.rekeys.back().copied();
     }
 }

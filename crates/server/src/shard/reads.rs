@@ -222,10 +222,14 @@ impl Reads {
         let is_repeat =
             |(other, _): &(Read, _)| (other.asker.origin, other.call) == (read.asker.origin, read.call);
         if self.on_disk.len() < MOST_ON_DISK && !self.on_disk.values().any(is_repeat) {
-            let id = u64::from(self.shard.0) << 48 | rand::Rng::random::<u64>(&mut local.rng) >> 16;
+            let id = Self::new_id(self.shard, &mut local.rng);
             self.on_disk.insert(id, (read, on_disk));
             out.jobs.push(Job::Read { id, shard: self.shard, lookup, silent: self.silent.clone() });
         }
+    }
+
+    pub fn new_id(shard: ShardId, rng: &mut impl rand::Rng) -> u64 {
+        u64::from(shard.0) << 48 | rng.random::<u64>() >> 16
     }
 
     /// The shard that asked for the disk read `id`.

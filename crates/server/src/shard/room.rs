@@ -1,5 +1,7 @@
 //! How much more a leader can take. As it fills up it refuses backlogs first, and then everything.
 
+use std::time::Duration;
+
 use super::Run;
 
 /// Beyond this, more would only wait longer: it is over a second of the busiest shard's traffic.
@@ -59,5 +61,35 @@ impl Room {
     pub fn fits(&self, reports: Run<'_>, drafted_bytes: usize) -> bool {
         drafted_bytes < self.for_backlogs
             || drafted_bytes < self.for_fresh && reports.count() <= FRESH_REPORTS
+    }
+}
+
+/// When a leader last had room for each kind of packet. One that is merely busy has some every moment or two.
+pub(crate) struct LastRoom {
+    for_fresh: Option<Duration>,
+    for_backlogs: Duration,
+}
+
+impl LastRoom {
+    pub fn new(now: Duration) -> Self {
+        Self { for_fresh: None, for_backlogs: now }
+    }
+
+    pub fn note(&mut self, room: &Room, drafted_bytes: usize, now: Duration) {
+        if drafted_bytes < room.for_fresh {
+            self.for_fresh = Some(now);
+        }
+        if drafted_bytes < room.for_backlogs {
+            self.for_backlogs = now;
+        }
+    }
+
+    /// A probe is one byte, so it need not win a race with the reports that it stands for.
+    pub fn admits_a_probe(&self, now: Duration) -> bool {
+        self.for_fresh.is_some_and(|at| now <= at + Duration::from_millis(500))
+    }
+
+    pub fn backlogs_refused_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.for_backlogs)
     }
 }

@@ -17,7 +17,7 @@ use super::{
 use crate::{Checkpoint, Gap, encoding};
 
 /// It covers the roll too.
-const CHECKPOINT_VERSION: u8 = 8;
+const CHECKPOINT_VERSION: u8 = 9;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -34,6 +34,7 @@ pub(crate) struct State {
 pub(crate) struct Effects {
     pub flush: bool,
     pub compact: bool,
+    pub probe: bool,
     pub manifest_changes: usize,
 }
 
@@ -56,6 +57,7 @@ impl State {
             match command {
                 Command::Cut | Command::Expire { .. } => effects.flush = true,
                 Command::Compact { .. } => (effects.flush, effects.compact) = (true, true),
+                Command::Probe => effects.probe = true,
                 Command::Manifest(change) => {
                     Arc::make_mut(&mut self.manifest).apply(change);
                     effects.manifest_changes += 1;

@@ -7,6 +7,7 @@ mod cache;
 mod inspect;
 mod object;
 mod probe;
+mod sample;
 mod sweep;
 mod transfer;
 
@@ -22,6 +23,7 @@ pub use self::{
     inspect::{ArchiveInspection, ArchiveListing},
     object::ObjectReader,
     probe::{ArchiveProbe, ProbeStep, Probed, probe},
+    sample::sample,
     sweep::sweep,
     transfer::transfer,
 };
@@ -69,6 +71,7 @@ pub enum Work {
     Probe,
     Transfer(ShardId, directory::Piece),
     Sweep(ShardId),
+    Sample(ShardId),
 }
 
 impl Default for ArchiveClient {
@@ -104,7 +107,7 @@ pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send 
     let limit = match work {
         Work::Read => MAX_READS,
         Work::Probe => MAX_PROBES,
-        Work::Transfer(..) | Work::Sweep(_) => 1,
+        Work::Transfer(..) | Work::Sweep(_) | Work::Sample(_) => 1,
     };
     let (mut threads, mut running) = (lock(&shared.archive.threads), lock(&shared.archive.running));
     let count = running.entry(work).or_default();

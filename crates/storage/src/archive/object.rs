@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use directory::Object;
+use directory::{Object, PieceId};
 use history::{Error, ReadAt};
 use host::sync::Mutex;
 use wire::ShardId;
@@ -35,13 +35,7 @@ impl<'a> ObjectReader<'a> {
         }
         let range = if self.bytes <= SMALL_OBJECT_BYTES { 0..self.bytes } else { range };
         let path = self.object.path(connection.group, self.shard);
-        let bytes = match connection.read(&path, range.clone()) {
-            Ok(bytes) if bytes.len() as u64 == range.end - range.start => bytes,
-            Ok(_) | Err(archive::Error::Missing(_)) => {
-                return Err(Error::Damaged { id, why: "its object is missing or cut short".into() });
-            }
-            Err(_) => return Err(Error::Unavailable(id)),
-        };
+        let bytes = connection.read_object(&path, id, range.clone())?;
         // Copied, since the network's buffer may be far larger than what the cache would count.
         let fetched = Fetched { offset: range.start, bytes: Bytes::copy_from_slice(&bytes) };
         lock(&connection.cache).insert(self.object, fetched.clone());
@@ -50,6 +44,17 @@ impl<'a> ObjectReader<'a> {
 }
 
 impl Connection {
+    /// Exactly `range` of the object at `path`, which is the piece `id`.
+    pub(super) fn read_object(&self, path: &str, id: PieceId, range: Range<u64>) -> Result<Bytes, Error> {
+        match self.read(path, range.clone()) {
+            Ok(bytes) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
+            Ok(_) | Err(archive::Error::Missing(_)) => {
+                Err(Error::Damaged { id, why: "its object is missing or cut short".into() })
+            }
+            Err(_) => Err(Error::Unavailable(id)),
+        }
+    }
+
     pub fn forget(&self, object: Object) {
         lock(&self.cache).forget(object);
     }

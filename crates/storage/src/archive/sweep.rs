@@ -68,7 +68,8 @@ fn carry_out(shared: &Shared, Sweep { shard, epoch, manifest, to_read }: &Sweep)
     let undeleted =
         listed.iter().filter(is_garbage).map(|found| format!("{folder}/{}", found.name)).find_map(delete);
     connection.store.delete_unfinished_uploads(&folder, late);
-    Ok(Done::Swept { shard: *shard, damaged, undeleted })
+    let intact = to_read.iter().copied().filter(|object| !damaged.contains(object)).collect();
+    Ok(Done::Swept { shard: *shard, damaged, intact, undeleted })
 }
 
 /// The objects of `manifest` that are absent from its shard's folder, or of the wrong length.

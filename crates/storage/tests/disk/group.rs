@@ -136,6 +136,7 @@ impl Disk {
                 pieces.remove(&id);
                 pieces.extend(description.map(|description| (id, description)));
             }),
+            Event::Done(Done::Listed { .. }) => {}
             event => _ = notify.send(event),
         };
         let (storage, saved) = Storage::open(&self.lock(), self.copy_bytes_per_s, dial, notify).unwrap();
@@ -319,7 +320,7 @@ pub fn payload(seq: u64) -> Vec<u8> {
 
 /// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of cut `cut`.
 pub fn reports_of(cut: u64) -> Bytes {
-    let mut entry = vec![6];
+    let mut entry = vec![7];
     entry.put_u64_le(time_of(cut).0);
     entry.put_i64_le(0);
     entry.put_u32_le(REPORTS_IN_A_CUT as u32);

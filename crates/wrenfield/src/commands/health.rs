@@ -1,14 +1,14 @@
 //! `health`: whether this machine should announce the anycast address.
 
-use std::{
-    net::{Ipv4Addr, Ipv6Addr},
-    path::PathBuf,
-};
+use std::path::PathBuf;
 
 use anyhow::bail;
 use api::{Client, Credentials};
 
-use crate::{group::PROBE_TIMEOUT, overview::ailment};
+use crate::{
+    group::{PROBE_TIMEOUT, own_api_address},
+    overview::ailment,
+};
 
 /// Exit 0 if routes should lead to this machine's server, and 1 if not: for BIRD or ExaBGP
 ///
@@ -22,16 +22,8 @@ pub struct Health {
 
 impl Health {
     pub fn run(self) -> anyhow::Result<()> {
-        let daemon::Config { id, credentials_dir, listen, .. } = daemon::Config::load(&self.config)?;
-        let mut address = listen.api;
-        if address.ip().is_unspecified() {
-            address.set_ip(if address.is_ipv4() {
-                Ipv4Addr::LOCALHOST.into()
-            } else {
-                Ipv6Addr::LOCALHOST.into()
-            });
-        }
-        let client = Client::new(&Credentials::load(&credentials_dir)?, address);
+        let config @ daemon::Config { id, .. } = daemon::Config::load(&self.config)?;
+        let client = Client::new(&Credentials::load(&config.credentials_dir)?, own_api_address(&config));
         if let Some(ailment) = ailment(client.with_timeout(PROBE_TIMEOUT).health()?) {
             bail!("server {id} {ailment}");
         }

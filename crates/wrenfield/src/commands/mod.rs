@@ -23,6 +23,7 @@ mod recover;
 mod redundancy;
 mod register;
 mod retain;
+mod safe_to;
 mod send;
 mod serve;
 mod status;
@@ -45,6 +46,7 @@ pub enum Command {
     Export(export::Export),
     Flap(flap::Flap),
     Status(status::Status),
+    SafeTo(safe_to::SafeTo),
     Vehicle(vehicle::Vehicle),
     Page(page::Page),
     Rekey(keys::Rekey),
@@ -92,7 +94,8 @@ impl Command {
             Self::Archive(command) => command.run(paths),
             Self::Quota(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
-            Self::Status(command) => command.run(paths),
+            Self::Status(command) => return command.run(paths),
+            Self::SafeTo(command) => return command.run(paths),
             Self::Vehicle(command) => command.run(paths),
             Self::Health(command) => command.run(),
             Self::Completions(command) => command.run(),

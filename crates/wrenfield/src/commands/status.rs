@@ -1,12 +1,23 @@
 //! `status`: how the group is doing, and what to do if it is not well.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
 use authority::Paths;
+use health::Condition;
 
-use crate::{group::Target, overview::Overview};
+use crate::{
+    group::TargetOrServer,
+    overview::Overview,
+    waiting::{Look, Waiting},
+};
 
 /// Show the servers, the shards, and what needs attention
+///
+/// The first word, and the exit code, is the verdict: healthy (0), unproven (3), degraded (4) or stalled (5).
+/// With --wait it returns once the group is healthy, by evidence from after you asked.
 ///
 /// Under COPIES, (4) is a replica that is down or behind, and +7 one that is still being copied. SAVED,
 /// HANDSHAKES and REFUSED count what reached each server since it started. LASTS is how long its free
@@ -20,17 +31,37 @@ pub struct Status {
     #[arg(long, conflicts_with = "json")]
     all: bool,
     #[command(flatten)]
-    target: Target,
+    waiting: Waiting,
+    #[command(flatten)]
+    target: TargetOrServer,
 }
 
 impl Status {
-    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let overview = Overview::gather(&mut self.target.connect(paths)?, paths)?;
+    pub fn run(self, paths: &Paths) -> anyhow::Result<ExitCode> {
+        let mut group = self.target.connect(paths)?;
+        let mut gather = || Overview::gather(&mut group, paths);
+        let overview =
+            if self.waiting.wait { self.waiting.until_clear(|| gather().map(look)) } else { gather() }?;
         let page = if self.json {
             serde_json::to_string_pretty(&overview)? + "\n"
         } else {
             overview.render(self.all)
         };
-        Ok(io::stdout().write_all(page.as_bytes())?)
+        match io::stdout().write_all(page.as_bytes()) {
+            // A reader that wants only the first line must not turn the verdict into a success.
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(ExitCode::from(match overview.condition {
+                Condition::Healthy => 0,
+                Condition::Unproven => 3,
+                Condition::Degraded => 4,
+                Condition::Stalled => 5,
+            })),
+        }
     }
+}
+
+fn look(overview: Overview) -> Look<Overview> {
+    let first_advice = || overview.advice.first().cloned().unwrap_or_default();
+    let obstacle = (overview.condition != Condition::Healthy).then(first_advice);
+    Look { obstacle, age_of_evidence: overview.age_of_evidence, seen: overview }
 }

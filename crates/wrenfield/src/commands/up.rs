@@ -17,6 +17,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use authority::{Authority, Bootstrap, Paths};
 use directory::ServerId;
+use health::Condition;
 use rustix::process::Signal;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use vehicle::Credentials;
@@ -28,7 +29,7 @@ use crate::{
         Processes, Role, addresses, demo, last_error,
         ticker::{Ticker, say},
     },
-    overview::{Condition, Overview},
+    overview::Overview,
     page::{self, Kill, Page, Stage},
     text::count,
 };
@@ -201,7 +202,9 @@ impl Running<'_> {
                 Some(awaited) => awaited,
                 None => match Overview::gather(&mut group, self.paths) {
                     Ok(Overview { condition: Condition::Healthy, .. }) => return Ok(true),
-                    Ok(Overview { condition: Condition::Degraded, .. }) if began.elapsed() > SETTLE => {
+                    Ok(Overview { condition, .. })
+                        if condition < Condition::Stalled && began.elapsed() > SETTLE =>
+                    {
                         return Ok(true);
                     }
                     Ok(overview) => overview.advice.into_iter().next().unwrap_or_default(),

@@ -1,56 +1,198 @@
-//! What is wrong with the group, and what an operator can do about it.
+//! Says what each of the verdict's doubts means, and what an operator can do about it. It judges nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use api::Health;
+use api::{Health, Scrub};
 use directory::{LogId, REPLICAS, ServerId};
+use health::{Reason, Subject};
 use storage::{CopyProgress, ReplicaStatus};
 
-use super::{Condition, Log, Loss, Overview, Server};
+use super::{Log, Loss, Overview, Server};
 use crate::text;
-
-/// The control group keeps at least ten minutes of keys ahead, so less means that it is not working.
-const KEYS_RUNNING_LOW: Duration = Duration::from_secs(9 * 60);
 
 impl Overview {
     pub(super) fn advise(&self) -> Vec<String> {
-        let mut advice = self.about_losses();
-        advice.extend(self.about_stalled_logs());
-        advice.extend(self.servers.iter().filter_map(|server| self.about_catching_up(server)));
-        advice.extend(self.about_history());
-        advice.extend(self.about_disks());
-        advice.extend(self.about_the_archive());
-        let keys_last = self.keys_last_s.map(Duration::from_secs).filter(|left| *left < KEYS_RUNNING_LOW);
-        advice.extend(keys_last.map(|left| {
-            format!(
-                "Keys run out in {}, and acks stop with them. Bring the control group back.",
-                text::span(left)
-            )
-        }));
-        advice.extend(self.about_the_router());
-        advice.extend(self.about_clocks());
-        let repairing = self.logs_where(|log| log.history.segments_to_repair > 0);
-        advice.extend(self.servers.iter().filter_map(|server| server.advice(&repairing)));
-
-        let thin = self.logs_where(|log| log.condition == Condition::Degraded);
-        if !thin.is_empty() {
-            advice.push(format!("Working with fewer than 5 current copies: {}.", text::logs(&thin)));
-        }
-        if self.servers.len() < REPLICAS {
-            advice.push(format!("Repair needs {REPLICAS} servers. Run `wrenfield add`."));
-        }
+        let reasons = BTreeSet::from_iter(self.doubts.iter().map(|doubt| doubt.reason));
+        let mut advice = Vec::from_iter(reasons.into_iter().flat_map(|reason| self.explain(reason)));
+        advice.extend(self.about_forecasts());
+        let mut said = BTreeSet::new();
+        advice.retain(|line| said.insert(line.clone()));
         advice
+    }
+
+    /// Reasons that have one cause may give the same lines.
+    fn explain(&self, reason: Reason) -> Vec<String> {
+        let (logs, servers) =
+            (text::logs(&self.logs_with(reason)), text::servers(&self.servers_with(reason)));
+        let line = match reason {
+            Reason::NoLeader => {
+                let catching_up = self.servers.iter().filter_map(|server| self.about_catching_up(server));
+                return [self.about_losses(), self.about_stalled_logs(), catching_up.collect()].concat();
+            }
+            Reason::NoReceiver => {
+                "No server can answer a vehicle, so nothing is being acknowledged. Each one's reason follows."
+                    .into()
+            }
+            Reason::OutOfSpace => format!(
+                "Refusing new reports for want of disk space: {logs}. Vehicles keep them, and queries still work. \
+                 Acks resume by themselves once three of a shard's servers have room."
+            ),
+            Reason::Overloaded => format!(
+                "Too far behind with writing to take reports: {logs}. Vehicles keep them. Look at the disk of {}.",
+                text::servers(&self.leaders_with(reason))
+            ),
+            Reason::BacklogsDelayed => format!(
+                "Saving fresh reports, but making vehicles with a backlog wait: {logs}. Unless there is a surge, \
+                 look at the disk of {}.",
+                text::servers(&self.leaders_with(reason))
+            ),
+            Reason::Forked => return self.servers.iter().filter_map(|it| self.about_a_fork(it)).collect(),
+            Reason::SeriesUnminted => {
+                format!("Waiting for the control group to hand out the latest series of keys: {logs}.")
+            }
+            Reason::ProbeFailed => format!(
+                "Led, but no probe has been committed for seconds: {logs}. Look at the log of {}, or restart it.",
+                text::servers(&self.leaders_with(reason))
+            ),
+            Reason::Unreached(id) => {
+                format!(
+                    "Server {id} is in the routes, but gets no answer from {logs}. Mend the network between them."
+                )
+            }
+            Reason::HistoryLost => return self.about_lost_history(),
+            Reason::HoldersSilent => format!(
+                "Some history cannot be read until a server that holds it is back: {logs}. Wipe no server meanwhile."
+            ),
+            Reason::ReadFailed => format!(
+                "A sample of history could not be read: {logs}. Queries may fail. Look at the logs of {}, and at \
+                 how many queries there are.",
+                text::servers(&self.leaders_with(reason))
+            ),
+            Reason::ObjectDamaged => {
+                return self.about_damaged_objects().into_iter().chain(self.about_lost_history()).collect();
+            }
+            Reason::ArchiveUnreadable => {
+                return self
+                    .about_archiving()
+                    .into_iter()
+                    .chain([self.about_reading_the_archive(&self.logs_with(reason))])
+                    .collect();
+            }
+            Reason::PiecesMissing => return self.about_repairs(),
+            Reason::DiskNearlyFull => return self.about_full_disks(),
+            Reason::DiskFillingUp => return Vec::from_iter(self.about_forecasts()),
+            Reason::ArchiveHeldUp | Reason::CannotUseArchive => {
+                return Vec::from_iter(self.about_archiving());
+            }
+            Reason::KeysRunningLow => format!(
+                "Keys run out in {}, and acks stop with them. Bring the control group back.",
+                text::span(Duration::from_secs(self.keys_last_s.unwrap_or(0)))
+            ),
+            Reason::Unrouted => return Vec::from_iter(self.about_the_router()),
+            Reason::ClockWrong => return self.about_clocks().collect(),
+            Reason::Silent | Reason::OutOfService | Reason::Slow => return self.about_servers(),
+            Reason::RefusesQueries => {
+                format!(
+                    "Refusing queries until peers confirm whose credentials have been revoked: {servers}."
+                )
+            }
+            Reason::VotersLagging => {
+                let thin = format!("Working with fewer than 5 current copies: {logs}.");
+                return [self.about_servers(), vec![thin]].concat();
+            }
+            Reason::TooFewServers => format!("Repair needs {REPLICAS} servers. Run `wrenfield add`."),
+            Reason::Moving => {
+                let moving = format!("Not every replica is where it belongs yet: {logs}.");
+                return [self.about_repairs(), self.about_servers(), vec![moving]].concat();
+            }
+            Reason::Unverified(id) => self.about_scrub(id, &logs),
+            Reason::Unchecked => {
+                format!("Not yet checked since a server or a leader changed: {logs}. That takes seconds.")
+            }
+            // It is starting, or is not answering, and that has been said.
+            Reason::DiskUnmeasured => return self.about_servers(),
+            Reason::NoCheckIns => format!(
+                "Nothing is known of {servers} while the control group is down. With an admin's or a reader's \
+                 credentials, `status` asks each server itself."
+            ),
+        };
+        vec![line]
+    }
+
+    pub(super) fn has_doubt(&self, reason: Reason) -> bool {
+        self.doubts.iter().any(|doubt| doubt.reason == reason)
+    }
+
+    fn subjects_with(&self, reason: Reason) -> BTreeSet<Subject> {
+        self.doubts.iter().filter(|doubt| doubt.reason == reason).map(|doubt| doubt.subject).collect()
+    }
+
+    fn logs_with(&self, reason: Reason) -> Vec<LogId> {
+        let subjects = self.subjects_with(reason);
+        self.logs_where(|log| subjects.contains(&Subject::Log(log.id)))
+    }
+
+    pub(super) fn servers_with(&self, reason: Reason) -> Vec<ServerId> {
+        let subjects = self.subjects_with(reason);
+        self.servers
+            .iter()
+            .map(|server| server.id)
+            .filter(|id| subjects.contains(&Subject::Server(*id)))
+            .collect()
+    }
+
+    fn leaders_with(&self, reason: Reason) -> Vec<ServerId> {
+        let logs = self.logs_with(reason);
+        let leaders = self.logs().filter(|log| logs.contains(&log.id)).filter_map(|log| log.leader);
+        Vec::from_iter(BTreeSet::from_iter(leaders))
+    }
+
+    fn about_servers(&self) -> Vec<String> {
+        let repairing = self.logs_where(|log| log.history.segments_to_repair > 0);
+        let unknown = self.servers_with(Reason::NoCheckIns);
+        let known = self.servers.iter().filter(|server| !unknown.contains(&server.id));
+        known.filter_map(|server| server.advice(&repairing)).collect()
+    }
+
+    fn about_scrub(&self, id: ServerId, logs: &str) -> String {
+        let why = match self.servers.iter().find(|server| server.id == id).and_then(|server| server.scrub) {
+            Some(Scrub::Reading { seconds_left }) => format!(
+                "is reading its history back, as it does after a start, and needs about {} more",
+                text::span(Duration::from_secs(seconds_left.max(2)))
+            ),
+            Some(Scrub::Verified) => "has only just verified its history".into(),
+            _ => "has not lately seen its files. If that lasts, look at its disk".into(),
+        };
+        format!("Server {id} {why}. Until then its disk does not count as a copy of {logs}.")
+    }
+
+    /// A stolen server can make a sound replica believe that it has forked, and that one may be the best that is left.
+    fn about_a_fork(&self, server: &Server) -> Option<String> {
+        let (id, logs) = (server.id, text::logs(Some(&server.forked).filter(|logs| !logs.is_empty())?));
+        let leaderless = self.logs_with(Reason::NoLeader);
+        let is_led_by_another = |log: &Log| !leaderless.contains(&log.id) && log.leader != Some(id);
+        let remedy = if self.logs().filter(|log| server.forked.contains(&log.id)).all(is_led_by_another) {
+            format!(
+                "The others work without it: once `wrenfield safe-to wipe {id}` agrees, start it on an empty disk."
+            )
+        } else {
+            "The others have no working leader, so do not wipe it: see `wrenfield recover --help`.".into()
+        };
+        Some(format!(
+            "The log of server {id} has forked from its group's, so it has fallen silent: {logs}. {remedy}"
+        ))
     }
 
     fn about_losses(&self) -> Vec<String> {
         const REMOVED: &str = "Three or more replicas have been removed";
         const WRITE_OFF: &str = "To go on could lose acknowledged reports, so that waits for you: \
              see `wrenfield write-off --help`.";
+        let leaderless = self.logs_with(Reason::NoLeader);
         let about = |(loss, what, remedy): (Loss, &str, &str)| {
-            let logs = self.logs_where(|log| log.condition == Condition::Stalled && log.loss == Some(loss));
+            let logs = self.logs_where(|log| leaderless.contains(&log.id) && log.loss == Some(loss));
             (!logs.is_empty()).then(|| format!("{what}: {}. {remedy}", text::logs(&logs)))
         };
         let emptied = self.logs().filter(|log| log.loss == Some(Loss::Emptied)).flat_map(|log| &log.blank);
@@ -58,12 +200,12 @@ impl Overview {
         let losses = [
             (
                 Loss::NotBegun,
-                "Only empty disks answer for",
+                "Only empty or damaged disks answer for",
                 "If the group is new, run `wrenfield bootstrap`.",
             ),
             (
                 Loss::Emptied,
-                &format!("Three or more replicas are lost, counting the empty disks of {emptied}"),
+                &format!("Three or more replicas are lost, counting the empty or damaged disks of {emptied}"),
                 WRITE_OFF,
             ),
             (Loss::Unaccepted, REMOVED, WRITE_OFF),
@@ -75,7 +217,8 @@ impl Overview {
     /// One line for each set of servers that is holding logs up.
     fn about_stalled_logs(&self) -> Vec<String> {
         let mut by_cause = BTreeMap::<Vec<ServerId>, Vec<LogId>>::new();
-        for log in self.logs().filter(|log| log.condition == Condition::Stalled && !log.out_of_space) {
+        let leaderless = self.logs_with(Reason::NoLeader);
+        for log in self.logs().filter(|log| leaderless.contains(&log.id)) {
             let mut awaited = self.holding_up(log);
             awaited.retain(|server| !log.catching_up.contains(server));
             if awaited.is_empty() && !log.catching_up.is_empty() {

@@ -4,13 +4,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use api::GroupStatus;
 use directory::{LogId, ServerId};
+use health::Reason;
 use serde::Serialize;
 
 use super::{Overview, Server};
 use crate::text;
-
-/// A compaction and an upload of the largest segment take a few minutes.
-const MAX_BEHIND: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Serialize)]
 pub struct Archive {
@@ -26,6 +24,8 @@ pub struct Archive {
     behind_s: u64,
     /// Objects that are missing from the store, or fail their checksums.
     damaged: Vec<String>,
+    /// Objects that the store would not give, though it is not known to have lost them.
+    refused: Vec<String>,
     /// Why each of these servers cannot use the store.
     failures: BTreeMap<ServerId, String>,
     /// Why each of these shards' last upload or deletion failed.
@@ -46,6 +46,7 @@ impl Archive {
             bytes: shards().map(|(_, shard)| shard.bytes).sum(),
             behind_s: shards().map(|(_, shard)| shard.behind_s).max().unwrap_or(0),
             damaged: shards().flat_map(|(_, shard)| shard.damaged.clone()).collect(),
+            refused: shards().filter_map(|(_, shard)| shard.refused.clone()).collect(),
             failures: servers.iter().filter_map(failure).collect(),
             obstacles: shards().filter_map(|(log, shard)| Some((log, shard.obstacle.clone()?))).collect(),
         })
@@ -73,24 +74,31 @@ impl Overview {
         ))
     }
 
-    pub(super) fn about_the_archive(&self) -> Vec<String> {
-        let Some(archive) = &self.archive else {
-            let stranded = self.logs_where(|log| log.archived_bytes > 0);
-            let advice = format!(
-                "History is in an archive that the group has forgotten: {}. Run `wrenfield archive set` with its URL.",
-                text::logs(&stranded)
+    pub(super) fn about_damaged_objects(&self) -> Option<String> {
+        Some(format!(
+            "Missing from the archive, or damaged there: {}. Reads that need them fail. First check that \
+             every server sees the whole store. Then put them back from a backup, or from an earlier \
+             version in the bucket.",
+            text::list(&self.archive.as_ref()?.damaged)
+        ))
+    }
+
+    pub(super) fn about_reading_the_archive(&self, logs: &[LogId]) -> String {
+        let logs = text::logs(logs);
+        let Some(Archive { refused, .. }) = &self.archive else {
+            return format!(
+                "History is in an archive that the group has forgotten: {logs}. Run `wrenfield archive set` with its URL."
             );
-            return Vec::from_iter((!stranded.is_empty()).then_some(advice));
         };
-        let mut advice = Vec::new();
-        if !archive.damaged.is_empty() {
-            advice.push(format!(
-                "Missing from the archive, or damaged there: {}. Reads that need them fail. First check that \
-                 every server sees the whole store. Then put them back from a backup, or from an earlier \
-                 version in the bucket.",
-                text::list(&archive.damaged)
-            ));
-        }
+        let example = refused.first().map(|object| format!(", such as {object}")).unwrap_or_default();
+        format!(
+            "The store does not give the archived history of {logs}{example}. Queries that need it fail. If the store \
+             is up, look for a rule that moves objects to cold storage, or for a key or a permission that has gone."
+        )
+    }
+
+    pub(super) fn about_archiving(&self) -> Option<String> {
+        let archive = self.archive.as_ref()?;
         let cause = if let Some(why) = archive.failures.values().next() {
             let servers = if archive.failures.len() == 1 { "Server" } else { "Servers" };
             let ids = text::list(archive.failures.keys());
@@ -102,16 +110,20 @@ impl Overview {
                 .into()
         } else if archive.paused {
             "The archive is paused until `wrenfield archive set` is run".into()
-        } else if Duration::from_secs(archive.behind_s) > MAX_BEHIND {
+        } else if self.has_doubt(Reason::ArchiveHeldUp) {
             "Uploads are slow, or are waiting for history to be repaired".into()
+        } else if self.has_doubt(Reason::CannotUseArchive) {
+            format!(
+                "The last request to the archive failed on {}",
+                text::servers(&self.servers_with(Reason::CannotUseArchive))
+            )
         } else {
-            return advice;
+            return None;
         };
         let disks = self.shortest_forecast().unwrap_or("no disk is filling up".into());
-        advice.push(format!(
+        Some(format!(
             "{cause}. Meanwhile history stays on local disks: the archive is {}, and {disks}.",
             archive.lag()
-        ));
-        advice
+        ))
     }
 }

@@ -7,9 +7,6 @@ use api::WallTime;
 use super::Overview;
 use crate::text;
 
-/// Well above the time that an answer takes to get here, and the drift of a laptop's clock.
-const MAX_SKEW: Duration = Duration::from_secs(5);
-
 pub(super) fn ms_ahead_of_ours(date: WallTime) -> i64 {
     date.ms_ahead_of(WallTime::from_unix(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()))
 }
@@ -33,6 +30,6 @@ impl Overview {
 /// `None` if it is too small to matter.
 fn describe(skew_ms: i64) -> Option<String> {
     let size = Duration::from_millis(skew_ms.unsigned_abs());
-    (size > MAX_SKEW)
+    health::is_skewed(skew_ms)
         .then(|| format!("{} {}", text::span(size), if skew_ms > 0 { "ahead of" } else { "behind" }))
 }

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use api::ServerStatus;
-use directory::DiskLevel;
+use directory::{DiskLevel, DiskUsage};
 use serde::Serialize;
-use storage::DiskStatus;
 
 use super::{Overview, Server};
 use crate::text;
@@ -26,13 +24,13 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn new(measured: DiskStatus, checked_in: Option<&ServerStatus>) -> Self {
+    pub fn new(usage: &DiskUsage, counters: Option<&api::Counters>) -> Self {
         // A server judges by what will be free after its next flushes.
-        let judged = checked_in.and_then(|server| server.disk.as_ref()).map_or(measured.space, |it| it.space);
+        let (judged, measured) = (usage.space, counters.map_or(usage.space, |it| it.storage.disk.space));
         Self {
-            total_bytes: measured.space.total_bytes,
-            free_bytes: measured.space.free_bytes,
-            days_left: measured.seconds_left.map(|seconds| seconds as f64 / DAY_S),
+            total_bytes: measured.total_bytes,
+            free_bytes: measured.free_bytes,
+            days_left: usage.seconds_left.map(|seconds| seconds as f64 / DAY_S),
             level: judged.level(),
             nearly_full: !judged.can_spare(0),
         }
@@ -61,16 +59,18 @@ impl Overview {
         Some(format!("at least {} free on each; {forecast}", text::bytes(least)))
     }
 
-    pub(super) fn about_disks(&self) -> Vec<String> {
+    /// It is given long before the claim of room fails, since a remedy may take hours.
+    pub(super) fn about_forecasts(&self) -> Option<String> {
+        let soon = self
+            .disks()
+            .filter(|(_, disk)| !disk.nearly_full && disk.days_left.is_some_and(|days| days < 1.0));
+        let (ids, shortest) = (Vec::from_iter(soon.map(|(server, _)| server.id)), self.shortest_forecast()?);
+        (!ids.is_empty())
+            .then(|| format!("Disks are filling up on {}: {shortest}. {REMEDIES}", text::servers(&ids)))
+    }
+
+    pub(super) fn about_full_disks(&self) -> Vec<String> {
         let mut advice = Vec::new();
-        let refusing = self.logs_where(|log| log.out_of_space);
-        if !refusing.is_empty() {
-            advice.push(format!(
-                "Refusing new reports for want of disk space: {}. Vehicles keep them, and queries still work. \
-                 Acks resume by themselves once three of a shard's servers have room.",
-                text::logs(&refusing)
-            ));
-        }
         for (level, consequence) in [
             (DiskLevel::Full, "is full, so shards that can are going on without it"),
             (DiskLevel::Low, "is nearly full, and no longer counts as having room for reports"),

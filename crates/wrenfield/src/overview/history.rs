@@ -8,8 +8,7 @@ use super::Overview;
 use crate::text;
 
 impl Overview {
-    /// Least protected first.
-    pub(super) fn about_history(&self) -> Vec<String> {
+    pub(super) fn about_lost_history(&self) -> Vec<String> {
         let mut advice = Vec::new();
         let remedy = match self.archive {
             Some(_) => {
@@ -26,6 +25,12 @@ impl Overview {
                 )
             }));
         }
+        advice
+    }
+
+    /// Least protected first.
+    pub(super) fn about_repairs(&self) -> Vec<String> {
+        let mut advice = Vec::new();
         for (spare, risk) in ["no further disk", "only one more disk", "two disks"].into_iter().enumerate() {
             let logs = self.logs_where(|log| log.history.spare_disks == Some(spare as u8));
             let segments =

@@ -1,18 +1,25 @@
 //! How the whole group is doing, put together from all who know a part: any one server for the logs,
-//! each server for itself, the router, and `up`. It is also the form of `status --json`.
+//! each server for itself, the router, and `up`. The `health` crate judges that, and this explains its verdict.
+//! It is also the form of `status --json`.
 
 mod advice;
 mod archive;
+mod claims;
 mod clocks;
 mod disks;
 mod history;
 mod render;
 
-use std::{collections::BTreeSet, thread};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::Duration,
+};
 
-use api::{GroupStatus, Health, HistoryStatus, LogStatus};
+use api::{GroupStatus, Health, HistoryStatus, LogStatus, Scrub, ServerStatus};
 use authority::Paths;
 use directory::{Addresses, LogId, Member, REPLICAS, SPARE_REPLICAS, ServerId};
+use health::{Claim, Condition, Doubt, Outside, Verdict};
 use serde::Serialize;
 use wire::Epoch;
 
@@ -28,6 +35,11 @@ const PROBES_AT_ONCE: usize = 64;
 #[derive(Serialize)]
 pub struct Overview {
     pub condition: Condition,
+    claims: BTreeMap<Claim, claims::Summary>,
+    /// Why each claim that does not hold does not.
+    doubts: Vec<Doubt>,
+    #[serde(skip)]
+    pub age_of_evidence: Duration,
     /// What is wrong and what to do about it, most urgent first.
     pub advice: Vec<String>,
     /// How long reports could go on being acknowledged with the control group down.
@@ -41,16 +53,6 @@ pub struct Overview {
     router: Option<Router>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Condition {
-    Healthy,
-    /// Every vehicle's reports are being acknowledged, but something needs attention.
-    Degraded,
-    /// Some vehicles' reports are waiting.
-    Stalled,
-}
-
 #[derive(Serialize)]
 struct Server {
     id: ServerId,
@@ -59,6 +61,8 @@ struct Server {
     addresses: Addresses,
     /// `None` if nobody has heard from it.
     health: Option<Health>,
+    version: Option<String>,
+    scrub: Option<Scrub>,
     /// What it answered instead of its health, as it does while its disk is failing.
     complaint: Option<String>,
     /// Set even while it stays in the routes because too many are out.
@@ -72,6 +76,8 @@ struct Server {
     holds: usize,
     /// The logs that it is copying from peers.
     fetching: Vec<LogId>,
+    /// The logs of which it holds entries that the group does not.
+    forked: Vec<LogId>,
     disk: Option<disks::Disk>,
     counters: Option<api::Counters>,
 }
@@ -91,7 +97,7 @@ struct Log {
     waiting_for: Vec<ServerId>,
     /// Those of them that are up, but lack entries.
     catching_up: Vec<ServerId>,
-    /// The voters that started on an empty disk, and have yet to be repaired.
+    /// The voters that started on an empty or damaged disk, and have yet to be repaired.
     blank: Vec<ServerId>,
     /// Set while more of its replicas have been removed or emptied than it can spare.
     loss: Option<Loss>,
@@ -124,57 +130,59 @@ struct Router {
     status: Option<router::Status>,
 }
 
+/// What a server said when it was asked itself.
+#[derive(Default)]
+struct Probed {
+    status: Option<ServerStatus>,
+    complaint: Option<String>,
+    counters: Option<api::Counters>,
+}
+
 impl Overview {
     pub fn gather(group: &mut Group, paths: &Paths) -> anyhow::Result<Self> {
-        let status = group.ask(api::Client::status)?;
+        let mut status = group.ask(api::Client::status)?;
         let date_skew_ms = status.date.map(clocks::ms_ahead_of_ours);
         let pids = Pids::read(paths).unwrap_or_default();
 
-        let logs = status.logs.iter().map(|(id, seen)| Log::new(*id, seen.as_ref(), &status));
-        let (control, shards): (Vec<_>, _) = logs.partition(|log| log.id == LogId::Control);
-        let control = control.into_iter().next().unwrap_or_else(|| Log::new(LogId::Control, None, &status));
-
-        let members: Vec<_> = status.layout.servers().collect();
-        let mut servers = Vec::new();
-        for members in members.chunks(PROBES_AT_ONCE) {
-            let (group, status, pids) = (&*group, &status, &pids);
-            thread::scope(|scope| {
-                let probe =
-                    |&(id, member)| scope.spawn(move || Server::probe(id, member, group, status, pids));
-                let probes: Vec<_> = members.iter().map(probe).collect();
-                servers.extend(probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")));
-            });
+        // A server's own word is fresher than its check-in, and needs no control group.
+        let has_asked_each_server = group.as_server.is_none();
+        let mut probed =
+            if has_asked_each_server { Probed::each_server(group, &status) } else { BTreeMap::new() };
+        for (id, probed) in &mut probed {
+            status.servers.remove(id);
+            status.servers.extend(probed.status.take().map(|own| (*id, own)));
         }
+        let servers = Vec::from_iter(status.layout.servers().map(|(id, member)| {
+            Server::new(id, member, probed.remove(&id).unwrap_or_default(), &status, &pids)
+        }));
 
         let ask = |control| router::Client::connect(control).and_then(|mut router| router.status()).ok();
+        let router =
+            router_control(paths).ok().map(|control| Router { pid: pids.router, status: ask(control) });
+        let routed = router.as_ref().map(Router::announced).map(|announced| {
+            servers.iter().filter(|it| announced.contains(it.name.as_str())).map(|it| it.id).collect()
+        });
+        let verdict = Verdict::of(&status, &Outside { has_asked_each_server, date_skew_ms, routed });
+
+        let log = |id, seen| Log::new(id, seen, &status, verdict.condition_of(id));
+        let logs = status.logs.iter().map(|(id, seen)| log(*id, seen.as_ref()));
+        let (control, shards): (Vec<_>, _) = logs.partition(|log| log.id == LogId::Control);
         let mut overview = Self {
-            condition: Condition::Healthy,
+            condition: verdict.condition(),
+            claims: Claim::ALL.map(|claim| (claim, claims::Summary::of(claim, &verdict))).into(),
+            age_of_evidence: health::age_of_verdict(&status),
             advice: Vec::new(),
             keys_last_s: status.keys_until.zip(status.time).map(|(until, now)| until.since(now).as_secs()),
             date_skew_ms,
             archive: archive::Archive::new(&status, &servers),
             servers,
-            control,
+            control: control.into_iter().next().unwrap_or_else(|| log(LogId::Control, None)),
             shards,
-            router: router_control(paths)
-                .ok()
-                .map(|control| Router { pid: pids.router, status: ask(control) }),
+            router,
+            doubts: verdict.doubts,
         };
         overview.advice = overview.advise();
-        overview.condition = overview.judge();
         Ok(overview)
-    }
-
-    fn judge(&self) -> Condition {
-        let unrouted = self.router.as_ref().is_some_and(|router| router.announced().is_empty());
-        let unserved = self.servers.iter().all(|server| server.health != Some(Health::Healthy));
-        if unrouted || unserved || self.shards.iter().any(|shard| shard.condition == Condition::Stalled) {
-            Condition::Stalled
-        } else if self.advice.is_empty() {
-            Condition::Healthy
-        } else {
-            Condition::Degraded
-        }
     }
 
     fn logs(&self) -> impl Iterator<Item = &Log> {
@@ -182,38 +190,58 @@ impl Overview {
     }
 }
 
-impl Server {
-    fn probe(id: ServerId, member: &Member, group: &Group, status: &GroupStatus, pids: &Pids) -> Self {
+impl Probed {
+    fn each_server(group: &Group, status: &GroupStatus) -> BTreeMap<ServerId, Self> {
+        let mut all = BTreeMap::new();
+        for members in Vec::from_iter(status.layout.servers()).chunks(PROBES_AT_ONCE) {
+            thread::scope(|scope| {
+                let probe = |&(id, member)| scope.spawn(move || (id, Self::at(member, group)));
+                let probes: Vec<_> = members.iter().map(probe).collect();
+                all.extend(probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")));
+            });
+        }
+        all
+    }
+
+    fn at(member: &Member, group: &Group) -> Self {
         let client = group.at(member).with_timeout(PROBE_TIMEOUT);
-        let checked_in = status.servers.as_ref().and_then(|servers| servers.get(&id));
-        let (health, complaint, counters) = match client.health() {
-            Ok(health) => (Some(health), None, client.counters().ok()),
-            Err(api::Error::Rejected { message, .. }) => (None, Some(message), None),
-            Err(_) => (None, None, None),
-        };
+        match client.server_status() {
+            Ok(status) => Self { status: Some(status), complaint: None, counters: client.counters().ok() },
+            Err(api::Error::Rejected { message, .. }) => Self { complaint: Some(message), ..Self::default() },
+            Err(_) => Self::default(),
+        }
+    }
+}
+
+impl Server {
+    fn new(id: ServerId, member: &Member, probed: Probed, status: &GroupStatus, pids: &Pids) -> Self {
+        let (Probed { complaint, counters, .. }, own) = (probed, status.servers.get(&id));
         let leaders = status.logs.iter().filter_map(|(_, seen)| seen.as_ref()?.replica.leader);
         Self {
             id,
             name: member.name.clone(),
             site: site_name(status, member.site),
             addresses: member.addresses.clone(),
-            health,
+            health: own.map(|server| server.health),
+            version: own.map(|server| server.version.clone()),
+            scrub: own.map(|server| server.scrub),
             complaint,
-            slow: checked_in.and_then(|server| server.slow),
+            slow: own.and_then(|server| server.slow),
             draining: member.draining,
             clock_skew_ms: status.clock_skew_ms(id),
             pid: pids.servers.get(&id).copied(),
             leads: leaders.filter(|leader| *leader == id).count(),
             holds: status.layout.logs_held_by(id).count(),
-            fetching: checked_in.map(|server| server.fetching.clone()).unwrap_or_default(),
-            disk: counters.as_ref().map(|counters| disks::Disk::new(counters.storage.disk, checked_in)),
+            fetching: own.map(|server| server.fetching.clone()).unwrap_or_default(),
+            forked: own.map(|server| server.forked.clone()).unwrap_or_default(),
+            disk: own.and_then(|server| Some(disks::Disk::new(server.disk.as_ref()?, counters.as_ref()))),
             counters,
         }
     }
 }
 
 impl Log {
-    fn new(id: LogId, seen: Option<&LogStatus>, status: &GroupStatus) -> Self {
+    fn new(id: LogId, seen: Option<&LogStatus>, status: &GroupStatus, condition: Condition) -> Self {
         let placement = status.layout.placement(id);
         let is_written_off = |lost: BTreeSet<_>| lost.is_subset(&status.layout.write_offs.servers);
         let mut log = Self {
@@ -223,7 +251,7 @@ impl Log {
                 .lost_holders(id)
                 .map(|lost| if is_written_off(lost) { Loss::WrittenOff } else { Loss::Unaccepted }),
             home: placement.map(|placement| site_name(status, placement.home)).unwrap_or_default(),
-            condition: Condition::Stalled,
+            condition,
             leader: None,
             voters: placement.map(|placement| placement.target.into()).unwrap_or_default(),
             lagging: Vec::new(),
@@ -245,10 +273,6 @@ impl Log {
         log.catching_up = seen.awaited_but_live().collect();
         log.blank = replica.blank.clone();
         log.loss = log.loss.or_else(|| Loss::by_empty_disks(seen, status));
-        if seen.is_leading() && !seen.out_of_space {
-            let whole = log.lagging.is_empty() && replica.voters.len() == REPLICAS;
-            log.condition = if whole { Condition::Healthy } else { Condition::Degraded };
-        }
         let (voters, learners, waiting_for) = (replica.voters, replica.learners, replica.waiting_for);
         Self { leader, voters, learners, waiting_for, epoch, sessions, reports, ..log }
     }

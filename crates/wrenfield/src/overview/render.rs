@@ -4,9 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use api::Health;
 use directory::LogId;
+use health::Condition;
 use serde::Serialize;
 
-use super::{Condition, Log, Overview, Router, Server, disks::Disk};
+use super::{Log, Overview, Router, Server, disks::Disk};
 use crate::text::{self, count, number};
 
 /// A longer table shows only its troubled rows, unless all are asked for.
@@ -19,6 +20,7 @@ impl Overview {
             ">SERVER",
             "NAME",
             "STATE",
+            "VERSION",
             ">PID",
             ">LEADS",
             ">HOLDS",
@@ -58,18 +60,28 @@ impl Overview {
                 .map(|(how_many, noun)| count(how_many, noun));
         let reports = count(total(|shard| shard.reports), "report");
         let sessions = count(total(|shard| shard.sessions), "session");
-        let mut lines = vec![
-            (
-                word(self.condition),
-                format!("{up} of {servers} up in {sites}; {working} of {shards} acknowledging"),
-            ),
-            ("saved".into(), format!("{reports} from {sessions}")),
-            ("keys".into(), format!("epoch {epochs}{keys_last}")),
-        ];
+        let mut lines = vec![(
+            word(self.condition),
+            format!("{up} of {servers} up in {sites}; {working} of {shards} acknowledging"),
+        )];
+        lines.extend(self.claim_lines());
+        lines.push(("saved".into(), format!("{reports} from {sessions}")));
+        lines.push(("keys".into(), format!("epoch {epochs}{keys_last}")));
+        lines.extend(self.versions_line().map(|line| ("versions".into(), line)));
         lines.extend(self.disks_line().map(|line| ("disks".into(), line)));
         lines.extend(self.archive_line().map(|line| ("archive".into(), line)));
         lines.extend(self.router.as_ref().map(|router| ("router".into(), router.line())));
         lines
+    }
+
+    /// Only while they differ, since a large group's table leaves the healthy servers out.
+    fn versions_line(&self) -> Option<String> {
+        let versions = BTreeSet::from_iter(self.servers.iter().flat_map(|server| &server.version));
+        let describe = |version: &&String| {
+            let running = self.servers.iter().filter(|server| server.version.as_ref() == Some(version));
+            format!("{version} on {}", text::servers(&Vec::from_iter(running.map(|server| server.id))))
+        };
+        (versions.len() > 1).then(|| Vec::from_iter(versions.iter().map(describe)).join("; "))
     }
 }
 
@@ -82,7 +94,7 @@ impl Router {
 }
 
 impl Server {
-    fn row(&self) -> [String; 11] {
+    fn row(&self) -> [String; 12] {
         let state = match self.health {
             None if self.complaint.is_some() => "out".into(),
             None => "down".into(),
@@ -96,6 +108,7 @@ impl Server {
             self.id.to_string(),
             self.name.clone(),
             state,
+            or_dash(self.version.as_ref()),
             or_dash(self.pid),
             self.leads.to_string(),
             self.holds.to_string(),

@@ -57,7 +57,7 @@ fn wait_until_archived(group: &Group, saved: &[String]) {
 }
 
 /// The Parquet files under `folder`, largest first.
-fn objects_in(folder: &Path) -> Vec<PathBuf> {
+pub fn objects_in(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
     let mut files =
         Vec::from_iter(entries.flat_map(|path| if path.is_dir() { objects_in(&path) } else { vec![path] }));

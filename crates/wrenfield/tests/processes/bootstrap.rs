@@ -96,6 +96,6 @@ fn three_empty_disks_stop_a_shard_and_status_says_why() {
     group.restart_empty(&[3, 4, 5]);
     group.start(&[1, 2]);
 
-    group.wait_for_advice("the empty disks of 3, 4 and 5");
+    group.wait_for_advice("the empty or damaged disks of 3, 4 and 5");
     group.assert_acknowledges_nothing("next");
 }

@@ -18,6 +18,7 @@ mod failover;
 mod feed;
 mod floods;
 mod full_disks;
+mod health;
 mod history;
 mod hung_disks;
 mod keys;

@@ -6,15 +6,15 @@
 //!
 //! Nothing waits for any of these steps. While one cannot be taken, history simply stays where it is.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use context::GroupTime;
-use directory::{Archive, Manifest, ManifestChange, Object, Pieces, Segment, SegmentId, ServerId};
+use directory::{Archive, Manifest, ManifestChange, Object, Segment, ServerId};
 use rand::seq::IteratorRandom;
 use replication::Replica;
 use wire::ShardId;
 
-use super::{compaction, upload::Upload};
+use super::{bad_objects::BadObjects, compaction, upload::Upload};
 use crate::{
     ArchiveProgress, Job, Outbox, Sweep, Transferred,
     local::Local,
@@ -42,7 +42,7 @@ pub(crate) struct Archiver {
     /// How many flushes the shard had when we last asked for one.
     flush_asked_at: Option<u64>,
     compaction_wait: compaction::Wait,
-    damaged: BTreeSet<Object>,
+    pub bad_objects: BadObjects,
     last_sweep: Option<LastSweep>,
 }
 
@@ -95,7 +95,8 @@ impl Shard {
             let due = due_at(manifest.next_to_archive()?, directory.archive.as_ref()?, &self.state);
             Some(local.stamp()?.time().since(due))
         };
-        let damaged = self.archiver.iter().flat_map(|archiver| archiver.damaged(manifest));
+        let damaged = self.archiver.iter().flat_map(|archiver| archiver.bad_objects.damaged(manifest));
+        let refused = self.archiver.as_ref().and_then(|archiver| archiver.bad_objects.refused(manifest));
         ArchiveProgress {
             epoch: manifest.archive_epoch,
             bytes: manifest.objects().map(|(_, bytes)| bytes).sum(),
@@ -108,12 +109,13 @@ impl Shard {
                 .take(MAX_DAMAGED_SHOWN)
                 .map(|object| object.path(directory.group, self.id))
                 .collect(),
+            refused: refused.map(|(object, _)| object.path(directory.group, self.id)),
         }
     }
 }
 
 impl Archiver {
-    pub fn new(shard: ShardId) -> Self {
+    pub fn new(shard: ShardId, manifest: &Manifest) -> Self {
         Self {
             shard,
             upload: None,
@@ -121,7 +123,7 @@ impl Archiver {
             undeleted: None,
             flush_asked_at: None,
             compaction_wait: compaction::Wait::default(),
-            damaged: BTreeSet::new(),
+            bad_objects: BadObjects::in_manifest(manifest),
             last_sweep: None,
         }
     }
@@ -170,7 +172,7 @@ impl Archiver {
         let as_of = (archive.epoch, manifest.segments().first().map(|first| first.id.first));
         let usual = archive.after().clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
         let is_due = self.last_sweep.as_ref().is_none_or(|last| {
-            let interval = match last.was_clean && self.damaged.is_empty() {
+            let interval = match last.was_clean && self.bad_objects.damaged(manifest).next().is_none() {
                 _ if last.as_of != as_of => MIN_SWEEP_INTERVAL,
                 true => usual,
                 false => usual.min(SWEEP_RETRY),
@@ -183,7 +185,7 @@ impl Archiver {
         // Not at a failover, when many leaders are new at once, nor at every step of retention.
         let is_routine = self.last_sweep.as_ref().is_some_and(|last| local.now >= last.began + usual);
         let sample = is_routine.then(|| manifest.objects().choose(&mut local.rng)).flatten();
-        let to_read = self.damaged(manifest).chain(sample.map(|(object, _)| object)).collect();
+        let to_read = self.bad_objects.damaged(manifest).chain(sample.map(|(object, _)| object)).collect();
         out.jobs.push(Job::Sweep(Sweep {
             shard: self.shard,
             epoch: archive.epoch,
@@ -193,24 +195,10 @@ impl Archiver {
         self.last_sweep = Some(LastSweep { began: local.now, as_of, was_clean: false });
     }
 
-    pub fn on_swept(&mut self, damaged: Vec<Object>, undeleted: Option<String>) {
-        self.damaged = damaged.into_iter().collect();
+    pub fn on_swept(&mut self, damaged: Vec<Object>, intact: &[Object], undeleted: Option<String>) {
+        self.bad_objects.on_swept(damaged, intact);
         self.last_sweep.iter_mut().for_each(|last| last.was_clean = undeleted.is_none());
         self.undeleted = undeleted;
-    }
-
-    pub fn note_damage(&mut self, object: Object) {
-        self.damaged.insert(object);
-    }
-
-    /// Those that have since expired, or been written off, no longer count.
-    fn damaged<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = Object> + 'a {
-        self.damaged.iter().copied().filter(|object| manifest.checksum_of(*object).is_some())
-    }
-
-    /// The parts that an operator may write off, if their objects cannot be put back.
-    pub fn unreadable(&self, manifest: &Manifest) -> Vec<(SegmentId, Pieces)> {
-        self.damaged(manifest).map(|Object { id, .. }| (id.segment, id.piece.into())).collect()
     }
 }
 

@@ -11,7 +11,7 @@ use super::{
     survey::{Inventories, Survey},
 };
 use crate::{
-    Task,
+    Census, HeardFrom, Task,
     local::Local,
     peers::{Asker, Reply},
 };
@@ -35,9 +35,13 @@ pub(crate) struct Coordinator {
     log: LogId,
     since: Duration,
     inventories: BTreeMap<ServerId, (Duration, Inventory)>,
+    /// The process that sent each of those.
+    runs: BTreeMap<ServerId, u64>,
     unanswered: Vec<Asker>,
     /// The servers whose inventories the survey was made from.
     heard: Vec<ServerId>,
+    /// What each of those said of itself, at that time.
+    heard_from: Vec<HeardFrom>,
     survey: Survey,
     is_survey_stale: bool,
     /// Changes are judged against the applied manifest, so no more are proposed until these are applied.
@@ -52,8 +56,10 @@ impl Coordinator {
             log,
             since: now,
             inventories: BTreeMap::new(),
+            runs: BTreeMap::new(),
             unanswered: Vec::new(),
             heard: Vec::new(),
+            heard_from: Vec::new(),
             survey: Survey::default(),
             is_survey_stale: true,
             changes_in_flight: 0,
@@ -77,6 +83,7 @@ impl Coordinator {
             }
         }
         self.is_survey_stale = true;
+        self.runs.insert(server, asker.origin.run);
         match new.pieces {
             Some(_) => drop(self.inventories.insert(server, (now, new))),
             None => drop(self.inventories.remove(&server)),
@@ -99,6 +106,11 @@ impl Coordinator {
         if mem::take(&mut self.is_survey_stale) || !inventories.clone().map(|(id, _)| id).eq(&self.heard) {
             let inventories: Inventories = inventories.map(|(server, (_, it))| (*server, it)).collect();
             self.heard = inventories.keys().copied().collect();
+            self.heard_from = Vec::from_iter(inventories.iter().map(|(&server, inventory)| HeardFrom {
+                server,
+                run: self.runs[&server],
+                is_verified: inventory.state.is_verified,
+            }));
             self.survey = Survey::of(manifest, &inventories, local.me);
         }
         for asker in mem::take(&mut self.unanswered) {
@@ -202,6 +214,16 @@ impl Coordinator {
     /// The parts that no holder has, which can be said only when all have reported.
     pub fn unreadable(&self, layout: &Layout) -> &[(SegmentId, Pieces)] {
         if self.has_heard_all(layout) { &self.survey.unreadable } else { &[] }
+    }
+
+    pub fn census(&self, local: &Local) -> Option<Census> {
+        let silent = self.silent(local.layout());
+        (silent.is_empty() || local.now >= self.since + INVENTORY_TIMEOUT).then(|| Census {
+            heard: self.heard_from.clone(),
+            silent,
+            unreadable_segments: self.survey.unreadable.len() as u64,
+            spreads: self.survey.spreads.clone(),
+        })
     }
 
     /// How many segments need repair, and the fewest further disks that any of them can lose.

@@ -39,6 +39,8 @@ pub(crate) struct ReplicaState {
     /// It will write its pieces of this flush, and of later ones, from its own log.
     pub first_unwritten: u64,
     pub is_deleting: bool,
+    /// Its disk is [verified](crate::Scrub). This goes with the list, so that what a scrub found is never late.
+    pub is_verified: bool,
 }
 
 #[derive(Default)]

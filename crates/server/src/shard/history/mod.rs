@@ -12,6 +12,7 @@
 //! history follows as tasks.
 
 mod archiver;
+mod bad_objects;
 mod compaction;
 mod coordinator;
 mod flushes;

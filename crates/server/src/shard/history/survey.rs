@@ -8,7 +8,7 @@ use directory::{
 };
 
 use super::Inventory;
-use crate::{Recipe, Task};
+use crate::{Recipe, Spread, Task};
 
 /// The disks that fully protected history can lose.
 const FULL_PROTECTION: u8 = 2;
@@ -16,6 +16,8 @@ const FULL_PROTECTION: u8 = 2;
 const MAX_TASKS: usize = 32;
 /// For one log entry.
 const MAX_SEALS: usize = 64;
+/// Any more are merged into the last, which can only make the shard look worse than it is.
+const MAX_SPREADS: usize = 32;
 
 pub(super) type Inventories<'a> = BTreeMap<ServerId, &'a Inventory>;
 
@@ -34,6 +36,7 @@ pub(super) struct Survey {
     pub first_unfinished: Option<Segment>,
     /// The oldest of those that is not safe without the servers outside the target.
     pub first_unmoved: Option<Segment>,
+    pub spreads: Vec<Spread>,
 }
 
 /// What the servers have of one segment.
@@ -75,8 +78,21 @@ impl Survey {
         let Copies { segment, inventories, .. } = *copies;
         let lacking = copies.lacking(wanted);
         if lacking.is_empty() && segment.seal.is_some_and(|seal| seal.holders == wanted) {
-            return;
+            return self.add_spread(Spread { held: wanted.iter().collect(), lost: segment.lost });
         }
+        let is_coming = |server: &ServerId| {
+            inventories.get(server).is_some_and(|Inventory { state, .. }| {
+                let is_next = segment.seal.is_none() && state.in_log.end == segment.id.first;
+                segment.id.first >= state.first_unwritten
+                    && (state.in_log.contains(&segment.id.first) || is_next)
+            })
+        };
+        // One that is about to apply the flush has it in its log, unless it is behind, which the log's status shows.
+        let mut spread = copies.spread();
+        let coming = spread.held.iter_mut().filter(|(server, _)| is_coming(server));
+        coming.for_each(|(_, pieces)| *pieces = *pieces | Pieces::PARTS);
+        self.add_spread(spread);
+
         self.first_unfinished.get_or_insert(*segment);
         let is_in_target = |server| wanted.iter().any(|(holder, _)| holder == server);
         let has_synced = |server| inventories[&server].state.synced_flushes > segment.id.last;
@@ -89,13 +105,6 @@ impl Survey {
         if lacking.is_empty() {
             return self.seals.extend(copies.seal(wanted, manifest));
         }
-        let is_coming = |server: &ServerId| {
-            inventories.get(server).is_some_and(|Inventory { state, .. }| {
-                let is_next = segment.seal.is_none() && state.in_log.end == segment.id.first;
-                segment.id.first >= state.first_unwritten
-                    && (state.in_log.contains(&segment.id.first) || is_next)
-            })
-        };
         if lacking.iter().all(|(server, _)| is_coming(server)) {
             return;
         }
@@ -123,6 +132,15 @@ impl Survey {
                 let pieces = if is_spilled { pieces | Pieces::PARTS } else { pieces };
                 let pieces = pieces - segment.lost - copies.not_to_make(inventory);
                 self.order(server, segment.id, pieces, Recipe::Rebuild(parts), spare_disks);
+            }
+        }
+    }
+
+    fn add_spread(&mut self, spread: Spread) {
+        if !self.spreads.contains(&spread) {
+            match self.spreads.get_mut(MAX_SPREADS - 1) {
+                Some(last) => last.narrow_to(&spread),
+                None => self.spreads.push(spread),
             }
         }
     }
@@ -224,26 +242,21 @@ impl<'a> Copies<'a> {
         holders.iter().all(is_current).then_some(ManifestChange::Seal(self.segment.id, seal))
     }
 
-    /// How many more disks could be lost, whichever they were, of the servers that `count`. `None` if it
-    /// cannot be read from those as it is.
     fn spare_disks(&self, count: impl Fn(ServerId) -> bool) -> Option<u8> {
+        self.spread().spare_disks(count)
+    }
+
+    fn spread(&self) -> Spread {
         let SegmentId { first, last, .. } = self.segment.id;
-        let on_disk = |(_, inventory): (_, &&Inventory)| {
+        let on_disk = |inventory: &Inventory| {
             let has_log = first == last && inventory.state.in_log.contains(&first);
             let files: Pieces = inventory.of(self.segment.id).map(|(piece, _)| piece).collect();
             // Whichever build wrote a whole copy, it can still become the one that is sealed.
             let is_whole = has_log || self.segment.seal.is_none() && files.contains(Pieces::PARTS);
             self.files_of(inventory) | if is_whole { Pieces::PARTS } else { Pieces::NONE }
         };
-        let disks =
-            Vec::from_iter(self.inventories.iter().filter(|(server, _)| count(**server)).map(on_disk));
-        let survives = |gone: &[usize]| {
-            let left = disks.iter().enumerate().filter(|(disk, _)| !gone.contains(disk));
-            (left.map(|(_, pieces)| *pieces).collect::<Pieces>() | self.segment.lost).suffice()
-        };
-        let survives_one = (0..disks.len()).all(|one| survives(&[one]));
-        let survives_two = (0..disks.len()).all(|one| (0..one).all(|other| survives(&[one, other])));
-        survives(&[]).then_some(u8::from(survives_one) + u8::from(survives_one && survives_two))
+        let held = self.inventories.iter().map(|(server, inventory)| (*server, on_disk(inventory)));
+        Spread { held: held.collect(), lost: self.segment.lost }
     }
 }
 

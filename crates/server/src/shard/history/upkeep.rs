@@ -7,7 +7,7 @@ use replication::Replica;
 
 use super::{Orders, inventory::ReplicaState};
 use crate::{
-    Checkpoint, Gap, HistoryStatus, Job, Outbox, Recipe, Task,
+    Checkpoint, Gap, HistoryStatus, Job, Outbox, Recipe, Scrub, Task,
     local::Local,
     peers::{Call, Reply},
     shard::{Command, Shard, State, entry::Records},
@@ -36,6 +36,7 @@ impl Shard {
             revision: manifest.revision,
             in_log: self.recent.cuts_written()..manifest.flushes(),
             first_unwritten: self.flushes.first_unwritten().unwrap_or(manifest.flushes()),
+            is_verified: local.scrubbed.at(local.now) == Scrub::Verified,
             ..ReplicaState::default()
         };
         let leader = replica.leader();
@@ -153,7 +154,10 @@ impl Shard {
     }
 
     fn unreadable_in_archive(&self) -> Vec<(SegmentId, Pieces)> {
-        self.archiver.as_ref().map(|archiver| archiver.unreadable(&self.state.manifest)).unwrap_or_default()
+        self.archiver
+            .as_ref()
+            .map(|archiver| archiver.bad_objects.damaged_parts(&self.state.manifest))
+            .unwrap_or_default()
     }
 
     /// Says which reports those are, joining each part's consecutive segments.

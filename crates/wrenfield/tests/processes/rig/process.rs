@@ -78,7 +78,12 @@ impl Shell {
     /// Runs a command that must succeed, and returns its output.
     #[track_caller]
     pub fn run(&self, line: &str) -> String {
-        self.start(line, "").succeeds()
+        let mut process = self.start(line, "");
+        // Its exit code is a verdict on the group, and it has failed only if it could give none.
+        if line.starts_with("status") && matches!(process.wait().code(), Some(3..=5)) {
+            return process.stdout();
+        }
+        process.succeeds()
     }
 
     /// Runs a command that must succeed, and returns the little that it writes to a terminal.

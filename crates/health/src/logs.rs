@@ -1,0 +1,176 @@
+//! What can be claimed of one log, by what its leader has lately seen.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use directory::{Layout, LogId, REPLICAS, SPARE_REPLICAS, ServerId};
+use server::{Census, Check, Health, LogStatus, ProbeRefusal, Scrub, ServerStatus, ShardEvidence};
+
+use crate::{Claim, Doubt, Reason, Subject};
+
+/// A compaction and an upload of the largest segment take a few minutes.
+const MAX_ARCHIVE_LAG: Duration = Duration::from_secs(15 * 60);
+/// Even in a surge, each flush that ends makes room for more backlogs, and one ends every few seconds.
+const BACKLOGS_DELAYED_AFTER: Duration = Duration::from_secs(5);
+const BACKLOGS_SHUT_OUT_AFTER: Duration = Duration::from_secs(30);
+
+type Servers = BTreeMap<ServerId, ServerStatus>;
+/// Nothing, if a claim has been shown. Otherwise, the most urgent reason that it has not.
+type Shown = Result<(), Reason>;
+
+/// `seen` is `None` if no replica has answered. `servers` need list none, but shows what a leader cannot know: who
+/// gets no answer from it, who has restarted since it last heard, and how soon a scrub will end.
+pub fn judge_log(log: LogId, seen: Option<&LogStatus>, layout: &Layout, servers: &Servers) -> Vec<Doubt> {
+    let judge = |claim| {
+        let seen = seen.filter(|seen| seen.is_leading()).ok_or(Reason::NoLeader)?;
+        let evidence = || seen.evidence.as_ref().ok_or(Reason::Unchecked);
+        match claim {
+            Claim::Acks => takes_reports(seen, evidence()?).and_then(|()| is_reached(log, servers)),
+            Claim::Reads => can_be_read(seen, evidence()?),
+            Claim::Redundancy if log == LogId::Control => has_every_voter(seen, layout),
+            Claim::Redundancy => has_every_voter(seen, layout).and(can_lose_two(seen, evidence()?, servers)),
+            Claim::Room => is_being_archived(seen),
+            Claim::Service => is_in_service(log, seen, layout),
+        }
+    };
+    let claims = Claim::ALL.into_iter().filter(|claim| claim.is_made_of(log));
+    let doubts = claims.filter_map(|claim| Some(Doubt::new(claim, Subject::Log(log), judge(claim).err()?)));
+    doubts.map(|doubt| with_forecast(doubt, servers)).collect()
+}
+
+impl Claim {
+    /// The control group has no reports.
+    pub fn is_made_of(self, log: LogId) -> bool {
+        log != LogId::Control || matches!(self, Self::Redundancy | Self::Service)
+    }
+}
+
+fn takes_reports(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
+    require(!seen.out_of_space, Reason::OutOfSpace)?;
+    require(!has_refused_backlogs_for(BACKLOGS_SHUT_OUT_AFTER, seen), Reason::Overloaded)?;
+    match evidence.probe_refusal.filter(|_| evidence.probe != Check::Passed) {
+        Some(ProbeRefusal::OutOfSpace) => Err(Reason::OutOfSpace),
+        Some(ProbeRefusal::Overloaded) => Err(Reason::Overloaded),
+        Some(ProbeRefusal::NoKeys) => Err(Reason::SeriesUnminted),
+        None => passed(evidence.probe, Reason::ProbeFailed),
+    }
+}
+
+fn has_refused_backlogs_for(span: Duration, seen: &LogStatus) -> bool {
+    seen.evidence.as_ref().is_some_and(|it| Duration::from_millis(it.backlogs_refused_ms) > span)
+}
+
+fn is_reached(log: LogId, servers: &Servers) -> Shown {
+    let misses_it = |server: &ServerStatus| {
+        server.health == Health::Healthy && server.unreached.iter().any(|shard| LogId::Shard(*shard) == log)
+    };
+    servers.iter().find(|(_, server)| misses_it(server)).map_or(Ok(()), |(id, _)| Err(Reason::Unreached(*id)))
+}
+
+fn can_be_read(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
+    require(seen.archive.damaged.is_empty(), Reason::ObjectDamaged)?;
+    require(seen.history.unreadable.is_empty(), Reason::HistoryLost)?;
+    let census = census_of(evidence).and_then(|census| {
+        require(census.unreadable_segments == 0 || census.silent.is_empty(), Reason::HoldersSilent)
+    });
+    let reads = [
+        passed(evidence.local_read, Reason::ReadFailed),
+        passed(evidence.archive_read, Reason::ArchiveUnreadable),
+    ];
+    reads.into_iter().chain([census]).filter_map(Result::err).min().map_or(Ok(()), Err)
+}
+
+fn has_every_voter(seen: &LogStatus, layout: &Layout) -> Shown {
+    let is_whole =
+        |voters: &[ServerId]| voters.iter().filter(|it| is_sound(**it, seen, layout)).count() == REPLICAS;
+    require(halves(seen).all(is_whole), Reason::VotersLagging)
+}
+
+fn can_lose_two(seen: &LogStatus, evidence: &ShardEvidence, servers: &Servers) -> Shown {
+    let census = census_of(evidence)?;
+    let survives_on = |counts: &dyn Fn(ServerId) -> bool| {
+        census.spreads.iter().all(|spread| spread.spare_disks(counts) == Some(SPARE_REPLICAS as u8))
+    };
+    require(survives_on(&|_| true), Reason::PiecesMissing)?;
+    let is_heard = |server: ServerId| is_current(server, census, servers);
+    require(
+        seen.replica.voters.iter().all(|voter| is_heard(*voter)) && survives_on(&is_heard),
+        Reason::Unchecked,
+    )?;
+    if survives_on(&|server| is_heard(server) && is_verified(server, census)) {
+        return Ok(());
+    }
+    let unverified = census.heard.iter().filter(|it| !it.is_verified).map(|it| it.server);
+    let slowest = unverified.max_by_key(|server| seconds_until_verified(*server, servers));
+    Err(slowest.map_or(Reason::Unchecked, Reason::Unverified))
+}
+
+fn is_being_archived(seen: &LogStatus) -> Shown {
+    let is_late = Duration::from_secs(seen.archive.behind_s) > MAX_ARCHIVE_LAG;
+    require(seen.archive.obstacle.is_none() && !is_late, Reason::ArchiveHeldUp)
+}
+
+fn is_in_service(log: LogId, seen: &LogStatus, layout: &Layout) -> Shown {
+    // Any longer, and that is a doubt about acks.
+    let is_delaying = has_refused_backlogs_for(BACKLOGS_DELAYED_AFTER, seen)
+        && !has_refused_backlogs_for(BACKLOGS_SHUT_OUT_AFTER, seen);
+    require(!is_delaying, Reason::BacklogsDelayed)?;
+    let is_settled = layout.placement(log).is_some_and(|placement| !placement.is_moving());
+    require(is_settled && seen.history.segments_to_repair == 0, Reason::Moving)
+}
+
+/// While the membership changes, a commit needs a quorum of the old voters too.
+pub(crate) fn halves(seen: &LogStatus) -> impl Iterator<Item = &[ServerId]> {
+    let outgoing = Some(&seen.replica.outgoing[..]).filter(|voters| !voters.is_empty());
+    [&seen.replica.voters[..]].into_iter().chain(outgoing)
+}
+
+/// Whether a voter is live, is trusted, and has synced what was committed a second ago.
+pub(crate) fn is_sound(voter: ServerId, seen: &LogStatus, layout: &Layout) -> bool {
+    let mut followers = seen.replica.followers.iter().filter(|it| it.server == voter);
+    let is_the_leader = voter == seen.seen_by && seen.replica.trusted;
+    (is_the_leader || followers.any(|it| it.live && it.trusted && it.caught_up))
+        && !layout.removed.contains(&voter)
+}
+
+/// Whether the leader has heard from the process that is running now, as far as can be told.
+pub(crate) fn is_current(server: ServerId, census: &Census, servers: &Servers) -> bool {
+    let run = servers.get(&server).map(|status| status.run);
+    census.heard.iter().any(|it| it.server == server && run.is_none_or(|run| run == it.run))
+}
+
+pub(crate) fn is_verified(server: ServerId, census: &Census) -> bool {
+    census.heard.iter().any(|it| it.server == server && it.is_verified)
+}
+
+fn seconds_until_verified(server: ServerId, servers: &Servers) -> Option<u64> {
+    match servers.get(&server)?.scrub {
+        Scrub::Reading { seconds_left } => Some(seconds_left + 1),
+        Scrub::Verified => Some(1),
+        Scrub::Unlisted => None,
+    }
+}
+
+fn with_forecast(doubt: Doubt, servers: &Servers) -> Doubt {
+    match doubt.reason {
+        Reason::Unverified(server) => {
+            Doubt { known_within_s: seconds_until_verified(server, servers), ..doubt }
+        }
+        _ => doubt,
+    }
+}
+
+fn census_of(evidence: &ShardEvidence) -> Result<&Census, Reason> {
+    evidence.census.as_ref().ok_or(Reason::Unchecked)
+}
+
+fn passed(check: Check, failure: Reason) -> Shown {
+    match check {
+        Check::Passed => Ok(()),
+        Check::Pending => Err(Reason::Unchecked),
+        Check::Failed => Err(failure),
+    }
+}
+
+fn require(holds: bool, otherwise: Reason) -> Shown {
+    if holds { Ok(()) } else { Err(otherwise) }
+}

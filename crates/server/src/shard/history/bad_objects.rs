@@ -1,0 +1,78 @@
+//! The archived objects that are known to be unreadable.
+//!
+//! An object may go unread for years, so what one leader has found out must not die with it. A leader begins
+//! with the manifest's list, and has each change committed.
+
+use std::collections::BTreeMap;
+
+use directory::{Manifest, ManifestChange, Object, ObjectFault, Pieces, SegmentId};
+use replication::Replica;
+
+use crate::{local::Local, shard::Shard};
+
+/// If there are more, most of the store has gone, and the next leader's first sweep will see that.
+const MAX_RECORDED: usize = 256;
+
+pub(crate) struct BadObjects(BTreeMap<Object, ObjectFault>);
+
+impl Shard {
+    /// Call on every tick.
+    pub fn record_bad_objects(&mut self, replica: &Replica, local: &Local) {
+        self.change_manifest(replica, local, |shard, _| {
+            let changes = shard.archiver.as_ref()?.bad_objects.changes_to(&shard.state.manifest);
+            shard.coordinator.as_mut()?.take_if_idle(changes)
+        });
+    }
+}
+
+impl BadObjects {
+    pub fn in_manifest(manifest: &Manifest) -> Self {
+        Self(manifest.bad_objects.clone())
+    }
+
+    /// Takes note of a read of some of an object. Only a read of all of it can clear it of damage.
+    pub fn note(&mut self, object: Object, fault: Option<ObjectFault>) {
+        match fault {
+            _ if self.0.get(&object) == Some(&ObjectFault::Damaged) => {}
+            Some(fault) => drop(self.0.insert(object, fault)),
+            None => drop(self.0.remove(&object)),
+        }
+    }
+
+    pub fn on_swept(&mut self, damaged: Vec<Object>, intact: &[Object]) {
+        for object in intact {
+            self.0.remove(object);
+        }
+        self.0.extend(damaged.into_iter().map(|object| (object, ObjectFault::Damaged)));
+    }
+
+    /// Those that have since expired, or been written off, no longer count.
+    fn needed<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = (Object, ObjectFault)> + 'a {
+        let all = self.0.iter().map(|(object, fault)| (*object, *fault));
+        all.filter(|(object, _)| manifest.checksum_of(*object).is_some())
+    }
+
+    pub fn damaged<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = Object> + 'a {
+        self.needed(manifest).filter(|(_, fault)| *fault == ObjectFault::Damaged).map(|(object, _)| object)
+    }
+
+    /// The parts that an operator may write off, if their objects cannot be put back.
+    pub fn damaged_parts(&self, manifest: &Manifest) -> Vec<(SegmentId, Pieces)> {
+        self.damaged(manifest).map(|Object { id, .. }| (id.segment, id.piece.into())).collect()
+    }
+
+    /// The oldest object that the store would not give, and its length.
+    pub fn refused(&self, manifest: &Manifest) -> Option<(Object, u64)> {
+        let (Object { id, .. }, _) =
+            self.needed(manifest).find(|(_, fault)| *fault == ObjectFault::Refused)?;
+        manifest.holding(id.segment.last)?.object(id.piece)
+    }
+
+    fn changes_to(&self, manifest: &Manifest) -> Vec<ManifestChange> {
+        let (known, recorded) =
+            (BTreeMap::from_iter(self.needed(manifest).take(MAX_RECORDED)), &manifest.bad_objects);
+        let objects = known.keys().chain(recorded.keys().filter(|object| !known.contains_key(object)));
+        let changed = objects.filter(|object| known.get(object) != recorded.get(object));
+        changed.map(|object| ManifestChange::BadObject(*object, known.get(object).copied())).collect()
+    }
+}

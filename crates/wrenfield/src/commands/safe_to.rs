@@ -1,0 +1,62 @@
+//! `safe-to`: whether a server, or its disk, can be taken away just now.
+
+use std::{collections::BTreeSet, process::ExitCode};
+
+use anyhow::Context;
+use authority::Paths;
+use health::Removal;
+
+use crate::{
+    group::{TargetOrServer, find_server},
+    safety, text,
+    waiting::Waiting,
+};
+
+/// Exit 0 if the group can do without these servers, or their disks, just now, and 3 if not
+///
+/// It is safe if every shard that they hold would still acknowledge reports and give its history, even if one more
+/// server then failed. The archive, and shards that they do not hold, make no difference. A yes takes a few seconds,
+/// since it rests only on what happened after you asked. It reserves nothing, so do one thing at a time.
+#[derive(clap::Args)]
+pub struct SafeTo {
+    action: Action,
+    /// Their ids or names [default, with --config: that server]
+    #[arg(value_name = "SERVER", required_unless_present_any = ["config", "credentials"])]
+    servers: Vec<String>,
+    /// How many more servers must then be able to fail
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(0..=1))]
+    spare: u8,
+    #[command(flatten)]
+    waiting: Waiting,
+    #[command(flatten)]
+    target: TargetOrServer,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Action {
+    /// Stop, restart or reboot them, keeping their disks
+    Stop,
+    /// Empty or replace their disks, or lose them for good
+    Wipe,
+}
+
+impl SafeTo {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<ExitCode> {
+        let mut group = self.target.connect(paths)?;
+        let servers: BTreeSet<_> = if self.servers.is_empty() {
+            [group.as_server.context("name a server, or give its configuration with --config")?].into()
+        } else {
+            let members = group.ask(api::Client::status)?.layout.members;
+            self.servers.iter().map(|server| find_server(&members, server)).collect::<Result<_, _>>()?
+        };
+        let (removal, verb) = match self.action {
+            Action::Stop => (Removal::Stop, "stop"),
+            Action::Wipe => (Removal::Wipe, "wipe"),
+        };
+        let objections = safety::objections(&mut group, &servers, removal, self.spare, &self.waiting)?;
+        let answer = if objections.is_empty() { "safe" } else { "not safe" };
+        println!("{answer} to {verb} {}", text::servers(&Vec::from_iter(servers)));
+        objections.iter().for_each(|objection| println!("* {objection}"));
+        Ok(if objections.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(3) })
+    }
+}
