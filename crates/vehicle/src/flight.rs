@@ -5,15 +5,15 @@
 //! With a backlog that wastes a whole window, so for a while afterwards each packet gets a twin with
 //! the same reports: on a lossy link that is several times quicker, for about as many bytes.
 
-use core::{ops::RangeInclusive, time::Duration};
+use core::{mem, ops::RangeInclusive, time::Duration};
 
 use rand::Rng;
-use wire::{Epoch, Expected, MAX_DATAGRAM_BYTES, Position};
+use wire::{BusyReason, Epoch, Expected, MAX_DATAGRAM_BYTES, Outcome, Position};
 
 use crate::{
     collections::{List, MAX_IN_FLIGHT, MAX_REMEMBERED, append},
     path::Path,
-    timing::{Backoff, PATIENT_WAIT, RoundTrip},
+    timing::{Backoff, PATIENT_WAIT, RoundTrip, up_to},
 };
 
 /// Counted in bytes, so that a vehicle with many small reports need not wait between them while one
@@ -37,8 +37,10 @@ pub(crate) struct Flight {
     round_trip: RoundTrip,
     silence: Backoff,
     refusals: Backoff,
-    /// While packets are in flight, when to give up on them. Otherwise, the end of a Busy's pause.
+    /// While packets are in flight, when to give up on them. Otherwise, the end of a pause of its own choosing.
     timer: Duration,
+    /// The end of the pause that a server asked for. Nothing cuts it short.
+    retry_at: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -51,11 +53,14 @@ pub(crate) struct Packet {
     pub sent_at: Duration,
     /// Every report before its first had been acknowledged, so the shard can have no gap before it.
     pub leads: bool,
+    /// A Busy for it has been obeyed, so copies of that ack cannot keep the vehicle quiet.
+    pub was_refused: bool,
 }
 
 /// A packet that has been answered.
 pub(crate) struct Answered {
     pub packet: Packet,
+    index: usize,
     /// If not, the vehicle has already gone back, and bad news about it is stale.
     pub was_in_flight: bool,
 }
@@ -68,24 +73,25 @@ impl Flight {
             window_bytes: MIN_WINDOW_BYTES,
             twins_left: 0,
             twin_is_due: false,
-            path: Path::WIDE,
+            path: Path::default(),
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
             refusals: Backoff::NONE,
             timer: Duration::ZERO,
+            retry_at: Duration::ZERO,
         }
     }
 
     /// When another packet may be sent, or `None` if that waits on an answer.
     pub fn room_at(&self) -> Option<Duration> {
         if self.is_empty() {
-            return Some(self.timer);
+            return Some(self.timer.max(self.retry_at));
         }
         // Until a packet gets through, a second would only add to whatever stopped the first.
         let probing =
             self.silence != Backoff::NONE || self.refusals != Backoff::NONE || self.path.is_testing();
         let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window_bytes;
-        (!probing && !full).then_some(Duration::ZERO)
+        (!probing && !full).then_some(self.retry_at)
     }
 
     pub fn timeout_at(&self) -> Option<Duration> {
@@ -132,7 +138,7 @@ impl Flight {
     pub fn check_timeout(&mut self, now: Duration) {
         if self.timeout_at().is_some_and(|at| at <= now) {
             self.silence.fail();
-            self.oldest_was_lost();
+            self.oldest_was_lost(now);
             self.lost();
         }
     }
@@ -140,7 +146,7 @@ impl Flight {
     /// Cuts short a wait that silence earned, but not one that a server asked for.
     pub fn link_is_back(&mut self) {
         if self.silence != Backoff::NONE {
-            self.silence = Backoff::NONE;
+            (self.silence, self.path) = (Backoff::NONE, Path::default());
             self.go_back();
         }
     }
@@ -153,11 +159,28 @@ impl Flight {
     ) -> Option<(T, Answered)> {
         let (index, ack) =
             self.packets.iter().enumerate().rev().find_map(|(at, it)| Some((at, open(it)?)))?;
-        let answered = Answered { packet: self.packets[index], was_in_flight: index >= self.abandoned };
-        self.path.passed(answered.packet.bytes, now);
+        let answered =
+            Answered { packet: self.packets[index], index, was_in_flight: index >= self.abandoned };
         self.round_trip.sample(now.saturating_sub(answered.packet.sent_at));
         self.silence = Backoff::NONE;
         Some((ack, answered))
+    }
+
+    /// Learns what an answer says of the path, and obeys a time to retry. An overloaded server answers late,
+    /// so a Busy counts even if the packet has since been sent again.
+    pub fn heed(&mut self, answered: &Answered, outcome: Outcome, now: Duration, rng: &mut impl Rng) {
+        if let Outcome::Busy { retry_ms, reason } = outcome
+            && !mem::replace(&mut self.packets[answered.index].was_refused, true)
+        {
+            let asked = Duration::from_millis(retry_ms.into());
+            if self.retry_at < now + asked {
+                self.retry_at = now + asked + up_to(asked / 2, rng);
+            }
+            if reason == BusyReason::Unavailable {
+                self.path.overloaded(now);
+            }
+        }
+        self.path.passed(answered.packet.bytes, now);
     }
 
     /// The number of the packet in flight that ended in `echo`.
@@ -196,17 +219,17 @@ impl Flight {
         }
     }
 
-    pub fn gap(&mut self) {
+    pub fn gap(&mut self, now: Duration) {
         if self.in_flight().len() >= TWINS_FROM_IN_FLIGHT {
             self.twins_left = TWINS_AFTER_GAP;
         }
-        self.oldest_was_lost();
+        self.oldest_was_lost(now);
         self.lost();
     }
 
-    fn oldest_was_lost(&mut self) {
+    fn oldest_was_lost(&mut self, now: Duration) {
         if let Some(oldest) = self.packets.get(self.abandoned) {
-            self.path.lost(oldest.bytes, oldest.expected.reports);
+            self.path.lost(oldest.bytes, oldest.expected.reports, now);
         }
     }
 
@@ -215,9 +238,10 @@ impl Flight {
         self.go_back();
     }
 
-    pub fn refused(&mut self, retry_ms: u16, now: Duration, rng: &mut impl Rng) {
+    /// Backs off further each time, whatever the server asked for.
+    pub fn refused(&mut self, now: Duration, rng: &mut impl Rng) {
         self.lost();
-        self.timer = now + self.refusals.wait_when_busy(retry_ms, rng);
+        self.timer = now + self.refusals.wait_when_busy(0, rng);
         self.refusals.fail();
     }
 
@@ -231,6 +255,7 @@ impl Flight {
         *self = Self {
             round_trip: self.round_trip,
             path: self.path,
+            retry_at: self.retry_at,
             window_bytes: self.window_bytes,
             ..Self::new()
         };

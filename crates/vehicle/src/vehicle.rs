@@ -250,7 +250,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let expected = Expected { packet_number: header.packet_number, reports, end };
         let (epoch, echo, bytes, leads) = (header.epoch, tag.short(), len as u16, unsent.start == front);
         self.flight.sent(
-            Packet { epoch, expected, echo, bytes, sent_at: now, leads },
+            Packet { epoch, expected, echo, bytes, sent_at: now, leads, was_refused: false },
             end.next < unsent.end,
             rng,
         );
@@ -276,6 +276,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             Some((sealed.open(&key, &packet.expected).ok()?, header))
         };
         let Some(((ack, answers), answered)) = self.flight.answered(open, now) else { return unreadable };
+        self.flight.heed(&answered, ack.outcome, now, rng);
         if let Some(clock) = ack.clock {
             keys.set_clock(clock, answers.epoch, now);
         }
@@ -301,10 +302,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             _ if !answered.was_in_flight => {}
             // The shard lacks reports that it once acknowledged, so ask it afresh where we are.
             Outcome::Gap if answered.packet.leads => self.close(now),
-            Outcome::Gap => self.flight.gap(),
+            Outcome::Gap => self.flight.gap(now),
             Outcome::Stale if has_moved_on => self.flight.go_back(),
-            Outcome::Stale => self.flight.refused(0, now, rng),
-            Outcome::Busy { retry_ms, .. } => self.flight.refused(retry_ms, now, rng),
+            Outcome::Stale | Outcome::Busy { .. } => self.flight.refused(now, rng),
         }
         if is_outrun && self.keys.is_some() {
             self.close(now + up_to(HANDSHAKE_SPREAD, rng));

@@ -7,5 +7,6 @@ mod credentials;
 mod delivery;
 mod group;
 mod narrow_paths;
+mod overload;
 mod rekeys;
 mod world;

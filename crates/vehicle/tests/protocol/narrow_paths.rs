@@ -65,6 +65,9 @@ fn the_full_size_is_tried_again_later() {
     };
 
     longest_within(Some(1000), ms(0));
-    assert!(longest_within(None, secs(60)) <= 600);
+    assert!(longest_within(Some(1000), ms(0)) <= 600);
+    // Each failure puts the next try further off, but never beyond ten minutes.
+    (0..12).for_each(|_| assert!(longest_within(Some(1000), secs(600)) > 1000));
+    assert!(longest_within(None, secs(60)) <= 1000);
     assert!(longest_within(None, secs(600)) > 1000);
 }
