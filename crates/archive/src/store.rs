@@ -12,11 +12,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{FutureExt, TryStreamExt};
 use object_store::{
     ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3ConfigKey, AwsCredentialProvider},
     local::LocalFileSystem,
+    memory::InMemory,
     path::Path as Key,
     prefix::PrefixStore,
 };
@@ -36,13 +37,20 @@ const CREDENTIALS_TIMEOUT: Duration = Duration::from_millis(500);
 const LIST_PAGE_OBJECTS: u64 = 1000;
 
 pub struct Store {
-    location: Location,
-    credentials_file: PathBuf,
+    backend: Backend,
     client: Mutex<Option<Client>>,
-    /// Taken only when this is dropped.
-    runtime: Option<runtime::Runtime>,
     is_closed: watch::Sender<bool>,
     pub(crate) counts: Counts,
+}
+
+enum Backend {
+    Real {
+        location: Location,
+        credentials_file: PathBuf,
+        /// Taken only when this is dropped.
+        runtime: Option<runtime::Runtime>,
+    },
+    InMemory(Box<dyn Fn() -> Result<Arc<InMemory>, Error> + Send + Sync>),
 }
 
 struct Client {
@@ -85,14 +93,25 @@ impl Store {
         let mut runtime = runtime::Builder::new_multi_thread();
         let runtime =
             runtime.worker_threads(2).max_blocking_threads(32).thread_name("archive-io").enable_all().build();
-        Ok(Self {
+        Ok(Self::on(Backend::Real {
             location: url.parse()?,
             credentials_file: credentials_file.to_owned(),
-            client: Mutex::default(),
             runtime: Some(runtime.map_err(|error| Error::Unavailable(error.to_string()))?),
+        }))
+    }
+
+    /// For a simulation. `reach` is called for each request, and stands for the network: it may wait, or fail.
+    pub fn in_memory(reach: impl Fn() -> Result<Arc<InMemory>, Error> + Send + Sync + 'static) -> Self {
+        Self::on(Backend::InMemory(Box::new(reach)))
+    }
+
+    fn on(backend: Backend) -> Self {
+        Self {
+            backend,
+            client: Mutex::default(),
             is_closed: watch::Sender::new(false),
             counts: Counts::default(),
-        })
+        }
     }
 
     /// Makes every request fail at once, those under way included.
@@ -181,7 +200,7 @@ impl Store {
     /// Deletes what crashed uploads left in a folder `before` then. The library names those files `NAME#1`
     /// and hides them. S3 has no such files, and a lifecycle rule of the bucket does the same there.
     pub fn delete_unfinished_uploads(&self, folder: &str, before: SystemTime) {
-        let Location::Folder(root) = &self.location else { return };
+        let Backend::Real { location: Location::Folder(root), .. } = &self.backend else { return };
         for entry in fs::read_dir(root.join(folder)).into_iter().flatten().flatten() {
             let is_old =
                 || entry.metadata().and_then(|it| it.modified()).is_ok_and(|modified| modified < before);
@@ -206,13 +225,16 @@ impl Store {
         timeout: Duration,
         step: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Error> {
+        let Backend::Real { runtime, .. } = &self.backend else {
+            return Ok(step.now_or_never().expect("memory answers at once")?);
+        };
         let mut is_closed = self.is_closed.subscribe();
-        let runtime = self.runtime.as_ref().expect("it has not been dropped");
+        let runtime = runtime.as_ref().expect("it has not been dropped");
         let outcome = runtime.block_on(async {
             tokio::select! {
                 outcome = step => outcome.map_err(Error::from),
                 () = tokio::time::sleep(timeout) => Err(Error::Unavailable(format!("no answer in {timeout:?}"))),
-                _ = is_closed.wait_for(|is_closed| *is_closed) => Err(Error::Unavailable("this server is stopping".into())),
+                _ = is_closed.wait_for(|is_closed| *is_closed) => Err(stopping()),
             }
         });
         if matches!(outcome, Err(Error::Unavailable(_) | Error::Denied(_))) {
@@ -237,15 +259,20 @@ impl Store {
     }
 
     pub(crate) fn objects(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+        let (location, credentials_file) = match &self.backend {
+            Backend::Real { location, credentials_file, .. } => (location, credentials_file),
+            Backend::InMemory(_) if *self.is_closed.borrow() => return Err(stopping()),
+            Backend::InMemory(reach) => return Ok(reach()?),
+        };
         let mut client = self.client.lock().expect(POISONED);
         if let Some(client) = client.as_ref().filter(|client| !client.has_failed) {
             return Ok(client.objects.clone());
         }
         // An operator may have mended the file, and should not have to restart the server too.
-        let credentials = credentials::read(&self.credentials_file)?;
+        let credentials = credentials::read(credentials_file)?;
         let (objects, keys) = match client.take().filter(|client| client.credentials == credentials) {
             Some(client) => (client.objects, client.keys),
-            None => connect(&self.location, &credentials)?,
+            None => connect(location, &credentials)?,
         };
         *client = Some(Client { objects: objects.clone(), keys, credentials, has_failed: false });
         Ok(objects)
@@ -258,12 +285,18 @@ fn mark_of(group: u64) -> String {
     format!("group-{group:016x}/.wrenfield-archive")
 }
 
+fn stopping() -> Error {
+    Error::Unavailable("this server is stopping".into())
+}
+
 const POISONED: &str = "a panic on any thread stops the server";
 
 impl Drop for Store {
     /// A thread that is stuck in a network filesystem must not keep the server from stopping.
     fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(runtime::Runtime::shutdown_background);
+        if let Backend::Real { runtime, .. } = &mut self.backend {
+            runtime.take().into_iter().for_each(runtime::Runtime::shutdown_background);
+        }
     }
 }
 

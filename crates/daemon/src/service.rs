@@ -62,7 +62,8 @@ impl<'p> Service<'p> {
             Storage::open(&process.data_dir, repair_bytes_per_s, dialler.for_storage(), notify)?;
         saved.add_proofs(&process.proofs);
 
-        storage.set_archive_credentials(process.config.credentials_dir.join(archive::CREDENTIALS_FILE));
+        let credentials = process.config.credentials_dir.join(archive::CREDENTIALS_FILE);
+        storage.open_archives_with(move |url| archive::Store::new(url, &credentials));
 
         let source = storage.copy_source();
         let copies = copies::Copies::new(dialler, move |stream| source.serve(stream));

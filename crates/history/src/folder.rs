@@ -181,7 +181,8 @@ pub fn file_name(PieceId { segment: SegmentId { first, last, term }, piece }: Pi
     format!("{first:010}-{last:010}-{term}-{}.{kind}", piece.index())
 }
 
-fn id_of(name: &str) -> Option<PieceId> {
+/// The piece that a file of this name holds.
+pub fn id_of(name: &str) -> Option<PieceId> {
     let mut numbers = name.split_once('.')?.0.split('-').map(|number| number.parse::<u64>().ok());
     let segment = SegmentId { first: numbers.next()??, last: numbers.next()??, term: numbers.next()?? };
     let id = PieceId { segment, piece: Piece::try_from(u8::try_from(numbers.next()??).ok()?).ok()? };

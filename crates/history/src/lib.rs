@@ -21,12 +21,12 @@ mod source;
 
 pub use error::{Error, WriteError};
 pub use export::Export;
-pub use folder::{Folder, OnChange, file_name, pieces_in, source_at, source_in};
+pub use folder::{Folder, OnChange, file_name, id_of, pieces_in, source_at, source_in};
 pub use merge::interleave;
 pub use new_file::{NewFile, create_folder, sync_folder};
 pub use parity::derive;
 pub use piece::CheckedPiece;
-pub use segment::{Part, Sink, Whereabouts, Writer};
+pub use segment::{Part, ROW_GROUP_ROWS, Sink, Whereabouts, Writer};
 pub use source::{ReadAhead, ReadAt, Source};
 use wire::SessionId;
 

@@ -12,6 +12,8 @@ use std::{
 pub trait Scheduler {
     fn now(&self) -> Instant;
 
+    fn since_1970(&self) -> Duration;
+
     fn spawn(&self, work: Box<dyn FnOnce()>);
 
     /// Blocks until `key` is woken or `timeout` has passed, as a futex does.

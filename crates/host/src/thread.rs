@@ -1,17 +1,19 @@
 //! Threads.
 
 use std::{
+    rc::Rc,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use crate::{
-    WaitKey,
+    Scheduler, WaitKey,
     scheduler::{simulated, wake},
+    with_scheduler,
 };
 
 pub struct JoinHandle(Thread);
@@ -83,5 +85,36 @@ pub fn map_in_parallel<T: Send, U: Send, const N: usize>(
 /// Does `work` on a new thread of the machine's own, for a library that keeps state in thread-locals.
 /// A simulation stands still meanwhile, so `work` must wait for no other thread.
 pub fn with_fresh_locals<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let stopped_at = simulated().map(|scheduler| (scheduler.now(), scheduler.since_1970()));
+    let work = || match stopped_at {
+        Some((now, since_1970)) => with_scheduler(Rc::new(Standstill { now, since_1970 }), work),
+        None => work(),
+    };
     thread::scope(|scope| scope.spawn(work).join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Keeps the real clock out of a simulation, and turns what would be a deadlock into a panic.
+struct Standstill {
+    now: Instant,
+    since_1970: Duration,
+}
+
+impl Scheduler for Standstill {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn since_1970(&self) -> Duration {
+        self.since_1970
+    }
+
+    fn spawn(&self, _: Box<dyn FnOnce()>) {
+        panic!("a thread was started while the simulation stood still");
+    }
+
+    fn wait(&self, _: WaitKey, _: Duration) {
+        panic!("a thread waited while the simulation stood still");
+    }
+
+    fn wake(&self, _: WaitKey) {}
 }

@@ -1,4 +1,4 @@
-//! A monotonic clock.
+//! A monotonic clock, and a wall clock.
 
 use std::{
     ops::{Add, AddAssign, Sub},
@@ -6,6 +6,10 @@ use std::{
 };
 
 use crate::scheduler::simulated;
+
+pub fn since_1970() -> Duration {
+    simulated().map_or_else(|| time::UNIX_EPOCH.elapsed().unwrap_or_default(), |it| it.since_1970())
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Instant(time::Instant);

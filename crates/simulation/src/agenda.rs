@@ -1,11 +1,15 @@
 //! Simulated time: what happens next, and when.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use directory::ServerId;
 
-use crate::{Fault, archive::StoreWork, disk::DiskWork, machine::Input};
+use crate::{
+    Fault, StoreFault,
+    machine::Input,
+    streams::{Packet, Pipe},
+};
 
 pub(crate) enum Event {
     Frame {
@@ -19,16 +23,8 @@ pub(crate) enum Event {
         life: u32,
         input: Input,
     },
-    Disk {
-        server: ServerId,
-        life: u32,
-        work: DiskWork,
-    },
-    Store {
-        server: ServerId,
-        life: u32,
-        work: Box<StoreWork>,
-    },
+    Packet(Arc<Pipe>, Packet),
+    StoreRecovers(StoreFault),
     Turn(ServerId),
     ToServer {
         server: ServerId,

@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use context::{GroupSecret, HandshakeSeed, SeriesSecret};
 use directory::{DiskSpace, PieceId, ServerId, Signed, SiteId};
-use rand::Rng;
+use host::Scheduler;
 use server::Request;
 use vehicle::Vehicle;
 use wire::ShardId;
 
 use crate::{
-    SlowNet, StoreFault, World,
+    Damage, DiskFault, SlowNet, StoreFault, World,
     agenda::Event,
     disk::Disk,
+    holdings::path_of,
     machine::Machine,
     network::Cut,
     world::{member, site},
@@ -22,7 +23,7 @@ use crate::{
 pub enum Fault {
     /// Ends the process at once. The page cache survives, and the kernel closes its connections.
     Kill(ServerId),
-    /// Loses the proofs, and some or all of what was not synced, and tells nobody.
+    /// Loses the proofs, and any sectors and names that were not synced, and tells nobody.
     CutPower(ServerId),
     /// Asks the process to stop.
     Terminate(ServerId),
@@ -35,9 +36,14 @@ pub enum Fault {
     Pause(ServerId),
     Resume(ServerId),
     SlowDisk(ServerId, Duration),
-    /// A file of history is found damaged, and set aside.
+    /// Flips a bit in a file of history. Nobody knows until it is read.
     Damage(ServerId, ShardId, PieceId),
-    /// From now on the server encodes history as this build does.
+    /// Of any of the paths that [`World::files_on`] gives. The disk counts as lost.
+    DamageFile(ServerId, String, Damage),
+    /// Lasts until the disk is mended, and comes on top of any others.
+    FailDisk(ServerId, DiskFault),
+    MendDisk(ServerId),
+    /// Restarts the server, if it is running, as a build that encodes history in this way.
     Upgrade(ServerId, u64),
     /// Gives the space that the disk would have without the server's data. `None` is unlimited.
     ResizeDisk(ServerId, Option<DiskSpace>),
@@ -105,56 +111,84 @@ impl World {
         self.trace(format_args!("{fault:?}"));
         let now = self.agenda.now;
         match fault {
-            Fault::Kill(id) => self.end_process(id),
+            Fault::Kill(id) => {
+                let pipes = self.kill(id);
+                self.close_connections(id, pipes);
+            }
             Fault::CutPower(id) => {
-                self.machine(id).kill();
-                let lucky = self.rng.random_range(0..=self.machines[&id].disk.written.len());
-                self.sync(id, lucky);
-                self.machine(id).disk.written.clear();
-                self.machine(id).proofs.clear();
+                self.kill(id);
+                let machine = self.machine(id);
+                machine.disk.state().cut_power();
+                machine.proofs.clear();
+                machine.is_off = true;
             }
             Fault::Migrate(id) => {
-                self.machine(id).kill();
-                self.sync(id, self.machines[&id].disk.written.len());
-                let machine = self.machine(id);
-                machine.former = Some((machine.disk.platter.clone(), std::mem::take(&mut machine.proofs)));
+                self.kill(id);
+                let Machine { disk, former, proofs, .. } = self.machine(id);
+                disk.state().image.tree.sync_everything();
+                *former = Some((disk.state().image.clone(), std::mem::take(proofs)));
                 self.start(id);
             }
-            Fault::Terminate(id) => {
-                self.machine(id).process.iter_mut().for_each(|process| process.server.stop())
-            }
+            Fault::Terminate(id) => match &mut self.machine(id).process {
+                Some(process) => process.server.stop(),
+                None => drop(self.kill(id)),
+            },
             Fault::Restart(id, on) => {
                 self.disks_lost += usize::from(on != OnDisk::Kept);
                 let machine = self.machine(id);
-                machine.kill();
-                match on {
-                    OnDisk::Kept => {}
-                    OnDisk::Empty => machine.disk = Disk::default(),
+                let image = match on {
+                    OnDisk::Kept => None,
+                    OnDisk::Empty => Some(Default::default()),
                     OnDisk::FormerMachine => {
-                        let (platter, proofs) = machine.former.take().unwrap_or_default();
-                        (machine.disk, machine.proofs) = (Disk { platter, ..Disk::default() }, proofs);
+                        let (image, proofs) = machine.former.take().unwrap_or_default();
+                        machine.proofs = proofs;
+                        Some(image)
                     }
-                    OnDisk::Backup => {
-                        machine.disk = Disk { platter: machine.backup.clone(), ..Disk::default() }
-                    }
-                }
+                    OnDisk::Backup => Some(machine.backup.clone()),
+                };
+                image.into_iter().for_each(|image| self.replace_disk(id, image));
                 self.start(id);
             }
-            Fault::BackUp(id) => self.machine(id).backup = self.machine(id).disk.platter.clone(),
+            Fault::BackUp(id) => {
+                let Machine { disk, backup, .. } = self.machine(id);
+                *backup = disk.state().copy();
+            }
             Fault::Pause(id) => {
+                self.machines[&id].daemon.iter().for_each(|daemon| self.threads.pause(daemon.pid));
                 self.machine(id)
                     .process
                     .iter_mut()
                     .for_each(|process| _ = process.paused.get_or_insert_default());
             }
             Fault::Resume(id) => self.resume(id),
-            Fault::Damage(id, shard, piece) => {
-                self.disks_lost += 1;
-                self.change_piece(id, shard, piece, None);
+            Fault::Damage(id, shard, piece) => self.inflict(Fault::DamageFile(
+                id,
+                path_of(shard, piece),
+                Damage::Flip { offset: 100, bit: 0 },
+            )),
+            Fault::DamageFile(id, path, damage) => {
+                self.count_as_damaged(id);
+                self.machine(id).disk.state().damage(&path, damage);
             }
-            Fault::Upgrade(id, build) => self.machine(id).build = build,
-            Fault::SlowDisk(id, delay) => self.machine(id).disk_delay = delay,
-            Fault::ResizeDisk(id, space) => self.resize_disk(id, space),
+            Fault::FailDisk(id, fault) => {
+                if fault.fails_reads() {
+                    self.count_as_damaged(id);
+                }
+                self.machine(id).disk.state().faults.push(fault);
+            }
+            Fault::MendDisk(id) => {
+                self.machine(id).disk.state().faults.clear();
+                self.threads.wake(self.machines[&id].disk.wait_key());
+            }
+            Fault::Upgrade(id, build) => {
+                self.machine(id).build = build;
+                if self.machines[&id].running().is_some() {
+                    self.inflict(Fault::Kill(id));
+                    self.start(id);
+                }
+            }
+            Fault::SlowDisk(id, delay) => self.machine(id).disk.state().delay = delay,
+            Fault::ResizeDisk(id, space) => self.machine(id).disk.state().empty = space,
             Fault::SlowNet(id, slow) => self.machine(id).uplink.slow = slow,
             Fault::SlowSite(site, delay) => drop(self.network.site_delays.insert(site, delay)),
             Fault::SlowInbound(id, delay) => self.machine(id).inbound_delay = delay,
@@ -176,7 +210,10 @@ impl World {
                 self.network.cuts.push(cut);
                 self.agenda.after(lasts, Event::Fault(Fault::Heal));
             }
-            Fault::Store(fault, lasts) => self.stores.faults.push((fault, now + lasts)),
+            Fault::Store(fault, lasts) => {
+                self.stores.state().faults.push(fault);
+                self.agenda.after(lasts, Event::StoreRecovers(fault));
+            }
             Fault::Reset(a, b) => {
                 [(a, b), (b, a)].into_iter().for_each(|(from, to)| self.send_close(from, to))
             }
@@ -184,7 +221,8 @@ impl World {
 
             Fault::Add(at) => {
                 let id = ServerId(self.machines.len() as u16 + 1);
-                self.machines.insert(id, Machine::new(at));
+                let disk = Disk::new(self.founding.group, id, self.shape.longest_sync_ms);
+                self.machines.insert(id, Machine::new(at, disk));
                 self.start(id);
                 self.command(Request::Add { id, member: member(id, at), site: Some(site(at)) });
             }
@@ -241,6 +279,15 @@ impl World {
                     }
                 }
             }
+        }
+    }
+
+    /// Any number of servers that have left the group may be damaged.
+    fn count_as_damaged(&mut self, id: ServerId) {
+        let has_left =
+            !self.servers().contains(&id) && self.directory().layout.logs_held_by(id).next().is_none();
+        if !has_left && !std::mem::replace(&mut self.machine(id).is_damaged, true) {
+            self.disks_lost += 1;
         }
     }
 

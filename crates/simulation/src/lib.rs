@@ -1,4 +1,4 @@
-//! The real server and vehicle logic, on a simulated network, disks and clocks.
+//! The real server, storage and vehicle code, on a simulated network, disks and clocks.
 //!
 //! A [`World`] is a group and its fleet. Whatever is done to it, every datagram and every answer is
 //! held to the brief's promises as it leaves a server, and a broken one panics. [`storm()`] draws a
@@ -10,26 +10,30 @@
 //! ```
 
 mod agenda;
-mod archive;
 mod bootstrap;
+mod daemon;
 mod disk;
 mod faults;
 mod fleet;
-mod history;
+mod holdings;
 mod machine;
 mod network;
 mod operator;
 mod promises;
 mod readers;
-mod space;
+mod stores;
 mod storm;
+mod streams;
 mod theft;
+mod threads;
 mod uplink;
 mod world;
+mod written;
 
-pub use archive::StoreFault;
+pub use disk::{Calls, Damage, DiskFault, Effect};
 pub use faults::{Fault, OnDisk};
 pub use network::Traffic;
+pub use stores::StoreFault;
 pub use storm::{Tally, storm, storms};
 pub use uplink::SlowNet;
 pub use world::{Shape, Trace, World};

@@ -1,21 +1,22 @@
 //! One machine: does for a server what the daemon does, with simulated parts.
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use bytes::Bytes;
-use directory::{LogId, ServerId, SiteId};
+use directory::{Directory, PieceId, ServerId, SiteId};
 use rand::Rng;
 use server::{
-    Done, Health, Job, LogChange, Outbox, Proofs, Request, RequestId, ReturnPath, Server, Setup,
-    WorkedHandshake,
+    Done, Health, Outbox, Proofs, Request, RequestId, ReturnPath, Saved, Server, Setup, WorkedHandshake,
 };
+use wire::ShardId;
 
 use crate::{
     World,
     agenda::{Event, ms},
-    disk::{Disk, DiskWork, Platter, Queue},
-    fleet, history,
-    space::SmallDisk,
+    daemon::{Daemon, Ended, Opened},
+    disk::{Disk, Image},
+    fleet,
+    threads::Pid,
     uplink::Uplink,
     world::FOUNDED,
 };
@@ -31,25 +32,29 @@ pub(crate) enum Input {
 
 pub(crate) struct Machine {
     pub site: SiteId,
+    pub daemon: Option<Daemon>,
+    /// `None` also while the daemon is out of service.
     pub process: Option<Process>,
     pub life: u32,
+    /// It has no power, so it does not even refuse a connection.
+    pub is_off: bool,
     pub disk: Disk,
     /// A copy of the disk from some time before.
-    pub backup: Platter,
+    pub backup: Image,
     /// In memory that outlives a process, but not a power cut.
     pub proofs: Proofs,
     /// The disk and the memory of the machine that this server last ran on, if it has moved.
-    pub former: Option<(Platter, Proofs)>,
-    /// Added to every sync.
-    pub disk_delay: Duration,
-    pub small_disk: Option<SmallDisk>,
+    pub former: Option<(Image, Proofs)>,
+    /// The pieces that its storage has said that it holds.
+    pub listed_pieces: BTreeSet<(ShardId, PieceId)>,
+    /// Since the group was last whole. Further damage to such a disk loses no more.
+    pub is_damaged: bool,
+    pub disk_failures: u64,
     pub uplink: Uplink,
     pub inbound_delay: Duration,
     /// After each turn, the process gets no CPU for this long.
     pub cpu_stall: Duration,
     pub is_busy: bool,
-    /// Added to every save of the directory.
-    pub directory_delay: Duration,
     pub wall_offset_s: i64,
     /// Two builds of the server write different files for the same reports.
     pub build: u64,
@@ -57,7 +62,9 @@ pub(crate) struct Machine {
 }
 
 pub(crate) struct Process {
+    pub pid: Pid,
     pub server: Server,
+    pub opened: Opened,
     out: Outbox,
     /// Added to true time, so that no two monotonic clocks agree.
     pub uptime_offset: Duration,
@@ -67,29 +74,27 @@ pub(crate) struct Process {
     last_turn: Duration,
     /// Input waits until then.
     stalled_until: Duration,
-    is_syncing: bool,
-    /// The last batch handed to the disk that no sync has been started for.
-    unreported: Option<u64>,
 }
 
 impl Machine {
-    pub fn new(site: SiteId) -> Self {
-        let (disk, backup) = Default::default();
+    pub fn new(site: SiteId, disk: Disk) -> Self {
         Self {
             site,
+            daemon: None,
             process: None,
+            is_off: false,
             life: 0,
             disk,
-            backup,
+            backup: Image::default(),
             proofs: Proofs::new(),
             former: None,
-            disk_delay: Duration::ZERO,
-            small_disk: None,
+            listed_pieces: BTreeSet::new(),
+            is_damaged: false,
+            disk_failures: 0,
             uplink: Uplink::default(),
             inbound_delay: Duration::ZERO,
             cpu_stall: Duration::ZERO,
             is_busy: false,
-            directory_delay: Duration::ZERO,
             wall_offset_s: 0,
             build: 0,
             healthy_at: None,
@@ -104,39 +109,34 @@ impl Machine {
     pub fn is_healthy(&self) -> bool {
         self.running().is_some_and(|process| process.server.health() == Health::Healthy)
     }
-
-    pub fn kill(&mut self) {
-        self.process = None;
-        self.life += 1;
-        self.disk.jobs.clear();
-        self.disk.manifests.clear();
-    }
 }
 
 impl World {
-    pub(crate) fn start(&mut self, me: ServerId) {
-        self.start_from(me, self.founding.clone());
-    }
-
-    pub(crate) fn start_from(&mut self, me: ServerId, founding: directory::Directory) {
+    pub(crate) fn start_server(
+        &mut self,
+        me: ServerId,
+        pid: Pid,
+        founding: Directory,
+        opened: Opened,
+        mut saved: Saved,
+    ) {
         let (secret, replace_after) = (self.secret.clone(), self.shape.replace_after);
         let secret = founding.layout.members.contains_key(&me).then_some(secret);
         let disk_key = wire::Secret::new([me.0 as u8; 32]);
         let setup = Setup { me, secret, disk_key, founding, seed: self.rng.random(), replace_after };
         let (now, uptime_offset) = (self.agenda.now, ms(self.rng.random_range(0..1 << 32)));
         let machine = self.machines.get_mut(&me).expect("it is a machine");
-        let mut saved = machine.disk.recover();
         saved.add_proofs(&machine.proofs);
         machine.process = Some(Process {
             server: Server::start(setup, saved, now + uptime_offset),
+            pid,
+            opened,
             out: Outbox::default(),
             uptime_offset,
             paused: None,
             turn_at: now,
             last_turn: now,
             stalled_until: now,
-            is_syncing: false,
-            unreported: None,
         });
         self.agenda.at(now, Event::Turn(me));
     }
@@ -177,6 +177,7 @@ impl World {
 
     pub(crate) fn resume(&mut self, id: ServerId) {
         let now = self.agenda.now;
+        self.machines[&id].daemon.iter().for_each(|daemon| self.threads.resume(daemon.pid));
         let Some(process) = self.process(id) else { return };
         let waiting = process.paused.take().unwrap_or_default();
         process.turn_at = now;
@@ -185,16 +186,17 @@ impl World {
     }
 
     pub(crate) fn turn(&mut self, id: ServerId) {
-        self.measure_disk_if_due(id);
         let now = self.agenda.now;
         let machine = self.machines.get_mut(&id).expect("it is a machine");
         let Some(process) = machine.process.as_mut().filter(|it| it.paused.is_none() && it.turn_at == now)
         else {
             return;
         };
+        if let Some(usage) = self.threads.as_process(process.pid, || process.opened.storage.take_disk_usage())
+        {
+            process.server.on_disk_usage(usage);
+        }
         let wall = Duration::from_secs(FOUNDED.as_secs().saturating_add_signed(machine.wall_offset_s)) + now;
-        let listed = Done::Listed { seconds_left: None, can_use_archive: true };
-        process.server.on_done(now + process.uptime_offset, listed);
         process.server.on_cpu_time(now + process.uptime_offset, now * u32::from(machine.is_busy));
         let due = process.server.end_turn(now + process.uptime_offset, wall, &mut process.out)
             - process.uptime_offset;
@@ -207,14 +209,13 @@ impl World {
         if let Some(proofs) = out.proofs {
             machine.proofs = proofs;
         }
-        if let Some(batch) = out.log {
-            process.unreported = Some(batch.number);
-            machine.disk.written.push_back(batch);
-        }
-        let jobs = Vec::from_iter(out.jobs.into_iter().filter_map(|job| self.begin_store_work(id, job)));
-        let idle: Vec<_> = jobs.into_iter().filter_map(|job| self.machine(id).disk.submit(job)).collect();
-        idle.into_iter().for_each(|queue| self.start_job(id, queue));
-        self.start_sync(id);
+        out.log.iter().for_each(|batch| machine.disk.state().image.written.note(batch));
+        self.threads.as_process(process.pid, || {
+            let storage = &process.opened.storage;
+            out.directory.into_iter().for_each(|directory| storage.set_directory(directory));
+            out.log.into_iter().for_each(|batch| storage.write(batch));
+            out.jobs.into_iter().for_each(|job| storage.submit(job));
+        });
         out.frames.into_iter().for_each(|(to, frame)| self.send_frame(id, to, frame.into()));
         out.replies.iter().for_each(|(path, reply)| self.send_reply(id, path, reply));
         out.answers.into_iter().for_each(|(request, answer)| self.on_answer(request, answer));
@@ -226,125 +227,18 @@ impl World {
             self.machine(id).healthy_at = Some(now);
         }
         if has_stopped {
-            self.end_process(id);
+            let pipes = self.end_service(id, Ended::Stopped);
+            self.close_connections(id, pipes);
         }
     }
 
-    pub(crate) fn end_process(&mut self, id: ServerId) {
-        self.machine(id).kill();
-        Vec::from_iter(self.machines.keys().copied()).into_iter().for_each(|to| self.send_close(id, to));
+    /// Kills the process, and gives the machine another disk.
+    pub(crate) fn replace_disk(&mut self, id: ServerId, image: Image) {
+        self.kill(id);
+        self.machines[&id].disk.state().image = image;
     }
 
     pub(crate) fn machine(&mut self, id: ServerId) -> &mut Machine {
         self.machines.get_mut(&id).expect("it is a machine")
-    }
-
-    fn start_sync(&mut self, server: ServerId) {
-        let Machine { process: Some(process), disk, life, disk_delay, .. } =
-            self.machines.get_mut(&server).unwrap()
-        else {
-            return;
-        };
-        let Some(number) = process.unreported.take_if(|_| !process.is_syncing) else { return };
-        process.is_syncing = true;
-        let mut changes = disk.written.iter().flat_map(|batch| &batch.changes);
-        let (batches, delay) = match changes
-            .any(|(_, it)| matches!(it, LogChange::Write(write) if write.must_sync()))
-        {
-            true => {
-                (disk.written.len(), *disk_delay + ms(self.rng.random_range(1..=self.shape.longest_sync_ms)))
-            }
-            false => (0, Duration::ZERO),
-        };
-        self.agenda
-            .after(delay, Event::Disk { server, life: *life, work: DiskWork::Sync { batches, number } });
-    }
-
-    fn start_job(&mut self, server: ServerId, queue: Queue) {
-        let machine = &self.machines[&server];
-        let (most_ms, syncs) = match machine.disk.jobs[&queue].front() {
-            Some(Job::Fetch { .. }) => (1500, 2),
-            Some(Job::Read { .. }) => (5, 0),
-            Some(Job::Make { .. }) => (40, 1),
-            Some(_) => (200, 1),
-            None => return,
-        };
-        let delay = machine.disk_delay * syncs + ms(self.rng.random_range(0..=most_ms));
-        let delay = if queue == Queue::Directory { delay + machine.directory_delay } else { delay };
-        self.agenda.after(delay, Event::Disk { server, life: machine.life, work: DiskWork::Job(queue) });
-    }
-
-    pub(crate) fn finish_disk_work(&mut self, id: ServerId, work: DiskWork) {
-        let done = match work {
-            DiskWork::Sync { batches, number } => {
-                self.sync(id, batches);
-                self.process(id).expect("its life goes on").is_syncing = false;
-                self.start_sync(id);
-                Some(Done::Synced(number))
-            }
-            DiskWork::Job(queue) => {
-                let job = self.machine(id).disk.jobs.get_mut(&queue).and_then(|jobs| jobs.pop_front());
-                self.start_job(id, queue);
-                self.do_job(id, job.expect("a job was started"))
-            }
-        };
-        done.into_iter().for_each(|done| self.feed(id, Input::Done(done)));
-    }
-
-    fn do_job(&mut self, me: ServerId, job: Job) -> Option<Done> {
-        let (shrunk, done) = match job {
-            Job::Flush { shard, cut, segment, pieces } => {
-                let (checkpoint, files) = history::flush(&cut, segment, pieces, self.machines[&me].build);
-                files.into_iter().for_each(|(id, file)| self.change_piece(me, shard, id, Some(file)));
-                return Some(Done::Flushed { shard, checkpoint });
-            }
-            Job::Fetch { log, from, after } => {
-                let source = Some(&self.machines[&from])
-                    .filter(|it| it.running().is_some() && self.network.joins(me, from));
-                let checkpoint = source.and_then(|source| source.disk.platter.checkpoints.get(&log));
-                return Some(Done::Fetched {
-                    log,
-                    checkpoint: checkpoint.filter(|it| it.at.index > after).cloned(),
-                });
-            }
-            Job::Read { id, shard, lookup, silent } => {
-                return Some(self.look_up(me, shard, lookup, &silent, id));
-            }
-            Job::Make { shard, tasks, silent } => {
-                tasks.into_iter().for_each(|task| self.carry_out(me, shard, task, &silent));
-                return None;
-            }
-            Job::SaveDirectory(directory) => {
-                self.machine(me).disk.platter.directory = Some(directory.clone());
-                return Some(Done::DirectorySaved(directory));
-            }
-            Job::Manifest { .. } | Job::Transfer(_) | Job::Sweep(_) | Job::Sample(_) => {
-                unreachable!("they are never queued")
-            }
-
-            Job::SaveCheckpoint { log, checkpoint } => {
-                self.machine(me).disk.platter.save_checkpoint(log, &checkpoint);
-                (log, Some(Done::Checkpointed { log, checkpoint }))
-            }
-            Job::Delete { shard, pieces } => {
-                pieces.into_iter().for_each(|id| self.change_piece(me, shard, id, None));
-                (LogId::Shard(shard), None)
-            }
-            Job::Discard { log } => {
-                self.machine(me).disk.platter.checkpoints.remove(&log);
-                let pieces = self.pieces_on(me).into_iter().filter(|(shard, _)| LogId::Shard(*shard) == log);
-                pieces.for_each(|(shard, id)| self.change_piece(me, shard, id, None));
-                (log, None)
-            }
-        };
-        if let LogId::Shard(shard) = shrunk {
-            self.check_copies(shard);
-        }
-        done
-    }
-
-    pub(crate) fn sync(&mut self, id: ServerId, batches: usize) {
-        let Machine { disk, site, .. } = self.machines.get_mut(&id).expect("it is a machine");
-        disk.sync(batches, |session, seq, payload| self.promises.synced(id, *site, session, seq, payload));
     }
 }

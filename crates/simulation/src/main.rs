@@ -18,7 +18,9 @@ struct Options {
 
 fn main() -> ExitCode {
     let Options { seeds, first, trace } = Options::parse();
-    if !trace.on {
+    if trace.on {
+        tracing_subscriber::fmt().without_time().with_ansi(false).init();
+    } else {
         // Each failure is printed below, with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }

@@ -60,10 +60,6 @@ impl Network {
     fn cut(&self, from: ServerId, to: ServerId) -> Option<&Cut> {
         self.cuts.iter().find(|cut| cut.from.contains(&from) && cut.to.contains(&to))
     }
-
-    pub fn joins(&self, a: ServerId, b: ServerId) -> bool {
-        self.cut(a, b).is_none() && self.cut(b, a).is_none()
-    }
 }
 
 impl World {
@@ -78,6 +74,16 @@ impl World {
             [a, b].into_iter().filter_map(|site| self.network.site_delays.get(&site).filter(|_| a != b));
         let distance = self.shape.delay_a_site * a.0.abs_diff(b.0).into();
         distance.min(self.shape.delay_a_site.max(ms(35))) + uplinks.sum()
+    }
+
+    /// On a connection for copies, which has the links' delays but takes none of their bandwidth.
+    pub(crate) fn arrival_of_packet(&mut self, from: ServerId, to: ServerId) -> Option<Duration> {
+        let (source, destination) = (&self.machines[&from], self.machines.get(&to)?);
+        let delay = self.delay_between(source.site, destination.site)
+            + source.uplink.slow.delay
+            + destination.inbound_delay;
+        let leaves = self.network.cut(from, to).map_or(self.agenda.now, |cut| cut.until);
+        Some(leaves + delay + Duration::from_micros(self.rng.random_range(50..500)))
     }
 
     /// The end of a connection comes after all that was sent on it, and crosses no partition.

@@ -82,6 +82,13 @@ impl World {
             .collect();
         due.into_iter().for_each(|(number, request)| self.ask(request, Purpose::Command(number)));
 
+        if self.is_reading {
+            self.read_at_random();
+        }
+        self.agenda.after(ROUND, Event::Operator);
+    }
+
+    fn read_at_random(&mut self) {
         if let Some(van) = self.fleet.iter().choose(&mut self.rng) {
             let start = match self.rng.random_bool(0.7) {
                 true => Start::Last(self.rng.random_range(1..20)),
@@ -90,7 +97,6 @@ impl World {
             self.query(van.vehicle.session(), start);
         }
         self.stir_readers();
-        self.agenda.after(ROUND, Event::Operator);
     }
 
     pub(crate) fn query(&mut self, session: SessionId, start: Start) {

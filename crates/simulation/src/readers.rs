@@ -19,6 +19,7 @@ pub(crate) struct Reader {
     began_late: Option<bool>,
     pages_read: u64,
     naps_until: Duration,
+    last_refusal: Option<Refusal>,
 }
 
 /// What a request for a page must be checked against.
@@ -31,7 +32,8 @@ pub(crate) struct Asked {
 impl Reader {
     pub fn new(shard: ShardId) -> Self {
         let cursor = Cursor::new(shard, GroupTime(0));
-        Self { cursor, next: BTreeMap::new(), began_late: None, pages_read: 0, naps_until: Duration::ZERO }
+        let (next, began_late, pages_read, naps_until, last_refusal) = Default::default();
+        Self { cursor, next, began_late, pages_read, naps_until, last_refusal }
     }
 
     fn start_again(&mut self) {
@@ -69,6 +71,7 @@ impl World {
     pub(crate) fn on_feed(&mut self, asked: Asked, answer: Result<FeedPage, Refusal>) {
         let has_written_off = self.directory().layout.write_offs.count > 0;
         let (reader, now) = (&mut self.readers[asked.reader], self.agenda.now);
+        reader.last_refusal = answer.as_ref().err().cloned();
         let page = match answer {
             _ if reader.pages_read != asked.pages_read => return,
             Ok(page) => page,
@@ -125,10 +128,8 @@ impl World {
                 world.readers[index].naps_until = Duration::ZERO;
                 world.read_feed(index);
             }
-            unfinished
-                .keys()
-                .next()
-                .map(|&index| format!("the feed is stuck at {}", world.readers[index].cursor))
+            let Reader { cursor, last_refusal, .. } = &world.readers[*unfinished.keys().next()?];
+            Some(format!("the feed is stuck at {cursor}, refused with {last_refusal:?}"))
         });
     }
 }

@@ -10,7 +10,7 @@ mod generations;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    panic,
+    thread,
     time::Duration,
 };
 
@@ -49,8 +49,9 @@ pub struct Tally {
 
 /// Runs many seeds side by side. Returns the sum of those that passed, and those that did not.
 pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>) {
-    let runs: Vec<_> =
-        seeds.into_par_iter().map(|seed| (seed, panic::catch_unwind(|| storm(seed, trace)))).collect();
+    // On a thread of the pool, a seed would take up other seeds while the log's engine recovers on a pool of its own.
+    let run = |seed| (seed, thread::spawn(move || storm(seed, trace)).join());
+    let runs: Vec<_> = seeds.into_par_iter().map(run).collect();
     let (mut total, mut failures) = (Tally::default(), BTreeMap::new());
     for (seed, run) in runs {
         match run {
@@ -144,6 +145,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         rekey_period: Duration::from_secs(pick(rng, &[5, 12, 30, 3600])),
         seed_period: Duration::from_secs(pick(rng, &[2, 30, 3600])),
         cut_bytes: pick(rng, &[4 << 10, 16 << 10, 64 << 10, 32 << 20]),
+        log_file_bytes: pick(rng, &[4 << 10, 16 << 10, 256 << 10]),
         retention: None,
         replace_after: Duration::from_secs(pick(rng, &[6, 60])),
         turn: ms(pick(rng, &[1, 2, 10])),

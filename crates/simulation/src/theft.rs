@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use directory::{Directory, Layout, Recovery, ServerId, Signed};
 use server::Request;
 
-use crate::{World, disk::Disk};
+use crate::World;
 
 impl World {
     /// Starts `stolen` on an empty disk, with the group's present directory as `lie` leaves it. The operator
@@ -14,8 +14,7 @@ impl World {
         let mut directory = self.directory().clone();
         lie(&mut directory);
         self.disks_lost += usize::from(self.gone.insert(stolen));
-        self.machine(stolen).kill();
-        self.machine(stolen).disk = Disk::default();
+        self.replace_disk(stolen, Default::default());
         self.start_from(stolen, directory);
     }
 
@@ -34,7 +33,7 @@ impl World {
 
     /// The secret is saved with the directory, which may wait behind other files while the log goes on.
     pub fn delay_saving_directories(&mut self, delay: Duration) {
-        self.machines.values_mut().for_each(|machine| machine.directory_delay = delay);
+        self.machines.values().for_each(|machine| machine.disk.state().directory_delay = delay);
     }
 
     pub fn forget_commands(&mut self) {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    rc::Rc,
     time::Duration,
 };
 
@@ -11,18 +12,23 @@ use directory::{Addresses, Directory, Layout, LogId, Member, ServerId, Site, Sit
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use server::{Counters, Health, Request, Start};
+use tempfile::TempDir;
 use vehicle::{MemoryOutbox, Outbox, Vehicle};
 use wire::{RootKey, Secret, SessionId};
 
 use crate::{
     agenda::{Agenda, Event, ms},
-    archive::Stores,
+    daemon::Inbox,
+    disk::Disk,
     fleet::Van,
+    holdings::Decoder,
     machine::{Input, Machine},
     network::Network,
     operator::Operator,
-    promises::{Promises, report},
+    promises::Promises,
     readers::Reader,
+    stores::Stores,
+    threads::Threads,
 };
 
 /// The true time at which every world begins.
@@ -30,6 +36,9 @@ pub(crate) const FOUNDED: Duration = Duration::from_secs(1_800_000_000);
 
 /// It takes three messages that are sent each second, and any of them may be lost or late.
 const DATES_MENDED_WITHIN: Duration = Duration::from_secs(10);
+
+/// A replica tells its leader each second what it holds.
+const DAMAGE_REPORTED_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -39,6 +48,8 @@ pub struct Shape {
     /// How often tickets get a new seed. They last for 28 of these.
     pub seed_period: Duration,
     pub cut_bytes: usize,
+    /// Far less than a real server's, so that the log moves on to new files, purges them and rewrites entries.
+    pub log_file_bytes: u64,
     pub retention: Option<Duration>,
     pub replace_after: Duration,
     pub turn: Duration,
@@ -77,6 +88,7 @@ impl Shape {
             rekey_period: Duration::from_secs(3600),
             seed_period: Duration::from_secs(3600),
             cut_bytes: Directory::USUAL_CUT_BYTES,
+            log_file_bytes: 64 << 10,
             retention: None,
             replace_after: Duration::from_secs(60),
             turn: ms(2),
@@ -96,6 +108,13 @@ pub struct World {
     pub(crate) shape: Shape,
     pub(crate) rng: ChaCha8Rng,
     pub(crate) agenda: Agenda,
+    pub(crate) threads: Rc<Threads>,
+    pub(crate) inbox: Inbox,
+    /// How many have been started.
+    pub(crate) processes: u32,
+    /// Each process's disk is mounted in here. Only the names of the log's files are really written.
+    pub(crate) folder: TempDir,
+    pub(crate) decoder: Decoder,
     pub(crate) root: RootKey,
     pub(crate) secret: GroupSecret,
     pub(crate) founding: Directory,
@@ -116,6 +135,8 @@ pub struct World {
     pub(crate) revoked: BTreeSet<usize>,
     /// Whether reports fall due by themselves.
     pub is_reporting: bool,
+    /// Whether queries are made, and the feed is read, outside an audit.
+    pub is_reading: bool,
     pub(crate) operator: Operator,
     pub(crate) readers: Vec<Reader>,
     pub(crate) promises: Promises,
@@ -138,7 +159,8 @@ impl World {
         let (root, secret) = (RootKey::from_seed(&rng.random()), GroupSecret::random(&mut rng));
         let sites = (1..).map(SiteId).zip(&shape.servers_in_sites);
         let homes = sites.clone().flat_map(|(site, &servers)| (0..servers).map(move |_| site));
-        let machines: BTreeMap<_, _> = (1..).map(ServerId).zip(homes.map(Machine::new)).collect();
+        let machine = |(id, site)| (id, Machine::new(site, Disk::new(seed, id, shape.longest_sync_ms)));
+        let machines: BTreeMap<_, _> = (1..).map(ServerId).zip(homes).map(machine).collect();
         let members = machines.iter().map(|(&id, machine)| (id, member(id, machine.site))).collect();
         let layout =
             Layout::found(sites.map(|(id, _)| (id, site(id))).collect(), members).expect("it is big enough");
@@ -195,7 +217,15 @@ impl World {
             promises: Promises::default(),
             agenda: Agenda::default(),
             network: Network::default(),
-            stores: Stores::default(),
+            threads: Threads::new(),
+            inbox: Inbox::default(),
+            processes: 0,
+            // The log's engine syncs its folder for itself, which is quickest in memory.
+            folder: TempDir::new_in("/dev/shm")
+                .or_else(|_| TempDir::new())
+                .expect("there is a temporary folder"),
+            decoder: Decoder::default(),
+            stores: Stores::new(seed),
             archive_url: None,
             operator: Operator::default(),
             gone: BTreeSet::new(),
@@ -204,6 +234,7 @@ impl World {
             waits: Vec::new(),
             revoked: BTreeSet::new(),
             is_reporting: false,
+            is_reading: true,
             series: 0,
             shape,
             rng,
@@ -249,14 +280,21 @@ impl World {
 
     pub fn run_for(&mut self, span: Duration) {
         let until = self.agenda.now + span;
-        while let Some(event) = self.agenda.next(until) {
+        loop {
+            self.run_threads();
+            let timer = self.threads.next_timer().filter(|at| *at <= until);
+            let event = self.agenda.next(timer.unwrap_or(until));
+            self.threads.advance_to(self.agenda.now);
+            let Some(event) = event else { if timer.is_none() { return } else { continue } };
             match event {
                 Event::Frame { from, to, frame } => self.feed(to, Input::Frame(from, frame)),
-                Event::Input { server, life, .. } | Event::Disk { server, life, .. }
-                    if self.machines[&server].life != life => {}
+                Event::Input { server, life, .. } if self.machines[&server].life != life => {}
                 Event::Input { server, input, .. } => self.feed(server, input),
-                Event::Disk { server, work, .. } => self.finish_disk_work(server, work),
-                Event::Store { server, life, work } => self.finish_store_work(server, life, *work),
+                Event::Packet(pipe, packet) => self.on_packet(pipe, packet),
+                Event::StoreRecovers(fault) => {
+                    let faults = &mut self.stores.state().faults;
+                    faults.remove(faults.iter().position(|it| *it == fault).expect("it began"));
+                }
                 Event::Turn(server) => self.turn(server),
                 Event::ToServer { server, datagram, replayed } => self.deliver(server, datagram, replayed),
                 Event::ToVehicle { vehicle, datagram } => self.on_reply(vehicle, &datagram),
@@ -300,8 +338,13 @@ impl World {
 
     /// Runs until every command is done, every server healthy, and every log whole and trusted again.
     pub fn run_until_whole(&mut self, limit: Duration) -> Duration {
+        let began = self.now();
+        if self.machines.values().any(|machine| machine.is_damaged) {
+            self.run_until(limit, |world| world.unnoticed_damage());
+            self.run_for(DAMAGE_REPORTED_WITHIN);
+        }
         self.operator.status = None;
-        let (lost, took) = (
+        let (lost, _) = (
             self.disks_lost,
             self.run_until(limit, |world| {
                 if let Some(command) = world.operator.commands.values().next() {
@@ -330,21 +373,14 @@ impl World {
             }),
         );
         self.disks_lost -= lost;
-        took
+        self.machines.values_mut().for_each(|machine| machine.is_damaged = false);
+        self.now() - began
     }
 
     /// Reads every session and the whole feed, and looks for every acknowledged report on the disks.
     pub fn audit(&mut self) {
         let sessions = self.fleet.iter().map(|van| van.vehicle.session());
         let acked: BTreeMap<_, _> = sessions.map(|session| (session, self.promises.acked(session))).collect();
-        for (id, machine) in self.machines.iter().filter(|(id, _)| !self.gone.contains(id)) {
-            for (session, seq, payload) in machine.disk.platter.reports() {
-                assert!(
-                    payload == report(session, seq),
-                    "server {id} holds wrong bytes as report {seq} of {session}"
-                );
-            }
-        }
         self.founding.layout.shard_ids().for_each(|shard| self.check_copies(shard));
 
         self.operator.audited = acked.keys().map(|&session| (session, 0)).collect();
@@ -366,15 +402,9 @@ impl World {
             .sum()
     }
 
-    /// How many reports are on the disks, counting each copy.
-    pub fn reports_on_disks(&self) -> usize {
-        self.machines.values().map(|machine| machine.disk.platter.reports().count()).sum()
-    }
-
-    /// How many cuts of a vehicle's shard are on its first founder's disk.
-    pub fn cuts_of(&self, vehicle: usize) -> u64 {
-        let shard = LogId::Shard(self.fleet[vehicle].vehicle.session().shard());
-        self.machines[&self.founders_of(vehicle)[0]].disk.platter.cuts_of(shard)
+    /// How often a server has left because its disk failed.
+    pub fn disk_failures(&self, server: ServerId) -> u64 {
+        self.machines[&server].disk_failures
     }
 
     pub fn hellos_sent(&self) -> u64 {

@@ -148,6 +148,8 @@ fn a_log_that_can_do_without_a_broken_link_sends_nothing_round_it() {
         let mut world = running(1, Shape::calm(5, 1, 1));
         let [leader, follower, ..] = world.founders_of(0);
         cut(&mut world, &[leader], &[follower], MINUTE * u32::from(is_broken), false);
+        // The answers would outweigh the log.
+        world.is_reading = false;
         world.run_for(5 * SECOND);
         world.take_traffic();
         world.push_reports(0, 2000);

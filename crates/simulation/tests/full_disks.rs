@@ -7,18 +7,26 @@ use server::{Dropped, Request};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const VEHICLES: usize = 8;
-const SMALL: DiskSpace = DiskSpace { total_bytes: 200_000, free_bytes: 200_000 };
+/// A twentieth of the disk. As on a real one, it is several flushes, and more than the log has under way.
+const RESERVE_BYTES: u64 = 30_000;
+const SMALL: DiskSpace = DiskSpace { total_bytes: 20 * RESERVE_BYTES, free_bytes: 9 * RESERVE_BYTES };
 
 const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
 fn with_small_disks(seed: u64, sites: usize, small: impl IntoIterator<Item = u16>) -> World {
-    let mut world = World::new(seed, Shape { cut_bytes: 8 << 10, ..Shape::calm(sites, 1, VEHICLES) });
-    world.run_until_whole(seconds(10));
+    let shape = Shape { cut_bytes: 8 << 10, log_file_bytes: 1 << 10, ..Shape::calm(sites, 1, VEHICLES) };
+    let mut world = World::new(seed, shape);
     small.into_iter().for_each(|id| world.inflict(Fault::ResizeDisk(ServerId(id), Some(SMALL))));
+    world.run_until_whole(seconds(10));
     world.is_reporting = true;
     world
+}
+
+fn leave_free(world: &mut World, server: ServerId, bytes: u64) {
+    let free_bytes = world.used_bytes(server) + bytes;
+    world.inflict(Fault::ResizeDisk(server, Some(DiskSpace { free_bytes, ..SMALL })));
 }
 
 fn refusals(world: &World) -> u64 {
@@ -103,19 +111,21 @@ fn two_full_disks_refuse_no_report_and_catch_up_once_reports_expire() {
 /// With two voters away, each of the others would write a whole copy of the flush.
 #[test]
 fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
-    let mut world = World::new(1, Shape { cut_bytes: 1 << 20, ..Shape::calm(5, 1, 1) });
+    let mut world =
+        World::new(1, Shape { cut_bytes: 4 << 20, log_file_bytes: 4 << 10, ..Shape::calm(5, 1, 1) });
     world.run_until_whole(seconds(10));
     let [.., short, away] = world.founders_of(0);
-    world.push_reports(0, 3000);
-    world.run_until_acked(seconds(30));
-    // Three reserves are free, which is less than the flush.
-    let free_bytes = world.disk_usage(short).replica_bytes.values().sum::<u64>() + 150_000;
-    world.inflict(Fault::ResizeDisk(short, Some(DiskSpace { total_bytes: 1_000_000, free_bytes })));
+    world.push_reports(0, 15_000);
+    world.run_until_acked(seconds(150));
+    leave_free(&mut world, short, 3 * RESERVE_BYTES);
+    run_for(&mut world, seconds(1));
     world.inflict(Fault::Kill(away));
     world.command(Request::Cut);
     world.inflict(Fault::Kill(world.founders_of(0)[2]));
     run_for(&mut world, seconds(30));
     assert_eq!(world.cuts_of(0), 1);
+    let flush_bytes: u64 = world.disk_usage(world.founders_of(0)[0]).replica_bytes.values().sum();
+    assert!(flush_bytes > 3 * RESERVE_BYTES, "a flush of {flush_bytes} bytes would have fitted");
 
     world.inflict(Fault::ResizeDisk(short, None));
     [away, world.founders_of(0)[2]]
@@ -149,10 +159,10 @@ fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
     world.is_reporting = false;
     world.run_until_acked(seconds(5));
     // Each has room for what it holds and for its reserves, and for a small shard but not the largest.
+    let shards = world.servers().into_iter().flat_map(|id| world.disk_usage(id).replica_bytes.into_values());
+    let largest_bytes = shards.max().unwrap();
     for id in world.servers() {
-        let held_bytes: u64 = world.disk_usage(id).replica_bytes.values().sum();
-        let total_bytes = held_bytes * 3 / 2 + 30_000;
-        world.inflict(Fault::ResizeDisk(id, Some(DiskSpace { total_bytes, free_bytes: total_bytes })));
+        leave_free(&mut world, id, 7 * RESERVE_BYTES + largest_bytes / 2);
     }
     run_for(&mut world, seconds(5));
 

@@ -11,7 +11,7 @@ use std::{
 };
 
 use directory::{DiskSpace, LogId, ServerId};
-use history::{NewFile, create_folder};
+use history::{NewFile, create_folder, sync_folder};
 use host::fs::{self, File};
 use wire::ShardId;
 
@@ -105,6 +105,13 @@ impl DataDir {
             total_bytes: capacity_bytes.min(disk.total_bytes),
             free_bytes: capacity_bytes.saturating_sub(self.used_bytes()).min(disk.free_bytes),
         })
+    }
+
+    /// A process may have been killed between making a shard's folder and syncing its name. A power cut would
+    /// then take all that the next one saves there.
+    pub(crate) fn sync_replica_folders(&self) -> Result<(), Failure> {
+        let shards = self.path.join("shards");
+        if fs::is_dir(&shards) { Ok(sync_folder(&shards)?) } else { Ok(()) }
     }
 
     pub(crate) fn has_capacity(&self) -> bool {

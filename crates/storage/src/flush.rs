@@ -9,7 +9,7 @@ use history::{Folder, NewFile, Source, WriteError, Writer};
 use host::sync::Mutex;
 use server::{Checkpoint, Cut, LoggedReport, reports_in};
 
-use crate::{lock, strain::Strain, throttle::Throttle};
+use crate::{lock, shared::Shared, strain::Strain, throttle::Throttle};
 
 /// A flush is written this many times faster than it filled, so that with its checkpoint it is long
 /// done when the next comes.
@@ -62,11 +62,11 @@ pub fn write(
     cut: &Cut,
     segment: SegmentId,
     pieces: Pieces,
-    buffers: &Buffers,
+    shared: &Shared,
     pace: impl Fn(u64),
 ) -> Result<Checkpoint, history::Error> {
     let needed = if Pieces::PARTS.contains(pieces) { pieces } else { Pieces::PARTS };
-    let (checkpoint, parts) = encode(folder, cut, segment, needed, buffers)?;
+    let (checkpoint, parts) = encode(folder, cut, segment, needed, shared)?;
     let descriptions = parts.each_ref().map(|(_, description)| *description);
     let part = |part: Piece| Box::new(parts[part.index()].0.clone()) as Source;
     for piece in pieces.iter() {
@@ -89,7 +89,7 @@ pub fn write(
         }
         folder.add(id, piece.description(&descriptions), file)?;
     }
-    parts.into_iter().for_each(|(bytes, _)| buffers.put_back(bytes));
+    parts.into_iter().for_each(|(bytes, _)| shared.buffers.put_back(bytes));
     Ok(checkpoint)
 }
 
@@ -124,12 +124,13 @@ fn encode(
     cut: &Cut,
     segment: SegmentId,
     wanted: Pieces,
-    buffers: &Buffers,
+    shared: &Shared,
 ) -> Result<(Checkpoint, [Encoded; PARTS]), WriteError> {
     let typical_bytes = cut.entries.iter().map(Bytes::len).sum::<usize>() / PARTS;
     let mut writers = [const { None }; PARTS];
     for part in Piece::PARTS.into_iter().filter(|part| wanted.contains(*part)) {
-        writers[part.index()] = Some(Writer::new(buffers.take(typical_bytes), folder.path())?);
+        let writer = Writer::new(shared.buffers.take(typical_bytes), folder.path())?;
+        writers[part.index()] = Some(writer.with_row_group_rows(shared.data_dir.tuning().row_group_rows));
     }
     let checkpoint = cut.make(|report| match &mut writers[Piece::of(report.session).index()] {
         Some(writer) => writer.push(for_history(report)).map(drop),

@@ -103,6 +103,11 @@ pub fn inspect_after(path: &Path, archived: &HashMap<SessionId, Position>) -> Re
     Ok(inspection)
 }
 
+/// What a file of these bytes holds, if it is an intact checkpoint.
+pub fn checkpoint_in(file: &[u8]) -> Option<Checkpoint> {
+    sealed::unseal(file).ok()
+}
+
 #[derive(Default)]
 struct Positions(HashMap<SessionId, Position>);
 

@@ -158,7 +158,7 @@ fn carry_out(shared: &Arc<Shared>, job: Job, haste: impl Fn() -> Haste) -> Resul
             let pace = flush::pace(flush::bytes_per_s(&cut.entries), &shared.strain, haste);
             Some(Done::Flushed {
                 shard,
-                checkpoint: flush::write(folder, &cut, segment, pieces, &shared.buffers, pace)?,
+                checkpoint: flush::write(folder, &cut, segment, pieces, shared, pace)?,
             })
         }
         Job::SaveCheckpoint { log, checkpoint } => {

@@ -47,6 +47,7 @@ use std::{
 };
 
 pub use self::archive::{ArchiveInspection, ArchiveListing, ArchiveProbe, ArchiveStatus, ProbeStep, Probed};
+use ::archive::Store;
 pub use copy::{CopySource, Dial, Stream};
 pub use data_dir::DataDir;
 use directory::{Directory, DiskUsage};
@@ -57,7 +58,7 @@ use host::{
     sync::{Mutex, MutexGuard},
     thread::{self, JoinHandle},
 };
-pub use inspect::{Inspection, ShardOnDisk, inspect, inspect_after};
+pub use inspect::{Inspection, ShardOnDisk, checkpoint_in, inspect, inspect_after};
 pub use outage::Outage;
 pub use proof_file::ProofFile;
 use server::{Done, Job, LogBatch, Saved, SavedReplica};
@@ -104,6 +105,7 @@ impl Storage {
         // The first turn may begin a flush, and must know whether that fits.
         lock(&shared.measured).usage = Some(DiskUsage { space, ..DiskUsage::default() });
         let mut saved = Saved { directory: sealed::load(&data_dir.directory_file())?, ..Saved::default() };
+        data_dir.sync_replica_folders()?;
         for id in data_dir::replica_folders(data_dir.path())? {
             let replica = shared.open_replica(id)?;
             let (checkpoint, pieces) =
@@ -138,9 +140,12 @@ impl Storage {
         self.shared.set_directory(directory);
     }
 
-    /// Says where the archive's credentials are. Call it before the first directory is set.
-    pub fn set_archive_credentials(&self, file: PathBuf) {
-        *lock(&self.shared.archive.credentials_file) = file;
+    /// Says how to reach the store at a URL. Call it before the first directory is set.
+    pub fn open_archives_with(
+        &self,
+        open: impl Fn(&str) -> Result<Store, ::archive::Error> + Send + 'static,
+    ) {
+        *lock(&self.shared.archive.opener) = Some(Box::new(open));
     }
 
     /// `answer` is called on another thread, or is dropped if this server is too busy.

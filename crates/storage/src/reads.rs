@@ -26,8 +26,6 @@ use crate::{
     sources::Sources,
 };
 
-/// A scan may want few of a segment's reports. This many take about 10 ms to pass over.
-const MAX_REPORTS_SCANNED: usize = 100_000;
 /// A page that has taken this long, as one decoded from distant servers may, is given as far as it goes.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A file may turn out damaged, or be compacted away, and each try after that finds another.
@@ -86,7 +84,7 @@ fn read(
             Lookup::Session { session, seqs, kept, most_bytes } => {
                 reader.session(*session, seqs.clone(), kept.since, *most_bytes)
             }
-            Lookup::Scan(scan) => reader.scan(scan).map(Some),
+            Lookup::Scan(scan) => reader.scan(scan, shared.data_dir.tuning().reports_a_scan).map(Some),
         };
         match found {
             Err(Error::Unavailable(id)) if manifest.is_archived(id.segment) => {
@@ -270,7 +268,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn scan(&self, scan: &Scan) -> Result<Found, Error> {
+    fn scan(&self, scan: &Scan, max_scanned: usize) -> Result<Found, Error> {
         let mut parts = Vec::new();
         for place in 0..self.segments.len() {
             match self.open(place)? {
@@ -285,7 +283,7 @@ impl<'a> Reader<'a> {
                 Batch::put(&report, &mut reports);
             }
             scanned += 1;
-            Ok(match reports.len() >= scan.most_bytes || scanned == MAX_REPORTS_SCANNED {
+            Ok(match reports.len() >= scan.most_bytes || scanned == max_scanned {
                 true => ControlFlow::Break(report.key()),
                 false => ControlFlow::Continue(()),
             })

@@ -16,9 +16,6 @@ use crate::{CopyProgress, copy::Urgency, lock, shared::Shared, sources::Sources,
 /// load while taking no more of the disk than that load needs.
 const COMPACTION_BYTES_PER_S: u64 = 32 << 20;
 const MAX_COMPACTION_BYTES_PER_S: u64 = 128 << 20;
-/// Work that protects nothing gives way to the log for this long, and then goes on. Otherwise a disk that
-/// is always slow would never compact, and its queries would have ever more segments to look in.
-const GIVE_WAY_FOR: Duration = Duration::from_secs(300);
 const GIVE_WAY_STEP: Duration = Duration::from_millis(200);
 
 /// A compaction takes minutes, which a repair must not wait for.
@@ -95,7 +92,7 @@ fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -
     let (_held, folder, id) = (replica.hold()?, replica.folder.as_ref()?, task.piece);
     let backlog = 1 + lock(&shared.tasks).waiting_for(Crew::Compaction).count() as u64;
     let throttle = Throttle::new(MAX_COMPACTION_BYTES_PER_S.min(COMPACTION_BYTES_PER_S * backlog));
-    let mut patience = GIVE_WAY_FOR;
+    let mut patience = shared.data_dir.tuning().give_way_for;
     let mut pace = |bytes| loop {
         let is_wanted = shared.manifest(shard).is_some_and(|it| it.keeps(shared.data_dir.server(), id));
         if shared.is_stopped() || replica.is_retired() || !is_wanted {
@@ -138,7 +135,8 @@ impl Work<'_> {
         let inputs = inputs.collect::<Result<Vec<_>, _>>()?;
         let mut left_bytes = inputs.iter().map(|input| input.description().bytes).sum();
         self.check_room(left_bytes)?;
-        let mut writer = Writer::create(self.folder.path())?;
+        let mut writer = Writer::create(self.folder.path())?
+            .with_row_group_rows(self.shared.data_dir.tuning().row_group_rows);
         let ControlFlow::Continue(()) = interleave(&inputs, FIRST_KEY, |report| {
             let written = writer.push(report)?;
             if written > 0 {

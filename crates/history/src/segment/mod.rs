@@ -20,4 +20,4 @@ mod writer;
 pub(crate) use columns::Page;
 pub(crate) use reader::Pages;
 pub use reader::{Part, Whereabouts};
-pub use writer::{Sink, Writer};
+pub use writer::{ROW_GROUP_ROWS, Sink, Writer};

@@ -18,7 +18,7 @@ use super::{
 use crate::{Key, NewFile, Report, WriteError};
 
 /// Half a megabyte of typical reports, which stays in the processor's cache while it is encoded.
-const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
+pub const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
 
 /// The library writes 8 kB at a time, which nearly doubles the kernel's work.
 const WRITE_BYTES: usize = 256 << 10;
@@ -59,6 +59,7 @@ pub struct Writer<'a, S: Sink> {
     parquet: SerializedFileWriter<S>,
     root: Vec<RowGroupEntry>,
     last: Option<Key>,
+    row_group_rows: usize,
     /// The open row group's sessions, sequence numbers, dates and clock offsets.
     numbers: [Vec<i64>; PAYLOAD_COLUMN],
     payloads: Vec<u8>,
@@ -87,10 +88,16 @@ impl<'a, S: Sink> Writer<'a, S> {
             parquet,
             root: Vec::new(),
             last: None,
+            row_group_rows: ROW_GROUP_ROWS,
             numbers: Default::default(),
             payloads: Vec::new(),
             lengths: Vec::new(),
         })
+    }
+
+    #[must_use]
+    pub fn with_row_group_rows(self, row_group_rows: usize) -> Self {
+        Self { row_group_rows, ..self }
     }
 
     /// Returns how many bytes this sent to the disk, which is usually none.
@@ -106,7 +113,7 @@ impl<'a, S: Sink> Writer<'a, S> {
         }
         self.payloads.extend_from_slice(report.payload);
         self.lengths.push(report.payload.len() as i32);
-        if self.lengths.len() < ROW_GROUP_ROWS {
+        if self.lengths.len() < self.row_group_rows {
             return Ok(0);
         }
         let before = self.offset();

@@ -10,40 +10,53 @@ use std::{
     time::Duration,
 };
 
-use super::WakeOnDrop;
 use crate::{
     WaitKey,
     scheduler::{simulated, wake},
     time::Instant,
 };
 
-pub struct Sender<T>(mpsc::Sender<T>, WakeOnDrop);
+pub struct Sender<T>(mpsc::Sender<T>, Waker);
 
-pub struct SyncSender<T>(mpsc::SyncSender<T>, WakeOnDrop);
+pub struct SyncSender<T>(mpsc::SyncSender<T>, Waker);
 
 /// The allocation gives the channel an address to wait for.
 pub struct Receiver<T>(mpsc::Receiver<T>, Arc<u8>);
 
+struct Waker(Arc<u8>);
+
+impl Waker {
+    fn wake(&self) {
+        wake(WaitKey::of(&*self.0));
+    }
+}
+
+impl Drop for Waker {
+    fn drop(&mut self) {
+        self.wake();
+    }
+}
+
 pub fn channel<T>() -> (Sender<T>, Receiver<T>) {
     let ((sender, receiver), address) = (mpsc::channel(), Arc::new(0));
-    (Sender(sender, WakeOnDrop(WaitKey::of(&*address))), Receiver(receiver, address))
+    (Sender(sender, Waker(address.clone())), Receiver(receiver, address))
 }
 
 pub fn sync_channel<T>(bound: usize) -> (SyncSender<T>, Receiver<T>) {
     assert!(bound > 0, "a simulated receiver cannot be met halfway");
     let ((sender, receiver), address) = (mpsc::sync_channel(bound), Arc::new(0));
-    (SyncSender(sender, WakeOnDrop(WaitKey::of(&*address))), Receiver(receiver, address))
+    (SyncSender(sender, Waker(address.clone())), Receiver(receiver, address))
 }
 
 impl<T> Sender<T> {
     pub fn send(&self, value: T) -> Result<(), SendError<T>> {
-        self.0.send(value).map(|()| wake(self.1.0))
+        self.0.send(value).map(|()| self.1.wake())
     }
 }
 
 impl<T> SyncSender<T> {
     pub fn try_send(&self, value: T) -> Result<(), TrySendError<T>> {
-        self.0.try_send(value).map(|()| wake(self.1.0))
+        self.0.try_send(value).map(|()| self.1.wake())
     }
 }
 

@@ -11,7 +11,7 @@ mod sample;
 mod sweep;
 mod transfer;
 
-use std::{collections::BTreeMap, mem, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 
 use archive::{Error, Store, Traffic};
 use bytes::Bytes;
@@ -48,13 +48,15 @@ pub struct ArchiveStatus {
 }
 
 pub struct ArchiveClient {
-    pub credentials_file: Mutex<PathBuf>,
+    pub opener: Mutex<Option<Opener>>,
     connection: Mutex<Option<Arc<Connection>>>,
     throttle: Throttle,
     transfers: Mutex<transfer::Recent>,
     running: Mutex<BTreeMap<Work, usize>>,
     threads: Mutex<Threads>,
 }
+
+type Opener = Box<dyn Fn(&str) -> Result<Store, Error> + Send>;
 
 /// Lasts for as long as the archive's URL does.
 pub struct Connection {
@@ -77,7 +79,7 @@ pub enum Work {
 impl Default for ArchiveClient {
     fn default() -> Self {
         Self {
-            credentials_file: Mutex::default(),
+            opener: Mutex::default(),
             connection: Mutex::default(),
             throttle: Throttle::new(TRANSFER_BYTES_PER_S),
             transfers: Mutex::default(),
@@ -88,6 +90,10 @@ impl Default for ArchiveClient {
 }
 
 impl ArchiveClient {
+    fn open(&self, url: &str) -> Result<Store, Error> {
+        lock(&self.opener).as_ref().ok_or_else(|| Error::Invalid("this server is starting".into()))?(url)
+    }
+
     pub fn status(&self) -> ArchiveStatus {
         let Some(connection) = lock(&self.connection).clone() else { return ArchiveStatus::default() };
         let failure = lock(&connection.failure).as_ref().map(Error::to_string);
@@ -140,7 +146,7 @@ pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, E
     if let Some(connection) = &*connection {
         return Ok(connection.clone());
     }
-    let store = Store::new(&archive.url, &lock(&shared.archive.credentials_file))?;
+    let store = shared.archive.open(&archive.url)?;
     let (url, cache, failure) = (archive.url.clone(), Mutex::default(), Mutex::default());
     Ok(connection.insert(Arc::new(Connection { url, group, store, cache, failure })).clone())
 }

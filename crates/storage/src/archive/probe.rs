@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use archive::{Error, Store};
+use archive::Error;
 use directory::{Object, ServerId};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
 use super::{Work, spawn, sweep};
-use crate::{lock, shared::Shared};
+use crate::shared::Shared;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,7 +49,7 @@ pub fn probe(
 
 fn carry_out(shared: &Shared, ArchiveProbe { url, token, step }: &ArchiveProbe) -> Result<Probed, Error> {
     let group = shared.directory().ok_or_else(|| Error::Invalid("this server is starting".into()))?.group;
-    let store = Store::new(url, &lock(&shared.archive.credentials_file))?;
+    let store = shared.archive.open(url)?;
     let path = |server: ServerId| format!("group-{group:016x}/probe-{token:016x}-{server}");
     let (contents, mut lacking) = (token.to_le_bytes(), Vec::new());
     match *step {

@@ -13,9 +13,8 @@ use server::{Done, Sweep};
 use super::{Work, connect, spawn, transfer::RECEIPT_SUFFIX};
 use crate::shared::Shared;
 
-/// The manifest alone makes deleting an orphan safe. This is slack for an outside reader that has just
-/// listed it, and for our own mistakes, so it does not matter if a clock is wrong.
-const ORPHAN_GRACE: Duration = Duration::from_secs(3600);
+/// No transfer takes this long, so what it leaves behind is then of no use.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 pub fn sweep(shared: &Arc<Shared>, sweep: Sweep) {
     let shard = sweep.shard;
@@ -27,7 +26,8 @@ pub fn sweep(shared: &Arc<Shared>, sweep: Sweep) {
 
 fn carry_out(shared: &Shared, Sweep { shard, epoch, manifest, to_read }: &Sweep) -> Result<Done, Error> {
     let connection = connect(shared, Some(*epoch))?;
-    let (group, late) = (connection.group, SystemTime::now() - ORPHAN_GRACE);
+    let (group, late) = (connection.group, SystemTime::now() - ABANDONED_AFTER);
+    let orphaned_before = SystemTime::now() - shared.data_dir.tuning().orphan_grace;
     let folder = Object::folder(group, *shard);
     let listed = connection.call(|store| store.list(&folder))?;
     let mut damaged = lacking(manifest, &listed);
@@ -56,7 +56,7 @@ fn carry_out(shared: &Shared, Sweep { shard, epoch, manifest, to_read }: &Sweep)
         !damaged.is_empty() || shared.directory().is_none_or(|it| it.layout.write_offs.count > 0);
     let is_garbage = |found: &&Listed| match Object::from_name(&found.name) {
         Some(object) if manifest.has_expired(object) => true,
-        Some(object) => found.modified < late && !keeps_orphans && manifest.is_superseded(object),
+        Some(object) => found.modified <= orphaned_before && !keeps_orphans && manifest.is_superseded(object),
         // Whatever else is in the folder is not ours.
         None => found.modified < late && found.name.ends_with(RECEIPT_SUFFIX),
     };

@@ -83,7 +83,8 @@ impl Log {
 
     fn purge(&self) -> Result<(), Failure> {
         // The engine caches the last block that each thread read by its place alone, and simulated servers
-        // share a thread.
+        // share a thread. A simulation stands still during the purge, so the record must be free before it.
+        self.record(|_| Ok(()))?;
         self.files.fuse.check(thread::with_fresh_locals(|| self.engine.purge_expired_files())).map(drop)
     }
 }

@@ -10,10 +10,7 @@
 
 mod listing;
 
-use std::{
-    path::PathBuf,
-    time::{Duration, SystemTime},
-};
+use std::{path::PathBuf, time::Duration};
 
 use directory::{LogId, PieceId};
 use history::Error;
@@ -21,7 +18,7 @@ use host::time::Instant;
 use serde::{Deserialize, Serialize};
 
 pub use self::listing::keep_listing;
-use crate::{Failure, lock, sealed, shared::Shared, throttle::Throttle};
+use crate::{Failure, Tuning, lock, sealed, shared::Shared, throttle::Throttle};
 
 const DAY_S: u64 = 24 * 3600;
 /// From when a pass began. Two passes and the rest between them fit, with days to spare.
@@ -33,9 +30,6 @@ const MIN_BYTES_PER_S: u64 = 8 << 20;
 const HURRIED_BYTES_PER_S: u64 = 128 << 20;
 /// Enough to notice a disk that something has ruined while the server was stopped.
 const SPOT_CHECK_BYTES: u64 = 256 << 20;
-/// Of a verified disk after a start, when it has better things to do.
-const FIRST_AFTER: Duration = Duration::from_secs(30);
-const REST_BETWEEN_PASSES: Duration = Duration::from_secs(6 * 3600);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// A crash repeats at most this much, and one piece.
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -95,10 +89,11 @@ pub fn keep_scrubbing(shared: &Shared) {
         throttle.1.spend(bytes);
         if shared.is_stopped() { Err(Error::Stopped) } else { Ok(()) }
     };
+    let Tuning { first_scrub_after, rest_between_scrubs, .. } = shared.data_dir.tuning();
     let scrubbed = Scrubber::start(shared, wall_s(), &mut pace).and_then(|mut scrubber| {
-        let mut rest = if scrubber.is_verified() { FIRST_AFTER } else { Duration::ZERO };
+        let mut rest = if scrubber.is_verified() { first_scrub_after } else { Duration::ZERO };
         while shared.rest(None, rest) {
-            rest = if scrubber.finish_pass(&mut pace)? { REST_BETWEEN_PASSES } else { RETRY_AFTER };
+            rest = if scrubber.finish_pass(&mut pace)? { rest_between_scrubs } else { RETRY_AFTER };
         }
         scrubber.stop(wall_s())
     });
@@ -106,7 +101,7 @@ pub fn keep_scrubbing(shared: &Shared) {
 }
 
 fn wall_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    host::time::since_1970().as_secs()
 }
 
 impl<'a> Scrubber<'a> {

@@ -1,0 +1,202 @@
+//! Object stores that are slow, go down, turn servers away, garble what they are given, or are not shared.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use archive::{Error, Store};
+use bytes::Bytes;
+use directory::{Archive, LogId, Object, ServerId};
+use futures_util::{FutureExt, TryStreamExt};
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path as Key};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use server::Request;
+use wire::ShardId;
+
+use crate::{World, agenda::ms};
+
+const USUAL_REQUEST_MS: f64 = 50.0;
+/// Long enough for a leader, or the archive's settings, to change while a request is on its way.
+const SLOW_REQUEST_MS: f64 = 3000.0;
+const SHARE_OF_SLOW_REQUESTS: f64 = 0.1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreFault {
+    Down,
+    /// It refuses this server's credentials.
+    Denies(ServerId),
+    /// This server sees a store of its own, which even has the group's mark.
+    Unshared(ServerId),
+    /// Objects that it did not have intact are stored wrongly.
+    Garbles,
+}
+
+/// A URL, and the server that has this store to itself, if one does.
+type Place = (String, Option<ServerId>);
+
+#[derive(Clone)]
+pub(crate) struct Stores(Arc<Mutex<State>>);
+
+pub(crate) struct State {
+    group: u64,
+    buckets: BTreeMap<Place, Bucket>,
+    pub faults: Vec<StoreFault>,
+    uploads: u64,
+    rng: ChaCha8Rng,
+}
+
+struct Bucket {
+    objects: Arc<InMemory>,
+    /// Its parts of history, when it was last looked at.
+    parts: BTreeMap<Key, Stored>,
+    /// A request has reached it since.
+    may_have_changed: bool,
+}
+
+struct Stored {
+    version: Option<String>,
+    shard: ShardId,
+    object: Object,
+    bytes: Bytes,
+    is_garbled: bool,
+}
+
+fn done<T>(request: impl Future<Output = object_store::Result<T>>) -> T {
+    request.now_or_never().expect("memory answers at once").expect("memory does not fail")
+}
+
+impl Stores {
+    pub fn new(group: u64) -> Self {
+        let (buckets, faults, rng) = (BTreeMap::new(), Vec::new(), ChaCha8Rng::seed_from_u64(group));
+        Self(Arc::new(Mutex::new(State { group, buckets, faults, uploads: 0, rng })))
+    }
+
+    /// With every upload so far accounted for.
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        let mut state = self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+        let State { buckets, faults, uploads, rng, .. } = &mut *state;
+        for bucket in buckets.values_mut().filter(|bucket| bucket.may_have_changed) {
+            *uploads += bucket.look(faults.contains(&StoreFault::Garbles), rng);
+        }
+        state
+    }
+
+    pub fn open(&self, me: ServerId, url: &str) -> Store {
+        let (stores, url) = (self.clone(), url.to_owned());
+        Store::in_memory(move || stores.reach(me, &url))
+    }
+
+    /// A request that has set out arrives, even if its server has died since.
+    fn reach(&self, me: ServerId, url: &str) -> Result<Arc<InMemory>, Error> {
+        let delay = {
+            let rng = &mut self.state().rng;
+            let longest_ms =
+                if rng.random_bool(SHARE_OF_SLOW_REQUESTS) { SLOW_REQUEST_MS } else { USUAL_REQUEST_MS };
+            ms(longest_ms.powf(rng.random()) as u64)
+        };
+        host::thread::sleep(delay);
+        let mut state = self.state();
+        if state.faults.contains(&StoreFault::Down) {
+            return Err(Error::Unavailable("it is down".into()));
+        } else if state.faults.contains(&StoreFault::Denies(me)) {
+            return Err(Error::Denied("403".into()));
+        }
+        let owner = state.faults.contains(&StoreFault::Unshared(me)).then_some(me);
+        let bucket = state.bucket((url.to_owned(), owner));
+        bucket.may_have_changed = true;
+        Ok(bucket.objects.clone())
+    }
+}
+
+impl State {
+    fn bucket(&mut self, place: Place) -> &mut Bucket {
+        self.buckets.entry(place).or_insert_with(|| {
+            let objects = Arc::new(InMemory::new());
+            let reached = objects.clone();
+            Store::in_memory(move || Ok(reached.clone())).mark(self.group).expect("memory does not fail");
+            Bucket { objects, parts: BTreeMap::new(), may_have_changed: false }
+        })
+    }
+}
+
+impl Bucket {
+    /// Returns how many parts have been uploaded since the last look.
+    fn look(&mut self, garbles: bool, rng: &mut impl Rng) -> u64 {
+        self.may_have_changed = false;
+        let (mut before, mut uploads) = (std::mem::take(&mut self.parts), 0);
+        for listed in done(self.objects.list(None).try_collect::<Vec<_>>()) {
+            let (key, mut version) = (listed.location, listed.e_tag);
+            let stored = match before.remove(&key) {
+                Some(stored) if stored.version == version => stored,
+                former => {
+                    let Some((shard, object)) = part_named(key.as_ref()) else { continue };
+                    let mut bytes = done(done(self.objects.get(&key)).bytes());
+                    let is_garbled = garbles && former.is_none_or(|former| former.is_garbled);
+                    if is_garbled {
+                        let mut garbled = bytes.to_vec();
+                        garbled[rng.random_range(0..bytes.len())] ^= 1;
+                        bytes = garbled.into();
+                        version = done(self.objects.put(&key, bytes.clone().into())).e_tag;
+                    }
+                    uploads += 1;
+                    Stored { version, shard, object, bytes, is_garbled }
+                }
+            };
+            self.parts.insert(key, stored);
+        }
+        uploads
+    }
+}
+
+fn part_named(key: &str) -> Option<(ShardId, Object)> {
+    let (shard, name) = key.split_once("/shard-")?.1.split_once('/')?;
+    Some((ShardId(shard.parse().ok()?), Object::from_name(name)?))
+}
+
+impl World {
+    /// What is in the store that the group has last been given.
+    pub(crate) fn archived(&self) -> Vec<(ShardId, Object, Bytes)> {
+        let Some(url) = self.archive_url.clone() else { return Vec::new() };
+        let mut stores = self.stores.state();
+        stores.bucket((url, None)).parts.values().map(|it| (it.shard, it.object, it.bytes.clone())).collect()
+    }
+
+    pub fn set_archive(&mut self, archive: Archive) {
+        self.archive_url = Some(archive.url.clone());
+        self.command(Request::SetArchive(Some(archive)));
+    }
+
+    /// Does what an operator does to change stores: pauses, copies every object, and names the new one.
+    pub fn move_archive(&mut self, url: &str, limit: Duration) {
+        let present = self.directory().archive.clone().expect("the group has an archive");
+        self.set_archive(Archive { paused: true, ..present.clone() });
+        self.run_until(limit, |world| {
+            world.ask_status();
+            let is_paused = world.operator.status.as_ref().is_some_and(|status| {
+                let epoch = status.archive.as_ref().filter(|it| it.paused).map_or(u64::MAX, |it| it.epoch);
+                let mut shards = status.logs.iter().filter(|(log, _)| *log != LogId::Control);
+                shards.all(|(_, seen)| seen.as_ref().is_some_and(|seen| seen.archive.epoch >= epoch))
+            });
+            (!is_paused || !world.has_done_all_commands()).then(|| "some shard has yet to pause".into())
+        });
+        let copy = self.archived();
+        let mut stores = self.stores.state();
+        let (group, bucket) = (stores.group, stores.bucket((url.into(), None)));
+        for (shard, object, bytes) in copy {
+            done(bucket.objects.put(&object.path(group, shard).into(), bytes.into()));
+        }
+        bucket.look(false, &mut self.rng);
+        drop(stores);
+        // A copy takes time, and misses whatever is uploaded meanwhile.
+        self.run_for(Duration::from_secs(10));
+        self.set_archive(Archive::new(url.into(), present.after_s));
+    }
+
+    /// How many objects the archive has, and how many have ever been written to any store.
+    pub fn objects_and_uploads(&self) -> (usize, u64) {
+        (self.archived().len(), self.stores.state().uploads)
+    }
+}

@@ -1,0 +1,120 @@
+//! What a server has told its storage to log, by which that storage is judged.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+};
+
+use bytes::Bytes;
+use directory::{LogId, ServerId};
+use memchr::memmem;
+use replication::{LogWrite, SavedLog};
+use server::{LogBatch, LogChange, Saved};
+use wire::SessionId;
+
+use crate::disk::{Inode, Tree};
+
+/// `None` discards the log.
+type Changes = Vec<(LogId, Option<LogWrite>)>;
+
+#[derive(Clone, Default)]
+pub(crate) struct Written {
+    /// What recovery last found, and the batches that have since been reported as synced.
+    pub logs: BTreeMap<LogId, SavedLog>,
+    unreported: VecDeque<(u64, Changes)>,
+    /// The shards' entries whose bytes have yet to be seen on the disk.
+    unseen: Vec<Bytes>,
+    /// By damage. A server cannot know that it is writing to one, and its disk counts as lost already.
+    pub deleted_files: Vec<Inode>,
+}
+
+fn apply(logs: &mut BTreeMap<LogId, SavedLog>, changes: &Changes) {
+    for (log, write) in changes {
+        match write {
+            Some(write) => logs.entry(*log).or_default().apply(write),
+            None => drop(logs.remove(log)),
+        }
+    }
+}
+
+impl Written {
+    pub fn note(&mut self, batch: &LogBatch) {
+        let changes = Vec::from_iter(batch.changes.iter().map(|(log, change)| match change {
+            LogChange::Write(write) => (*log, Some(write.clone())),
+            LogChange::Discard => (*log, None),
+        }));
+        let writes = changes.iter().filter(|(log, _)| *log != LogId::Control).flat_map(|(_, write)| write);
+        self.unseen
+            .extend(writes.flat_map(|write| &write.entries).filter_map(replication::proposal_in).cloned());
+        self.unreported.push_back((batch.number, changes));
+    }
+
+    pub fn note_synced(&mut self, number: u64) {
+        while let Some((_, changes)) = self.unreported.pop_front_if(|(batch, _)| *batch <= number) {
+            apply(&mut self.logs, &changes);
+        }
+    }
+
+    /// The entries that a power cut would now leave in `span` of a file. This knows nothing of the log's format.
+    pub fn take_durable(&mut self, tree: &Tree, path: &str, inode: Inode, span: Range<usize>) -> Vec<Bytes> {
+        if self.unseen.is_empty() || !tree.is_durable(path, inode) && !self.deleted_files.contains(&inode) {
+            return Vec::new();
+        }
+        let bytes = &tree.file(inode).expect("it is a file").durable[span];
+        self.unseen.extract_if(.., |entry| memmem::find(bytes, entry).is_some()).collect()
+    }
+
+    /// Starts again from what recovery has found. Returns the entries that turn out to have reached the disk.
+    pub fn restart(&mut self, tree: &Tree, saved: &Saved) -> Vec<Bytes> {
+        let mut durable = Vec::new();
+        for (path, file) in
+            tree.files_under("log").into_iter().filter(|(path, _)| !path.ends_with(".damaged"))
+        {
+            let inode = tree.find(&path).expect("it was listed");
+            durable.extend(self.take_durable(tree, &path, inode, 0..file.durable.len()));
+        }
+        let logs = saved.replicas.iter().map(|(log, replica)| (*log, replica.log.clone())).collect();
+        *self = Self { logs, ..Self::default() };
+        durable
+    }
+
+    /// An undamaged disk gives back every batch that was reported as synced, and perhaps the next few, each whole.
+    /// So a torn tail costs no replica its standing. Entries under a checkpoint may or may not be there.
+    pub fn check_recovered(&self, server: ServerId, saved: &Saved) {
+        // Its checkpoint is deleted meanwhile, on another thread.
+        let is_leaving = |log: &LogId| {
+            let mut changes = self.unreported.iter().flat_map(|(_, changes)| changes);
+            changes.any(|(id, write)| id == log && write.is_none())
+        };
+        let differences = |logs: &BTreeMap<LogId, SavedLog>| {
+            let ids = BTreeSet::from_iter(logs.keys().chain(saved.replicas.keys()));
+            let differing = ids.into_iter().filter(|id| !is_leaving(id)).filter_map(|id| {
+                let replica = saved.replicas.get(id);
+                let base = replica.and_then(|it| it.checkpoint.as_ref()).map_or(0, |it| it.at.index);
+                let [expected, found] = [logs.get(id), replica.map(|it| &it.log)].map(|log| {
+                    let mut log = log.cloned().unwrap_or_default();
+                    log.entries.retain(|entry| entry.index > base);
+                    log
+                });
+                (expected != found).then(|| format!("{id} after {base} as {found:?}, not {expected:?}"))
+            });
+            Vec::from_iter(differing)
+        };
+        let (mut logs, mut unreported) = (self.logs.clone(), self.unreported.iter());
+        while !differences(&logs).is_empty() {
+            let Some((_, changes)) = unreported.next() else {
+                panic!(
+                    "server {server} recovered {:?}, and no later batch explains it",
+                    differences(&self.logs)
+                );
+            };
+            apply(&mut logs, changes);
+        }
+    }
+}
+
+/// The reports in an entry of a shard's log.
+pub(crate) fn reports_in(entry: &Bytes) -> Vec<(SessionId, u64, Bytes)> {
+    let entry = server::decompress(entry).expect("a leader made it");
+    server::reports_in(&entry).map(|it| (it.session, it.seq, entry.slice_ref(it.payload))).collect()
+}
