@@ -72,6 +72,9 @@ pub(crate) struct SlowServers {
     ejection: Ejection,
     /// When a round trip to another site was last on time, as of the last tick.
     prompt_at: Duration,
+    /// Since when round trips have been seen to be late. Idle links are timed only each second, so `prompt_at`
+    /// may be long before anything went wrong.
+    late_since: Option<Duration>,
     /// It counts as choked until this has run out.
     choked_credit: Duration,
     /// The control group's last word on whether the cap has room for this server.
@@ -87,6 +90,7 @@ impl SlowServers {
             checks: SelfChecks::new(),
             ejection: Ejection::new(),
             prompt_at: now,
+            late_since: None,
             choked_credit: Duration::ZERO,
             may_leave_routes: true,
             compared_at: now,
@@ -226,7 +230,9 @@ impl SlowServers {
         self.prompt_at = elsewhere().map(|link| link.prompt_at).max().unwrap_or(now);
         let late = || elsewhere().filter_map(|link| link.late_while_others_are_prompt(now));
         let ours_alone = late().filter(|&is_ours_alone| is_ours_alone).count();
-        let is_choked = now >= self.prompt_at + CHOKED_AFTER
+        self.late_since.take_if(|since| *since < self.prompt_at);
+        self.late_since = self.late_since.or(late().next().map(|_| now));
+        let is_choked = self.late_since.is_some_and(|since| now >= since + CHOKED_AFTER)
             && ours_alone >= 2
             && 2 * ours_alone > late().count()
             && !(self.checks.is_busy(now) || self.checks.is_starved(now));
