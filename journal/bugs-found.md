@@ -113,3 +113,8 @@ unchanged up to the calm, and changed one thing from then on:
 The bound on a whole server's memtables still counts them all. In the 546 recoveries with 4 KiB flushes among seeds 20000 to 21199, the p99 fell from 11 s to 7, and the
 longest from 18.25 s to 9.25. With flushes of 32 MiB a seal's round trips matter far less, but one holder's slow disk had the same effect, and
 `a_backlog_is_not_refused_because_flushes_wait_for_their_seals` pins that. The gate is still on or off, where a rate would serve better.
+
+**Three stops needed an operator, and should not have.** All were found on real processes at `40f9010`, in cases that the simulation left out. It slowed a disk's log and
+flushes together, so it never had [a leader whose flushes alone hung](slow-servers.md#a-leader-whose-disk-hangs). It slowed servers one by one, so it never had
+[a site's uplink](slow-servers.md#what-we-got-wrong) that got sound servers ejected. And it had no daemon, which is what
+[discarded the restart proofs](outliving-a-failed-disk.md#the-restart-proof-outlives-a-failure) when a disk was full for two seconds.

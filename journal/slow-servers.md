@@ -45,11 +45,13 @@ Three things keep leadership from wandering, and each has a test in `simulation/
 - **A judge compares with its own disk,** and not only with the median. The five replicas of an overloaded shard all stand out among idle neighbours, but not among
   themselves. Those neighbours may still name them and move routes away, within the cap, which costs no report.
 - **It remembers its own worst flush for a minute or two.** Otherwise, after a stall that all five shared, the first three to recover would depose the leader. The price
-  is that a leader which stays hung after such a stall is replaced only when it has been hung three times as long.
+  is that a leader which stays hung after such a stall is replaced only when it has been hung three times as long. At first it forgot its own last *sync* after a
+  second, as its pulses do. An overloaded shard writes in bursts, so the followers that finished first then deposed a leader whose syncs took 1 s to their 0.6 to 0.9.
 - **The leader hands over to one of its accusers.** A server whose log hangs cannot win an election, but one whose flushes hang can, so a takeover could pass a shard
-  between two such servers. A disk does not delay a hand-over's messages, so takeovers are now only for slow links.
+  between two such servers. With takeovers, 5 of 8 simulated seeds had a case that needed more than one election, and one needed ten. With hand-overs none did.
+  A disk does not delay a hand-over's messages, so takeovers are now only for slow links.
 
-A hung flush is acted on after about 6.5 s, and a hung log after about 2 s. Reads and repairs that hang are not timed here.
+By their limits, a hung flush is acted on after about 6.5 s, and a hung log after about 2 s. Reads and repairs that hang are not timed here.
 
 ## Coming back
 
@@ -70,7 +72,7 @@ another bad second. So the server proves itself with padding first. A starved CP
 | A choked server may return as soon as one round trip is on time | It said that it was healthy for 0.1 s in one run and 1.0 s in another, in mid-fault | It stays out for as long again as it was choked, up to 3 s. This came after the runs below, and no test isolates it |
 | A late loop means a slow CPU | A disk held to 20 operations a second was named as one | The neighbours' symptom comes first |
 | A judge that is itself slow sees every link late | Three servers behind one uplink of 150 ms each way had the other sites' servers named slow. To each, its two prompt siblings made the median prompt. The simulation slowed servers one by one, so siblings lagged too. With a site's uplink as a fault, 10 of 24 runs over six layouts blamed a sound server | Round trips are compared only with those to third sites |
-| A link with no new round trip has no lag | 5 of those 24 still did. A link's lag was forgotten after two ticks while it counted as fresh for 250 ms, so a late link that was seldom timed looked prompt | Its last round trip stands. None of the 24 blames a sound server |
+| A link with no new round trip has no lag | 5 of those 24 still did. A link's lag was forgotten after two ticks while it counted as fresh for 250 ms, so a late link that was seldom timed looked prompt | Its last round trip stands. None of the 24 blames a sound server. On real processes in sites of 3, 2 and 1, sound servers were ejected in 4 runs of 6 at `40f9010`, and in 0 of 7 with both changes |
 
 ## `gray.toml`, on one machine
 

@@ -89,7 +89,8 @@ impl DiskTimer {
     /// What to compare a neighbour with: the median of `others` and ourselves, but never less than our own.
     /// Our suspicion offers to take over the neighbour's work, so we must be far better at it.
     pub(super) fn usual_among(&self, others: impl Iterator<Item = DiskLag>, now: Duration) -> DiskLag {
-        let own = DiskLag::new(self.sync_lag(now), self.worst_flush_lag.get());
+        // A disk that has had nothing to sync lately is no quicker for that.
+        let own = DiskLag::new(self.sync_lag(now).max(self.last_sync.0), self.worst_flush_lag.get());
         let all = Vec::from_iter(others.chain([own]));
         let usual = |part: fn(&DiskLag) -> u32| {
             let mut values = Vec::from_iter(all.iter().map(part));
