@@ -1,25 +1,287 @@
-# For `promtool test rules`. In each, nothing is amiss for the first 10 minutes.
+# For `promtool test rules`. In each, nothing is amiss for the first 10 minutes. Silence pages, so most begin with the
+# three series of a well group.
 rule_files: [alerts.yml]
+evaluation_interval: 15s
 
 tests:
-  - name: a shard with a lost copy, and one with no leader
-    interval: 1m
+  - name: a well group, with acks in time and a few refused
+    interval: 15s
     input_series:
-      - { series: 'wrenfield_log_current_copies{instance="a", log="1"}', values: 5x10 4x30 }
-      - { series: 'wrenfield_log_leading{instance="a", log="1"}', values: 1x40 }
-      - { series: 'wrenfield_log_leading{instance="b", log="1"}', values: 0x40 }
-      - { series: 'wrenfield_log_leading{instance="a", log="2"}', values: 1x10 0x30 }
+      - &shards { series: 'wrenfield_shards{instance="a"}', values: 1x300 }
+      - &acknowledging { series: 'wrenfield_log_claim{instance="a", log="0", claim="acks", standing="holds"}', values: 1x300 }
+      - &control { series: 'wrenfield_log_leading{instance="a", log="control"}', values: 1x300 }
+      - &acks { series: 'wrenfield_acks_total{instance="a"}', values: 0+1000x300 }
+      - &timed { series: 'wrenfield_ack_seconds_count{instance="a"}', values: 0+1000x300 }
+      - &reports { series: 'wrenfield_shard_reports{instance="a", log="0"}', values: 5x300 }
+      - &all_sent { series: 'wrenfield_replies_dropped_total{instance="a"}', values: 0x300 }
+      - &few_refused { series: 'wrenfield_dropped_total{instance="a", reason="busy"}', values: 0+5x300 }
+      - { series: 'wrenfield_ack_seconds_bucket{instance="a", le="0.25"}', values: 0+995x300 }
     promql_expr_test:
       - &quiet { expr: ALERTS, eval_time: 10m, exp_samples: [] }
-      - expr: &firing count by (alertname, log) (ALERTS{alertstate="firing"})
-        eval_time: 30m
+      - { expr: &firing 'count by (alertname, log) (ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [] }
+
+  - name: three servers die, the rest follow while the page is pending, and it fires all the same and stays
+    interval: 15s
+    input_series:
+      - { series: 'wrenfield_shards{instance="a"}', values: 1x44 stale }
+      - { series: 'wrenfield_log_claim{instance="a", log="0", claim="acks", standing="holds"}', values: 1x40 0x3 stale }
+      - { series: 'wrenfield_log_leading{instance="a", log="control"}', values: 1x40 0x3 stale }
+    promql_expr_test:
+      - *quiet
+      - { expr: *firing, eval_time: 11m30s, exp_samples: &outage [{ labels: '{alertname="WrenfieldNotAcknowledging"}', value: 1 }] }
+      - { expr: *firing, eval_time: 3h, exp_samples: *outage }
+
+  - name: a shard that has no leader, or whose probes fail
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shards{instance="b"}', values: 2x300 }
+      - { series: 'wrenfield_log_claim{instance="b", log="1", claim="acks", standing="holds"}', values: 1x40 0x80 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
         exp_samples:
-          - { labels: '{alertname="WrenfieldShardShortOfReplicas", log="1"}', value: 1 }
-          - { labels: '{alertname="WrenfieldLogStalled", log="2"}', value: 1 }
+          - { labels: '{alertname="WrenfieldNotAcknowledging"}', value: 1 }
+
+  - name: a shard all of whose replicas are dead, in a group that lives
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shards{instance="b"}', values: 2x300 }
+      - { series: 'wrenfield_log_claim{instance="c", log="1", claim="acks", standing="holds"}', values: 1x40 stale }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldNotAcknowledging"}', value: 1 }
+
+  - name: but not a shard that changes its leader again and again
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shards{instance="b"}', values: 2x300 }
+      - { series: 'wrenfield_log_claim{instance="b", log="1", claim="acks", standing="holds"}', values: 1x40 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 1x9 }
+      - { series: 'wrenfield_log_claim{instance="c", log="1", claim="acks", standing="holds"}', values: 0x40 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0x9 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: []
+
+  - name: servers that all lack keys
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_can_receive{instance="a"}', values: 1x40 0x80 }
+      - { series: 'wrenfield_can_receive{instance="b"}', values: 0x120 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldNoServerInService"}', value: 1 }
+
+  - name: a server in the routes that cannot reach a working shard
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_healthy{instance="a", health="healthy"}', values: 1x120 }
+      - { series: 'wrenfield_shards_unreached{instance="a"}', values: 0x40 1x80 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldShardUnreached"}', value: 1 }
+
+  - name: packets refused by an overloaded shard
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *acks
+      - *all_sent
+      - { series: 'wrenfield_dropped_total{instance="a", reason="busy"}', values: 0x40 0+20x80 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldRefusingReports"}', value: 1 }
+
+  - name: packets refused by a shard with full disks
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *acks
+      - *all_sent
+      - { series: 'wrenfield_dropped_total{instance="a", reason="disk_full"}', values: 0x40 0+20x80 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldRefusingReports"}', value: 1 }
+
+  - name: packets refused by a server with no nonces
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *acks
+      - *all_sent
+      - { series: 'wrenfield_dropped_total{instance="a", reason="not_ready"}', values: 0x40 0+20x80 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldRefusingReports"}', value: 1 }
+
+  - name: a shard that gives no verdicts
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *acks
+      - *all_sent
+      - { series: 'wrenfield_dropped_total{instance="a", reason="unanswered"}', values: 0x40 0+20x80 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldRefusingReports"}', value: 1 }
+
+  - name: acks that the kernel will not send
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *acks
+      - *few_refused
+      - { series: 'wrenfield_replies_dropped_total{instance="a"}', values: 0x40 0+20x80 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldRefusingReports"}', value: 1 }
+
+  - name: well servers that no packet reaches
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *reports
+      - { series: 'wrenfield_acks_total{instance="a"}', values: 0+1000x40 40000x80 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldAcksFallen"}', value: 1 }
+
+  - name: but not a new group that has had no report yet
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_acks_total{instance="a"}', values: 0x120 }
+      - { series: 'wrenfield_shard_reports{instance="a", log="0"}', values: 0x120 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: []
+
+  - name: two acks in a hundred that take over 250 ms
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *timed
+      - { series: 'wrenfield_ack_seconds_bucket{instance="a", le="0.25"}', values: 0+1000x40 40980+980x80 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldAcksSlow"}', value: 1 }
+
+  - name: history that cannot be read
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_log_leading{instance="a", log="0"}', values: 1x300 }
+      - { series: 'wrenfield_log_claim{instance="a", log="0", claim="reads", standing="holds"}', values: 1x40 0x80 }
+      - { series: 'wrenfield_log_claim{instance="b", log="0", claim="reads", standing="holds"}', values: 0x120 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldHistoryUnreadable", log="0"}', value: 1 }
+
+  - name: a control group that is down
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - { series: 'wrenfield_log_leading{instance="a", log="control"}', values: 1x40 stale }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldControlGroupStalled"}', value: 1 }
+
+  - name: a shard that has long been short of a copy
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_log_leading{instance="a", log="0"}', values: 1x300 }
+      - { series: 'wrenfield_log_current_copies{instance="a", log="0"}', values: 5x40 4x260 }
+      - { series: 'wrenfield_log_claim{instance="a", log="0", claim="redundancy", standing="fails"}', values: 0x40 1x260 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 72m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldShardShortOfReplicas", log="0"}', value: 1 }
+          - { labels: '{alertname="WrenfieldHistoryDamaged", log="0"}', value: 1 }
 
   - name: keys that nobody tops up
     interval: 1m
     input_series:
+      - *shards
+      - *acknowledging
+      - *control
       - { series: 'wrenfield_keys_left_seconds{instance="a"}', values: 44000-60x40 }
     promql_expr_test:
       - *quiet
@@ -28,6 +290,9 @@ tests:
   - name: a rekey that a whole shard has missed, but not one that only a lagging replica has
     interval: 1m
     input_series:
+      - *shards
+      - *acknowledging
+      - *control
       - { series: 'wrenfield_shard_last_rekey{instance="a", log="1"}', values: 7x10 8x30 }
       - { series: 'wrenfield_log_applied{instance="a", log="1"}', values: 90x40 }
       - { series: 'wrenfield_shard_last_rekey{instance="a", log="2"}', values: 7x40 }
@@ -41,6 +306,9 @@ tests:
   - name: a fresh rekey that a shard has missed
     interval: 1m
     input_series:
+      - *shards
+      - *acknowledging
+      - *control
       - { series: 'wrenfield_key_series{instance="a"}', values: 0x10 1x30 }
       - { series: 'wrenfield_shard_key_series{instance="a", log="1"}', values: 0x40 }
     promql_expr_test: [*quiet, *pending]
@@ -48,6 +316,9 @@ tests:
   - name: clocks that all step 30 days ahead, but for one
     interval: 1m
     input_series:
+      - *shards
+      - *acknowledging
+      - *control
       - { series: 'wrenfield_date_seconds{instance="a"}', values: 0+60x10 2592660+60x30 }
       - { series: 'wrenfield_clock_skew_seconds{instance="a"}', values: 0x10 -2592000x30 }
     promql_expr_test:
@@ -61,6 +332,9 @@ tests:
   - name: a disk that will soon be full, one that something else has filled, and a shard with no room
     interval: 1m
     input_series:
+      - *shards
+      - *acknowledging
+      - *control
       - { series: 'wrenfield_disk_left_seconds{instance="a"}', values: 9000000x10 900000x30 }
       - { series: 'wrenfield_disk_free_bytes{instance="b"}', values: 500x10 90x30 }
       - { series: 'wrenfield_disk_size_bytes{instance="b"}', values: 1000x40 }
@@ -76,6 +350,9 @@ tests:
   - name: an archive that is out of reach, behind and damaged
     interval: 1m
     input_series:
+      - *shards
+      - *acknowledging
+      - *control
       - { series: 'wrenfield_archive_usable{instance="a"}', values: 1x10 0x30 }
       - { series: 'wrenfield_archive_behind_seconds{instance="a", log="1"}', values: 0x10 4000x30 }
       - { series: 'wrenfield_archive_objects_damaged{instance="a", log="1"}', values: 0x10 1x30 }
@@ -91,6 +368,9 @@ tests:
   - name: a server that keeps falling slow, but not one that did so once
     interval: 1m
     input_series:
+      - *shards
+      - *acknowledging
+      - *control
       - { series: 'wrenfield_slow{instance="a", cause="network"}', values: 0x20 1 0 1 0 1 0 1 0 1 0 }
       - { series: 'wrenfield_slow{instance="b", cause="cpu"}', values: 0x27 1 0 0 }
     promql_expr_test:

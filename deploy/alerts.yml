@@ -1,13 +1,76 @@
-# For one group, scraped as in prometheus.yml. "page" means that reports are waiting, or soon will be.
+# For one group, scraped as in prometheus.yml. "page" means that reports are waiting, or soon will be,
+# or that history cannot be read.
 groups:
   - name: wrenfield
     rules:
-      - alert: WrenfieldLogStalled
-        expr: max by (log) (wrenfield_log_leading) == 0
+      # The first alerts fire on the absence of proof, since a dead server reports no fault. Only a leader can prove a
+      # claim, and one scrape may fall between two leaders, so a proof counts for three scrapes.
+      - record: log_claim:wrenfield_proven:max45s
+        expr: max by (log, claim) (max_over_time(wrenfield_log_claim{standing="holds"}[45s]))
+
+      # It has no label of a shard or a server, so it stays one alert while an outage spreads, even to every server.
+      - alert: WrenfieldNotAcknowledging
+        expr: |
+          (max(max_over_time(wrenfield_shards[1h])) or vector(1))
+          - (sum(log_claim:wrenfield_proven:max45s{claim="acks"}) or vector(0)) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} shards have not been shown to take reports, or cannot be scraped. `wrenfield status` says why."
+
+      # Shards commit just as well when no server has the keys, the time or the nonces to answer a vehicle.
+      - alert: WrenfieldNoServerInService
+        expr: max(wrenfield_can_receive) == 0
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Log {{ $labels.log }} is committing nothing. `wrenfield status` says whom it is waiting for."
+          summary: "Servers are running, but none can answer vehicles. `wrenfield status` says why."
+
+      - alert: WrenfieldShardUnreached
+        expr: count(wrenfield_shards_unreached > 0 and on (instance) wrenfield_healthy == 1) unless on () ALERTS{alertname="WrenfieldNotAcknowledging"}
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} servers are in the routes, but get no answer from some shard. `wrenfield status` names them."
+
+      - alert: WrenfieldRefusingReports
+        expr: |
+          sum(rate(wrenfield_dropped_total{reason=~"busy|disk_full|not_ready|unanswered"}[2m])) + sum(rate(wrenfield_replies_dropped_total[2m]))
+          > 0.01 * sum(rate(wrenfield_acks_total[2m]))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "More than 1% of packets are being told to try again, or get no answer. Look for a slow or full disk, or add servers."
+
+      # Servers cannot see packets that never arrive, and cannot tell those that they fail to open from an attack.
+      - alert: WrenfieldAcksFallen
+        expr: sum(rate(wrenfield_acks_total[2m])) <= 0.05 * sum(rate(wrenfield_acks_total[1d])) and sum(wrenfield_shard_reports) > 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "Acks are under a twentieth of the last day's rate. Check the routes, the router and the firewall, and REFUSED in `wrenfield status`."
+
+      - alert: WrenfieldAcksSlow
+        expr: 1 - sum(rate(wrenfield_ack_seconds_bucket{le="0.25"}[2m])) / sum(rate(wrenfield_ack_seconds_count[2m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of acks take over 250 ms. wrenfield_sync_seconds and wrenfield_commit_seconds show where."
+
+      # A shard that is down altogether has paged already.
+      - alert: WrenfieldHistoryUnreadable
+        expr: log_claim:wrenfield_proven:max45s{claim="reads"} == 0 and on (log) max by (log) (wrenfield_log_leading) == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Some history of shard {{ $labels.log }} cannot be read. Wipe no disk, and run `wrenfield status`."
+
+      - alert: WrenfieldControlGroupStalled
+        expr: absent(wrenfield_log_leading{log="control"} == 1) and on () count(wrenfield_shards)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The control group is committing nothing, so no key is minted and nothing repaired. `wrenfield status` says whom it awaits."
 
       # Keys are kept a day ahead, unless the rekey period is minutes long: lower this for such a group.
       - alert: WrenfieldKeysRunningLow
@@ -49,13 +112,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is much slower than its peers. Look at its {{ $labels.cause }}, or run `wrenfield remove`."
 
-      - alert: WrenfieldRefusingReports
-        expr: sum(rate(wrenfield_dropped_total{reason=~"busy|unanswered"}[5m])) > 0.01 * sum(rate(wrenfield_acks_total[5m]))
-        for: 10m
-        labels: { severity: page }
-        annotations:
-          summary: "More than 1% of packets are being told to try again, or get no verdict. Look for a slow disk, or add servers."
-
       # Servers whose clocks are all wrong alike cannot tell, so this goes by Prometheus's own clock.
       - alert: WrenfieldDatesWrong
         expr: abs(quantile(0.5, wrenfield_date_seconds - timestamp(wrenfield_date_seconds))) > 15
@@ -87,7 +143,7 @@ groups:
           summary: "Shard {{ $labels.log }} refuses reports for want of disk space. Free some, or run `wrenfield retain` or `wrenfield add`."
 
       - alert: WrenfieldHistoryDamaged
-        expr: wrenfield_shard_spare_disks < 2
+        expr: max by (log) (wrenfield_log_claim{claim="redundancy", standing="fails"} and on (instance, log) wrenfield_log_leading == 1) == 1
         for: 1h
         labels: { severity: ticket }
         annotations:
