@@ -81,8 +81,9 @@ fn a_server_logs_one_json_object_a_line_if_asked() {
     let server = group.start(&format!("server --config {CONFIG} --log-format json"), "");
     wait_until("it to be healthy", || server.stderr().contains("Healthy"));
 
-    let first: Value = serde_json::from_str(server.stderr().lines().next().unwrap()).unwrap();
-    assert_eq!([&first["level"], &first["message"], &first["server"]], ["INFO", "listening", "1"]);
+    let line = |nth| serde_json::from_str::<Value>(server.stderr().lines().nth(nth).unwrap()).unwrap();
+    assert_eq!(line(0)["message"], "using the data directory");
+    assert_eq!([&line(1)["level"], &line(1)["message"], &line(1)["server"]], ["INFO", "listening", "1"]);
 }
 
 #[test]
