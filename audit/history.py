@@ -50,7 +50,7 @@ def coded(found, dice):
     faults.wipe(wiped)
     faults.start(wiped)
     stage.group.forget(dead)
-    stage.operate("remove", dead.id)
+    stage.operate("remove", dead.id, "--yes")
     stage.recover()
     lose_and_read(stage, dice.sample(stage.group.servers, 2), "after a replacement")
 

@@ -172,7 +172,7 @@ def disks(found, dice):
     dead = dice.choice(servers[:4])
     stage.group.forget(dead)
     faults.start(*stage.group.servers)
-    stage.operate("remove", dead.id)
+    stage.operate("remove", dead.id, "--yes")
 
 
 def damage(found, dice):

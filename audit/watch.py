@@ -97,7 +97,7 @@ class Watch:
         def has_taken_effect():
             nonlocal command
             if command is None or command.poll():  # it refuses until every survivor answers
-                command = self.group.spawn("write-off", "write-off", *ids, "--accept-data-loss")
+                command = self.group.spawn("write-off", "write-off", *ids, "--yes")
             status = self.group.status()
             return status and not any(server["id"] in ids for server in status["servers"])
 

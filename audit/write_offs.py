@@ -188,7 +188,7 @@ def write_off(stage, lost, shards, safe_until):
     members = len(stage.group.status()["servers"])
     stage.group.run_once(["write-off", *(server.id for server in lost)])
     unchanged = len(stage.group.status()["servers"]) == members
-    stage.tried("write-off", unchanged, "without --accept-data-loss, nobody is removed")
+    stage.tried("write-off", unchanged, "without --yes, nobody is removed")
     stage.write_off(lost, shards, safe_until)
     if len(stage.group.servers) < 5:
         # The operating guide's next step is `add`, so the command must return, or else ask for that.

@@ -1,6 +1,6 @@
 //! A blocking client.
 
-use std::{iter, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{io, iter, num::NonZeroU64, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use context::GroupTime;
@@ -35,6 +35,11 @@ pub enum Error {
         "no answer from {address}: {cause}; check that it is running, and of the same group as these credentials"
     )]
     Unreachable { address: String, cause: String },
+    #[error(
+        "the server at {address} is running, but its certificate has been revoked or replaced; if it has been given \
+         a new one, see that it has restarted, and that your revoked.txt is the latest"
+    )]
+    Distrusted { address: String },
     /// The group understood, and said no.
     #[error(transparent)]
     Refused(Refusal),
@@ -48,7 +53,7 @@ impl Error {
     /// Whether the same call may work later, or at another server.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Unreachable { .. } => true,
+            Self::Unreachable { .. } | Self::Distrusted { .. } => true,
             Self::Refused(refusal) => refusal.is_transient(),
             Self::Rejected { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
             Self::Unreadable { .. } => false,
@@ -305,11 +310,13 @@ impl Client {
 
     fn fetch(&self, request: RequestBuilder) -> Result<Bytes, Error> {
         let address = || self.address.to_string();
-        let (status, body) =
-            request
-                .send()
-                .and_then(|response| Ok((response.status(), response.bytes()?)))
-                .map_err(|error| Error::Unreachable { address: address(), cause: root_cause(&error) })?;
+        let (status, body) = request
+            .send()
+            .and_then(|response| Ok((response.status(), response.bytes()?)))
+            .map_err(|error| match root_cause(&error) {
+            cause if is_revocation(cause) => Error::Distrusted { address: address() },
+            cause => Error::Unreachable { address: address(), cause: cause.to_string() },
+        })?;
         if status.is_success() {
             return Ok(body);
         }
@@ -323,9 +330,17 @@ impl Client {
 }
 
 /// The layers above it each say only that sending failed.
-fn root_cause(mut error: &dyn std::error::Error) -> String {
-    while let Some(source) = error.source() {
+fn root_cause<'e>(mut error: &'e (dyn std::error::Error + 'static)) -> &'e (dyn std::error::Error + 'static) {
+    // An I/O error's `source` skips the error that it wraps.
+    let wrapped = |error: &'e (dyn std::error::Error + 'static)| {
+        Some(error.downcast_ref::<io::Error>()?.get_ref()? as _)
+    };
+    while let Some(source) = wrapped(error).or_else(|| error.source()) {
         error = source;
     }
-    error.to_string()
+    error
+}
+
+fn is_revocation(error: &(dyn std::error::Error + 'static)) -> bool {
+    error.downcast_ref() == Some(&rustls::Error::InvalidCertificate(rustls::CertificateError::Revoked))
 }

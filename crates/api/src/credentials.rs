@@ -87,6 +87,12 @@ impl Credentials {
         &self.revoked
     }
 
+    /// The same, but with `revoked` in place of what the folder lists.
+    #[must_use]
+    pub fn refusing_only(&self, revoked: Revoked) -> Self {
+        Self { revoked, ..self.clone() }
+    }
+
     /// For accepting: any certificate from the root passes, so the caller must check its [`Identity`],
     /// and that it is not [`revoked`](Self::revoked).
     pub fn accepting(&self) -> ServerConfig {

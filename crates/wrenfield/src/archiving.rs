@@ -7,7 +7,7 @@ use api::{ArchiveProbe, GroupStatus, ProbeStep, Progress};
 use archive::Location;
 use directory::{Archive, LogId, ServerId};
 
-use crate::{group::Group, text};
+use crate::{consent::Consent, group::Group, text};
 
 /// A server that cannot reach the store takes up to 8 s to say so.
 const PROBES_AT_ONCE: usize = 64;
@@ -18,12 +18,12 @@ pub fn parse_age(text: &str) -> anyhow::Result<Duration> {
     Ok(age)
 }
 
-/// With `may_strand`, the new store need not hold what the present one does.
+/// It asks before leaving a store for one that lacks some of its history.
 pub fn set(
     group: &mut Group,
     location: &Location,
     after: Option<Duration>,
-    may_strand: bool,
+    consent: &Consent,
 ) -> anyhow::Result<()> {
     let (url, present) = (location.to_string(), group.ask(api::Client::status)?.archive);
     let after_s = after.map(|after| after.as_secs()).or(present.as_ref().map(|it| it.after_s));
@@ -33,11 +33,22 @@ pub fn set(
         probe(group, &url)?;
         return change(group, &wanted);
     }
-    let holds_all = |group: &mut Group| {
-        if may_strand { probe(group, &url).map(drop) } else { ensure_holds_all(group, &url) }
+    let lacking = objects_lacking(group, &url)?;
+    if lacking > 0 {
+        consent.ask(&format!(
+            "That would strand history: {url} lacks {} of the present archive, whose reports could then not be read. \
+             Unless they are gone for good, run `wrenfield archive pause`, copy every object there, and try again.",
+            text::count(lacking, "object")
+        ))?;
+    }
+    let strands_nothing_unasked = |group: &mut Group| {
+        ensure!(
+            lacking > 0 || objects_lacking(group, &url)? == 0,
+            "that would strand history which was archived a moment ago; run `wrenfield archive pause`, and copy again"
+        );
+        Ok(())
     };
-    holds_all(group)?;
-    leave(group, present, holds_all, &wanted)
+    leave(group, present, strands_nothing_unasked, &wanted)
 }
 
 /// Where history is, in a group that names no store. It may have forgotten one, which only the shards can tell.
@@ -117,7 +128,7 @@ fn leaders(status: &GroupStatus) -> anyhow::Result<BTreeMap<LogId, (ServerId, u6
 }
 
 /// Goes by each shard's leader, since other replicas may be behind.
-fn ensure_holds_all(group: &mut Group, url: &str) -> anyhow::Result<()> {
+fn objects_lacking(group: &mut Group, url: &str) -> anyhow::Result<u64> {
     let leaders = leaders(&group.ask(api::Client::status)?)?;
     let (lacking, mut objects) = (probe(group, url)?, 0);
     for (log, (leader, _)) in leaders {
@@ -125,13 +136,7 @@ fn ensure_holds_all(group: &mut Group, url: &str) -> anyhow::Result<()> {
             lacking.get(&leader).and_then(|shards| shards.iter().find(|(it, _)| LogId::Shard(*it) == log));
         objects += checked.with_context(|| format!("server {leader} did not check {log}; try again"))?.1;
     }
-    ensure!(
-        objects == 0,
-        "that would strand history: {url} lacks {} of the present archive. Run `wrenfield archive pause`, \
-         copy every object there, and try again. If they are gone for good, see --accept-data-loss",
-        text::count(objects, "object")
-    );
-    Ok(())
+    Ok(objects)
 }
 
 type Lacking = Vec<(wire::ShardId, u64)>;

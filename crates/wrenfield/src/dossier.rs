@@ -32,7 +32,7 @@ impl Dossier {
         let summary = group.ask(|server| server.summary(session))?;
         // The shard has just answered, so what fails now is most likely its history. The rest is still worth having.
         let reports = group.ask(|server| match server.reports(session, Start::Last(reports)) {
-            Err(error @ api::Error::Unreachable { .. }) => Err(error),
+            Err(error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. })) => Err(error),
             answer => Ok(answer),
         })?;
         Ok(Self {

@@ -10,9 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail};
-use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory};
+use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory, Revoked};
 use authority::{Name, Paths};
-use directory::{Member, ServerId};
+use directory::{CredentialList, Member, ServerId};
 use rand::seq::IteratorRandom;
 use wire::SessionId;
 
@@ -47,6 +47,7 @@ pub struct Target {
 pub struct Group {
     /// The first is the one that answered last.
     servers: VecDeque<Client>,
+    credentials: Credentials,
     /// The latest that [`Self::watch_members`] has seen. `None` if only one server may be asked.
     directory: Option<Arc<Mutex<Option<PublicDirectory>>>>,
     /// Set if the credentials are a server's own, which may ask only for status.
@@ -115,7 +116,38 @@ impl Group {
     fn new(credentials: &Credentials, addresses: &[String]) -> anyhow::Result<Self> {
         let client = Client::new(credentials, addresses.first().context("the group has no servers left")?);
         let as_server = if let Identity::Server(id) = credentials.identity() { Some(*id) } else { None };
-        Ok(Self { servers: addresses.iter().map(|it| client.at(it)).collect(), directory: None, as_server })
+        Ok(Self {
+            servers: addresses.iter().map(|it| client.at(it)).collect(),
+            credentials: credentials.clone(),
+            directory: None,
+            as_server,
+        })
+    }
+
+    /// The same servers, judged by `revoked` and not by the list in our credentials folder.
+    pub fn refusing_only(&self, revoked: Revoked) -> Self {
+        let credentials = self.credentials.refusing_only(revoked);
+        let client = Client::new(&credentials, self.servers[0].address());
+        Self {
+            servers: self.servers.iter().map(|it| client.at(it.address())).collect(),
+            credentials,
+            ..self.clone()
+        }
+    }
+
+    /// The same servers, but refusing those too that `list` does. Our own folder may not have heard of them.
+    pub fn refusing_also(&self, list: &CredentialList) -> Self {
+        let mut revoked = Revoked::from(list);
+        revoked.0.extend(self.credentials.revoked().0.clone());
+        self.refusing_only(revoked)
+    }
+
+    /// Any one server's copy may be behind.
+    pub fn latest_directory(&mut self) -> anyhow::Result<PublicDirectory> {
+        let first = self.ask(Client::directory)?;
+        let members = first.layout.servers().map(|(id, member)| (id, member.clone())).collect();
+        let others = self.at_each(&members, |server| server.with_timeout(PROBE_TIMEOUT).directory());
+        Ok(others.into_values().flatten().fold(first, |a, b| if b.version > a.version { b } else { a }))
     }
 
     /// Makes the next call at another server, if there is one.
@@ -150,7 +182,7 @@ impl Group {
         let mut servers = self.servers.clone();
         let position = servers.iter().position(|server| server.address() == member.addresses.api);
         servers.rotate_left(position.unwrap_or(0));
-        Self { servers, directory: self.directory.clone(), as_server: self.as_server }
+        Self { servers, ..self.clone() }
     }
 
     /// Asks `member` no more, unless it is the only one to ask.
@@ -280,7 +312,7 @@ impl Group {
                 None => None,
                 Some(Ok(answer)) => return Ok(Ok(answer)),
                 Some(Err(error)) if !error.is_transient() => return Err(error),
-                Some(Err(error @ api::Error::Unreachable { .. })) => {
+                Some(Err(error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. }))) => {
                     (untried == 0 || Instant::now() > deadline).then_some(Setback::NobodyAnswers(error))
                 }
                 Some(Err(error)) => Some(Setback::NotNow(error)),

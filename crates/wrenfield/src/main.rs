@@ -2,11 +2,13 @@
 
 mod archiving;
 mod commands;
+mod consent;
 mod delivery;
 mod dossier;
 mod draft;
 mod escape;
 mod group;
+mod harm;
 mod local;
 mod logging;
 mod overview;

@@ -30,6 +30,10 @@ pub struct Look<T> {
 }
 
 impl Waiting {
+    pub fn up_to(timeout: Duration) -> Self {
+        Self { wait: true, timeout: Some(timeout) }
+    }
+
     /// Returns the first look that is both clear and fresh, or else the last that it was willing to wait for.
     pub fn until_clear<T>(&self, mut look: impl FnMut() -> anyhow::Result<Look<T>>) -> anyhow::Result<T> {
         let (began, mut said_at) = (Instant::now(), Instant::now());

@@ -8,6 +8,7 @@ use authority::Paths;
 
 use crate::{
     archiving::{self, parse_age},
+    consent::Consent,
     group::{Group, Target},
     local::Pids,
     overview::Overview,
@@ -35,9 +36,8 @@ enum Verb {
         /// Move history there once it is this old, such as 6h [default: as it is, or 1day]
         #[arg(long, value_name = "AGE", value_parser = parse_age)]
         after: Option<Duration>,
-        /// Leave the present store even though the new one lacks some of its history, which is then unreadable
-        #[arg(long)]
-        accept_data_loss: bool,
+        #[command(flatten)]
+        consent: Consent,
         #[command(flatten)]
         target: Target,
     },
@@ -62,9 +62,7 @@ impl Archive {
         let group = &mut target.connect(paths)?;
         match &self.verb {
             None => {}
-            Some(Verb::Set { url, after, accept_data_loss, .. }) => {
-                set(group, paths, url, *after, *accept_data_loss)?
-            }
+            Some(Verb::Set { url, after, consent, .. }) => set(group, paths, url, *after, consent)?,
             Some(Verb::Pause { .. }) => drop(archiving::pause(group)?),
             Some(Verb::Off { .. }) => archiving::turn_off(group)?,
         }
@@ -82,7 +80,7 @@ pub fn set(
     paths: &Paths,
     url: &str,
     after: Option<Duration>,
-    may_strand: bool,
+    consent: &Consent,
 ) -> anyhow::Result<()> {
     let (location, is_local) = (Location::from_operator(url)?, Pids::read(paths).is_some());
     let credentials = match &location {
@@ -92,10 +90,10 @@ pub fn set(
         }
         _ => archive::credentials_in_environment().filter(|_| is_local),
     };
-    let Some(credentials) = credentials else { return archiving::set(group, &location, after, may_strand) };
+    let Some(credentials) = credentials else { return archiving::set(group, &location, after, consent) };
     let before = paths.archive_credentials()?;
     paths.set_archive_credentials(Some(&credentials))?;
     // Wrong ones must not take the place of those that the present store accepts.
-    archiving::set(group, &location, after, may_strand)
+    archiving::set(group, &location, after, consent)
         .inspect_err(|_| drop(paths.set_archive_credentials(before.as_deref())))
 }

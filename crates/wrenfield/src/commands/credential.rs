@@ -10,17 +10,19 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use api::{Client, Identity, PublicDirectory};
+use api::{Client, Health, Identity, PublicDirectory};
 use authority::{Authority, Paths, read_credential_list};
 use directory::{CredentialList, Member, ServerId};
 
 use crate::{
-    group::{Group, Target, find_server, local_members},
-    text,
+    consent::Consent,
+    group::{Group, PROBE_TIMEOUT, Target, find_server, local_members},
+    harm, text,
 };
 
 /// A server answers within 4 s, even with the control group down.
 const PUBLISH_TIMEOUT: Duration = Duration::from_secs(6);
+const UNCHECKED: &str = "* The group does not answer, so what that would do cannot be checked.";
 
 /// Issue, list and revoke the credentials of readers, admins, scrapers, delegates and servers
 #[derive(clap::Args)]
@@ -49,6 +51,8 @@ struct Issue {
     /// Give a name that is in use a new key, and end its old one
     #[arg(long)]
     replace: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     target: Target,
 }
@@ -82,11 +86,13 @@ struct List {
 ///
 /// It needs revocations.json from the group's directory, but not the root key. Vehicles that an enroller has
 /// already registered go on working. Servers that a provisioner has certified are cut off, until
-/// `credential issue server` gives each a new certificate.
+/// `credential issue server` gives each a new certificate, so it asks if the group cannot spare them.
 #[derive(clap::Args)]
 struct Revoke {
     /// Such as `analyst`, or `analyst.reader` if two roles have that name
     name: String,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     target: Target,
 }
@@ -97,6 +103,8 @@ struct Publish {
     /// A copy of the root's records, which hold no secrets [default: authority/credentials.json]
     file: Option<PathBuf>,
     #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
     target: Target,
 }
 
@@ -106,9 +114,11 @@ impl Credential {
             Action::Issue(issue) => issue.run(paths),
             Action::List(list) => list.run(paths),
             Action::Revoke(revoke) => revoke.run(paths),
-            Action::Publish(Publish { file, target }) => {
-                let list = read_credential_list(&file.unwrap_or_else(|| paths.credential_list()))?;
-                Audience::find(&target, paths)?.publish(&list.into())
+            Action::Publish(Publish { file, consent, target }) => {
+                let list = read_credential_list(&file.unwrap_or_else(|| paths.credential_list()))?.into();
+                let mut audience = Audience::find(&target, paths)?;
+                audience.ask_before_publishing(&list, &consent)?;
+                audience.publish(&list)
             }
         }
     }
@@ -117,7 +127,7 @@ impl Credential {
 impl Issue {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::open(paths.dir())?;
-        let audience = Audience::find(&self.target, paths);
+        let mut audience = Audience::find(&self.target, paths);
         if let Ok(Audience { directory: Some(seen), .. }) = &audience {
             authority.note_credentials(&authority.verified(&seen.signed).credentials)?;
             if matches!(self.role, Role::Server) {
@@ -133,6 +143,19 @@ impl Issue {
         );
         let folder = self.out.unwrap_or_else(|| paths.credential_folder(&holder));
         check_is_free(&folder, &holder)?;
+        if let Identity::Server(id) = holder {
+            let harms = match &mut audience {
+                Ok(audience) => audience.harms_of_a_new_key(id),
+                Err(_) => vec![UNCHECKED.into()],
+            };
+            if !harms.is_empty() {
+                self.consent.ask(&format!(
+                    "This ends the key of server {id}, which is then cut off until it restarts with the new one.\n{}\n\
+                     Replace one certificate at a time, and run `wrenfield status --wait` after each restart.",
+                    harms.join("\n")
+                ))?;
+            }
+        }
 
         let record = authority.issue(holder.clone(), &folder)?;
         println!("issued {holder} in {}", folder.display());
@@ -228,7 +251,7 @@ impl Revoke {
             ),
             several => bail!("say which: {}", text::list(several.iter().map(|it| &it.value.holder))),
         };
-        let audience = Audience::find(&self.target, paths)?;
+        let mut audience = Audience::find(&self.target, paths)?;
         let latest = audience.directory.as_ref().and_then(|seen| seen.signed.credentials.get(&holder));
         ensure!(
             latest.is_none_or(|it| it.serial <= serial),
@@ -236,6 +259,7 @@ impl Revoke {
             file.display()
         );
         let records = records.into();
+        audience.ask_before_publishing(&records, &self.consent)?;
         audience.publish(&records).with_context(|| format!("{holder} is not revoked"))?;
         println!("revoked {holder}");
 
@@ -266,6 +290,56 @@ impl Audience {
             (Err(error), listed) => (None, listed.map_err(|_| error)?),
         };
         Ok(Self { group, directory, servers })
+    }
+
+    fn harms_of_a_new_key(&mut self, id: ServerId) -> Vec<String> {
+        let Some(seen) = &self.directory else { return vec![UNCHECKED.into()] };
+        let (series, accepted) = (seen.signed.series(), self.group.refusing_also(&seen.signed.credentials));
+        let running =
+            accepted.at_each(&self.servers, |server| server.with_timeout(PROBE_TIMEOUT).server_status());
+        // One that is down, or cut off already, loses nothing more.
+        let is_running = running.get(&id).is_some_and(Result::is_ok);
+        let mut harms =
+            harm::of_cutting_off(&mut self.group, &is_running.then_some(id).into_iter().collect());
+
+        // Its copy of the secret is encrypted under its old key, so it will need a peer's.
+        let mut others = running.iter().filter(|(other, _)| **other != id).flat_map(|(_, status)| status);
+        if !others.any(|other| other.saved_series == series && other.health != Health::NoKeys) {
+            harms.push(
+                "* No other server is seen to have the group secret. If none has, nothing is acknowledged until \
+                 `wrenfield rekey --fresh`."
+                    .into(),
+            );
+        }
+        harms
+    }
+
+    fn ask_before_publishing(&mut self, records: &CredentialList, consent: &Consent) -> anyhow::Result<()> {
+        let bars_servers = |it: &directory::Credential| match it.holder {
+            Identity::Server(_) => true,
+            Identity::Provisioner(_) => it.revoked,
+            _ => false,
+        };
+        // With no directory, these records are most likely what lets an admin back in.
+        let Some(seen) = self.directory.as_ref().filter(|_| records.iter().any(bars_servers)) else {
+            return Ok(());
+        };
+        let cut_off = harm::servers_cut_off_by(records, &self.group, seen);
+        let harms = harm::of_cutting_off(&mut self.group, &cut_off);
+        let servers = text::servers(&Vec::from_iter(cut_off.iter().copied()));
+        let what =
+            format!("This cuts off {servers}, until each restarts with a new certificate from the root.");
+        if harms.is_empty() {
+            if !cut_off.is_empty() {
+                eprintln!("{what}");
+            }
+            return Ok(());
+        }
+        consent.ask(&format!(
+            "{what}\n{}\nUnless a thief has a key, first replace their certificates one at a time, with \
+             `wrenfield credential issue server ID`.",
+            harms.join("\n")
+        ))
     }
 
     /// Servers also tell each other, but only an answer shows that one has heard.

@@ -10,7 +10,9 @@ use daemon::Listen;
 use directory::{Addresses, Layout, LayoutError, LogId, Member, ServerId, Site};
 
 use crate::{
+    consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server, router_control},
+    harm,
     local::{self, Pids},
 };
 
@@ -158,7 +160,8 @@ fn drain(group: &mut Group, id: ServerId) -> anyhow::Result<()> {
 /// Take a server out of the group for good, and wait until its replicas are rebuilt elsewhere
 ///
 /// One that still answers is drained first, so that no copy is lost. One that does not is taken to be
-/// dead: that needs no quorum, and frees any shard that is waiting for it.
+/// dead: that needs no quorum, and frees any shard that is waiting for it. It asks first, unless the other
+/// servers are seen to have all that this one had.
 #[derive(clap::Args)]
 pub struct Remove {
     /// Its id or name
@@ -166,6 +169,8 @@ pub struct Remove {
     /// Do not drain it first, even if it answers: for a stolen server. Follow with `rekey --fresh`
     #[arg(long)]
     now: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     target: Target,
 }
@@ -187,6 +192,8 @@ impl Remove {
             );
         if retires {
             drain(&mut group, id)?;
+        } else {
+            self.ask_if_needed(&mut group, id)?;
         }
 
         // The removal holds from the first answer on. What is left after that is repair.
@@ -213,6 +220,23 @@ impl Remove {
         group.finish(|server| server.remove(id))?;
         println!("every replica that it held has been rebuilt elsewhere");
         Ok(())
+    }
+
+    fn ask_if_needed(&self, group: &mut Group, id: ServerId) -> anyhow::Result<()> {
+        let mut layout = group.ask(api::Client::directory)?.layout;
+        // A repeat changes nothing, and the servers will refuse a third of five.
+        if layout.removed.contains(&id) || layout.remove(id).is_err() {
+            return Ok(());
+        }
+        let harms = harm::of_giving_up(group, id, self.now);
+        if harms.is_empty() {
+            return Ok(());
+        }
+        self.consent.ask(&format!(
+            "This gives up server {id} and its disk for good, without draining it.\n{}\nIt may have the only copy of \
+             some acknowledged reports. If it can be brought back, do that instead.",
+            harms.join("\n")
+        ))
     }
 }
 

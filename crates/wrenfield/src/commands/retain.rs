@@ -2,22 +2,21 @@
 
 use std::{num::NonZeroU64, time::Duration};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use authority::Paths;
 
-use crate::{group::Target, text};
+use crate::{consent::Consent, group::Target, text};
 
 const DAY_S: u64 = 24 * 60 * 60;
 
-/// Show or set how long reports are kept; by default it is for ever
+/// Show or set how long reports are kept; by default it is for ever. It asks before keeping less
 #[derive(clap::Args)]
 pub struct Retain {
     /// Such as 90days, or `forever`
     #[arg(value_parser = age)]
     age: Option<Age>,
-    /// Agree that older reports are deleted from every server, for good
-    #[arg(long, requires = "age")]
-    delete_older: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     target: Target,
 }
@@ -48,13 +47,19 @@ impl Retain {
         let mut group = self.target.connect(paths)?;
         let age_s = match self.age {
             None => group.ask(api::Client::directory)?.retention.map(|retention| retention.age_s),
-            // `3m` is three minutes, not three months, so it is spelt out before anything is lost.
-            Some(Age(Some(age_s))) if !self.delete_older => bail!(
-                "this deletes every report older than {} seconds ({}), for good; add --delete-older if you mean that",
-                text::number(age_s.get()),
-                span(age_s.get())
-            ),
-            Some(Age(age_s)) => group.finish(|server| server.retain(age_s)).map(|()| age_s.map(u64::from))?,
+            Some(Age(age_s)) => {
+                let present_s =
+                    group.latest_directory()?.retention.map_or(u64::MAX, |retention| retention.age_s);
+                if let Some(shorter_s) = age_s.map(u64::from).filter(|age_s| *age_s < present_s) {
+                    // `3m` is three minutes, not three months, so it is spelt out.
+                    self.consent.ask(&format!(
+                        "This deletes every report older than {} seconds ({}), for good, from the servers and the archive.",
+                        text::number(shorter_s),
+                        span(shorter_s)
+                    ))?;
+                }
+                group.finish(|server| server.retain(age_s)).map(|()| age_s.map(u64::from))?
+            }
         };
         match age_s {
             Some(age_s) => println!("reports are kept for {}", span(age_s)),

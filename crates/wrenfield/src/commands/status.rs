@@ -21,7 +21,7 @@ use crate::{
 ///
 /// Under COPIES, (4) is a replica that is down or behind, and +7 one that is still being copied. SAVED,
 /// HANDSHAKES and REFUSED count what reached each server since it started. LASTS is how long its free
-/// disk space would last at the rate at which its data has lately grown.
+/// disk space would last at the rate at which its data has lately grown, once that is known.
 #[derive(clap::Args)]
 pub struct Status {
     /// Print everything as JSON, with each server's counters

@@ -9,6 +9,7 @@ use directory::{Layout, LogId, ServerId};
 
 use super::membership::note_removal;
 use crate::{
+    consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
     overview::reports_in,
     text,
@@ -29,9 +30,8 @@ pub struct WriteOff {
     /// Write off no server, but only the history that `status` says no server has
     #[arg(long, conflicts_with = "servers")]
     history: bool,
-    /// Do it. Without this, it only says what is at stake
-    #[arg(long)]
-    accept_data_loss: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     target: Target,
 }
@@ -63,17 +63,19 @@ impl WriteOff {
             "that loses no more than two of any five replicas; use `wrenfield remove`"
         );
         layout.write_off(&lost)?;
-        check_who_answers(&group, &directory, &layout)?;
-        check_for_fetches(&group, &layout, &at_stake)?;
-        let stake = format!(
-            "servers {} may have the only copies of some of {}",
+        let check = || {
+            check_who_answers(&group, &directory, &layout)
+                .and_then(|()| check_for_fetches(&group, &layout, &at_stake))
+        };
+        check()?;
+        self.consent.ask(&format!(
+            "Servers {} may have the only copies of some of {}. Writing them off loses those reports for good, so \
+             go on only if they cannot be brought back with their disks.",
             text::list(&lost),
             text::logs(&at_stake)
-        );
-        ensure!(
-            self.accept_data_loss,
-            "{stake}; if they cannot be brought back with their disks, repeat this with --accept-data-loss"
-        );
+        ))?;
+        // The answer may have been long in coming.
+        check()?;
 
         // First, so that wherever this is interrupted, no command trusts one of them that comes back.
         for id in lost.difference(&directory.layout.removed) {
@@ -102,10 +104,14 @@ impl WriteOff {
         let mut group = self.target.connect(paths)?;
         let unreadable = history_where(&mut group, |history| &history.unreadable)?;
         ensure!(!unreadable.is_empty(), "no history is known to be unreadable; see `wrenfield status`");
-        ensure!(
-            self.accept_data_loss,
-            "no server has these:\n{}\nif their files cannot be put back, repeat this with --accept-data-loss",
+        self.consent.ask(&format!(
+            "No server has these:\n{}\nWriting them off is for good, so go on only if their files cannot be put back.",
             unreadable.join("\n")
+        ))?;
+        let by_now = history_where(&mut group, |history| &history.unreadable)?;
+        ensure!(
+            by_now.iter().all(|gap| unreadable.contains(gap)),
+            "more has become unreadable meanwhile; run this again"
         );
         group.finish(api::Client::write_off_history)?;
         list_lost_history(&mut group)

@@ -236,6 +236,11 @@ impl Overview {
                 [only] => (format!("server {only}"), "it"),
                 _ => (format!("servers {}", text::list(&awaited)), "them"),
             };
+            if self.servers.iter().any(|server| server.revoked && awaited.contains(&server.id)) {
+                return format!(
+                    "Waiting for {servers}: {logs}. Remove none that only needs a new certificate."
+                );
+            }
             format!(
                 "Waiting for {servers}: {logs}. Start {them} again, or mend the network to {them}. \
                  If one is gone for good, and only then, run `wrenfield remove ID`."
@@ -298,6 +303,10 @@ impl Server {
         let slowness = self.slow.and_then(|cause| ailment(cause.into())).filter(|_| !self.draining);
         let trouble = match (self.health.map(ailment), &self.complaint) {
             (_, Some(complaint)) => format!("says: {complaint}"),
+            _ if self.revoked => format!(
+                "is running, but its certificate has been revoked or replaced. Restart it with the key.pem and cert.pem \
+                 from `wrenfield credential issue server {id}`. If you have, copy the latest revoked.txt here"
+            ),
             (None, _) => {
                 format!("does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`")
             }

@@ -120,7 +120,7 @@ impl Overview {
         } else {
             return None;
         };
-        let disks = self.shortest_forecast().unwrap_or("no disk is filling up".into());
+        let disks = self.outlook();
         Some(format!(
             "{cause}. Meanwhile history stays on local disks: the archive is {}, and {disks}.",
             archive.lag()

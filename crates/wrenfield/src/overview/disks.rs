@@ -18,6 +18,8 @@ pub struct Disk {
     pub free_bytes: u64,
     /// Until it is low, at the rate at which its data has lately grown. `None` if that has not grown.
     days_left: Option<f64>,
+    /// Whether it has been watched for long enough to say that.
+    has_forecast: bool,
     level: DiskLevel,
     /// It has no room to spare for compactions or for copies of other replicas.
     nearly_full: bool,
@@ -31,6 +33,8 @@ impl Disk {
             total_bytes: measured.total_bytes,
             free_bytes: measured.free_bytes,
             days_left: usage.seconds_left.map(|seconds| seconds as f64 / DAY_S),
+            has_forecast: usage.seconds_left.is_some()
+                || counters.is_some_and(|it| it.storage.disk.has_forecast),
             level: judged.level(),
             nearly_full: !judged.can_spare(0),
         }
@@ -53,9 +57,16 @@ impl Overview {
         Some(format!("server {id} has room for {} at the present rate", text::span(lasts)))
     }
 
+    pub(super) fn outlook(&self) -> String {
+        self.shortest_forecast().unwrap_or_else(|| match self.disks().all(|(_, disk)| disk.has_forecast) {
+            true => "no disk is filling up".into(),
+            false => "it is too soon to say how long the disks will last".into(),
+        })
+    }
+
     pub(super) fn disks_line(&self) -> Option<String> {
         let least = self.disks().map(|(_, disk)| disk.free_bytes).min()?;
-        let forecast = self.shortest_forecast().unwrap_or("none is filling up".into());
+        let forecast = self.outlook();
         Some(format!("at least {} free on each; {forecast}", text::bytes(least)))
     }
 

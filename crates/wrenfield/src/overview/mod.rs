@@ -65,6 +65,8 @@ struct Server {
     scrub: Option<Scrub>,
     /// What it answered instead of its health, as it does while its disk is failing.
     complaint: Option<String>,
+    /// It is running, with a certificate that has been revoked or replaced.
+    revoked: bool,
     /// Set even while it stays in the routes because too many are out.
     slow: Option<api::Slowness>,
     draining: bool,
@@ -135,6 +137,7 @@ struct Router {
 struct Probed {
     status: Option<ServerStatus>,
     complaint: Option<String>,
+    revoked: bool,
     counters: Option<api::Counters>,
 }
 
@@ -192,7 +195,9 @@ impl Overview {
 
 impl Probed {
     fn each_server(group: &Group, status: &GroupStatus) -> BTreeMap<ServerId, Self> {
-        let mut all = BTreeMap::new();
+        // A server that the group refuses must not look well just because the files here have not heard of that.
+        let listed = group.last_to_answer().directory().map(|directory| directory.signed.credentials);
+        let (group, mut all) = (&group.refusing_also(&listed.unwrap_or_default()), BTreeMap::new());
         for members in Vec::from_iter(status.layout.servers()).chunks(PROBES_AT_ONCE) {
             thread::scope(|scope| {
                 let probe = |&(id, member)| scope.spawn(move || (id, Self::at(member, group)));
@@ -206,16 +211,16 @@ impl Probed {
     fn at(member: &Member, group: &Group) -> Self {
         let client = group.at(member).with_timeout(PROBE_TIMEOUT);
         match client.server_status() {
-            Ok(status) => Self { status: Some(status), complaint: None, counters: client.counters().ok() },
+            Ok(status) => Self { status: Some(status), counters: client.counters().ok(), ..Self::default() },
             Err(api::Error::Rejected { message, .. }) => Self { complaint: Some(message), ..Self::default() },
-            Err(_) => Self::default(),
+            Err(error) => Self { revoked: matches!(error, api::Error::Distrusted { .. }), ..Self::default() },
         }
     }
 }
 
 impl Server {
     fn new(id: ServerId, member: &Member, probed: Probed, status: &GroupStatus, pids: &Pids) -> Self {
-        let (Probed { complaint, counters, .. }, own) = (probed, status.servers.get(&id));
+        let (Probed { complaint, revoked, counters, .. }, own) = (probed, status.servers.get(&id));
         let leaders = status.logs.iter().filter_map(|(_, seen)| seen.as_ref()?.replica.leader);
         Self {
             id,
@@ -226,6 +231,7 @@ impl Server {
             version: own.map(|server| server.version.clone()),
             scrub: own.map(|server| server.scrub),
             complaint,
+            revoked,
             slow: own.and_then(|server| server.slow),
             draining: member.draining,
             clock_skew_ms: status.clock_skew_ms(id),

@@ -96,6 +96,7 @@ impl Router {
 impl Server {
     fn row(&self) -> [String; 12] {
         let state = match self.health {
+            None if self.revoked => "revoked".into(),
             None if self.complaint.is_some() => "out".into(),
             None => "down".into(),
             Some(health) => word(health),

@@ -176,5 +176,5 @@ fn an_operator_tells_nothing_to_a_removed_server() {
 
     // As if it had taken another server's address. The call holds the next series' handshake seed.
     let refusal = group.start(&format!("rekey --fresh --api {}", group.api_address(6)), "").fails();
-    assert_mentions(&refusal, &["Revoked"]);
+    assert_mentions(&refusal, &["revoked or replaced"]);
 }

@@ -125,7 +125,7 @@ fn a_servers_certificate_can_be_replaced_and_the_old_one_then_opens_nothing() {
 
     wait_until("the old key to be cut off", || with_the_old.counters().unwrap().peers.connected == 0);
     assert_peer_port_refuses(&group, 1, &old);
-    assert_mentions(&group.refuse("status --server 6"), &["Revoked"]);
+    assert_mentions(&group.refuse("status --server 6"), &["revoked or replaced"]);
     group.kill(6);
     let _restarted = group.start_server(6);
     van.report(group.server(6));

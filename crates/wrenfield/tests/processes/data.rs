@@ -118,7 +118,7 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     group.run("feed --cursors cursors");
     van.report(router);
     assert_mentions(&group.run("retain"), &["for ever"]);
-    assert_mentions(&group.refuse("retain 3m"), &["180 seconds", "--delete-older"]);
+    assert_mentions(&group.refuse("retain 3m"), &["180 seconds", "--yes"]);
     group.cut(1);
     let oldest = "0000000000-0000000000-";
     let holding = || holders.iter().filter(|server| has_segment(&group, **server, &van, oldest)).count();

@@ -62,7 +62,7 @@ fn a_segment_that_every_holder_has_lost_stops_no_follower_and_can_be_written_off
     assert_eq!(group.query("lorry --last 1"), ["later"]);
     let page = wait_for("the loss", || Some(group.run("status")).filter(|it| it.contains("No server has")));
     assert_mentions(&page, &[&format!("shard {shard}"), "write-off --history"]);
-    assert_mentions(&group.refuse("write-off --history"), &["the reports of sessions", "--accept-data-loss"]);
+    assert_mentions(&group.refuse("write-off --history"), &["the reports of sessions", "--yes"]);
     let said = group.run("write-off --history --accept-data-loss");
     assert_mentions(&said, &["is gone", &format!("shard {shard}: the reports of sessions")]);
     group.wait_until_healthy();

@@ -4,6 +4,7 @@
 
 mod anycast;
 mod archive;
+mod asking;
 mod attacks;
 mod bad_input;
 mod bootstrap;

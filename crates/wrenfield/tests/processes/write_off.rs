@@ -29,7 +29,7 @@ fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted()
     [a, b].into_iter().for_each(|&lost| wait_until("a removal", || api.remove(ServerId(lost)).is_ok()));
     assert_mentions(&group.refuse(&format!("remove {c}")), &["could lose", "write-off"]);
     wait_until("the removals to spread", || {
-        group.start(&format!("write-off {c}"), "").fails().contains("--accept-data-loss")
+        group.start(&format!("write-off {c}"), "").fails().contains("--yes")
     });
 
     let mut write_off = group.start(&format!("write-off {c} --accept-data-loss"), "");
@@ -70,7 +70,7 @@ fn a_fresh_rekey_that_only_the_lost_servers_knew_of_is_not_undone_and_locks_no_v
     [a, b, c].into_iter().for_each(|server| group.kill(server));
     let _kept: Vec<_> = kept.iter().map(|&server| group.start_server(server)).collect();
     wait_until("all to answer", || {
-        group.start(&format!("write-off {a} {b} {c}"), "").fails().contains("--accept-data-loss")
+        group.start(&format!("write-off {a} {b} {c}"), "").fails().contains("--yes")
     });
 
     let write_off = group.start(&format!("write-off {a} {b} {c} --accept-data-loss"), "");
@@ -105,7 +105,7 @@ fn status_says_why_shards_wait_after_removals_through_servers_that_could_not_rea
     assert_mentions(&page, &["stalled", "could lose acknowledged reports", "wrenfield write-off"]);
 
     wait_until("all to agree", || {
-        group.start("write-off", "").fails().contains("servers 1, 2 and 3 may have")
+        group.start("write-off", "").fails().contains("Servers 1, 2 and 3 may have")
     });
     let _write_off = group.start("write-off --accept-data-loss", "");
     let mut van = group.enroll("van");

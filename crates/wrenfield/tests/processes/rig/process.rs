@@ -88,20 +88,30 @@ impl Shell {
 
     /// Runs a command that must succeed, and returns the little that it writes to a terminal.
     pub fn run_on_terminal(&self, line: &str) -> Vec<u8> {
-        let terminal = pty::openpt(pty::OpenptFlags::RDWR | pty::OpenptFlags::CLOEXEC).unwrap();
-        pty::unlockpt(&terminal).unwrap();
-        let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
-        let status = Command::new(BINARY)
-            .args(line.split_whitespace())
-            .current_dir(self.dir.path())
-            .env_clear()
-            .stdout(pty::ioctl_tiocgptpeer(&terminal, flags).unwrap())
-            .status();
+        let (mut terminal, device) = terminal();
+        let status = self.bare(line).stdout(device).status();
         assert!(status.unwrap().success(), "`{line}` failed");
         let mut shown = Vec::new();
         // A terminal that nobody has open ends with an error.
-        File::from(terminal).read_to_end(&mut shown).ok();
+        terminal.read_to_end(&mut shown).ok();
         shown
+    }
+
+    /// Runs a command at a terminal where `answer` is typed. Returns whether it succeeded, and what it showed.
+    pub fn answer_at_terminal(&self, line: &str, answer: &str) -> (bool, String) {
+        let (mut terminal, device) = terminal();
+        terminal.write_all(answer.as_bytes()).unwrap();
+        let status =
+            self.bare(line).stdin(device.try_clone().unwrap()).stderr(device).output().unwrap().status;
+        let mut shown = String::new();
+        terminal.read_to_string(&mut shown).ok();
+        (status.success(), shown)
+    }
+
+    fn bare(&self, line: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(line.split_whitespace()).current_dir(self.dir.path()).env_clear();
+        command
     }
 
     /// Runs a command that must fail, and returns its message.
@@ -157,6 +167,15 @@ impl Drop for Process {
             eprintln!("--- wrenfield {}\n{}{}", self.line, self.stdout(), self.stderr());
         }
     }
+}
+
+/// The user's end, and the program's.
+fn terminal() -> (File, File) {
+    let terminal = pty::openpt(pty::OpenptFlags::RDWR | pty::OpenptFlags::CLOEXEC).unwrap();
+    pty::unlockpt(&terminal).unwrap();
+    let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
+    let device = pty::ioctl_tiocgptpeer(&terminal, flags).unwrap();
+    (terminal.into(), device.into())
 }
 
 pub fn signal(pid: u32, signal: Signal) {
