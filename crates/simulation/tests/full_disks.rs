@@ -126,6 +126,7 @@ fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
     assert_eq!(world.cuts_of(0), 1);
     let flush_bytes: u64 = world.disk_usage(world.founders_of(0)[0]).replica_bytes.values().sum();
     assert!(flush_bytes > 3 * RESERVE_BYTES, "a flush of {flush_bytes} bytes would have fitted");
+    assert_eq!(world.disk_failures(short), 0);
 
     world.inflict(Fault::ResizeDisk(short, None));
     [away, world.founders_of(0)[2]]
