@@ -9,6 +9,7 @@ ARM_CARGO_BUILD ?= cargo build
 linux:
 	cargo build --release --locked
 	$(CC) $(CFLAGS) -o target/send examples/linux/send.c target/release/libwrenfield.a
+	$(CC) $(CFLAGS) -o target/vectors tests/vectors.c target/release/libwrenfield.a
 
 worn-flash: linux
 	$(CC) $(CFLAGS) -D_GNU_SOURCE= -U_FORTIFY_SOURCE -Wl,--wrap=pread,--wrap=pwrite -o target/$@ \

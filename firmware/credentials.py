@@ -11,8 +11,8 @@ import json
 import sys
 
 given = json.load(sys.stdin)
-if given["version"] != 2:
-    sys.exit(f"these credentials are of version {given['version']}, and the library knows only 2")
+if given["version"] != 3:
+    sys.exit(f"these credentials are of version {given['version']}, and the library knows only 3")
 certificate, handshake = given["certificate"], given["handshake_key"]
 fields = [
     given.get("private_key", "00" * 32),
@@ -20,9 +20,10 @@ fields = [
     f"{certificate['session']:016x}",
     certificate["issuer"],
     certificate["signature"],
-    given["root"],
-    f"{handshake['series']:02x}",
+    f"{handshake['series']:04x}{handshake['date']:08x}",
     handshake["public"],
+    handshake["root"],
+    handshake["successor"],
     handshake["signature"],
 ]
 sys.stdout.buffer.write(bytes.fromhex("".join(fields)))

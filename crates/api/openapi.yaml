@@ -64,7 +64,7 @@ paths:
             application/json:
               schema:
                 type: [object, "null"]
-                required: [reports, last_heard, connected, revoked, last_refusal]
+                required: [reports, last_heard, connected, revoked, supports, last_refusal]
                 properties:
                   reports: { type: integer, description: "How many it has saved, expired ones included." }
                   last_heard:
@@ -73,6 +73,7 @@ paths:
                     prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer }]
                   connected: { type: boolean, description: Whether any packet of it has been accepted. }
                   revoked: { type: boolean }
+                  supports: { type: integer, description: "The 16 bits that it declared with its latest ticket, or 0. Their meaning is the application's." }
                   last_refusal:
                     description: As far as its shard's present leader remembers.
                     type: [object, "null"]
@@ -356,7 +357,7 @@ paths:
       operationId: rekeyAfresh
       summary: Replace the group secret and every seed
       requestBody:
-        description: A later series' secret, and the servers that must not be given it. Only `wrenfield rekey --fresh` can make one.
+        description: A later series' secret, and the servers that must not be given it. Only `wrenfield rekey --fresh` and `wrenfield root` can make one.
         required: true
         content: { application/json: { schema: { type: object } } }
       responses: *command

@@ -17,11 +17,12 @@ extern "C" {
 
 #define WRENFIELD_MAX_REPORT_BYTES 1024
 #define WRENFIELD_MAX_DATAGRAM_BYTES 1200
+#define WRENFIELD_MAX_EXTRAS_BYTES 220 /* in all, counting 2 more for each */
 #define WRENFIELD_NEVER UINT64_MAX
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */
 typedef struct {
-    uint64_t opaque[400];
+    uint64_t opaque[448];
 } wrenfield_vehicle;
 
 /* The fields of the file that `wrenfield enroll` writes. firmware/credentials.py converts it. */
@@ -31,13 +32,17 @@ typedef struct {
     uint8_t session[8]; /* big-endian */
     uint8_t issuer[4];
     uint8_t signature[64];
-    uint8_t root[32];
-    uint8_t handshake_series;
-    uint8_t handshake_public[32];
-    uint8_t handshake_signature[64];
+    uint8_t handshake_key[166]; /* series 2, date 4, public key, root, successor, signature */
 } wrenfield_credentials;
 
-/* No function but `agree` may be null. Each is given `context`. */
+/* A typed field that rides in a packet or an ack, and is neither saved nor acknowledged. */
+typedef struct {
+    uint8_t type; /* 64 to 127 are the application's */
+    uint8_t length;
+    const uint8_t *value;
+} wrenfield_extra;
+
+/* No function but `agree` and `on_extra` may be null. Each is given `context`. */
 typedef struct {
     void *context;
     /* Must be fit for keys: a hardware generator, or a DRBG that it seeds. */
@@ -57,6 +62,10 @@ typedef struct {
      * key and `peer`. It is called by wrenfield_init, for each handshake's hello, and for each welcome that
      * arrives. If it returns false the handshake is tried again later, and reports are kept meanwhile. */
     bool (*agree)(void *context, const uint8_t peer[32], uint8_t shared[32]);
+
+    /* Called by wrenfield_receive for each extra in an ack, which may come twice or never. The value lasts only
+     * for the call, which must not call the library. */
+    void (*on_extra)(void *context, const wrenfield_extra *extra);
 } wrenfield_platform;
 
 /* An integer, since compilers for small machines disagree about the size of an enum. */
@@ -92,6 +101,14 @@ wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_cred
 
 /* On WRENFIELD_OK the report is in flash, and stays there until the group has proved that it has it. */
 wrenfield_status wrenfield_push(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
+
+/* Tells the group what the application supports, in bits whose meaning is the application's own. Call it after
+ * wrenfield_init. A change later on costs a handshake. */
+void wrenfield_declare(wrenfield_vehicle *vehicle, uint16_t supports);
+
+/* Copies `extras`, and puts them in every packet that has room, until the next call. Gives WRENFIELD_BAD_LENGTH,
+ * and changes nothing, if they are too long or a type is over 127. */
+wrenfield_status wrenfield_set_extras(wrenfield_vehicle *vehicle, const wrenfield_extra *extras, size_t count);
 
 /* Writes the next datagram for the group's UDP address, and returns its length, or 0 if none is due.
  * `now_ms` is any clock that never goes back. It should run on during sleep. */

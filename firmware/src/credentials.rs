@@ -1,7 +1,7 @@
 //! `wrenfield_credentials`: bytes alone, so that a factory can write it to flash as it is.
 
 use wire::{
-    BadCredentials, CredentialsVersion, Issuer, PublicKey, RootPublic, Secret, SessionId, SignedHandshakeKey,
+    BadCredentials, CredentialsVersion, Issuer, PublicKey, Secret, SessionId, SignedHandshakeKey,
     VehicleCertificate,
 };
 
@@ -14,10 +14,7 @@ pub struct Credentials {
     session: [u8; 8],
     issuer: [u8; 4],
     signature: [u8; 64],
-    root: [u8; 32],
-    handshake_series: u8,
-    handshake_public: [u8; 32],
-    handshake_signature: [u8; 64],
+    handshake_key: [u8; SignedHandshakeKey::BYTES],
 }
 
 impl Credentials {
@@ -36,12 +33,7 @@ impl Credentials {
                 signature: self.signature,
             },
             private_key,
-            root: RootPublic(self.root),
-            handshake_key: SignedHandshakeKey {
-                series: self.handshake_series,
-                public: PublicKey(self.handshake_public),
-                signature: self.handshake_signature,
-            },
+            handshake_key: SignedHandshakeKey::from_bytes(&self.handshake_key),
         };
         credentials.check().map(|()| credentials)
     }

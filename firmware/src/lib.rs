@@ -3,6 +3,7 @@
 #![no_std]
 
 mod credentials;
+mod extras;
 mod platform;
 mod private_key;
 
@@ -16,11 +17,11 @@ use vehicle::{Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outbox,
 /// What a `wrenfield_vehicle` really is.
 pub struct Vehicle {
     logic: vehicle::Vehicle<FlashOutbox<Platform>, Key>,
-    rng: Platform,
+    platform: Platform,
 }
 
 const _: () =
-    assert!(size_of::<Vehicle>() <= size_of::<[u64; 400]>() && align_of::<Vehicle>() <= align_of::<u64>());
+    assert!(size_of::<Vehicle>() <= size_of::<[u64; 448]>() && align_of::<Vehicle>() <= align_of::<u64>());
 
 #[repr(i32)]
 pub enum Status {
@@ -53,7 +54,7 @@ pub extern "C" fn wrenfield_init(
         Err(FlashError::OtherSession(_) | FlashError::UnknownFormat) => return Status::ForeignFlash,
         Err(FlashError::NotWritten | FlashError::Unsteady) => return Status::FlashFailed,
     };
-    vehicle.write(Vehicle { logic: vehicle::Vehicle::new(credentials, outbox), rng: *platform });
+    vehicle.write(Vehicle { logic: vehicle::Vehicle::new(credentials, outbox), platform: *platform });
     Status::Ok
 }
 
@@ -62,7 +63,7 @@ pub extern "C" fn wrenfield_init(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wrenfield_push(vehicle: &mut Vehicle, report: *const u8, length: usize) -> Status {
     // SAFETY: the caller has promised it.
-    match vehicle.logic.push(unsafe { bytes(report, length) }) {
+    match vehicle.logic.push(unsafe { slice_at(report, length) }) {
         Ok(()) => Status::Ok,
         Err(PushError::Length(_)) => Status::BadLength,
         Err(PushError::Full) => Status::Full,
@@ -76,8 +77,11 @@ pub extern "C" fn wrenfield_poll_transmit(
     now_ms: u64,
     datagram: &mut MaybeUninit<wire::Buffer>,
 ) -> usize {
-    let transmit =
-        vehicle.logic.poll_transmit(Duration::from_millis(now_ms), &mut vehicle.rng, datagram.write([0; _]));
+    let transmit = vehicle.logic.poll_transmit(
+        Duration::from_millis(now_ms),
+        &mut vehicle.platform,
+        datagram.write([0; _]),
+    );
     transmit.map_or(0, |transmit| transmit.len)
 }
 
@@ -91,8 +95,12 @@ pub unsafe extern "C" fn wrenfield_receive(
     length: usize,
 ) -> Status {
     // SAFETY: the caller has promised it.
-    let datagram = unsafe { bytes(datagram, length) };
-    match vehicle.logic.handle_datagram(Duration::from_millis(now_ms), &mut vehicle.rng, datagram) {
+    let datagram = unsafe { slice_at(datagram, length) };
+    let event = vehicle.logic.handle_datagram(Duration::from_millis(now_ms), &mut vehicle.platform, datagram);
+    if let Ok(Event::Acked(acked)) = &event {
+        vehicle.platform.hand_over(acked.extras());
+    }
+    match event {
         Err(_) => Status::FlashFailed,
         Ok(Event::Acked(Acked { renumbered: Some(_), .. })) => Status::Renumbered,
         Ok(Event::Acked(Acked { lost: 1.., .. })) => Status::ReportsLost,
@@ -134,9 +142,9 @@ pub extern "C" fn wrenfield_too_long_for_path(vehicle: &Vehicle) -> usize {
     vehicle.logic.too_long_for_path().unwrap_or(0)
 }
 
-/// C may give a null pointer for no bytes, which a slice may not have.
-unsafe fn bytes<'a>(start: *const u8, length: usize) -> &'a [u8] {
-    // SAFETY: our own callers have promised that `start` points to `length` bytes.
+/// C may give a null pointer for no items, which a slice may not have.
+unsafe fn slice_at<'a, T>(start: *const T, length: usize) -> &'a [T] {
+    // SAFETY: our own callers have promised that `start` points to `length` items.
     if length == 0 { &[] } else { unsafe { slice::from_raw_parts(start, length) } }
 }
 

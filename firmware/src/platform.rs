@@ -5,7 +5,10 @@ use core::ffi::c_void;
 use rand_core::{CryptoRng, RngCore, impls};
 use vehicle::{Flash, Geometry};
 
-use crate::private_key::{Agree, SecureElement};
+use crate::{
+    extras::Extra,
+    private_key::{Agree, SecureElement},
+};
 
 /// `wrenfield_platform`. Only C makes one, and it promises that each function is safe to call with
 /// `context` and a buffer of the length given.
@@ -21,9 +24,16 @@ pub struct Platform {
     sectors: u32,
     write_bytes: u32,
     agree: Option<Agree>,
+    on_extra: Option<extern "C" fn(*mut c_void, &Extra)>,
 }
 
 impl Platform {
+    pub fn hand_over(&self, extras: vehicle::Extras<'_>) {
+        if let Some(on_extra) = self.on_extra {
+            extras.for_each(|extra| on_extra(self.context, &extra.into()));
+        }
+    }
+
     pub fn secure_element(&self) -> Option<SecureElement> {
         self.agree.map(|agree| SecureElement { context: self.context, agree })
     }

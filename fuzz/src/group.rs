@@ -29,6 +29,7 @@ pub struct Founding {
 }
 
 pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
+    let successor = RootKey::from_seed(&[9; 32]).public();
     let (root, secret) = (RootKey::from_seed(&[1; 32]), GroupSecret(Secret::new([2; 32])));
     let site = |n: u16| (SiteId(n), Site { name: n.to_string(), location: [n.into(), 0.0] });
     let member = |n: u16| {
@@ -39,11 +40,12 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     layout.removed.insert(REMOVED);
     // A year, so that no run outlasts its key.
     let schedule = Schedule { founded: GroupTime(0) + FOUNDED, period_ms: YEAR_MS, seed_ms: YEAR_MS };
-    let handshake = HandshakeSeed::new(0, &secret, &root, &mut rng());
+    let handshake = HandshakeSeed::new(Default::default(), &secret, &root, successor, &mut rng());
     let seeds = Seeds::new(handshake, &schedule, schedule.founded, &mut rng());
     let vehicle = root.enroll(SESSION, Secret::new([3; 32]), *seeds.handshake_key());
     let (format, root) = (Directory::FORMAT, root.public());
     let directory = Directory {
+        successor,
         format,
         group: 1,
         root,
@@ -110,7 +112,10 @@ impl Group {
             },
             Request::Status,
             Request::Rekey { id: 1 },
-            Request::Register { vehicles: vec![(session, wire::Fingerprint(std::num::NonZeroU64::MAX))] },
+            Request::Register {
+                vehicles: vec![(session, wire::Fingerprint(std::num::NonZeroU64::MAX))],
+                by_admin: true,
+            },
             Request::Revoke { session },
             Request::Cut,
         ];
@@ -255,5 +260,5 @@ pub fn header(grant: &Grant, packet_number: u16) -> Header {
 }
 
 pub fn key(grant: &Grant) -> Secret {
-    header(grant, 0).epoch.key(&grant.secret)
+    header(grant, 0).epoch.packet_key(&grant.secret)
 }

@@ -117,12 +117,13 @@ pub struct RevokeQuery {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PublicDirectory {
     pub group: u64,
+    /// The one in force.
     pub root: RootPublic,
     pub version: u64,
     pub layout: Layout,
     pub schedule: Schedule,
     /// Each fresh rekey and each write-off raises it.
-    pub series: u8,
+    pub series: u16,
     /// Of that series.
     pub handshake_key: SignedHandshakeKey,
     pub signed: Statements,
@@ -136,7 +137,7 @@ impl From<&Directory> for PublicDirectory {
     fn from(directory: &Directory) -> Self {
         Self {
             group: directory.group,
-            root: directory.root,
+            root: directory.roots().current(),
             version: directory.version,
             layout: directory.layout.clone(),
             schedule: directory.schedule,
@@ -180,12 +181,15 @@ pub struct WriteOff {
     pub secret: SeriesSecret,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FreshRekey {
     pub secret: SeriesSecret,
     /// Servers that must not be given it, in case the one that is called has not heard of their removal.
     pub removed: BTreeSet<ServerId>,
+    /// What else the root has to say as the series begins: that it has taken over, or retires the one before.
+    #[serde(default)]
+    pub signed: Statements,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,10 @@ use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier},
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{
+        CertificateDer, PrivateKeyDer,
+        pem::{self, PemObject},
+    },
     server::{NoServerSessionStorage, WebPkiClientVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
     version::TLS13,
@@ -17,7 +20,7 @@ use rustls::{
 
 use crate::{Holder, Identity, Revoked};
 
-/// The group's root certificate.
+/// The certificates of the group's root and of its successor, and during a rollover of the root before.
 pub const ROOT_FILE: &str = "root.pem";
 /// The holder's certificate, and then its provisioner's if the root did not sign it.
 /// A server's must allow both server and client use.
@@ -34,7 +37,7 @@ pub const GROUP_SECRET_FILE: &str = "group.secret";
 
 #[derive(Clone)]
 pub struct Credentials {
-    identity: Identity,
+    holder: Holder,
     provider: Arc<CryptoProvider>,
     roots: Arc<RootCertStore>,
     key: Arc<CertifiedKey>,
@@ -56,22 +59,21 @@ impl CredentialsError {
 
 impl Credentials {
     pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
-        let root: CertificateDer = read_pem(dir.join(ROOT_FILE))?;
-        let chain: Vec<_> = CertificateDer::pem_file_iter(dir.join(CERTIFICATE_FILE))
-            .and_then(Iterator::collect)
-            .map_err(|problem| CredentialsError::new(dir.join(CERTIFICATE_FILE), problem))?;
-        let key: PrivateKeyDer = read_pem(dir.join(KEY_FILE))?;
-
         let mut roots = RootCertStore::empty();
-        roots.add(root).map_err(|problem| CredentialsError::new(dir.join(ROOT_FILE), problem))?;
-        let Holder { identity, .. } = Holder::of(&chain)
+        for root in read_certificates(dir.join(ROOT_FILE))? {
+            roots.add(root).map_err(|problem| CredentialsError::new(dir.join(ROOT_FILE), problem))?;
+        }
+        let chain = read_certificates(dir.join(CERTIFICATE_FILE))?;
+        let key = PrivateKeyDer::from_pem_file(dir.join(KEY_FILE))
+            .map_err(|problem| CredentialsError::new(dir.join(KEY_FILE), problem))?;
+        let holder = Holder::of(&chain)
             .ok_or_else(|| CredentialsError::new(dir.join(CERTIFICATE_FILE), "it names nobody in a group"))?;
         // The provider's own order puts AES-256-GCM first.
         let provider = Arc::new(aws_lc_rs::default_provider());
         let key = CertifiedKey::from_der(chain, key, &provider)
             .map_err(|problem| CredentialsError::new(dir.join(KEY_FILE), problem))?;
         Ok(Self {
-            identity,
+            holder,
             provider,
             roots: Arc::new(roots),
             key: Arc::new(key),
@@ -80,7 +82,17 @@ impl Credentials {
     }
 
     pub fn identity(&self) -> &Identity {
-        &self.identity
+        &self.holder.identity
+    }
+
+    pub fn holder(&self) -> &Holder {
+        &self.holder
+    }
+
+    /// The same, but believing no certificate of `issuer`'s.
+    pub fn distrusting(mut self, issuer: Identity) -> Self {
+        self.revoked.0.insert(issuer, None);
+        self
     }
 
     pub fn revoked(&self) -> &Revoked {
@@ -128,6 +140,9 @@ impl Credentials {
     }
 }
 
-fn read_pem<T: PemObject>(file: PathBuf) -> Result<T, CredentialsError> {
-    T::from_pem_file(&file).map_err(|problem| CredentialsError::new(file, problem))
+/// At least one.
+fn read_certificates(file: PathBuf) -> Result<Vec<CertificateDer<'static>>, CredentialsError> {
+    let all = CertificateDer::pem_file_iter(&file).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    all.and_then(|all| if all.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(all) })
+        .map_err(|problem| CredentialsError::new(file, problem))
 }

@@ -9,13 +9,15 @@ use crate::{CredentialsError, credentials::REVOKED_FILE};
 
 /// All of an Ed25519 public key's encoding but the key (RFC 8410, section 4).
 const ED25519_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// A root's distinguished name is one common name, after the headers of a set, a sequence, an identifier and a string.
+const COMMON_NAME_AT: usize = 2 + 2 + 5 + 2;
 
 /// What a chain of certificates says. It means nothing until TLS has verified the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holder {
     pub identity: Identity,
     pub key: VerifyingKey,
-    /// The provisioner that certified it, if the root did not.
+    /// The root that certified it, and the provisioner through which it did, if any.
     issuers: Vec<Identity>,
 }
 
@@ -28,9 +30,21 @@ impl Holder {
         };
         let (identity, key) = read(chain.first()?)?;
         // OpenSSL's clients send the root too, which has no such name. A provisioner always has one.
-        let issuers = chain[1..].iter().filter_map(|issuer| Some(read(issuer)?.0)).collect();
-        Some(Self { identity, key, issuers })
+        let provisioners = chain[1..].iter().filter_map(|issuer| Some(read(issuer)?.0));
+        Some(Self {
+            identity,
+            key,
+            issuers: provisioners.chain(chain.iter().filter_map(root_behind)).collect(),
+        })
     }
+}
+
+/// The root that a certificate names as its issuer. Whichever path TLS verified ends in a certificate that
+/// names its root byte for byte, so a forger can add roots to a chain, but cannot hide the true one.
+fn root_behind(certificate: &CertificateDer<'_>) -> Option<Identity> {
+    let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let name = str::from_utf8(parsed.issuer().get(COMMON_NAME_AT..)?).ok()?;
+    Identity::from_dns_name(name).filter(|issuer| matches!(issuer, Identity::Root(_)))
 }
 
 /// Names that are no longer trusted, each with the one key that still is, if there is one.

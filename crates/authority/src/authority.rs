@@ -9,9 +9,9 @@ use std::{
 
 use api::{Identity, Registration, credentials::GROUP_SECRET_FILE};
 use context::{GroupTime, Schedule, Seeds, SeriesSecret};
-use directory::{Directory, Layout, LayoutError, Signed, SiteId, Statement, Statements};
+use directory::{Directory, Layout, LayoutError, Roots, Signed, SiteId, Statement, Statements};
 use rand::Rng;
-use wire::{Credentials, PublicKey, SignedHandshakeKey};
+use wire::{Credentials, KeyId, PublicKey, Secret, SignedHandshakeKey};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -21,12 +21,16 @@ use crate::{
 
 pub struct Authority {
     pub(crate) root: Root,
-    servers: Provisioner,
+    /// A key from each root after the first.
+    pub(crate) rollovers: Vec<SignedHandshakeKey>,
+    pub(crate) servers: Provisioner,
+    /// What simulated vehicles' keys are derived from. It outlasts a rollover, as they must.
+    simulation_secret: Secret,
     handshake_key: SignedHandshakeKey,
 }
 
 impl Authority {
-    /// Makes a root key, and writes into `dir` all that the planned group needs to start.
+    /// Makes a root key and its successor, and writes into `dir` all that the planned group needs to start.
     pub fn found(dir: impl Into<PathBuf>, plan: &Plan) -> Result<Self, Error> {
         let paths = Paths::new(dir);
         plan.check()?;
@@ -41,15 +45,20 @@ impl Authority {
             Ok(()) if !paths.founding_file().exists() => {}
             _ => return Err(Error::AlreadyFounded(paths.dir().into())),
         }
-        let root = Root::create(&paths.authority())?;
-        let founding = first_directory(&root, layout, plan.rekey_period_s);
+        let (root, successor) =
+            (Root::create(0, &paths.root_key())?, Root::create(1, &paths.successor_key(1))?);
+        files::write_public(&paths.root_certificates(), &(root.certificate()? + &successor.certificate()?))?;
+        files::write_secret_json(&paths.rollovers(), &Vec::<SignedHandshakeKey>::new())?;
+        files::write_secret_json(&paths.simulation_secret(), &Secret::random(&mut rand::rng()))?;
+        let first_series = root.series_secret(KeyId { series: 0, date: today() }, successor.public());
+        let founding = first_directory(&first_series, layout, plan.rekey_period_s);
         let handshake_key = *founding.seeds.handshake_key();
         let mut authority = Self::new(paths.clone(), founding, plan.clone(), handshake_key)?;
 
         authority.issue(Identity::Admin("operator".into()), &paths.admin())?;
         authority.issue(Identity::Reader("analyst".into()), &paths.reader())?;
         authority.servers.founding.signed.credentials = authority.credentials()?;
-        let secret = Zeroizing::new(hex::encode(root.series_secret(0).secret.0.expose()) + "\n");
+        let secret = Zeroizing::new(hex::encode(first_series.secret.0.expose()) + "\n");
         for (id, server) in plan.in_service() {
             authority.servers.write_server(id, server)?;
             files::write_secret(&paths.server_folder(id).join(GROUP_SECRET_FILE), &secret)?;
@@ -57,7 +66,7 @@ impl Authority {
         authority.servers.save_plan(plan.clone())?;
         authority.adopt_handshake_key(handshake_key)?;
         authority.record_bootstrap(&Bootstrap::NotBegun)?;
-        files::write_secret_json(&authority.paths().last_series(), &handshake_key.series)?;
+        files::write_secret_json(&authority.paths().last_series(), &handshake_key.id())?;
         files::write_secret_json(&authority.paths().founding_file(), &authority.servers.founding)?;
         Ok(authority)
     }
@@ -78,9 +87,15 @@ impl Authority {
         plan: Plan,
         handshake_key: SignedHandshakeKey,
     ) -> Result<Self, Error> {
-        let folder = paths.authority();
-        let (root, certifier) = (Root::load(&folder)?, Root::load(&folder)?.certifier);
-        Ok(Self { root, servers: Provisioner { paths, folder, certifier, founding, plan }, handshake_key })
+        let (folder, rollovers) = (paths.authority(), files::read_json::<Vec<_>>(&paths.rollovers())?);
+        let load = || Root::load(rollovers.len() as u8, &paths.root_key());
+        let (root, certifier) = (load()?, load()?.into_certifier(&folder)?);
+        if root.public() != founding.roots().as_of(&rollovers).current() {
+            return Err(Error::NotTheRoot(paths.root_key()));
+        }
+        let simulation_secret = files::read_json(&paths.simulation_secret())?;
+        let servers = Provisioner { paths, folder, certifier, founding, plan };
+        Ok(Self { root, rollovers, servers, simulation_secret, handshake_key })
     }
 
     pub fn paths(&self) -> &Paths {
@@ -90,6 +105,15 @@ impl Authority {
     /// Version 0.
     pub fn directory(&self) -> &Directory {
         &self.servers.founding
+    }
+
+    pub fn roots(&self) -> Roots {
+        self.directory().roots().as_of(&self.rollovers)
+    }
+
+    /// How many rollovers there have been.
+    pub fn root_number(&self) -> u8 {
+        self.root.number
     }
 
     /// As it stands now, with the servers added and retired since the founding.
@@ -116,18 +140,28 @@ impl Authority {
 
     /// What this root has signed of `seen`. A server may be lying, so unless all of it is, that is nothing.
     pub fn verified(&self, seen: &Statements) -> Statements {
-        let Directory { group, root, .. } = self.directory();
-        Some(seen.clone()).filter(|it| it.are_from(*group, root, &Statements::default())).unwrap_or_default()
+        let is_ours = seen.root_number() == self.root.number && self.is_from_some_root(seen);
+        if is_ours { seen.clone() } else { Statements::default() }
+    }
+
+    pub(crate) fn is_from_some_root(&self, seen: &Statements) -> bool {
+        seen.are_from(self.directory().group, &self.roots(), &Statements::default())
     }
 
     /// The secret of a series after `in_use`, and after every one signed here. It is noted before anyone sees
     /// it, since a command that is interrupted may yet have reached servers that are then lost.
-    pub fn fresh_series(&self, in_use: u8) -> Result<SeriesSecret, Error> {
+    ///
+    /// Its date also puts it after any that a restored copy of these files has forgotten.
+    pub fn fresh_series(&self, in_use: KeyId) -> Result<SeriesSecret, Error> {
         let (_lock, file) = (self.lock()?, self.paths().last_series());
-        let signed: u8 = files::read_json(&file)?;
-        let series = signed.max(in_use).checked_add(1).ok_or(Error::NoSeriesLeft)?;
-        files::write_secret_json(&file, &series)?;
-        Ok(self.root.series_secret(series))
+        let first = KeyId { series: KeyId::first_series_of(self.root.number), date: 0 };
+        let ours =
+            [files::read_json(&file)?, in_use].into_iter().filter(|it| it.root_number() == self.root.number);
+        let last =
+            ours.fold(first, |a, b| KeyId { series: a.series.max(b.series), date: a.date.max(b.date) });
+        let next = last.next(today()).ok_or(Error::NoSeriesLeft)?;
+        files::write_secret_json(&file, &next)?;
+        Ok(self.root.series_secret(next, self.roots().successor()))
     }
 
     /// Call this once the group uses `key`. Vehicles enrolled from then on never trust an older one.
@@ -141,6 +175,7 @@ impl Authority {
         let sites = self.servers.plan.numbered_sites().map(|(id, site)| (id, site.clone())).collect();
         Enroller::of_root(
             &self.root,
+            self.simulation_secret.clone(),
             self.handshake_key,
             &Layout { sites, ..self.servers.founding.layout.clone() },
         )
@@ -192,18 +227,24 @@ impl Authority {
     }
 }
 
-fn first_directory(root: &Root, layout: Layout, rekey_period_s: f64) -> Directory {
+/// As a handshake key is dated.
+fn today() -> u32 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().try_into().unwrap_or(u32::MAX)
+}
+
+fn first_directory(series: &SeriesSecret, layout: Layout, rekey_period_s: f64) -> Directory {
     let mut rng = rand::rng();
     let now = GroupTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let schedule = Schedule::new(now, (rekey_period_s * 1000.0) as u64);
     Directory {
         format: Directory::FORMAT,
         group: rng.random(),
-        root: root.for_handshakes().public(),
+        root: series.handshake_key().root,
+        successor: series.handshake_key().successor,
         version: 0,
         layout,
         schedule,
-        seeds: Seeds::new(root.series_secret(0).handshake, &schedule, now, &mut rng),
+        seeds: Seeds::new(series.handshake.clone(), &schedule, now, &mut rng),
         signed: Default::default(),
         cut_bytes: Directory::USUAL_CUT_BYTES,
         retention: None,

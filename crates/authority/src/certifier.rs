@@ -21,25 +21,47 @@ use crate::{Error, files};
 const KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 pub(crate) struct Certifier {
-    pub issuer: Issuer<'static, KeyPair>,
+    issuer: Issuer<'static, KeyPair>,
     root_pem: String,
     /// What follows each certificate that it issues: its own, unless it is the root.
     chain_pem: String,
 }
 
-impl Certifier {
-    pub fn create_root(folder: &Path, key_file: &Path) -> Result<(), Error> {
+/// A root's X.509 key.
+pub(crate) struct RootSigner {
+    number: u8,
+    key: KeyPair,
+}
+
+impl RootSigner {
+    pub fn create(number: u8, key_file: &Path) -> Result<Self, Error> {
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         files::write_secret(key_file, &Zeroizing::new(key.serialize_pem()))?;
-        files::write_public(&folder.join(ROOT_FILE), &root_params().self_signed(&key)?.pem())
+        Self::load(number, key_file)
     }
 
-    pub fn root(folder: &Path, key_file: &Path) -> Result<Self, Error> {
-        let (issuer, root_pem) =
-            (Issuer::new(root_params(), read_key(key_file)?), files::read(&folder.join(ROOT_FILE))?);
-        Ok(Self { issuer, root_pem: root_pem.to_string(), chain_pem: String::new() })
+    pub fn load(number: u8, key_file: &Path) -> Result<Self, Error> {
+        Ok(Self { number, key: read_key(key_file)? })
     }
 
+    pub fn key_der(&self) -> &[u8] {
+        self.key.serialized_der()
+    }
+
+    pub fn certificate(&self) -> Result<String, Error> {
+        Ok(root_params(self.number).self_signed(&self.key)?.pem())
+    }
+
+    pub fn into_certifier(self, root_pem: String) -> Certifier {
+        Certifier {
+            issuer: Issuer::new(root_params(self.number), self.key),
+            root_pem,
+            chain_pem: String::new(),
+        }
+    }
+}
+
+impl Certifier {
     pub fn provisioner(folder: &Path, identity: &Identity) -> Result<Self, Error> {
         Ok(Self {
             issuer: Issuer::new(params_for(identity)?, read_key(&folder.join(KEY_FILE))?),
@@ -99,8 +121,9 @@ fn params_for(identity: &Identity) -> Result<CertificateParams, Error> {
     Ok(params)
 }
 
-fn root_params() -> CertificateParams {
-    let mut params = timeless("Wrenfield root".into());
+/// Its name is how a retired root's certificates are told from its successor's.
+fn root_params(number: u8) -> CertificateParams {
+    let mut params = timeless(Identity::Root(number).to_string());
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params

@@ -36,11 +36,16 @@ impl Authority {
     fn save_credentials(&self, more: &CredentialList) -> Result<(), Error> {
         let mut list = self.credentials()?;
         list.merge(more);
-        // A server is removed instead.
-        let revocable = list.iter().filter(|it| !matches!(it.holder, Identity::Server(_)));
+        self.write_credentials(&list)
+    }
+
+    pub(crate) fn write_credentials(&self, list: &CredentialList) -> Result<(), Error> {
+        // A server is removed instead, and a root retired.
+        let revocable =
+            list.iter().filter(|it| !matches!(it.holder, Identity::Server(_) | Identity::Root(_)));
         let revocations =
             Vec::from_iter(revocable.map(|it| self.sign(Credential { revoked: true, ..it.clone() })));
-        files::write_secret_json(&self.paths().credential_list(), &list)?;
+        files::write_secret_json(&self.paths().credential_list(), list)?;
         files::write_secret_json(&self.paths().revocations(), &revocations)
     }
 
@@ -53,12 +58,13 @@ impl Authority {
         if earlier.is_some() && matches!(holder, Identity::Enroller(_) | Identity::Provisioner(_)) {
             return Err(Error::DelegateExists(holder));
         }
-        let key = self.root.certifier.issue(&holder, folder)?;
+        let key = self.servers.certifier.issue(&holder, folder)?;
         let serial = earlier.map_or(0, |serial| serial + 1);
         let record = CredentialList::from(vec![self.sign(Credential {
             holder: holder.clone(),
             serial,
             key,
+            root: self.root.number,
             revoked: false,
         })]);
         self.save_credentials(&record)?;
@@ -72,7 +78,7 @@ impl Authority {
                 return Ok(record);
             }
             Identity::Enroller(_) => {
-                let delegation = Delegation { root: founding.root, record: record.clone() };
+                let delegation = Delegation { root: self.root.public(), record: record.clone() };
                 files::write_secret_json(&folder.join(DELEGATION_FILE), &delegation)?;
             }
             Identity::Provisioner(_) => {
@@ -84,7 +90,7 @@ impl Authority {
         let list = self.credentials()?;
         let of_servers = list.iter().filter_map(|it| match it.holder {
             Identity::Server(_) => Some((it.holder.clone(), Some(it.key))),
-            Identity::Provisioner(_) if it.revoked => Some((it.holder.clone(), None)),
+            Identity::Provisioner(_) | Identity::Root(_) if it.revoked => Some((it.holder.clone(), None)),
             _ => None,
         });
         files::distrust(
@@ -98,8 +104,6 @@ impl Authority {
 impl Paths {
     /// Tells the credentials folders here to believe no server that `provisioner` has certified.
     pub fn distrust_provisioner(&self, provisioner: &Identity) -> Result<(), Error> {
-        let servers =
-            self.dir().join("servers").read_dir().into_iter().flatten().flatten().map(|it| it.path());
-        servers.chain(self.clients()).try_for_each(|it| files::distrust(&it, [(provisioner.clone(), None)]))
+        self.credentials_folders().try_for_each(|it| files::distrust(&it, [(provisioner.clone(), None)]))
     }
 }

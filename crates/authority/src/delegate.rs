@@ -40,12 +40,15 @@ impl Delegate {
         self.folder.join("vehicles.csv")
     }
 
-    /// Vehicles are given the root in this folder, whatever `group` says.
+    /// A server may be lying, so vehicles are given its handshake key only if the root in this folder signed that.
+    pub fn check(&self, group: &PublicDirectory) -> Result<(), Error> {
+        group.handshake_key.verify(&self.delegation.root).map_err(|_| Error::OtherRoot(self.folder.clone()))
+    }
+
     pub fn begin_batch(&self, group: &PublicDirectory) -> Result<Batch, Error> {
-        let root = self.delegation.root;
-        group.handshake_key.verify(&root).map_err(|problem| Error::invalid(&self.folder, problem))?;
+        self.check(group)?;
         let signer = certifier::vehicle_signer(&self.folder)?;
-        let enroller = Enroller::new(signer, root, group.handshake_key, &group.layout);
+        let enroller = Enroller::new(signer, group.handshake_key, &group.layout);
         Ok(Batch { enroller, ledger: Ledger::lock(&self.ledger())? })
     }
 }

@@ -6,8 +6,8 @@ use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use directory::{Layout, SiteId};
 use serde::{Deserialize, Serialize};
 use wire::{
-    Credentials, CredentialsVersion, PublicKey, RootKey, RootPublic, Secret, SessionId, ShardId,
-    SignedHandshakeKey, VehicleCertificate,
+    Credentials, CredentialsVersion, PublicKey, RootKey, Secret, SessionId, ShardId, SignedHandshakeKey,
+    VehicleCertificate,
 };
 
 use crate::{Error, Name, root::Root};
@@ -15,7 +15,6 @@ use crate::{Error, Name, root::Root};
 pub struct Enroller {
     /// The root's key, or a delegate's.
     signer: RootKey,
-    root: RootPublic,
     handshake_key: SignedHandshakeKey,
     shards_near: BTreeMap<SiteId, Vec<ShardId>>,
     /// What simulated vehicles' private keys are derived from.
@@ -27,26 +26,22 @@ pub struct Enroller {
 pub(crate) struct PublicCredentials {
     version: CredentialsVersion,
     pub(crate) certificate: VehicleCertificate,
-    root: RootPublic,
     handshake_key: SignedHandshakeKey,
 }
 
 impl Enroller {
-    pub(crate) fn of_root(root: &Root, handshake_key: SignedHandshakeKey, layout: &Layout) -> Self {
-        let (public, simulation_secret) =
-            (root.for_handshakes().public(), root.derive("wrenfield 1 simulated vehicles"));
-        Self { simulation_secret, ..Self::new(root.for_handshakes(), public, handshake_key, layout) }
-    }
-
-    pub(crate) fn new(
-        signer: RootKey,
-        root: RootPublic,
+    pub(crate) fn of_root(
+        root: &Root,
+        simulation_secret: Secret,
         handshake_key: SignedHandshakeKey,
         layout: &Layout,
     ) -> Self {
+        Self { simulation_secret, ..Self::new(root.for_handshakes(), handshake_key, layout) }
+    }
+
+    pub(crate) fn new(signer: RootKey, handshake_key: SignedHandshakeKey, layout: &Layout) -> Self {
         Self {
             signer,
-            root,
             handshake_key,
             shards_near: layout.sites.keys().map(|&site| (site, layout.shards_near(site))).collect(),
             simulation_secret: Secret::random(&mut rand::rng()),
@@ -76,16 +71,11 @@ impl Enroller {
 
     pub(crate) fn certify(&self, session: SessionId, public: PublicKey) -> PublicCredentials {
         let certificate = self.signer.certify_vehicle(session, public);
-        PublicCredentials {
-            version: CredentialsVersion,
-            certificate,
-            root: self.root,
-            handshake_key: self.handshake_key,
-        }
+        PublicCredentials { version: CredentialsVersion, certificate, handshake_key: self.handshake_key }
     }
 
     pub(crate) fn credentials(&self, session: SessionId, private_key: Secret) -> Credentials {
-        Credentials { root: self.root, ..self.signer.enroll(session, private_key, self.handshake_key) }
+        self.signer.enroll(session, private_key, self.handshake_key)
     }
 }
 

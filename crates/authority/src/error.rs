@@ -40,8 +40,31 @@ pub enum Error {
     LowOrderKey(Name),
     #[error("no vehicle named {0} is enrolled here; run `wrenfield enroll {0}` first")]
     NotEnrolled(Name),
-    #[error("this group has had all of its 255 fresh rekeys; found a new one")]
+    #[error("this root can begin no more series; hand over to its successor with `wrenfield root roll`")]
     NoSeriesLeft,
+    #[error(
+        "{0} is not the key of the root in force; if a `wrenfield root roll` was interrupted, run it again"
+    )]
+    NotTheRoot(PathBuf),
+    #[error(
+        "{file} is not the successor that this group named; find the root-{wanted}.key that was put aside"
+    )]
+    NotTheSuccessor { file: PathBuf, wanted: usize },
+    #[error("{0} is or has been a root of this group; give --next a file that does not exist yet")]
+    UsedAsRoot(PathBuf),
+    #[error(
+        "{0} exists already; if an earlier `root roll` of yours made it, give it as --next, and otherwise delete it"
+    )]
+    SuccessorExists(PathBuf),
+    #[error("the last rollover is unfinished; end it with `wrenfield root retire` first")]
+    NotRetired,
+    #[error("this group has had all of its roots")]
+    NoRootsLeft,
+    #[error(
+        "the group's root is not the one that issued {0}; after a rollover, issue a new enroller with \
+         `wrenfield credential issue`"
+    )]
+    OtherRoot(PathBuf),
     #[error("{0} has been issued before, and a delegate's name is never used twice; choose another")]
     DelegateExists(Identity),
     #[error("those credentials are for {0}, and this needs {1}'s; `wrenfield credential issue` makes them")]

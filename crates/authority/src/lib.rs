@@ -17,6 +17,7 @@ mod name;
 mod paths;
 mod plan;
 mod provisioner;
+mod rollover;
 mod root;
 
 pub use authority::Authority;

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! authority/      the root key and its records: keep this offline
+//! successor/      the key that alone can replace the root: keep it offline, and somewhere else
 //! founding.json   version 0 of the directory
 //! servers/<id>/   all that one server needs: copy it to that machine
 //!   data/         made when it first runs, unless the plan puts it elsewhere
@@ -14,10 +15,11 @@
 
 use std::path::{Path, PathBuf};
 
+use api::credentials::ROOT_FILE;
 use directory::{Directory, Identity, ServerId};
 use wire::SessionId;
 
-use crate::{Error, Name, Plan, enroller::PublicCredentials, files, ledger::Ledger};
+use crate::{Error, Name, Plan, enroller::PublicCredentials, files, ledger::Ledger, root::ROOT_KEY_FILE};
 
 pub(crate) const FOUNDING_FILE: &str = "founding.json";
 pub(crate) const PLAN_FILE: &str = "plan.toml";
@@ -82,6 +84,12 @@ impl Paths {
             .into_iter()
             .chain(later.map(|entry| entry.path()))
             .filter(|it| it.is_dir())
+    }
+
+    /// Every credentials folder here. One that has been moved to its machine is left out.
+    pub(crate) fn credentials_folders(&self) -> impl Iterator<Item = PathBuf> {
+        let servers = self.dir.join("servers").read_dir().into_iter().flatten().flatten();
+        servers.map(|it| it.path()).chain(self.clients())
     }
 
     pub fn revocations(&self) -> PathBuf {
@@ -158,6 +166,27 @@ impl Paths {
 
     pub(crate) fn handshake_key(&self) -> PathBuf {
         self.authority().join("handshake-key.json")
+    }
+
+    pub(crate) fn root_key(&self) -> PathBuf {
+        self.authority().join(ROOT_KEY_FILE)
+    }
+
+    pub(crate) fn root_certificates(&self) -> PathBuf {
+        self.authority().join(ROOT_FILE)
+    }
+
+    /// Where the key of the root with this number is written, for the operator to take away.
+    pub fn successor_key(&self, number: u8) -> PathBuf {
+        self.dir.join("successor").join(format!("root-{number}.key"))
+    }
+
+    pub(crate) fn rollovers(&self) -> PathBuf {
+        self.authority().join("rollovers.json")
+    }
+
+    pub(crate) fn simulation_secret(&self) -> PathBuf {
+        self.authority().join("simulated-vehicles.json")
     }
 
     pub(crate) fn last_series(&self) -> PathBuf {

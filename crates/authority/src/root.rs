@@ -1,49 +1,62 @@
-//! The root key, and all that is derived from it.
+//! A root key, and all that is derived from it.
 
 use std::path::Path;
 
+use api::credentials::ROOT_FILE;
 use context::{GroupSecret, HandshakeSeed, SeriesSecret};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
-use wire::{RootKey, Secret};
+use wire::{KeyId, RootKey, RootPublic, Secret};
 
-use crate::{Error, certifier::Certifier};
+use crate::{
+    Error,
+    certifier::{Certifier, RootSigner},
+    files,
+};
 
-const ROOT_KEY_FILE: &str = "root.key";
+pub(crate) const ROOT_KEY_FILE: &str = "root.key";
 
 pub(crate) struct Root {
-    pub certifier: Certifier,
+    pub number: u8,
+    signer: RootSigner,
 }
 
 impl Root {
-    pub(crate) fn create(folder: &Path) -> Result<Self, Error> {
-        Certifier::create_root(folder, &folder.join(ROOT_KEY_FILE))?;
-        Self::load(folder)
+    pub fn create(number: u8, key_file: &Path) -> Result<Self, Error> {
+        Ok(Self { number, signer: RootSigner::create(number, key_file)? })
     }
 
-    pub(crate) fn load(folder: &Path) -> Result<Self, Error> {
-        Ok(Self { certifier: Certifier::root(folder, &folder.join(ROOT_KEY_FILE))? })
+    pub fn load(number: u8, key_file: &Path) -> Result<Self, Error> {
+        Ok(Self { number, signer: RootSigner::load(number, key_file)? })
     }
 
-    /// The key that certifies vehicles and handshake keys, and signs statements for the directory.
-    pub(crate) fn for_handshakes(&self) -> RootKey {
-        RootKey::from_seed(self.derive("wrenfield 1 handshake root").expose())
+    /// Its X.509 certificate, which is the same each time.
+    pub fn certificate(&self) -> Result<String, Error> {
+        self.signer.certificate()
     }
 
-    /// The same each time, so that an interrupted command cannot leave two. One tells nothing of another.
-    pub(crate) fn series_secret(&self, series: u8) -> SeriesSecret {
-        let mut rng = ChaCha20Rng::from_seed(*self.derive("wrenfield 1 series").expose());
-        rng.set_stream(series.into());
-        let secret = GroupSecret::random(&mut rng);
+    /// What it issues will trust the roots that `folder` does.
+    pub fn into_certifier(self, folder: &Path) -> Result<Certifier, Error> {
+        Ok(self.signer.into_certifier(files::read(&folder.join(ROOT_FILE))?.to_string()))
+    }
+
+    /// The key that certifies vehicles and handshake keys, and signs statements for the directory. It is derived,
+    /// so that one file is all there is to guard, and the key that signs X.509 never signs anything else.
+    pub fn for_handshakes(&self) -> RootKey {
+        let seed = Secret::new(blake3::derive_key("wrenfield 1 handshake root", self.signer.key_der()));
+        RootKey::from_seed(seed.expose())
+    }
+
+    pub fn public(&self) -> RootPublic {
+        self.for_handshakes().public()
+    }
+
+    /// It owes nothing to the root key or to `id`, so a group that is restored from a backup, and counts its
+    /// series again, still gets no key that it had before.
+    pub fn series_secret(&self, id: KeyId, successor: RootPublic) -> SeriesSecret {
+        let rng = &mut rand::rng();
+        let secret = GroupSecret::random(rng);
         SeriesSecret {
-            handshake: HandshakeSeed::new(series, &secret, &self.for_handshakes(), &mut rng),
+            handshake: HandshakeSeed::new(id, &secret, &self.for_handshakes(), successor, rng),
             secret,
         }
-    }
-
-    /// A secret for one purpose that only the holder of the root key can compute. So one file is all
-    /// there is to guard, and the key that signs X.509 never signs anything else.
-    pub(crate) fn derive(&self, purpose: &str) -> Secret {
-        Secret::new(blake3::derive_key(purpose, self.certifier.issuer.key().serialized_der()))
     }
 }

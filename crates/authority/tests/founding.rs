@@ -70,6 +70,7 @@ fn secrets_are_readable_by_their_owner_alone() {
 
     for secret in [
         "authority/root.key",
+        "successor/root-1.key",
         "founding.json",
         "admin/key.pem",
         "servers/1/key.pem",
@@ -152,13 +153,14 @@ fn what_is_derived_from_the_root_key_is_the_same_wherever_it_is_opened() {
 #[test]
 fn no_series_is_signed_twice_even_if_the_group_has_not_heard_of_it() {
     let (dir, authority) = found();
-    let sign = |in_use| Authority::open(dir.path()).unwrap().fresh_series(in_use);
+    let sign = |series| Authority::open(dir.path()).unwrap().fresh_series(wire::KeyId { series, date: 0 });
 
     let keys = [0, 0, 7, 1].map(|in_use| *sign(in_use).unwrap().handshake_key());
 
     assert_eq!(keys.map(|key| key.series), [1, 2, 8, 9]);
+    assert!(keys.is_sorted_by(|earlier, later| later.id().is_after(earlier.id())));
     assert_ne!(keys[0].public, authority.handshake_key().public);
-    assert!(sign(u8::MAX).is_err());
+    assert!(sign(255).is_err());
 }
 
 #[test]
@@ -172,7 +174,7 @@ fn a_vehicle_can_be_enrolled_without_its_private_key_leaving_it() {
     assert!(completed.get("private_key").is_none());
     completed["private_key"] = hex::encode(private_key.expose()).into();
     let credentials: Credentials = serde_json::from_str(&completed.to_string()).unwrap();
-    credentials.certificate.verify(&credentials.root).unwrap();
+    credentials.certificate.verify(&credentials.handshake_key.root).unwrap();
     assert_eq!(credentials.certificate.public, PublicKey::of(&private_key));
     assert_eq!(authority.paths().look_up(&name).unwrap(), Some(session));
 }

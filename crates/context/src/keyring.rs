@@ -10,8 +10,8 @@
 
 use aws_lc_rs::cipher::{AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey};
 use wire::{
-    Body, Buffer, Epoch, Generation, Grant, Malformed, Position, SealedPacket, Secret, SessionId, Ticket,
-    Unreadable,
+    Body, Buffer, Epoch, Generation, Grant, KeyId, Malformed, Position, SealedPacket, Secret, SessionId,
+    Ticket, Unreadable,
 };
 
 use crate::{GroupSecret, GroupTime, Schedule, Seeds};
@@ -41,7 +41,7 @@ pub struct Opened<'a> {
     pub epoch: Epoch,
     pub body: Body<'a>,
     /// Seals the reply.
-    pub key: Secret,
+    pub ack_key: Secret,
 }
 
 /// How many forced rekeys lie between an opened packet's epoch and the shard's `step`.
@@ -71,8 +71,12 @@ impl Keyring {
         Self { secret: secret.clone(), seeds: seeds.clone(), schedule, cached: Default::default() }
     }
 
-    pub fn series(&self) -> u8 {
+    pub fn series(&self) -> u16 {
         self.seeds.series()
+    }
+
+    pub fn key_id(&self) -> KeyId {
+        self.seeds.handshake_key().id()
     }
 
     /// Decrypts `packet` into `scratch`. The whole period goes into its key, so a replay from 16 periods
@@ -91,14 +95,20 @@ impl Keyring {
             return Err(Unopened::Expired);
         }
         let keys = self.keys_of(seed)?;
-        let key = epoch.key(&keys.ticket_secret(packet.ticket));
-        let body = packet.open(&key, scratch).map_err(|error| match error {
+        let secret = keys.ticket_secret(packet.ticket);
+        let body = packet.open(&epoch.packet_key(&secret), scratch).map_err(|error| match error {
             Unreadable::Forged => Unopened::Forged,
             Unreadable::Malformed(how) => Unopened::Malformed(how),
         })?;
         let (session, generation, first_step) = keys.read_ticket(packet.ticket);
         let step = first_step + epoch.step.wrapping_sub(first_step) % 16;
-        Ok(Opened { session, generation, epoch: Epoch { step, ..epoch }, body, key })
+        Ok(Opened {
+            session,
+            generation,
+            epoch: Epoch { step, ..epoch },
+            body,
+            ack_key: epoch.ack_key(&secret),
+        })
     }
 
     /// A ticket for a session whose shard is on `step`. `None` if this server has no seed for `now`.

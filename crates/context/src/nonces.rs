@@ -35,7 +35,7 @@ impl AckSealer {
         self.unused.end - self.unused.start
     }
 
-    /// Answers a packet that was sealed under `key` and carried this many `reports`.
+    /// Answers a packet that carried this many `reports`, under its epoch's ack key.
     pub fn seal(&mut self, key: &Secret, ack: &Ack, reports: u8) -> Result<Reply, NoncesSpent> {
         let counter = self.unused.next().ok_or(NoncesSpent)?;
         Ok(ack.seal(reports, key, AckNonce { shard: self.range.shard, grant: self.range.grant, counter }))

@@ -1,7 +1,6 @@
 //! Answers handshakes, keeping nothing between one datagram and the next.
 
 use std::{
-    cmp::Ordering,
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
@@ -23,6 +22,7 @@ struct Keys {
     issuers: Vec<RootPublic>,
     private: Secret,
     public: SignedHandshakeKey,
+    rollovers: Vec<SignedHandshakeKey>,
     cookie: Secret,
 }
 
@@ -40,13 +40,19 @@ pub enum Refusal {
 
 impl Responder {
     pub fn new(secret: &GroupSecret, seeds: &Seeds, root: RootPublic) -> Self {
-        Self::trusting(secret, seeds, vec![root])
+        Self::trusting(secret, seeds, vec![root], Vec::new())
     }
 
-    /// Any of `issuers` may have certified a vehicle.
-    pub fn trusting(secret: &GroupSecret, seeds: &Seeds, issuers: Vec<RootPublic>) -> Self {
+    /// Any of `issuers` may have certified a vehicle. `rollovers` has a key from each root after the first.
+    pub fn trusting(
+        secret: &GroupSecret,
+        seeds: &Seeds,
+        issuers: Vec<RootPublic>,
+        rollovers: Vec<SignedHandshakeKey>,
+    ) -> Self {
         Self(Arc::new(Keys {
             issuers,
+            rollovers,
             private: secret.handshake_key(&seeds.handshake.seed),
             public: *seeds.handshake_key(),
             cookie: secret.derive("cookie", &seeds.handshake.seed, &[]),
@@ -55,10 +61,10 @@ impl Responder {
 
     /// The refusals that cost nothing, and so need not wait for a worker.
     pub fn check_series(&self, hello: &Hello) -> Result<(), Refusal> {
-        match hello.series.cmp(&self.0.public.series) {
-            Ordering::Less => Err(Refusal::OlderSeries),
-            Ordering::Equal => Ok(()),
-            Ordering::Greater => Err(Refusal::NewerSeries),
+        match self.0.public.id() {
+            ours if ours == hello.key => Ok(()),
+            ours if ours.is_after(hello.key) => Err(Refusal::OlderSeries),
+            _ => Err(Refusal::NewerSeries),
         }
     }
 
@@ -70,9 +76,15 @@ impl Responder {
         Ok(hello.greet(&self.0.private, signer, ephemeral)?)
     }
 
-    /// The reply to a hello of an older series.
-    pub fn new_key(&self) -> Reply {
-        Reply::new_key(&self.0.public)
+    /// The reply to a hello of an older series. A vehicle knows only the root that follows its own, so one
+    /// that has slept through several rollovers is led through them in turn.
+    pub fn new_key(&self, hello: &Hello) -> Reply {
+        let Keys { public, rollovers, .. } = &*self.0;
+        let between = hello.key.root_number().saturating_add(1)..public.id().root_number();
+        Reply::new_key(
+            hello.tag(),
+            rollovers.iter().find(|key| between.contains(&key.id().root_number())).unwrap_or(public),
+        )
     }
 
     /// The reply, under load, to a hello without a valid cookie.

@@ -76,8 +76,8 @@ impl Schedule {
     /// What to tell a vehicle whose shard is on `step`.
     pub fn clock(&self, step: u16, now: GroupTime) -> Clock {
         let period = self.period_at(now);
-        let ends_in_ms =
-            self.period_starts(period + 1).0.saturating_sub(now.0).try_into().unwrap_or(u32::MAX);
+        let ends_in_ms = self.period_starts(period + 1).0.saturating_sub(now.0).min(self.period_ms);
+        let ends_in_ms = ends_in_ms.try_into().unwrap_or(u32::MAX);
         Clock { step, period, ends_in_ms }
     }
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use wire::{PublicKey, RootKey, Secret, SignedHandshakeKey};
+use wire::{KeyId, PublicKey, RootKey, RootPublic, Secret, SignedHandshakeKey};
 
 use crate::{GroupTime, Schedule};
 
@@ -47,13 +47,20 @@ pub struct HandshakeSeed {
 }
 
 impl HandshakeSeed {
-    pub fn new(series: u8, secret: &GroupSecret, root: &RootKey, rng: &mut impl CryptoRng) -> Self {
+    pub fn new(
+        id: KeyId,
+        secret: &GroupSecret,
+        root: &RootKey,
+        successor: RootPublic,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
         let seed = Secret::random(rng);
-        let handshake_key = root.sign_handshake_key(series, PublicKey::of(&secret.handshake_key(&seed)));
+        let handshake_key =
+            root.sign_handshake_key(id, PublicKey::of(&secret.handshake_key(&seed)), successor);
         Self { seed, handshake_key }
     }
 
-    pub fn series(&self) -> u8 {
+    pub fn series(&self) -> u16 {
         self.handshake_key.series
     }
 
@@ -83,7 +90,7 @@ impl Seeds {
         seeds
     }
 
-    pub fn series(&self) -> u8 {
+    pub fn series(&self) -> u16 {
         self.handshake.series()
     }
 

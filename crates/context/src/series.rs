@@ -6,7 +6,7 @@
 
 use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
 use serde::{Deserialize, Serialize};
-use wire::{PublicKey, RootPublic, Secret, SignedHandshakeKey};
+use wire::{PublicKey, Secret, SignedHandshakeKey};
 
 use crate::{GroupSecret, HandshakeSeed};
 
@@ -26,7 +26,7 @@ pub struct WrappedSecret {
 }
 
 impl SeriesSecret {
-    pub fn series(&self) -> u8 {
+    pub fn series(&self) -> u16 {
         self.handshake.series()
     }
 
@@ -34,10 +34,9 @@ impl SeriesSecret {
         self.handshake.handshake_key()
     }
 
-    /// The handshake key derives from both parts, so the root's signature on it covers them.
-    pub fn is_from(&self, root: &RootPublic) -> bool {
-        let derived = PublicKey::of(&self.secret.handshake_key(&self.handshake.seed));
-        derived == self.handshake_key().public && self.handshake_key().verify(root).is_ok()
+    /// Whether its handshake key derives from its two secrets. The root's signature on that key then covers them.
+    pub fn matches_its_key(&self) -> bool {
+        PublicKey::of(&self.secret.handshake_key(&self.handshake.seed)) == self.handshake_key().public
     }
 
     pub fn wrap(&self, key: &Secret) -> WrappedSecret {
@@ -48,7 +47,7 @@ impl SeriesSecret {
 }
 
 impl WrappedSecret {
-    pub fn series(&self) -> u8 {
+    pub fn series(&self) -> u16 {
         self.handshake.series()
     }
 

@@ -9,6 +9,7 @@ use wrenfield_context::*;
 
 const FOUNDED: GroupTime = GroupTime(1_800_000_000_000);
 const HOUR: Duration = Duration::from_secs(3600);
+const SUCCESSOR: RootPublic = RootPublic([8; 32]);
 const SESSION: SessionId = SessionId(0x0007_0000_0000_002a);
 const GENERATION: Generation = Generation(0x0000_0100_0000_0005);
 /// Near the wrap of what a ticket holds.
@@ -27,12 +28,23 @@ impl Group {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let (root, secret) = (RootKey::from_seed(&[1; 32]), GroupSecret::random(&mut rng));
         let schedule = Schedule::new(FOUNDED, period.as_millis() as u64);
-        let seeds = Seeds::new(HandshakeSeed::new(0, &secret, &root, &mut rng), &schedule, FOUNDED, &mut rng);
+        let seeds = Seeds::new(
+            HandshakeSeed::new(KeyId::default(), &secret, &root, SUCCESSOR, &mut rng),
+            &schedule,
+            FOUNDED,
+            &mut rng,
+        );
         Self { root, secret, schedule, seeds, rng }
     }
 
     fn start_fresh_series(&mut self) {
-        let handshake = HandshakeSeed::new(self.seeds.series() + 1, &self.secret, &self.root, &mut self.rng);
+        let handshake = HandshakeSeed::new(
+            self.seeds.handshake_key().id().next(0).unwrap(),
+            &self.secret,
+            &self.root,
+            SUCCESSOR,
+            &mut self.rng,
+        );
         self.seeds = Seeds::new(handshake, &self.schedule, FOUNDED, &mut self.rng);
     }
 
@@ -68,7 +80,7 @@ fn packet_under(grant: &Grant, period: u32, step: u16) -> Vec<u8> {
     let mut writer = PacketWriter::new(&mut buffer, 0);
     assert!(writer.push(b"report"));
     let header = Header { epoch: Epoch { series: 0, step, period }, ticket: grant.ticket, packet_number: 0 };
-    let (length, _) = writer.seal(header, false, &header.epoch.key(&grant.secret));
+    let (length, _) = writer.seal(header, false, &header.epoch.packet_key(&grant.secret));
     buffer[..length].to_vec()
 }
 
@@ -81,7 +93,7 @@ fn open(keyring: &mut Keyring, bytes: &[u8], now: GroupTime) -> Result<(Epoch, S
     let mut scratch = [0; MAX_DATAGRAM_BYTES];
     let opened = keyring.open(&packet, now, &mut scratch)?;
     assert_eq!((opened.session, opened.generation), (SESSION, GENERATION));
-    Ok((opened.epoch, opened.key))
+    Ok((opened.epoch, opened.ack_key))
 }
 
 #[test]

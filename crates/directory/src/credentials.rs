@@ -21,6 +21,8 @@ pub struct Credential {
     pub serial: u32,
     /// No other key counts for this name.
     pub key: VerifyingKey,
+    /// The number of the root that certified the key. It stops working when that root is retired.
+    pub root: u8,
     pub revoked: bool,
 }
 

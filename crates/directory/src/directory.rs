@@ -4,9 +4,11 @@ use std::cmp::Ordering;
 
 use context::{GroupTime, Schedule, Seeds};
 use serde::{Deserialize, Serialize};
-use wire::{RootPublic, SignedHandshakeKey};
+use wire::{Issuer, RootPublic, SignedHandshakeKey};
 
-use crate::{Archive, Layout, Quota, RedundancySetting, Retention, Statements, validity::VERSION_BITS};
+use crate::{
+    Archive, Layout, Quota, RedundancySetting, Retention, Roots, Statements, validity::VERSION_BITS,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
@@ -14,8 +16,9 @@ pub struct Directory {
     pub format: u32,
     /// Random, to tell this group's disks from another's.
     pub group: u64,
-    /// Certifies vehicles and handshake keys.
+    /// The first root, and the one that it named to follow it. [`Directory::roots`] has the later ones too.
     pub root: RootPublic,
+    pub successor: RootPublic,
     /// 0 in the founding file. The control group makes later ones, and a recovery does.
     pub version: u64,
     pub layout: Layout,
@@ -34,7 +37,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 9;
+    pub const FORMAT: u32 = 10;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_CUT_BYTES: usize = 32 << 20;
 
@@ -45,8 +48,17 @@ impl Directory {
         by_seeds.max(self.retention.and_then(Retention::time_reached))
     }
 
+    pub fn roots(&self) -> Roots {
+        Roots::new(self.root, self.successor, &self.signed.rollovers)
+    }
+
+    /// Whether `issuer` is a root whose word alone is enough for a vehicle: one that has not been retired.
+    pub fn takes_the_word_of(&self, issuer: Issuer) -> bool {
+        self.roots().so_far().any(|(number, root)| root.issuer() == issuer && !self.signed.is_retired(number))
+    }
+
     /// The series of the seeds or, just after a fresh rekey, the one that they are about to move to.
-    pub fn latest_series(&self) -> u8 {
+    pub fn latest_series(&self) -> u16 {
         self.signed.series()
     }
 
@@ -64,7 +76,8 @@ impl Directory {
         if other.recency() > self.recency() && other.latest_series() >= self.latest_series() {
             let Directory { signed, layout: Layout { removed, write_offs, .. }, .. } = merged;
             let layout = Layout { removed, write_offs, ..other.layout.clone() };
-            return Directory { signed, layout, ..other.clone() };
+            merged = Directory { signed, layout, ..other.clone() };
+            merged.keep_to_the_key_in_use();
         }
         merged
     }
@@ -77,6 +90,10 @@ impl Directory {
 
     /// Takes on what the root has signed in a valid `other`, and its removals.
     pub fn learn_without_quorum(&mut self, other: &Directory) {
+        // An earlier root may be in a thief's hands.
+        if other.signed.root_number() < self.signed.root_number() {
+            return;
+        }
         match other.signed.recovered_in().cmp(&self.signed.recovered_in()) {
             Ordering::Greater => self.layout.removed.clone_from(&other.layout.removed),
             Ordering::Equal if other.latest_series() >= self.latest_series() => {
@@ -87,5 +104,13 @@ impl Directory {
         self.signed.merge(&other.signed);
         self.layout.write_offs = self.signed.write_offs();
         self.layout.removed.extend(&self.layout.write_offs.servers);
+        self.keep_to_the_key_in_use();
+    }
+
+    /// Shards and tickets know a series only by its number, so once it has seeds no other key may claim it.
+    fn keep_to_the_key_in_use(&mut self) {
+        if let Some(latest) = self.signed.series.as_mut().filter(|key| key.series == self.seeds.series()) {
+            *latest = *self.seeds.handshake_key();
+        }
     }
 }

@@ -23,6 +23,8 @@ pub enum Identity {
     Enroller(String),
     /// May certify servers in the root's place.
     Provisioner(String),
+    /// The root with this number. It calls nothing, and is named as the issuer of certificates.
+    Root(u8),
 }
 
 impl Identity {
@@ -37,6 +39,7 @@ impl Identity {
             "scraper" => Some(Self::Scraper(name.into())),
             "enroller" => Some(Self::Enroller(name.into())),
             "provisioner" => Some(Self::Provisioner(name.into())),
+            "root" => name.parse().ok().map(Self::Root),
             _ => None,
         }
     }
@@ -54,6 +57,7 @@ impl Identity {
             Self::Scraper(name) => ("scraper", name.clone()),
             Self::Enroller(name) => ("enroller", name.clone()),
             Self::Provisioner(name) => ("provisioner", name.clone()),
+            Self::Root(number) => ("root", number.to_string()),
         }
     }
 }

@@ -15,6 +15,7 @@ mod planner;
 mod quota;
 mod recovery;
 mod retention;
+mod roots;
 mod signed;
 mod space;
 mod validity;
@@ -33,6 +34,7 @@ pub use placement::{LogId, LogPosition, MOST_IN_A_SITE, Milestone, Placement, RE
 pub use quota::Quota;
 pub use recovery::ReplicaState;
 pub use retention::Retention;
+pub use roots::Roots;
 pub use signed::{Recovery, Signed, Statement, Statements};
 pub use space::{DiskLevel, DiskSpace, DiskUsage};
 pub use validity::Invalid;

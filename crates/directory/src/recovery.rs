@@ -20,7 +20,7 @@ pub struct ReplicaState {
 impl Layout {
     /// Takes a layout whose servers are right and whose placements are the founding ones, and puts each log
     /// where its replicas say that it is. `series` is the one that the recovery begins.
-    pub fn place_as_found(&mut self, replicas: &BTreeMap<ServerId, Vec<ReplicaState>>, series: u8) {
+    pub fn place_as_found(&mut self, replicas: &BTreeMap<ServerId, Vec<ReplicaState>>, series: u16) {
         let logs: Vec<_> = self.placements().map(|(log, _)| log).collect();
         for log in logs {
             let held = || {

@@ -3,10 +3,12 @@
 //! Any server can say anything, so all that must outlast a theft is signed. Each part only grows, and so
 //! copies merge without a quorum: the control group may be just what the thief has broken.
 
-use serde::{Deserialize, Serialize};
-use wire::{RootKey, RootPublic, Signature, SignedHandshakeKey};
+use std::cmp::Ordering;
 
-use crate::{CredentialList, WriteOffs};
+use serde::{Deserialize, Serialize};
+use wire::{KeyId, RootKey, RootPublic, Signature, SignedHandshakeKey};
+
+use crate::{CredentialList, Identity, Roots, WriteOffs};
 
 pub trait Statement: Serialize {
     /// Keeps a statement of one kind from passing for another.
@@ -37,7 +39,7 @@ fn encode<T: Statement>(value: &T, group: u64) -> Vec<u8> {
 /// The root's word that the layout was rebuilt as this series began. Earlier removals count for nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
-    pub series: u8,
+    pub series: u16,
 }
 
 impl Statement for Recovery {
@@ -50,6 +52,9 @@ impl Statement for WriteOffs {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Statements {
+    /// A key from each root after the first, by which it names its own successor. The last of them has signed
+    /// all the rest of these. Vehicles that slept through a rollover are shown them.
+    pub rollovers: Vec<SignedHandshakeKey>,
     /// The latest series after the first. It spreads by gossip, and the control group then mints its seeds.
     pub series: Option<SignedHandshakeKey>,
     /// The layout has a copy.
@@ -59,12 +64,26 @@ pub struct Statements {
 }
 
 impl Statements {
-    pub fn series(&self) -> u8 {
-        self.series.map_or(0, |key| key.series)
+    /// Of the root that has signed them.
+    pub fn root_number(&self) -> u8 {
+        self.rollovers.last().map_or(0, |key| key.id().root_number())
+    }
+
+    pub fn is_retired(&self, root_number: u8) -> bool {
+        self.credentials.get(&Identity::Root(root_number)).is_some_and(|it| it.revoked)
+    }
+
+    /// Of the latest series, or zeros during the first.
+    pub fn key_id(&self) -> KeyId {
+        self.series.map(|key| key.id()).unwrap_or_default()
+    }
+
+    pub fn series(&self) -> u16 {
+        self.key_id().series
     }
 
     /// The series with which the layout was last rebuilt, or 0.
-    pub fn recovered_in(&self) -> u8 {
+    pub fn recovered_in(&self) -> u16 {
         self.recovery.as_ref().map_or(0, |recovery| recovery.value.series)
     }
 
@@ -72,8 +91,16 @@ impl Statements {
         self.write_offs.as_ref().map(|signed| signed.value.clone()).unwrap_or_default()
     }
 
+    /// A later root has signed again all that it stands by, so its statements replace an earlier one's.
     pub fn merge(&mut self, other: &Self) {
-        if other.series() > self.series() {
+        match other.root_number().cmp(&self.root_number()) {
+            Ordering::Less => return,
+            Ordering::Equal => {}
+            Ordering::Greater => return self.clone_from(other),
+        }
+        // Two copies of the authority's folder can each sign one series. Any order will do, if all use it.
+        let rank = |it: &Self| it.series.map(|key| key.to_bytes());
+        if rank(other) > rank(self) {
             self.series = other.series;
         }
         let rank = |WriteOffs { count, servers }| (count, servers);
@@ -86,12 +113,27 @@ impl Statements {
         self.credentials.merge(&other.credentials);
     }
 
+    /// Whether they are all from one of `roots`, or from a later root that their rollovers lead to.
     /// A signature takes 50 µs of the loop, so those in `known` are not checked again.
-    pub fn are_from(&self, group: u64, root: &RootPublic, known: &Self) -> bool {
-        (self.series == known.series || self.series.is_none_or(|key| key.verify(root).is_ok()))
+    pub fn are_from(&self, group: u64, roots: &Roots, known: &Self) -> bool {
+        let (theirs, number) = (roots.as_of(&self.rollovers), self.root_number());
+        let is_rollover = |(key, nth): (&SignedHandshakeKey, usize)| {
+            usize::from(key.id().root_number()) == nth
+                && (known.rollovers.contains(key) || theirs.have_signed(key))
+        };
+        if !theirs.agree_with(roots) || !self.rollovers.iter().zip(1..).all(is_rollover) {
+            return false;
+        }
+        let (root, nothing) = (&theirs.current(), Self::default());
+        let known = if known.root_number() == number { known } else { &nothing };
+        self.key_id().root_number() == number
+            && (self.series == known.series || self.series.is_none_or(|key| theirs.have_signed(&key)))
             && (self.write_offs == known.write_offs
                 || self.write_offs.iter().all(|it| it.is_from(group, root)))
             && (self.recovery == known.recovery || self.recovery.iter().all(|it| it.is_from(group, root)))
             && self.credentials.is_from(group, root, &known.credentials)
+            // A stolen root must not be able to reach into its successor's time.
+            && self.recovered_in() <= self.series()
+            && self.credentials.iter().all(|it| !matches!(it.holder, Identity::Root(its) if its >= number))
     }
 }

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Directory, Layout, Placement};
 
-/// A thousand directories a second for 34 years. With the series, it is still exact as a JSON number.
-pub(crate) const VERSION_BITS: u32 = 40;
-/// 16 million moves of one log.
-const REVISION_BITS: u32 = 24;
+/// A hundred directories a second for 21 years. With the series, it is still exact as a JSON number.
+pub(crate) const VERSION_BITS: u32 = 36;
+/// One log can move every hour for 7 years before it needs another series.
+const REVISION_BITS: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Invalid {
@@ -29,19 +29,19 @@ pub enum Invalid {
 
 impl Directory {
     /// Later than any version of an earlier series.
-    pub fn first_version_of(series: u8) -> u64 {
+    pub fn first_version_of(series: u16) -> u64 {
         u64::from(series) << VERSION_BITS
     }
 
     /// Later than any placement's revision in an earlier series.
-    pub fn first_revision_of(series: u8) -> u32 {
+    pub fn first_revision_of(series: u16) -> u32 {
         u32::from(series) << REVISION_BITS
     }
 
     /// Judges `other`, taking this one to be valid.
     pub fn check(&self, other: &Directory) -> Result<(), Invalid> {
         let require = |holds: bool, or_else| if holds { Ok(()) } else { Err(or_else) };
-        let fixed = |it: &Directory| (it.format, it.group, it.root, it.schedule, it.cut_bytes);
+        let fixed = |it: &Directory| (it.format, it.group, it.root, it.successor, it.schedule, it.cut_bytes);
         let founders = |layout: &Layout| Vec::from_iter(layout.placements().map(|(_, it)| it.founders));
         require(
             fixed(other) == fixed(self) && founders(&other.layout) == founders(&self.layout),
@@ -49,8 +49,8 @@ impl Directory {
         )?;
 
         let (series, key) = (other.signed.series(), other.seeds.handshake_key());
-        let is_signed = other.signed.are_from(self.group, &self.root, &self.signed)
-            && (key == self.seeds.handshake_key() || key.verify(&self.root).is_ok())
+        let is_signed = other.signed.are_from(self.group, &self.roots(), &self.signed)
+            && (key == self.seeds.handshake_key() || other.roots().have_signed(key))
             && key.series <= series
             && other.layout.write_offs == other.signed.write_offs();
         require(is_signed, Invalid::Forged)?;

@@ -62,14 +62,15 @@ impl Witness {
                     Some(ack)
                 });
                 let open = |(header, expected): (Header, Expected)| {
-                    let secret = sealed.may_answer(header.packet_number).then(|| vehicle.key(&header))??;
+                    let secret =
+                        sealed.may_answer(header.packet_number).then(|| vehicle.ack_key(&header))??;
                     AckKey { name: Key::new(header.epoch, header.ticket), secret, expected }.open(&sealed)
                 };
                 recent.or_else(|| vehicle.remembered().find_map(open)).map(Reply::Ack)
             }
             // A server that has yet to hear of the packet's series says nothing about its key.
-            Ok(Datagram::Expired { echo, series }) => packets
-                .find(|packet| packet.echo == echo && packet.key.name.epoch.series <= series)
+            Ok(Datagram::Expired { echo, key }) => packets
+                .find(|packet| packet.echo == echo && packet.key.name.epoch.series <= key.series)
                 .map(|packet| Reply::Expired(packet.key.name.epoch)),
             _ => None,
         };

@@ -25,13 +25,14 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Clocks of one era differ by less than this, even just after a start.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 /// How far ahead of our own wall clock, or the founding, anyone can put us. Time never goes back, and a
-/// stolen server could otherwise take it to where it overflows. Each series adds a year, so a fresh rekey
-/// leaves room above wherever a thief has put it. With all 255 that is the 24th century, and 64 bits of
+/// stolen server could otherwise take it to where it overflows. Each series adds a day, so a fresh rekey
+/// leaves room above wherever a thief has put it. With all 65,535 that is the 23rd century, and 64 bits of
 /// nanoseconds last into the 26th.
 const MAX_YEARS_AHEAD: u32 = 50;
 /// How far past the founding wall clocks can start an era. Group time then stays well under the ceiling above
 /// when they turn out to have been wrong. In an older group blackouts add no time, which nothing relies on.
 const MAX_YEARS_FROM_WALL_CLOCKS: u32 = 25;
+const DAY: Duration = Duration::from_secs(86_400);
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 /// Named by the time at which it began, plus up to [`MAX_CLOCK_ERROR`] at random. Two eras can begin at the
@@ -118,7 +119,8 @@ impl Clock {
 
     pub fn set_ceiling(&mut self, directory: &Directory, wall: Duration) {
         let base = wall.max(directory.schedule.founded.since(GroupTime(0)));
-        let ceiling = base.saturating_add(YEAR * (MAX_YEARS_AHEAD + u32::from(directory.latest_series())));
+        let ceiling =
+            base.saturating_add(DAY * (365 * MAX_YEARS_AHEAD + u32::from(directory.latest_series())));
         self.ceiling_ns = ceiling.as_nanos().try_into().unwrap_or(u64::MAX);
     }
 

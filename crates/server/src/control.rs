@@ -219,7 +219,7 @@ impl Leader {
     }
 
     /// The secret is in no log, so a series must not begin until it would survive what an entry would.
-    fn is_secret_saved(&self, series: u8, is_short: bool, now: Duration) -> bool {
+    fn is_secret_saved(&self, series: u16, is_short: bool, now: Duration) -> bool {
         let saved = self.present(now).filter(|(_, status)| status.saved_series >= series).count();
         saved > REPLICAS / 2 || is_short && saved >= self.present(now).count().max(1)
     }

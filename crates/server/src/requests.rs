@@ -143,9 +143,9 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             let call = Call::Feed { cursor, most_bytes };
             to_shard(SessionId::new(cursor.shard, 0), call).map_err(|_| Refusal::ForeignCursor)
         }
-        Request::Register { vehicles } => {
+        Request::Register { vehicles, by_admin } => {
             let logs = vehicles.iter().map(|&(session, _)| log_of(session)).collect::<Result<_, _>>()?;
-            Ok((Call::Register(vehicles), logs))
+            Ok((Call::Register { vehicles, by_admin }, logs))
         }
         Request::ReplaceKey { session, public_key } => {
             to_shard(session, Call::ReplaceKey { session, public_key })
@@ -157,7 +157,9 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Cut => to_all_shards(Call::Cut),
         Request::Compact { id } => to_all_shards(Call::Compact { id }),
         Request::WriteOffHistory => to_all_shards(Call::WriteOffHistory),
-        Request::FreshRekey { secret, removed } => begin_series(local, *secret, |directory| {
+        Request::FreshRekey { secret, signed, removed } => begin_series(local, *secret, |directory| {
+            directory.signed.merge(&signed);
+            directory.layout.write_offs = directory.signed.write_offs();
             directory.layout.removed.extend(removed);
         }),
         Request::Recover { secret, recovery, layout } => {
@@ -247,8 +249,11 @@ fn begin_series(
     change: impl FnOnce(&mut Directory),
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
     let (key, series, after) = (*secret.handshake_key(), secret.series(), local.directory().latest_series());
-    if key != *local.directory().latest_key() {
-        if series <= after || !secret.is_from(&local.directory().root) {
+    let latest = *local.directory().latest_key();
+    if key != latest {
+        // Servers go by the series, and vehicles by the date.
+        let is_later = series > after && key.id().is_after(latest.id());
+        if !is_later || !secret.matches_its_key() || key.verify_after(&latest).is_err() {
             return Err(Refusal::WrongHandshakeKey { after });
         }
         change_by_gossip(local, Some(secret), |directory| {

@@ -255,7 +255,7 @@ impl World {
             Fault::Rekey => self.command(Request::Rekey { id: now.as_nanos() as u64 }),
             Fault::FreshRekey => {
                 let (secret, removed) = (self.fresh_series(), self.directory().layout.removed.clone());
-                self.command(Request::FreshRekey { secret, removed });
+                self.command(Request::FreshRekey { secret, signed: Box::default(), removed });
             }
             Fault::Revoke(index) => {
                 self.revoked.insert(index);
@@ -294,7 +294,9 @@ impl World {
     pub(crate) fn fresh_series(&mut self) -> Box<SeriesSecret> {
         self.series += 1;
         let secret = GroupSecret::random(&mut self.rng);
-        let handshake = HandshakeSeed::new(self.series, &secret, &self.root, &mut self.rng);
+        let id = wire::KeyId { series: self.series, date: self.series.into() };
+        let successor = crate::world::root_key(id.root_number() + 1).public();
+        let handshake = HandshakeSeed::new(id, &secret, &self.root, successor, &mut self.rng);
         Box::new(SeriesSecret { handshake, secret })
     }
 

@@ -99,7 +99,7 @@ impl World {
             let packet = match transmit.sent {
                 Sent::Hello => None,
                 Sent::Packet { header, expected } => {
-                    van.vehicle.key(&header).map(|key| (header, key, expected))
+                    van.vehicle.ack_key(&header).map(|key| (header, key, expected))
                 }
             };
             let (session, bytes) = (van.vehicle.session(), buffer[..transmit.len].to_vec());

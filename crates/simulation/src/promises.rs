@@ -154,8 +154,8 @@ impl Promises {
             &self.captured[self.deliveries[delivery].datagram];
         match (Datagram::parse(reply), packet) {
             (Ok(Datagram::Welcome(_)), _) => drop(self.welcomes.insert(reply.into(), time)),
-            (Ok(Datagram::Expired { series, .. }), Some((Header { epoch, ticket, .. }, ..)))
-                if series == epoch.series =>
+            (Ok(Datagram::Expired { key, .. }), Some((Header { epoch, ticket, .. }, ..)))
+                if key.series == epoch.series =>
             {
                 let Tried { time, first_seed } =
                     self.deliveries[delivery].tried.expect("it tries a packet only with the time");

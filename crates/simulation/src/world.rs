@@ -118,7 +118,7 @@ pub struct World {
     pub(crate) root: RootKey,
     pub(crate) secret: GroupSecret,
     pub(crate) founding: Directory,
-    pub(crate) series: u8,
+    pub(crate) series: u16,
     pub(crate) machines: BTreeMap<ServerId, Machine>,
     /// Servers that the operator has begun to remove, or has abandoned.
     pub(crate) gone: BTreeSet<ServerId>,
@@ -156,6 +156,7 @@ pub(crate) fn member(id: ServerId, site: SiteId) -> Member {
 impl World {
     pub fn new(seed: u64, shape: Shape) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let successor = root_key(1).public();
         let (root, secret) = (RootKey::from_seed(&rng.random()), GroupSecret::random(&mut rng));
         let sites = (1..).map(SiteId).zip(&shape.servers_in_sites);
         let homes = sites.clone().flat_map(|(site, &servers)| (0..servers).map(move |_| site));
@@ -171,7 +172,7 @@ impl World {
             seed_ms: shape.seed_period.as_millis() as u64,
         };
         let seeds = Seeds::new(
-            HandshakeSeed::new(0, &secret, &root, &mut rng),
+            HandshakeSeed::new(Default::default(), &secret, &root, successor, &mut rng),
             &schedule,
             schedule.founded,
             &mut rng,
@@ -203,6 +204,7 @@ impl World {
                 format,
                 group: seed,
                 root: root.public(),
+                successor,
                 version: 0,
                 layout,
                 schedule,
@@ -534,4 +536,9 @@ impl World {
             println!("{:9.3} {what}", self.now().as_secs_f64());
         }
     }
+}
+
+/// The root with this number, after the first. Only its place in the chain matters, so it is the same in every world.
+pub(crate) fn root_key(number: u8) -> RootKey {
+    RootKey::from_seed(&[100 + number; 32])
 }

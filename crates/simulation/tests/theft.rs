@@ -74,9 +74,15 @@ fn each_log(directory: &mut Directory, change: impl Fn(&mut Placement)) {
     directory.layout.shards.iter_mut().chain([&mut directory.layout.control]).for_each(change);
 }
 
-fn seeds_of_the_thief(directory: &Directory, series: u8, time: GroupTime) -> Seeds {
+fn seeds_of_the_thief(directory: &Directory, series: u16, time: GroupTime) -> Seeds {
     let (secret, root) = (GroupSecret::random(&mut rng()), RootKey::from_seed(&[6; 32]));
-    Seeds::new(HandshakeSeed::new(series, &secret, &root, &mut rng()), &directory.schedule, time, &mut rng())
+    let id = wire::KeyId { series, date: u32::MAX };
+    Seeds::new(
+        HandshakeSeed::new(id, &secret, &root, directory.successor, &mut rng()),
+        &directory.schedule,
+        time,
+        &mut rng(),
+    )
 }
 
 /// Old enough that its servers will delete a replica that they no longer need.

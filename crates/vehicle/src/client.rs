@@ -69,6 +69,11 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         &self.vehicle
     }
 
+    /// For [`Vehicle::declare`] and [`Vehicle::set_extras`]. An ack's extras come back from [`step`](Self::step).
+    pub fn vehicle_mut(&mut self) -> &mut Vehicle<O, K> {
+        &mut self.vehicle
+    }
+
     /// Puts a report in the outbox. Reports pushed together share packets.
     pub fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
         self.vehicle.push(report)

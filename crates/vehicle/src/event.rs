@@ -2,7 +2,9 @@
 
 use core::ops::Range;
 
-use wire::{AckNonce, Epoch, Expected, Header, Malformed, Outcome, Position};
+use wire::{AckNonce, Epoch, Expected, Extras, ExtrasBuf, Header, Malformed, Outcome, Position};
+
+use crate::collections::Boxed;
 
 /// A datagram that is now in the caller's buffer, to be sent to the group's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +31,7 @@ pub enum Event {
     Deferred,
     /// The group has a new handshake key, which is now saved in the outbox.
     NewHandshakeKey {
-        series: u8,
+        series: u16,
     },
     /// Someone on the path says that the ticket has expired.
     Hinted,
@@ -51,6 +53,15 @@ pub struct Acked {
     /// How many reports, next after those, the outbox could not read and the group does not have. They are
     /// gone, and the reports behind them take their sequence numbers.
     pub lost: usize,
+    pub(crate) extras: Option<Boxed<ExtrasBuf>>,
+}
+
+impl Acked {
+    /// What else the group had to say. The library gives no type a meaning. An ack may be lost or
+    /// replayed, so each extra may come twice or never.
+    pub fn extras(&self) -> Extras<'_> {
+        self.extras.as_ref().map(|extras| extras.iter()).unwrap_or_default()
+    }
 }
 
 /// The session is not where the outbox thought: the vehicle's storage was rolled back, or another

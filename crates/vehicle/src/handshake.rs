@@ -6,7 +6,7 @@
 use core::{borrow::Borrow, time::Duration};
 
 use rand::CryptoRng;
-use wire::{Buffer, Cookie, Credentials, Initiator, PrivateKey, Secret, SignedHandshakeKey, Tag};
+use wire::{Buffer, Cookie, Initiator, Secret, Tag};
 
 use crate::{
     collections::{Boxed, boxed},
@@ -34,6 +34,8 @@ struct Pending {
     answers_cookie: bool,
     /// Each retry may be followed by one such answer, so forged cookies cannot cause a flood.
     may_answer_cookie: bool,
+    /// Only one Busy counts for each hello, or replaying it would put the next off for ever.
+    may_heed_busy: bool,
     /// The packet that drew a hint, if that is the only reason for this handshake.
     hinted: Option<u16>,
 }
@@ -66,6 +68,7 @@ impl Handshakes {
                 refusals: Backoff::NONE,
                 answers_cookie: false,
                 may_answer_cookie: false,
+                may_heed_busy: false,
                 hinted,
             })
         })
@@ -87,11 +90,10 @@ impl Handshakes {
         self.fruitless = Backoff::NONE;
     }
 
-    /// Writes a hello if one is due, and returns its length.
+    /// Writes a hello if one is due, and returns its length. `initiate` is given a new ephemeral key.
     pub fn poll_hello(
         &mut self,
-        credentials: &Credentials<impl PrivateKey>,
-        handshake_key: impl FnOnce() -> SignedHandshakeKey,
+        initiate: impl FnOnce(Secret) -> Option<Initiator>,
         round_trip: RoundTrip,
         now: Duration,
         rng: &mut impl CryptoRng,
@@ -100,12 +102,12 @@ impl Handshakes {
         let pending = self.pending.as_mut().filter(|pending| pending.due <= now)?;
         pending.due = now + pending.silence.wait_in_silence(round_trip.timeout(), rng);
         pending.may_answer_cookie = !core::mem::take(&mut pending.answers_cookie);
+        pending.may_heed_busy = true;
         if pending.may_answer_cookie {
             pending.silence.fail();
         }
         if pending.initiator.is_none() {
-            let initiator = Initiator::new(credentials, &handshake_key(), Secret::random(rng));
-            pending.initiator = initiator.ok().map(boxed);
+            pending.initiator = initiate(Secret::random(rng)).map(boxed);
         }
         Some(pending.initiator.as_ref()?.hello.write(out))
     }
@@ -138,7 +140,9 @@ impl Handshakes {
     /// The handshake is kept. Anyone can replay a hello to a server that is in trouble, so its Busy must
     /// not stop another server's welcome from opening.
     pub fn refused(&mut self, retry_ms: u16, now: Duration, rng: &mut impl CryptoRng) {
-        if let Some(pending) = &mut self.pending {
+        if let Some(pending) = &mut self.pending
+            && core::mem::take(&mut pending.may_heed_busy)
+        {
             pending.refusals.add(core::mem::take(&mut pending.silence));
             pending.due = now + pending.refusals.wait_when_busy(retry_ms, rng);
         }

@@ -1,9 +1,11 @@
 //! One ticket: which epoch to send under, and when the ticket must be replaced.
 
-use core::time::Duration;
+use core::{cmp::Ordering, time::Duration};
 
 use rand::Rng;
-use wire::{Clock, Epoch, Grant, Header, MAX_REPORTS_PER_TICKET, MAX_STEPS_PER_TICKET, Secret, Ticket};
+use wire::{
+    Clock, Epoch, Grant, Header, KeyId, MAX_REPORTS_PER_TICKET, MAX_STEPS_PER_TICKET, Secret, Ticket,
+};
 
 use crate::timing::up_to;
 
@@ -16,13 +18,14 @@ const SPARE_NUMBERS: u16 = 4_096;
 pub(crate) struct Keys {
     ticket: Ticket,
     secret: Secret,
-    series: u8,
+    handshake_key: KeyId,
     period_ms: u32,
-    /// The last that a server said, and when that arrived.
-    clock: Clock,
-    clock_at_ms: u64,
+    /// The time since period 0 began, as a server last told it, and when that was.
+    time_ms: u64,
+    time_at_ms: u64,
+    step: u16,
     first_step: u16,
-    /// `None` once they are used up. They run on through every epoch, so the clock may safely go back.
+    /// `None` once they are used up. They run on through every epoch.
     packet_number: Option<u16>,
     /// No report from this sequence number on may be sent under the ticket.
     seq_limit: u64,
@@ -36,17 +39,23 @@ fn ms(time: Duration) -> u64 {
     time.as_millis() as u64
 }
 
+/// A period cannot have more left than its length.
+fn time_ms(Clock { period, ends_in_ms, .. }: Clock, period_ms: u32) -> u64 {
+    u64::from(period) * u64::from(period_ms) + u64::from(period_ms.saturating_sub(ends_in_ms))
+}
+
 impl Keys {
-    pub fn new(grant: Grant, series: u8, now: Duration, rng: &mut impl Rng) -> Self {
+    pub fn new(grant: Grant, handshake_key: KeyId, now: Duration, rng: &mut impl Rng) -> Self {
         let Grant { ticket, secret, expires_in_ms, period_ms, clock, position } = grant;
         let life = Duration::from_millis(expires_in_ms.into());
         Self {
             ticket,
             secret,
-            series,
+            handshake_key,
             period_ms,
-            clock,
-            clock_at_ms: ms(now),
+            time_ms: time_ms(clock, period_ms),
+            time_at_ms: ms(now),
+            step: clock.step,
             first_step: clock.step,
             packet_number: Some(0),
             seq_limit: position.next + MAX_REPORTS_PER_TICKET,
@@ -65,24 +74,31 @@ impl Keys {
         self.seq_limit
     }
 
-    pub fn series(&self) -> u8 {
-        self.series
+    /// The key with which the ticket was fetched.
+    pub fn handshake_key(&self) -> KeyId {
+        self.handshake_key
     }
 
     pub fn epoch(&self, now: Duration) -> Epoch {
-        let Clock { step, period, ends_in_ms } = self.clock;
-        let elapsed_ms = ms(now).saturating_sub(self.clock_at_ms);
-        let beyond_ms = (elapsed_ms - elapsed_ms / SLOW_BY_ONE_PART_IN).checked_sub(ends_in_ms.into());
-        let periods = beyond_ms.map_or(0, |beyond_ms| 1 + beyond_ms / u64::from(self.period_ms));
-        Epoch { series: self.series, step, period: period.wrapping_add(periods as u32) }
+        let period = (self.time_ms(now) / u64::from(self.period_ms)).try_into().unwrap_or(u32::MAX);
+        Epoch { series: self.handshake_key.series, step: self.step, period }
     }
 
-    /// Takes the clock from the ack of a packet sent under `used`. If the step has changed since, the
-    /// ack may have been overtaken, and is ignored.
-    pub fn set_clock(&mut self, clock: Clock, used: Epoch, now: Duration) {
-        if used.step == self.clock.step {
-            (self.clock, self.clock_at_ms) = (clock, ms(now));
-        }
+    fn time_ms(&self, now: Duration) -> u64 {
+        let elapsed_ms = ms(now).saturating_sub(self.time_at_ms);
+        self.time_ms.saturating_add(elapsed_ms - elapsed_ms / SLOW_BY_ONE_PART_IN)
+    }
+
+    /// An ack's clock only ever moves the epoch forward, so a late ack does no harm, and whoever has the keys
+    /// of one epoch cannot hold the vehicle in it. A later step has other keys, and so may put the time back.
+    pub fn advance(&mut self, clock: Clock, now: Duration) {
+        let told_ms = time_ms(clock, self.period_ms);
+        self.time_ms = match clock.step.wrapping_sub(self.first_step).cmp(&self.steps()) {
+            Ordering::Less => return,
+            Ordering::Equal => self.time_ms(now).max(told_ms),
+            Ordering::Greater => told_ms,
+        };
+        (self.step, self.time_at_ms) = (clock.step, ms(now));
     }
 
     pub fn header(&self, epoch: Epoch, packet_number: u16) -> Header {
@@ -97,8 +113,12 @@ impl Keys {
         Some(self.header(self.epoch(now), packet_number))
     }
 
-    pub fn key(&self, header: &Header) -> Option<Secret> {
-        (header.ticket == self.ticket).then(|| header.epoch.key(&self.secret))
+    pub fn packet_key(&self, epoch: Epoch) -> Secret {
+        epoch.packet_key(&self.secret)
+    }
+
+    pub fn ack_key(&self, header: &Header) -> Option<Secret> {
+        (header.ticket == self.ticket).then(|| header.epoch.ack_key(&self.secret))
     }
 
     /// Whether the shard's step has gone beyond what a packet can name, as it does after a blackout.
@@ -115,6 +135,6 @@ impl Keys {
     }
 
     fn steps(&self) -> u16 {
-        self.clock.step.wrapping_sub(self.first_step)
+        self.step.wrapping_sub(self.first_step)
     }
 }

@@ -4,8 +4,9 @@ use core::{ops::Range, time::Duration};
 
 use rand::CryptoRng;
 use wire::{
-    Buffer, Credentials, Datagram, Expected, Header, Outcome, PACKET_OVERHEAD_BYTES, PacketWriter, Position,
-    PrivateKey, SealedAck, SealedWelcome, Secret, SessionId, SignedHandshakeKey, Welcome,
+    BadExtras, Buffer, Credentials, Datagram, Expected, Extra, ExtrasBuf, Header, Initiator, KeyId, Outcome,
+    PACKET_OVERHEAD_BYTES, PacketWriter, Position, PrivateKey, SealedAck, SealedWelcome, Secret, SessionId,
+    SignedHandshakeKey, Tag, Welcome,
 };
 
 use crate::{
@@ -42,6 +43,8 @@ pub struct Vehicle<O, K = Secret> {
     /// The sequence number of a report that the outbox could not read, or `NO_HOLE`. Nothing is sent past it.
     hole: u64,
     credentials: Boxed<Credentials<K>>,
+    supports: u16,
+    extras: Option<Boxed<ExtrasBuf>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +53,8 @@ enum Stage {
     Closed,
     /// The welcome's position was not the outbox's, or a hole is next, so an empty packet is to commit the new generation.
     /// That fences off every older packet, so the position in its ack is final, and is the only one
-    /// that may renumber reports.
+    /// that may renumber reports. A vehicle with something to declare always opens so, since only an
+    /// empty packet is sure to have room.
     Opening,
     Open,
     Revoked,
@@ -68,6 +72,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             flight: Flight::new(),
             handshakes: Handshakes::new(),
             credentials: boxed(credentials),
+            supports: 0,
+            extras: None,
         };
         if !vehicle.outbox.is_empty() {
             vehicle.connect();
@@ -104,6 +110,21 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         Ok(())
     }
 
+    /// Tells the group what the application supports, in bits whose meaning is the application's own. The shard
+    /// keeps them with the session. Call it after each boot; a change later on costs a handshake.
+    pub fn declare(&mut self, supports: u16) {
+        if core::mem::replace(&mut self.supports, supports) != supports && self.keys.is_some() {
+            self.close(Duration::ZERO);
+        }
+    }
+
+    /// Puts `extras` in every packet that has room for them, until they are replaced. They are not saved or
+    /// acknowledged. No ack is longer than its packet, so they also make room for those of an ack.
+    pub fn set_extras<'a>(&mut self, extras: impl IntoIterator<Item = Extra<'a>>) -> Result<(), BadExtras> {
+        self.extras = kept(ExtrasBuf::new(extras)?);
+        Ok(())
+    }
+
     pub fn session(&self) -> SessionId {
         self.credentials.certificate.session
     }
@@ -128,10 +149,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.flight.path.too_long()
     }
 
-    /// The key of a packet lately sent. It is for test rigs that replay the packet from elsewhere and
+    /// The key of the acks to a packet lately sent. It is for test rigs that replay the packet from elsewhere and
     /// judge the replies; a vehicle has no need of it.
-    pub fn key(&self, packet: &Header) -> Option<Secret> {
-        self.keys.as_ref()?.key(packet)
+    pub fn ack_key(&self, packet: &Header) -> Option<Secret> {
+        self.keys.as_ref()?.ack_key(packet)
     }
 
     /// The packets whose acks it can still open, oldest first. Also for test rigs.
@@ -155,9 +176,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     ) -> Option<Transmit> {
         self.flight.check_timeout(now);
         self.poll_packet(now, rng, out).or_else(|| {
-            let key = || Self::handshake_key(&self.credentials, &self.outbox);
+            let initiate = |ephemeral| {
+                let key = Self::handshake_key(&self.credentials, &self.outbox);
+                Initiator::new(&self.credentials, &key, ephemeral).ok()
+            };
             let round_trip = self.flight.round_trip();
-            let len = self.handshakes.poll_hello(&self.credentials, key, round_trip, now, rng, out)?;
+            let len = self.handshakes.poll_hello(initiate, round_trip, now, rng, out)?;
             Some(Transmit { len, sent: Sent::Hello })
         })
     }
@@ -171,9 +195,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     ) -> Result<Event, O::Error> {
         Ok(match Datagram::parse(datagram) {
             Ok(Datagram::Ack(ack)) => self.on_ack(&ack, now, rng)?,
-            Ok(Datagram::Expired { echo, series }) => self.on_hint(echo, series, now, rng),
+            Ok(Datagram::Expired { echo, key }) => self.on_hint(echo, key, now, rng),
             Ok(Datagram::Welcome(welcome)) => self.on_welcome(&welcome, now, rng),
-            Ok(Datagram::NewKey(key)) => self.on_new_key(key, now)?,
+            Ok(Datagram::NewKey { echo, key }) => self.on_new_key(echo, key, now)?,
             Ok(Datagram::Cookie { echo, cookie }) if self.handshakes.on_cookie(echo, cookie, now) => {
                 Event::Deferred
             }
@@ -245,7 +269,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             return None;
         }
         let keys = self.keys.as_ref()?;
-        let (len, tag) = writer.seal(header, unsent.start < self.sent_end, &keys.key(&header)?);
+        if self.stage == Stage::Opening && self.supports != 0 {
+            writer.attach(&ExtrasBuf::new([Extra::supports(&self.supports.to_be_bytes())]).ok()?.iter());
+        } else if let Some(extras) = &self.extras {
+            writer.attach(&extras.iter());
+        }
+        let (len, tag) = writer.seal(header, unsent.start < self.sent_end, &keys.packet_key(header.epoch));
 
         let expected = Expected { packet_number: header.packet_number, reports, end };
         let (epoch, echo, bytes, leads) = (header.epoch, tag.short(), len as u16, unsent.start == front);
@@ -272,14 +301,17 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let Some(keys) = &mut self.keys else { return unreadable };
         let open = |packet: &Packet| {
             let header = keys.header(packet.epoch, packet.expected.packet_number);
-            let key = sealed.may_answer(header.packet_number).then(|| keys.key(&header))??;
-            Some((sealed.open(&key, &packet.expected).ok()?, header))
+            let key = sealed.may_answer(header.packet_number).then(|| keys.ack_key(&header))??;
+            Some((sealed.open_with_extras(&key, &packet.expected).ok()?, header))
         };
-        let Some(((ack, answers), answered)) = self.flight.answered(open, now) else { return unreadable };
+        let Some((((ack, extras), answers), answered)) = self.flight.answered(open, now) else {
+            return unreadable;
+        };
         self.flight.heed(&answered, ack.outcome, now, rng);
         if let Some(clock) = ack.clock {
-            keys.set_clock(clock, answers.epoch, now);
+            keys.advance(clock, now);
         }
+        let was_early = ack.clock.is_some_and(|clock| clock.is_before(answers.epoch));
         let (is_outrun, has_moved_on) = (keys.is_outrun(), keys.epoch(now) != answers.epoch);
 
         let (front, outcome) = (self.held().start, ack.outcome);
@@ -290,6 +322,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             released: front..front,
             renumbered: None,
             lost: 0,
+            extras: kept(extras),
         };
         match outcome {
             Outcome::Saved { position, .. } => {
@@ -303,6 +336,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             // The shard lacks reports that it once acknowledged, so ask it afresh where we are.
             Outcome::Gap if answered.packet.leads => self.close(now),
             Outcome::Gap => self.flight.gap(now),
+            // Only a welcome can put the epoch back, and it also ends any key that has leaked.
+            Outcome::Stale if was_early => self.close(now),
             Outcome::Stale if has_moved_on => self.flight.go_back(),
             Outcome::Stale | Outcome::Busy { .. } => self.flight.refused(now, rng),
         }
@@ -373,9 +408,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     /// A hint is not authenticated, so the ticket is kept, and retries go on under it.
-    fn on_hint(&mut self, echo: u64, series: u8, now: Duration, rng: &mut impl CryptoRng) -> Event {
+    fn on_hint(&mut self, echo: u64, key: KeyId, now: Duration, rng: &mut impl CryptoRng) -> Event {
         // A server that has yet to hear of the ticket's series cannot open it either.
-        let is_informed = self.keys.as_ref().is_some_and(|keys| series >= keys.series());
+        let is_informed = self.keys.as_ref().is_some_and(|keys| !keys.handshake_key().is_after(key));
         let Some(packet_number) = self.flight.find(echo).filter(|_| is_informed) else {
             return Event::Ignored(Ignored::Unexpected);
         };
@@ -388,15 +423,15 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     #[inline(never)] // As for `poll_packet`.
     fn on_welcome(&mut self, sealed: &SealedWelcome<'_>, now: Duration, rng: &mut impl CryptoRng) -> Event {
         let Some(initiator) = self.handshakes.initiator() else { return Event::Ignored(Ignored::Unexpected) };
-        let series = initiator.hello.series;
+        let key = initiator.hello.key;
         match initiator.open(sealed, &self.credentials.private_key) {
             Ok(Welcome::Granted(grant)) => {
                 self.handshakes.succeeded(now, rng);
                 let is_as_expected =
                     self.outbox.position() == Some(grant.position) && self.hole != grant.position.next;
-                self.stage = if is_as_expected { Stage::Open } else { Stage::Opening };
+                self.stage = if is_as_expected && self.supports == 0 { Stage::Open } else { Stage::Opening };
                 self.flight.restart();
-                Event::Welcomed { epoch: self.keys.insert(Keys::new(grant, series, now, rng)).epoch(now) }
+                Event::Welcomed { epoch: self.keys.insert(Keys::new(grant, key, now, rng)).epoch(now) }
             }
             Ok(Welcome::Busy { retry_ms, .. }) => {
                 self.handshakes.refused(retry_ms, now, rng);
@@ -410,11 +445,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         }
     }
 
-    fn on_new_key(&mut self, key: SignedHandshakeKey, now: Duration) -> Result<Event, O::Error> {
-        if self.handshakes.initiator().is_none_or(|initiator| key.series <= initiator.hello.series) {
+    /// The echo comes first, so that nobody off the path can have a key saved, or even a signature checked.
+    fn on_new_key(&mut self, echo: Tag, key: SignedHandshakeKey, now: Duration) -> Result<Event, O::Error> {
+        let answers = |it: &Initiator| it.hello.tag() == echo && key.id().is_after(it.hello.key);
+        if !self.handshakes.initiator().is_some_and(answers) {
             return Ok(Event::Ignored(Ignored::Unexpected));
         }
-        if key.verify(&self.credentials.root).is_err() {
+        if key.verify_after(&Self::handshake_key(&self.credentials, &self.outbox)).is_err() {
             return Ok(Event::Ignored(Ignored::Unreadable));
         }
         self.outbox.save_handshake_key(key)?;
@@ -426,7 +463,11 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     fn handshake_key(credentials: &Credentials<K>, outbox: &O) -> SignedHandshakeKey {
         let enrolled = credentials.handshake_key;
         let is_better = |saved: &SignedHandshakeKey| {
-            saved.series > enrolled.series && saved.verify(&credentials.root).is_ok()
+            // The keys that led to a root further on were checked as they came, and are not kept.
+            let is_further_on = saved.id().root_number() > enrolled.id().root_number().saturating_add(1);
+            let signed =
+                if is_further_on { saved.verify(&saved.root) } else { saved.verify_after(&enrolled) };
+            saved.id().is_after(enrolled.id()) && signed.is_ok()
         };
         outbox.handshake_key().filter(is_better).unwrap_or(enrolled)
     }
@@ -443,4 +484,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         (self.flight, self.handshakes) = (Flight::new(), Handshakes::new());
         self.handshakes.request(now + REVOKED_RETRY + up_to(REVOKED_RETRY / 4, rng));
     }
+}
+
+/// Nearly always there are none, and then they take no memory.
+fn kept(extras: ExtrasBuf) -> Option<Boxed<ExtrasBuf>> {
+    (!extras.is_empty()).then(|| boxed(extras))
 }

@@ -3,11 +3,11 @@
 use std::{fs, path::Path};
 
 use tempfile::tempdir;
-use wire::{PublicKey, RootKey, Secret, SessionId, SignedHandshakeKey, VehicleCertificate};
+use wire::{RootKey, Secret, SessionId, SignedHandshakeKey, VehicleCertificate};
 use wrenfield_vehicle::{DiskOutbox, FlashError, OpenError, Outbox, Position, PushError};
 
 fn key() -> SignedHandshakeKey {
-    RootKey::from_seed(&[1; 32]).sign_handshake_key(3, PublicKey([2; 32]))
+    SignedHandshakeKey::from_bytes(&[3; _])
 }
 
 fn owner() -> VehicleCertificate {

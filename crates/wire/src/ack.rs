@@ -1,8 +1,8 @@
 //! The ack: what became of one packet.
 //!
 //! ```text
-//! short: 11, packet number 6 bits | nonce 9 | sealed { clock 0 or 10 } | tag 16
-//! long:  kind 1 | packet number 2 | nonce 9 | sealed { outcome 1 | details | clock 0 or 10 } | tag 16
+//! short: 11, packet number 6 bits | nonce 9 | sealed { clock 0 or 10 | extras } | tag 16
+//! long:  kind 1 | packet number 2 | nonce 9 | sealed { outcome 1 | details | clock 0 or 10 | extras } | tag 16
 //! ```
 //!
 //! Nearly every ack says that its packet saved all of its reports. The vehicle knows where that leaves
@@ -13,8 +13,8 @@ use core::ops::Range;
 use arrayvec::ArrayVec;
 
 use crate::{
-    Clock, Kind, MIN_PATH_BYTES, Malformed, Position, Reply, Secret, ShardId, Tag, Unreadable,
-    datagram::SHORT_ACK, reader::Reader,
+    Clock, Extras, ExtrasBuf, Kind, MIN_PATH_BYTES, Malformed, Position, Reply, Secret, ShardId, Tag,
+    Unreadable, datagram::SHORT_ACK, reader::Reader,
 };
 
 /// The length of nearly every ack.
@@ -115,7 +115,7 @@ impl AckNonce {
         bytes
     }
 
-    /// Packets are sealed under the same key, with nonces whose first byte is 0.
+    /// The first byte sets it apart from any packet's nonce, though their keys differ too.
     fn padded(self) -> [u8; 12] {
         assert!(self.counter < Self::COUNTERS, "a nonce would repeat");
         let mut nonce = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
@@ -139,6 +139,14 @@ impl Ack {
     /// Answers a packet with this many `reports`. Servers call it only through their `AckSealer`,
     /// which sees to it that no nonce repeats.
     pub fn seal(&self, reports: u8, key: &Secret, nonce: AckNonce) -> Reply {
+        self.seal_with(&Extras::default(), reports, key, nonce)
+    }
+
+    /// Extras follow a clock, so an ack that has none goes without them.
+    ///
+    /// # Panics
+    /// If they make it longer than a hello.
+    pub fn seal_with(&self, extras: &Extras<'_>, reports: u8, key: &Secret, nonce: AckNonce) -> Reply {
         let short = match self.outcome {
             Outcome::Saved { position, saved_now } if saved_now == reports && reports > 0 => Some(position),
             _ => None,
@@ -154,6 +162,7 @@ impl Ack {
         }
         if let Some(clock) = self.clock {
             clock.write(&mut reply);
+            reply.put(extras.bytes());
         }
         let (header, body) = reply.0.split_at_mut(header_bytes);
         let tag = match short {
@@ -211,7 +220,7 @@ impl Outcome {
     }
 }
 
-/// An ack as it arrived. It is sealed under the key of the packet that it answers.
+/// An ack as it arrived. It is sealed under the ack key of the epoch of the packet that it answers.
 #[derive(Clone, Copy, Debug)]
 pub struct SealedAck<'a> {
     pub nonce: AckNonce,
@@ -245,6 +254,14 @@ impl<'a> SealedAck<'a> {
 
     /// A short ack opens only if the group's running hash is the one expected.
     pub fn open(&self, key: &Secret, expected: &Expected) -> Result<Ack, Unreadable> {
+        self.open_with_extras(key, expected).map(|(ack, _)| ack)
+    }
+
+    pub fn open_with_extras(
+        &self,
+        key: &Secret,
+        expected: &Expected,
+    ) -> Result<(Ack, ExtrasBuf), Unreadable> {
         let &Expected { packet_number, reports, end } = expected;
         if !self.may_answer(packet_number) {
             return Err(Unreadable::Forged);
@@ -257,7 +274,9 @@ impl<'a> SealedAck<'a> {
             let body = key.open(nonce, &implied(self.header, packet_number, end), self.sealed, scratch)?;
             (Outcome::Saved { position: end, saved_now: reports }, Reader(body))
         };
-        // Anything beyond the clock is room for servers to say more to newer vehicles.
-        Ok(Ack { packet_number, outcome, clock: Clock::read(&mut rest).ok() })
+        let clock = rest.slice(Clock::BYTES).and_then(|clock| Clock::read(&mut Reader(clock))).ok();
+        // Anything beyond the extras is room for servers to say more to newer vehicles.
+        let extras = clock.map(|_| Extras::read(&mut rest)).unwrap_or_default();
+        Ok((Ack { packet_number, outcome, clock }, ExtrasBuf::new(extras).map_err(|_| Malformed::Oversized)?))
     }
 }

@@ -5,13 +5,13 @@ use core::ops::Deref;
 use arrayvec::ArrayVec;
 
 use crate::{
-    HELLO_BYTES, Hello, MAX_DATAGRAM_BYTES, SealedAck, SealedPacket, SealedWelcome, SignedHandshakeKey,
-    reader::Reader,
+    HELLO_BYTES, Hello, KeyId, MAX_DATAGRAM_BYTES, SealedAck, SealedPacket, SealedWelcome,
+    SignedHandshakeKey, reader::Reader,
 };
 
 /// The protocol's version. Packets and short acks leave it out, since a handshake has settled it.
 /// Every other datagram has it in its high four bits.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 /// The high two bits of a packet, and of a short ack.
 pub(crate) const PACKET: u8 = 0b1000_0000;
@@ -25,10 +25,10 @@ pub type Buffer = [u8; MAX_DATAGRAM_BYTES];
 pub enum Datagram<'a> {
     Packet(SealedPacket<'a>),
     Ack(SealedAck<'a>),
-    /// A hint that a server with the seeds of `series` cannot open the packet that ended in `echo`.
+    /// A hint that a server with the handshake key `key` cannot open the packet that ended in `echo`.
     Expired {
         echo: u64,
-        series: u8,
+        key: KeyId,
     },
     Hello(Hello),
     Welcome(SealedWelcome<'a>),
@@ -37,8 +37,11 @@ pub enum Datagram<'a> {
         echo: Tag,
         cookie: Cookie,
     },
-    /// The hello was sealed to a handshake key that this one has replaced.
-    NewKey(SignedHandshakeKey),
+    /// The hello that ended in `echo` was sealed to a handshake key that this one has replaced.
+    NewKey {
+        echo: Tag,
+        key: SignedHandshakeKey,
+    },
 }
 
 impl<'a> Datagram<'a> {
@@ -51,11 +54,13 @@ impl<'a> Datagram<'a> {
         let datagram = match kind {
             Kind::Packet => return SealedPacket::parse(bytes).map(Self::Packet),
             Kind::Ack => return SealedAck::parse(bytes).map(Self::Ack),
-            Kind::Expired => Self::Expired { echo: fields.u64()?, series: fields.u8()? },
+            Kind::Expired => Self::Expired { echo: fields.u64()?, key: KeyId::read(&mut fields)? },
             Kind::Hello => Self::Hello(Hello::read(&mut fields)?),
             Kind::Welcome => Self::Welcome(SealedWelcome::read(&mut fields)?),
             Kind::Cookie => Self::Cookie { echo: Tag(fields.array()?), cookie: Cookie(fields.array()?) },
-            Kind::NewKey => Self::NewKey(SignedHandshakeKey::read(&mut fields)?),
+            Kind::NewKey => {
+                Self::NewKey { echo: Tag(fields.array()?), key: SignedHandshakeKey::read(&mut fields)? }
+            }
         };
         fields.finish().map(|()| datagram)
     }
@@ -132,16 +137,16 @@ pub struct Cookie(pub [u8; 16]);
 pub struct Reply(pub(crate) ArrayVec<u8, HELLO_BYTES>);
 
 impl Reply {
-    pub fn expired(tag: Tag, series: u8) -> Self {
-        Self::of(Kind::Expired).and(&tag.short().to_be_bytes()).and(&[series])
+    pub fn expired(tag: Tag, key: KeyId) -> Self {
+        Self::of(Kind::Expired).and(&tag.short().to_be_bytes()).and(&key.to_bytes())
     }
 
     pub fn cookie(echo: Tag, cookie: Cookie) -> Self {
         Self::of(Kind::Cookie).and(&echo.0).and(&cookie.0)
     }
 
-    pub fn new_key(key: &SignedHandshakeKey) -> Self {
-        Self::of(Kind::NewKey).and(&key.to_bytes())
+    pub fn new_key(echo: Tag, key: &SignedHandshakeKey) -> Self {
+        Self::of(Kind::NewKey).and(&echo.0).and(&key.to_bytes())
     }
 
     pub(crate) fn of(kind: Kind) -> Self {

@@ -6,12 +6,12 @@ use sha2::{Digest, Sha256};
 
 use crate::{Malformed, Reply, Secret, reader::Reader};
 
-/// Names one key of every session in a shard. Any kind of rekey makes it greater.
+/// Names the keys of every session in a shard. Any kind of rekey makes it greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
 pub struct Epoch {
-    /// Counts fresh rekeys, each of which ends every ticket.
-    pub series: u8,
+    /// Rises with each fresh rekey, which ends every ticket.
+    pub series: u16,
     /// Counts forced rekeys and blackouts. It wraps.
     pub step: u16,
     /// Counts scheduled rekeys since the group was founded.
@@ -19,13 +19,21 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// The key that seals a ticket's packets and their acks during this epoch.
-    ///
-    /// The input has a fixed length and fits one block, so the bare hash is a sound derivation (the
-    /// one-step KDF of NIST SP 800-56C) at a quarter of the cost of HMAC. Four bits of the step are
-    /// enough, because a ticket does not outlive 16 of them.
-    pub fn key(self, ticket_secret: &Secret) -> Secret {
-        let hash = Sha256::new().chain_update(ticket_secret.expose()).chain_update(b"wrenfield 2 key");
+    /// The key that seals a ticket's packets during this epoch.
+    pub fn packet_key(self, ticket_secret: &Secret) -> Secret {
+        self.derive(ticket_secret, b"wrenfield 3 packet")
+    }
+
+    /// The key that seals the acks of those packets. Whoever has only the other cannot forge one.
+    pub fn ack_key(self, ticket_secret: &Secret) -> Secret {
+        self.derive(ticket_secret, b"wrenfield 3 ack")
+    }
+
+    /// The input fits one block, and neither label's is a prefix of the other's, so the bare hash is a sound
+    /// derivation (the one-step KDF of NIST SP 800-56C) at a quarter of the cost of HMAC. Four bits of the
+    /// step are enough, because a ticket does not outlive 16 of them.
+    fn derive(self, ticket_secret: &Secret, label: &[u8]) -> Secret {
+        let hash = Sha256::new().chain_update(ticket_secret.expose()).chain_update(label);
         let hash = hash.chain_update(self.period.to_be_bytes()).chain_update([self.step as u8 % 16]);
         Secret::new(hash.finalize().into())
     }
@@ -42,10 +50,16 @@ impl fmt::Display for Epoch {
 pub struct Clock {
     pub step: u16,
     pub period: u32,
+    /// At most the length of a period.
     pub ends_in_ms: u32,
 }
 
 impl Clock {
+    /// Whether the shard has yet to reach `epoch`.
+    pub fn is_before(self, epoch: Epoch) -> bool {
+        (epoch.step.wrapping_sub(self.step) as i16, epoch.period) > (0, self.period)
+    }
+
     pub(crate) const BYTES: usize = 2 + 4 + 4;
 
     pub(crate) fn write(self, out: &mut Reply) {

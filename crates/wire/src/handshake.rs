@@ -1,7 +1,7 @@
 //! The handshake: Noise IK in one request and one reply, so no server holds state between them.
 //!
 //! ```text
-//! hello:   kind 1 | series 1 | cookie 16 | Noise message 1 { session 8 | issuer 4 | signature 64 }
+//! hello:   kind 1 | key id 6 | cookie 16 | Noise message 1 { session 8 | issuer 4 | signature 64 }
 //! welcome: kind 1 | Noise message 2 { } | first transport message { outcome 1 | details 88 }
 //! ```
 //!
@@ -13,13 +13,13 @@ use core::fmt;
 use zeroize::Zeroizing;
 
 use crate::{
-    Buffer, BusyReason, Cookie, Credentials, Grant, Issuer, Kind, MIN_PATH_BYTES, Malformed, Outcome,
+    Buffer, BusyReason, Cookie, Credentials, Grant, Issuer, KeyId, Kind, MIN_PATH_BYTES, Malformed, Outcome,
     PrivateKey, PublicKey, Reply, RootPublic, Secret, SessionId, SignedHandshakeKey, Tag, Unreadable,
     VehicleCertificate, noise, reader::Reader,
 };
 
 /// Longer than any reply to it, so a forged source address amplifies nothing.
-pub const HELLO_BYTES: usize = 1 + 1 + 16 + MESSAGE_1_BYTES;
+pub const HELLO_BYTES: usize = 1 + KeyId::BYTES + 16 + MESSAGE_1_BYTES;
 const _: () = assert!(HELLO_BYTES <= MIN_PATH_BYTES);
 
 const CLAIM_BYTES: usize = 8 + 4 + 64;
@@ -32,7 +32,7 @@ const GRANTED: u8 = 0;
 #[derive(Clone, Copy, Debug)]
 pub struct Hello {
     /// Which handshake key it is sealed to.
-    pub series: u8,
+    pub key: KeyId,
     /// Zeros until a server asks for one. Not sealed, so adding it costs no curve work.
     pub cookie: Cookie,
     message: [u8; MESSAGE_1_BYTES],
@@ -40,14 +40,13 @@ pub struct Hello {
 
 impl Hello {
     pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { series: fields.u8()?, cookie: Cookie(fields.array()?), message: fields.array()? })
+        Ok(Self { key: KeyId::read(fields)?, cookie: Cookie(fields.array()?), message: fields.array()? })
     }
 
     /// Returns the datagram's length.
     pub fn write(&self, out: &mut Buffer) -> usize {
-        out[..2].copy_from_slice(&[Kind::Hello.byte(), self.series]);
-        out[2..18].copy_from_slice(&self.cookie.0);
-        out[18..HELLO_BYTES].copy_from_slice(&self.message);
+        let hello = Reply::of(Kind::Hello).and(&self.key.to_bytes()).and(&self.cookie.0).and(&self.message);
+        out[..HELLO_BYTES].copy_from_slice(&hello);
         HELLO_BYTES
     }
 
@@ -64,8 +63,7 @@ impl Hello {
         signer: impl FnOnce(Issuer) -> Option<RootPublic>,
         ephemeral: Secret,
     ) -> Result<Greeted, Unwelcome> {
-        let mut noise =
-            noise::start(self.series, noise::Key::Private(handshake_key.clone()), ephemeral, None);
+        let mut noise = noise::start(self.key, noise::Key::Private(handshake_key.clone()), ephemeral, None);
         let mut claim = [0; CLAIM_BYTES];
         noise.read_message(&self.message, &mut claim).map_err(|_| Unwelcome::Forged)?;
         let certificate = Self::certificate(&noise, &claim).ok_or(Unwelcome::Forged)?;
@@ -76,7 +74,7 @@ impl Hello {
 
         let mut message = [0; MESSAGE_2_BYTES];
         noise.write_message(&[], &mut message).map_err(|_| Unwelcome::Forged)?;
-        Ok(Greeted { series: self.series, certificate, message, transport: noise.get_ciphers().1 })
+        Ok(Greeted { key: self.key, certificate, message, transport: noise.get_ciphers().1 })
     }
 
     /// The certificate's key is not sent twice: it is the one that Noise has just authenticated.
@@ -102,8 +100,8 @@ pub enum Unwelcome {
 
 /// A hello from an enrolled vehicle, perhaps replayed, that awaits its shard's answer.
 pub struct Greeted {
-    /// The vehicle will take its ticket to be of this series.
-    pub series: u8,
+    /// The vehicle will take its ticket to be of this key's series.
+    pub key: KeyId,
     certificate: VehicleCertificate,
     message: [u8; MESSAGE_2_BYTES],
     transport: noise::Transport,
@@ -209,17 +207,17 @@ impl Initiator {
         handshake_key: &SignedHandshakeKey,
         ephemeral: Secret,
     ) -> Result<Self, Unreadable> {
-        let &SignedHandshakeKey { series, public, .. } = handshake_key;
+        let (key, public) = (handshake_key.id(), handshake_key.public);
         let own_public = credentials.private_key.public_key();
         let own =
             noise::Key::agreed(&credentials.private_key, own_public, &public).ok_or(Unreadable::Forged)?;
-        let mut noise = noise::start(series, own, ephemeral, Some(public));
+        let mut noise = noise::start(key, own, ephemeral, Some(public));
 
         let VehicleCertificate { session, issuer, signature, .. } = &credentials.certificate;
         let claim = Reply::default().and(&session.0.to_be_bytes()).and(&issuer.0).and(signature);
         let mut message = [0; MESSAGE_1_BYTES];
         noise.write_message(&claim, &mut message).map_err(|_| Unreadable::Forged)?;
-        Ok(Self { hello: Hello { series, cookie: Cookie::default(), message }, noise, own_public })
+        Ok(Self { hello: Hello { key, cookie: Cookie::default(), message }, noise, own_public })
     }
 
     /// Works on a copy of the handshake, so that no altered welcome can use it up. The caller must drop

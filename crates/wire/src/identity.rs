@@ -1,19 +1,15 @@
-//! Who is who: the offline root key, and the two things that it signs for the handshake.
+//! Who is who: the offline root key, and the certificates that it gives vehicles.
 
 use core::num::NonZeroU64;
 
 use arrayvec::ArrayVec;
 use sha2::{Digest, Sha256};
 
-use crate::{Malformed, PrivateKey, Reply, Secret, SessionId, crypto, reader::Reader};
+use crate::{PrivateKey, Secret, SessionId, SignedHandshakeKey, crypto};
 
-// The labels keep one kind of signature from passing for the other, or for an X.509 certificate's.
+/// The label keeps its signature from passing for one of another kind.
 pub(crate) fn vehicle_claim(session: SessionId, public: PublicKey) -> ArrayVec<u8, 64> {
-    b"wrenfield 2 vehicle".iter().copied().chain(session.0.to_be_bytes()).chain(public.0).collect()
-}
-
-pub(crate) fn handshake_claim(series: u8, public: PublicKey) -> ArrayVec<u8, 64> {
-    b"wrenfield 2 handshake key".iter().copied().chain([series]).chain(public.0).collect()
+    b"wrenfield 3 vehicle".iter().copied().chain(session.0.to_be_bytes()).chain(public.0).collect()
 }
 
 /// What vehicles and servers trust.
@@ -22,7 +18,7 @@ pub(crate) fn handshake_claim(series: u8, public: PublicKey) -> ArrayVec<u8, 64>
 pub struct RootPublic(#[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub [u8; 32]);
 
 impl RootPublic {
-    fn verify(&self, claim: &[u8], signature: &[u8; 64]) -> Result<(), Untrusted> {
+    pub(crate) fn verify(&self, claim: &[u8], signature: &[u8; 64]) -> Result<(), Untrusted> {
         crypto::verify(&self.0, claim, signature).then_some(()).ok_or(Untrusted)
     }
 
@@ -83,38 +79,6 @@ impl VehicleCertificate {
     }
 }
 
-/// The root's word that every server answers hellos with this key during this series.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(deny_unknown_fields))]
-pub struct SignedHandshakeKey {
-    pub series: u8,
-    pub public: PublicKey,
-    #[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))]
-    pub signature: [u8; 64],
-}
-
-impl SignedHandshakeKey {
-    pub const BYTES: usize = 1 + 32 + 64;
-
-    /// As a new key datagram has it, and as a vehicle saves it.
-    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
-        let fields = Reply::default().and(&[self.series]).and(&self.public.0).and(&self.signature);
-        fields[..].try_into().expect("the fields have fixed lengths")
-    }
-
-    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
-        Self::read(&mut Reader(bytes)).expect("the fields have fixed lengths")
-    }
-
-    pub fn verify(&self, root: &RootPublic) -> Result<(), Untrusted> {
-        root.verify(&handshake_claim(self.series, self.public), &self.signature)
-    }
-
-    pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { series: fields.u8()?, public: PublicKey(fields.array()?), signature: fields.array()? })
-    }
-}
-
 /// All that a vehicle is given at enrolment.
 ///
 /// A vehicle that made its own key pair gets a file with no private key. It reads that as
@@ -125,15 +89,14 @@ pub struct Credentials<K = Secret> {
     pub version: CredentialsVersion,
     pub private_key: K,
     pub certificate: VehicleCertificate,
-    pub root: RootPublic,
-    /// The group's handshake key at enrolment. The vehicle learns later ones from the servers.
+    /// The group's handshake key at enrolment, which names its root. The vehicle learns later ones from the servers.
     pub handshake_key: SignedHandshakeKey,
 }
 
 impl<K> Credentials<K> {
     pub fn with_private_key<P: PrivateKey>(self, private_key: P) -> Credentials<P> {
-        let Self { version, private_key: _, certificate, root, handshake_key } = self;
-        Credentials { version, private_key, certificate, root, handshake_key }
+        let Self { version, private_key: _, certificate, handshake_key } = self;
+        Credentials { version, private_key, certificate, handshake_key }
     }
 
     /// Refuses what could never complete a handshake, and would otherwise look like being out of coverage.
@@ -141,10 +104,16 @@ impl<K> Credentials<K> {
     where
         K: PrivateKey,
     {
-        let Self { certificate, root, handshake_key: key, .. } = self;
+        let Self { certificate, handshake_key: key, .. } = self;
         let is_blank = |field: &&[u8]| [0, 0xff].iter().any(|blank| field.iter().all(|byte| byte == blank));
-        let fields =
-            [&certificate.public.0[..], &certificate.signature, &root.0, &key.public.0, &key.signature];
+        let fields = [
+            &certificate.public.0[..],
+            &certificate.signature,
+            &key.root.0,
+            &key.successor.0,
+            &key.public.0,
+            &key.signature,
+        ];
         if fields.iter().any(is_blank) {
             return Err(BadCredentials::Blank);
         }

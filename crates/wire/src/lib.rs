@@ -11,7 +11,9 @@ mod ack;
 mod crypto;
 mod datagram;
 mod epoch;
+mod extras;
 mod handshake;
+mod handshake_key;
 #[cfg(feature = "std")]
 mod hex_bytes;
 mod identity;
@@ -28,10 +30,12 @@ mod ticket;
 pub use ack::{ACK_BYTES, Ack, AckNonce, BusyReason, Expected, LONG_ACK_BYTES, Outcome, SealedAck, Span};
 pub use datagram::{Buffer, Cookie, Datagram, Kind, Malformed, Reply, Tag, VERSION};
 pub use epoch::{Clock, Epoch};
+pub use extras::{BadExtras, Extra, Extras, ExtrasBuf, MAX_EXTRAS_BYTES};
 pub use handshake::{Greeted, HELLO_BYTES, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
+pub use handshake_key::{KeyId, SignedHandshakeKey};
 pub use identity::{
-    BadCredentials, Credentials, CredentialsVersion, Fingerprint, Issuer, PublicKey, RootPublic,
-    SignedHandshakeKey, Untrusted, VehicleCertificate,
+    BadCredentials, Credentials, CredentialsVersion, Fingerprint, Issuer, PublicKey, RootPublic, Untrusted,
+    VehicleCertificate,
 };
 pub use packet::{Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket, ShortSeq};
 pub use private_key::PrivateKey;

@@ -5,15 +5,15 @@
 use noise_protocol::{Cipher, CipherState, DH, HandshakeState, Hash, U8Array, patterns};
 use sha2::Digest;
 
-use crate::{PrivateKey, PublicKey, Secret, Tag, crypto};
+use crate::{KeyId, PrivateKey, PublicKey, Secret, Tag, crypto};
 
 pub(crate) type Handshake = HandshakeState<X25519, AesGcmSiv, Sha256>;
 pub(crate) type Transport = CipherState<AesGcmSiv>;
 
 /// Starts one side of one handshake. Only the initiator knows its `peer`.
-pub(crate) fn start(series: u8, own: Key, ephemeral: Secret, peer: Option<PublicKey>) -> Handshake {
-    let mut prologue = *b"wrenfield 2?";
-    prologue[11] = series;
+pub(crate) fn start(key: KeyId, own: Key, ephemeral: Secret, peer: Option<PublicKey>) -> Handshake {
+    let mut prologue = *b"wrenfield 3??????";
+    prologue[11..].copy_from_slice(&key.to_bytes());
     let (ephemeral, peer) = (Key::Private(ephemeral), peer.map(|peer| peer.0));
     Handshake::new(patterns::noise_ik(), peer.is_some(), prologue, Some(own), Some(ephemeral), peer, None)
 }

@@ -2,14 +2,14 @@
 //!
 //! ```text
 //! 10, framed 1 bit, seed 5 bits | ticket 16 | period 4 bits, step 4 bits | packet number 2
-//!     | sealed { first sequence number 2 | reports } | tag 16
+//!     | sealed { first sequence number 2 | extras | reports } | tag 16
 //! ```
 
 use core::fmt;
 
 use crate::{
-    Buffer, Epoch, LONG_ACK_BYTES, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES, MAX_REPORTS_PER_PACKET, Malformed,
-    Secret, Tag, Ticket, Unreadable, datagram::PACKET, reader::Reader,
+    Buffer, Epoch, Extras, LONG_ACK_BYTES, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES, MAX_REPORTS_PER_PACKET,
+    Malformed, Secret, Tag, Ticket, Unreadable, datagram::PACKET, reader::Reader,
 };
 
 /// What a packet adds to a lone report.
@@ -19,7 +19,7 @@ const HEADER_BYTES: usize = 1 + 16 + 1 + 2;
 const REPORTS_AT: usize = HEADER_BYTES + 2;
 const PREFIX_BYTES: usize = 2;
 
-/// Each report has a length before it, and zeros may follow the last.
+/// Extras may come first, each report has a length before it, and zeros may follow the last.
 const FRAMED: u8 = 0b0010_0000;
 
 /// Names a packet and its key. Only the low four bits of the period and of the step are sent.
@@ -62,10 +62,9 @@ impl<'a> SealedPacket<'a> {
     pub fn open<'b>(&self, key: &Secret, scratch: &'b mut Buffer) -> Result<Body<'b>, Unreadable> {
         let (header, sealed) = self.bytes.split_at(HEADER_BYTES);
         let mut fields = Reader(key.open(nonce(self.packet_number), header, sealed, scratch)?);
-        Ok(Body {
-            first: ShortSeq(fields.u16()?),
-            reports: Reports::parse(fields.0, header[0] & FRAMED != 0)?,
-        })
+        let (first, framed) = (ShortSeq(fields.u16()?), header[0] & FRAMED != 0);
+        let extras = if framed { Extras::read(&mut fields) } else { Extras::default() };
+        Ok(Body { first, extras, reports: Reports::parse(fields.0, framed)? })
     }
 }
 
@@ -73,6 +72,8 @@ impl<'a> SealedPacket<'a> {
 #[derive(Clone, Debug)]
 pub struct Body<'a> {
     pub first: ShortSeq,
+    /// Servers pass over every type that they do not know.
+    pub extras: Extras<'a>,
     /// Empty in a packet that only asks for the session's position.
     pub reports: Reports<'a>,
 }
@@ -156,13 +157,14 @@ pub struct PacketWriter<'a> {
     max_bytes: usize,
     end: usize,
     count: usize,
+    has_extras: bool,
 }
 
 impl<'a> PacketWriter<'a> {
     /// Starts a packet whose first report has the sequence number `first`.
     pub fn new(buffer: &'a mut Buffer, first: u64) -> Self {
         buffer[HEADER_BYTES..REPORTS_AT].copy_from_slice(&(first as u16).to_be_bytes());
-        Self { buffer, max_bytes: MAX_DATAGRAM_BYTES, end: REPORTS_AT, count: 0 }
+        Self { buffer, max_bytes: MAX_DATAGRAM_BYTES, end: REPORTS_AT, count: 0, has_extras: false }
     }
 
     /// Keeps the datagram within `max_bytes`, unless its first report alone makes it longer.
@@ -187,15 +189,25 @@ impl<'a> PacketWriter<'a> {
         true
     }
 
+    /// Adds `extras` if the reports have left room for them all. They never hold a report up.
+    pub fn attach(&mut self, extras: &Extras<'_>) {
+        let extras = extras.bytes();
+        if !extras.is_empty() && self.end + extras.len() + Tag::BYTES <= self.max_bytes {
+            self.buffer.copy_within(REPORTS_AT..self.end, REPORTS_AT + extras.len());
+            self.buffer[REPORTS_AT..][..extras.len()].copy_from_slice(extras);
+            (self.end, self.has_extras) = (self.end + extras.len(), true);
+        }
+    }
+
     /// Returns the datagram's length and tag. Never seal twice under one ticket and packet number.
     ///
     /// No reply may be longer than what it answers, so a retry or an empty packet, either of which may
     /// draw a position, is padded to the length of that ack.
     pub fn seal(self, header: Header, is_retry: bool, key: &Secret) -> (usize, Tag) {
-        let Self { buffer, mut end, count, .. } = self;
+        let Self { buffer, mut end, count, has_extras, .. } = self;
         let min_end = if is_retry || count == 0 { LONG_ACK_BYTES - Tag::BYTES } else { 0 };
         let mut first_byte = PACKET | (header.ticket.seed % Ticket::SEED_NUMBERS);
-        if count == 1 && end - PREFIX_BYTES >= min_end {
+        if count == 1 && !has_extras && end - PREFIX_BYTES >= min_end {
             buffer.copy_within(REPORTS_AT + PREFIX_BYTES..end, REPORTS_AT);
             end -= PREFIX_BYTES;
         } else {
@@ -246,6 +258,9 @@ mod tests {
         assert_eq!(count_reports(FRAMED, &[0, 1, 9].repeat(256)), bad);
         assert_eq!(count_reports(FRAMED, &[0, 3, 9, 9]), bad, "a report cut short");
         assert_eq!(count_reports(FRAMED, &[0, 1, 9, 0, 0, 0, 1, 9]), bad, "a report after the padding");
+        assert_eq!(count_reports(FRAMED, &[0x80, 0, 0xff, 1, 7, 0, 1, 9]), Ok(1), "two extras first");
+        assert_eq!(count_reports(FRAMED, &[0, 1, 9, 0xff, 1, 7]), bad, "an extra after a report");
+        assert_eq!(count_reports(FRAMED, &[0xff, 2, 7]), bad, "an extra cut short");
     }
 
     #[test]

@@ -3,9 +3,8 @@
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 
 use crate::{
-    Credentials, CredentialsVersion, PublicKey, RootPublic, Secret, SessionId, SignedHandshakeKey, Untrusted,
-    VehicleCertificate, crypto,
-    identity::{handshake_claim, vehicle_claim},
+    Credentials, CredentialsVersion, KeyId, PublicKey, RootPublic, Secret, SessionId, SignedHandshakeKey,
+    Untrusted, VehicleCertificate, crypto, identity::vehicle_claim,
 };
 
 /// The group's Ed25519 root. No server holds it.
@@ -26,8 +25,16 @@ impl RootKey {
         VehicleCertificate { session, public, issuer: self.public().issuer(), signature }
     }
 
-    pub fn sign_handshake_key(&self, series: u8, public: PublicKey) -> SignedHandshakeKey {
-        SignedHandshakeKey { series, public, signature: self.sign(&handshake_claim(series, public)) }
+    pub fn sign_handshake_key(
+        &self,
+        id: KeyId,
+        public: PublicKey,
+        successor: RootPublic,
+    ) -> SignedHandshakeKey {
+        let KeyId { series, date } = id;
+        let key =
+            SignedHandshakeKey { series, date, public, root: self.public(), successor, signature: [0; _] };
+        SignedHandshakeKey { signature: self.sign(&key.claim()), ..key }
     }
 
     /// Certifies `private_key`, and bundles it with all else that its vehicle needs.
@@ -38,13 +45,7 @@ impl RootKey {
         handshake_key: SignedHandshakeKey,
     ) -> Credentials {
         let certificate = self.certify_vehicle(session, PublicKey::of(&private_key));
-        Credentials {
-            version: CredentialsVersion,
-            private_key,
-            certificate,
-            root: self.public(),
-            handshake_key,
-        }
+        Credentials { version: CredentialsVersion, private_key, certificate, handshake_key }
     }
 
     /// For what only servers read.

@@ -64,30 +64,41 @@ impl FromStr for SessionId {
     }
 }
 
-/// Which handshake a ticket comes from: a 16-bit count of the session's handshakes, then 36 bits of
-/// salt that tell apart two handshakes racing for the same count. Zero means none yet.
+/// Which handshake a ticket comes from: 4 bits that count the session's replaced keys, 16 that count its
+/// handshakes, and 32 of salt that tell apart two handshakes racing for the same count. Zero means none yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 #[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
 pub struct Generation(pub u64);
 
 impl Generation {
-    pub const BITS: u32 = 16 + Self::SALT_BITS;
-    const SALT_BITS: u32 = 36;
+    pub const BITS: u32 = 4 + 16 + 32;
+
+    fn new(key_serial: u8, count: u16, salt: u32) -> Self {
+        Self(u64::from(key_serial % 16) << 48 | u64::from(count) << 32 | u64::from(salt))
+    }
+
+    fn key_serial(self) -> u8 {
+        (self.0 >> 48) as u8
+    }
+
+    fn count(self) -> u16 {
+        (self.0 >> 32) as u16
+    }
 
     /// The generation that a handshake offers to a session now on `self`. The count wraps, so that a
-    /// vehicle caught in a reboot loop is not locked out; packets of the last lap died with their epoch.
-    pub fn successor(self, salt: u64) -> Self {
-        let count = ((self.0 >> Self::SALT_BITS) as u16).wrapping_add(1);
-        Self(u64::from(count) << Self::SALT_BITS | salt & ((1 << Self::SALT_BITS) - 1))
+    /// vehicle caught in a reboot loop is not locked out. Shards meter handshakes, so a lap outlasts a ticket.
+    pub fn successor(self, salt: u32) -> Self {
+        Self::new(self.key_serial(), self.count().wrapping_add(1), salt)
     }
 
     pub fn succeeds(self, earlier: Self) -> bool {
-        self == earlier.successor(self.0)
+        self == earlier.successor(self.0 as u32)
     }
 
-    /// A generation that ends the ticket in use, and also any that has been offered and not yet used.
-    pub fn beyond_every_ticket(self) -> Self {
-        self.successor(0).successor(0)
+    /// A generation that no ticket of the old key can succeed. Two things see to that, and each is enough:
+    /// the key's serial, which no handshake can move, and a count beyond any that has been offered in this lap.
+    pub fn for_a_new_key(self) -> Self {
+        Self::new(self.key_serial() + 1, self.count().wrapping_add(2), 0)
     }
 }
 
@@ -121,5 +132,22 @@ impl Position {
 
     pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
         Ok(Self { next: fields.u40()?, hash: fields.array()? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_ticket_from_a_whole_lap_of_the_count_can_open_the_session_of_a_new_key() {
+        let lap = Vec::from_iter(
+            core::iter::successors(Some(Generation::default()), |it| Some(it.successor(7))).take(1 << 17),
+        );
+        let replaced = lap[lap.len() - 1].for_a_new_key();
+
+        for session in [replaced, replaced.successor(9), replaced.successor(9).successor(9)] {
+            assert!(!lap.iter().any(|kept| *kept == session || kept.succeeds(session)));
+        }
     }
 }

@@ -18,7 +18,7 @@ impl Ticket {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
     pub ticket: Ticket,
-    /// Each epoch's key is derived from this, by [`Epoch::key`](crate::Epoch::key).
+    /// The keys of each [`Epoch`](crate::Epoch) are derived from this.
     pub secret: Secret,
     /// No server opens the ticket after this.
     pub expires_in_ms: u32,

@@ -19,7 +19,11 @@ fn key() -> Secret {
 
 fn credentials() -> Credentials {
     let root = RootKey::from_seed(&[1; 32]);
-    root.enroll(SessionId(9), key(), root.sign_handshake_key(0, PublicKey::of(&Secret::new([2; 32]))))
+    root.enroll(
+        SessionId(9),
+        key(),
+        root.sign_handshake_key(KeyId::default(), PublicKey::of(&Secret::new([2; 32])), RootPublic([8; 32])),
+    )
 }
 
 /// Returns the datagram, and how many of the reports fitted.
@@ -36,15 +40,16 @@ fn one_of_each_kind() -> Vec<Vec<u8>> {
     let hello = Initiator::new(&credentials, &credentials.handshake_key, key()).unwrap().hello;
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     let length = hello.write(&mut buffer);
-    let greeted =
-        hello.greet(&Secret::new([2; 32]), |_| Some(credentials.root), Secret::new([3; 32])).unwrap();
+    let greeted = hello
+        .greet(&Secret::new([2; 32]), |_| Some(credentials.handshake_key.root), Secret::new([3; 32]))
+        .unwrap();
     let ack = Ack { packet_number: 0, outcome: Outcome::Revoked, clock: None };
     let replies = [
         ack.seal(0, &key(), NONCE),
-        Reply::expired(hello.tag(), 0),
+        Reply::expired(hello.tag(), hello.key),
         greeted.welcome(&Welcome::Revoked),
         Reply::cookie(hello.tag(), Cookie([4; 16])),
-        Reply::new_key(&credentials.handshake_key),
+        Reply::new_key(hello.tag(), &credentials.handshake_key),
     ];
     replies
         .iter()
@@ -114,7 +119,7 @@ fn a_short_ack_opens_only_for_its_own_packet_and_position() {
 fn an_ack_from_a_later_server_is_read_as_far_as_it_is_known() {
     use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit};
     let open = |body: &[u8]| {
-        let (header, mut body) = ([0x22, 0xff, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0], body.to_vec());
+        let (header, mut body) = ([0x32, 0xff, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0], body.to_vec());
         let (cipher, nonce) =
             (Aes256GcmSiv::new(key().expose().into()), [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
         let tag = cipher.encrypt_inout_detached(&nonce.into(), &header, (&mut body[..]).into()).unwrap();
@@ -129,6 +134,26 @@ fn an_ack_from_a_later_server_is_read_as_far_as_it_is_known() {
 }
 
 #[test]
+fn extras_ride_in_a_packet_that_has_room_and_never_change_its_reports() {
+    let extra = Extra { kind: 64, value: &[0; 198] };
+    let extras = ExtrasBuf::new([extra]).unwrap();
+    for (report_bytes, has_room) in [(1, true), (960, true), (961, false)] {
+        let (mut buffer, report) = ([0xff; MAX_DATAGRAM_BYTES], vec![0xff; report_bytes]);
+        let mut writer = PacketWriter::new(&mut buffer, 0);
+        assert!(writer.push(&report));
+        writer.attach(&extras.iter());
+        let (length, _) = writer.seal(HEADER, false, &key());
+
+        let Ok(Datagram::Packet(sealed)) = Datagram::parse(&buffer[..length]) else { panic!("not a packet") };
+        let mut scratch = [0; MAX_DATAGRAM_BYTES];
+        let body = sealed.open(&key(), &mut scratch).unwrap();
+        assert!(body.extras.eq(has_room.then_some(extra)) && body.reports.eq([&report]), "{report_bytes}");
+    }
+    assert_eq!(ExtrasBuf::new([extra, extra]), Err(BadExtras));
+    assert_eq!(ExtrasBuf::new([Extra { kind: 128, value: &[] }]), Err(BadExtras));
+}
+
+#[test]
 fn a_datagram_of_the_wrong_length_version_or_kind_is_refused_by_name() {
     for datagram in one_of_each_kind() {
         let refusal = |bytes: &[u8]| Datagram::parse(bytes).err();
@@ -137,8 +162,8 @@ fn a_datagram_of_the_wrong_length_version_or_kind_is_refused_by_name() {
             assert_eq!(refusal(&datagram[..length]), Some(Malformed::Truncated));
         }
         assert_eq!(refusal(&[&datagram[..], &[0; MAX_DATAGRAM_BYTES]].concat()), Some(Malformed::Oversized));
-        assert_eq!(refusal(&[&[0x11], &datagram[1..]].concat()), Some(Malformed::UnknownVersion));
-        assert_eq!(refusal(&[&[0x28], &datagram[1..]].concat()), Some(Malformed::UnknownKind));
+        assert_eq!(refusal(&[&[0x22], &datagram[1..]].concat()), Some(Malformed::UnknownVersion));
+        assert_eq!(refusal(&[&[0x38], &datagram[1..]].concat()), Some(Malformed::UnknownKind));
     }
 }
 
@@ -172,6 +197,6 @@ fn credentials_survive_text_and_binary_but_never_show_in_debug() {
 fn credentials_of_an_unknown_version_are_refused_as_such() {
     let later = serde_json::to_string(&credentials())
         .unwrap()
-        .replace(r#""version":2"#, r#""version":3,"novelty":0"#);
-    assert!(serde_json::from_str::<Credentials>(&later).unwrap_err().to_string().contains("of version 3"));
+        .replace(r#""version":3"#, r#""version":4,"novelty":0"#);
+    assert!(serde_json::from_str::<Credentials>(&later).unwrap_err().to_string().contains("of version 4"));
 }

@@ -55,6 +55,9 @@ impl Dossier {
         };
         let state = if summary.revoked { "REVOKED" } else { "in service" };
         lines.push(("state", format!("{state}, with {} saved", text::count(summary.reports, "report"))));
+        if summary.supports != 0 {
+            lines.push(("supports", format!("{:#06x}", summary.supports)));
+        }
         if let Some((heard, via)) = summary.last_heard {
             // The report's own time is to the millisecond.
             let at = self.reports.last().map_or(heard, |report| report.received);

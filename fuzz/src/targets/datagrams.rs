@@ -16,8 +16,13 @@ use crate::group::{FOUNDING, Group, header, key, rng};
 
 const PACKET_HEADER_BYTES: usize = 20;
 const FRAMED: u8 = 0x20;
-/// Whether it is framed, the first sequence number, and then nothing, one report, or two with lengths.
-const PACKET_BODIES: [&[u8]; 3] = [b"\x20\0\0\0", b"\0\0\0north", b"\x20\0\x01\0\x01a\0\x02bc\0\0"];
+/// Whether it is framed, the first sequence number, and then nothing, one report, two with lengths, or extras.
+const PACKET_BODIES: [&[u8]; 4] = [
+    b"\x20\0\0\0",
+    b"\0\0\0north",
+    b"\x20\0\x01\0\x01a\0\x02bc\0\0",
+    b"\x20\0\0\x81\x02\0\x05\xc0\x02hi\x80\0\0\x01a",
+];
 
 static GRANT: LazyLock<Grant> = LazyLock::new(|| Group::start().1);
 static KEY: LazyLock<Secret> = LazyLock::new(|| key(&GRANT));
@@ -33,7 +38,10 @@ pub const PACKET_BODY: Target = Target {
         let bytes = seal_packet(input);
         let Ok(Datagram::Packet(packet)) = Datagram::parse(&bytes) else { return };
         match packet.open(&KEY, &mut [0; _]) {
-            Ok(body) => assert_eq!(body.reports.len(), body.reports.count()),
+            Ok(body) => {
+                assert_eq!(body.reports.len(), body.reports.count());
+                assert!(body.extras.map(|extra| 2 + extra.value.len()).sum::<usize>() < input.len());
+            }
             Err(error) => assert_ne!(error, wire::Unreadable::Forged),
         }
     },
@@ -117,7 +125,7 @@ fn answer_a_vehicle(input: &[u8]) {
             match (Datagram::parse(&buffer[..transmit.len]).unwrap(), transmit.sent) {
                 (Datagram::Hello(sent), _) => hello = Some(sent),
                 (Datagram::Packet(sent), Sent::Packet { header, .. }) => {
-                    (last, echo) = ((vehicle.key(&header).unwrap(), header.packet_number), sent.tag);
+                    (last, echo) = ((vehicle.ack_key(&header).unwrap(), header.packet_number), sent.tag);
                 }
                 (other, _) => panic!("a vehicle sent {other:?}"),
             }
@@ -137,7 +145,7 @@ fn answer_a_vehicle(input: &[u8]) {
                 RESPONDER.greet(&hello, Secret::random(&mut rng)).unwrap().welcome(&welcome).to_vec()
             }
             ACK => seal_ack(&last.0, last.1, bytes),
-            _ => Reply::expired(echo, 0).to_vec(),
+            _ => Reply::expired(echo, FOUNDING.vehicle.handshake_key.id()).to_vec(),
         };
         vehicle.handle_datagram(now, &mut rng, &reply).unwrap();
     }
@@ -145,7 +153,11 @@ fn answer_a_vehicle(input: &[u8]) {
 
 fn every_kind_of_datagram() -> Vec<Vec<u8>> {
     let (echo, key) = (Tag([0; 16]), &FOUNDING.vehicle.handshake_key);
-    let unsealed = [Reply::expired(echo, 0), Reply::cookie(echo, Cookie::default()), Reply::new_key(key)];
+    let unsealed = [
+        Reply::expired(echo, FOUNDING.vehicle.handshake_key.id()),
+        Reply::cookie(echo, Cookie::default()),
+        Reply::new_key(echo, key),
+    ];
     Group::transcript().datagrams.into_iter().chain(unsealed.map(|reply| reply.to_vec())).collect()
 }
 
@@ -157,7 +169,9 @@ fn packet_bodies() -> Vec<Vec<u8>> {
 fn ack_bodies() -> Vec<Vec<u8>> {
     let saved = |at: Position| [&[1], &at.next.to_be_bytes()[3..], &at.hash, &[0]].concat();
     let positions = [Position::default(), Position::default().after(b"north")].map(saved);
-    let others: [&[u8]; 5] = [&[2], &[3, 1, 244, 0], &[4], &[5], &[6, 0, 17, 0, 0, 0, 1, 0, 0, 1, 0]];
+    let with_extras = &[6, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0xc1, 2, 7, 7, 0x80, 0];
+    let others: [&[u8]; 6] =
+        [with_extras, &[2], &[3, 1, 244, 0], &[4], &[5], &[6, 0, 17, 0, 0, 0, 1, 0, 0, 1, 0]];
     positions.into_iter().chain(others.map(Vec::from)).collect()
 }
 
@@ -171,7 +185,7 @@ fn seal_packet(input: &[u8]) -> Vec<u8> {
 }
 
 fn seal_ack(key: &Secret, packet_number: u16, body: &[u8]) -> Vec<u8> {
-    seal(key, 1, &[&[0x22][..], &packet_number.to_be_bytes(), &[0; wire::AckNonce::BYTES]].concat(), body)
+    seal(key, 1, &[&[0x32][..], &packet_number.to_be_bytes(), &[0; wire::AckNonce::BYTES]].concat(), body)
 }
 
 fn seal(key: &Secret, direction: u8, header: &[u8], body: &[u8]) -> Vec<u8> {

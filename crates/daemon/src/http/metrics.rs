@@ -113,7 +113,11 @@ impl Page {
         let causes = causes.map(|cause| (word(&cause), f64::from(*slow == Some(cause))));
         self.gauges("slow", "1 while its neighbours find it slow for this cause.", "cause", causes);
         self.gauge("directory_version", "Of this server's copy of the directory.", directory.version as f64);
-        self.gauge("key_series", "How many fresh rekeys it knows of.", directory.seeds.series().into());
+        self.gauge(
+            "key_series",
+            "The series of its keys: 256 for each rollover of the root, and one for each fresh rekey since.",
+            directory.seeds.series().into(),
+        );
         if let Some((until, now)) = directory.seeds.last_until(&directory.schedule).zip(*time) {
             let left = until.since(now);
             self.gauge("keys_left_seconds", "Until the last key in hand runs out.", left.as_secs_f64());

@@ -107,12 +107,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             ),
         ),
         ("/v1/rekey", post(async |api, Json(Rekey { id })| ask(api, Request::Rekey { id }).await)),
-        (
-            "/v1/rekey/fresh",
-            post(async |api, Json(FreshRekey { secret, removed })| {
-                ask(api, Request::FreshRekey { secret: secret.into(), removed }).await
-            }),
-        ),
+        ("/v1/rekey/fresh", post(rekey_fresh).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
         ("/v1/recover", post(recover).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
         ("/v1/credentials", post(publish).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
         ("/v1/vehicles", post(register).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
@@ -154,6 +149,10 @@ async fn add(api: Api, Path(id): Path<ServerId>, Json(NewServer { member, site }
     ask(api, Request::Add { id, member, site }).await
 }
 
+async fn rekey_fresh(api: Api, Json(FreshRekey { secret, removed, signed }): Json<FreshRekey>) -> Reply {
+    ask(api, Request::FreshRekey { secret: secret.into(), signed: signed.into(), removed }).await
+}
+
 async fn recover(api: Api, Json(Recover { secret, recovery, layout }): Json<Recover>) -> Reply {
     ask(api, Request::Recover { secret: secret.into(), recovery, layout: Box::new(layout) }).await
 }
@@ -177,7 +176,8 @@ async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
         info!(%who, sessions = ?Vec::from_iter(vehicles.iter().map(|it| it.session.to_string())), "registering");
     }
     let vehicles = vehicles.iter().map(|it| (it.session, Fingerprint::of(it.session, it.public_key)));
-    ask(api, Request::Register { vehicles: vehicles.collect() }).await
+    let by_admin = matches!(api.holder.identity, Identity::Admin(_));
+    ask(api, Request::Register { vehicles: vehicles.collect(), by_admin }).await
 }
 
 async fn replace_key(api: Api, Session(session): Session, Json(public): Json<wire::PublicKey>) -> Reply {

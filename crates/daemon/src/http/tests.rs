@@ -93,7 +93,8 @@ impl Served {
             [
                 client.rekey(1),
                 client.rekey_fresh(&api::FreshRekey {
-                    secret: authority.fresh_series(0).unwrap(),
+                    secret: authority.fresh_series(Default::default()).unwrap(),
+                    signed: Default::default(),
                     removed: [].into(),
                 }),
                 client.revoke(SESSION),

@@ -44,7 +44,10 @@ impl Members {
         let addresses = layout.servers().map(|(id, member)| (id, member.addresses.peers.clone())).collect();
         let mut revoked = revoked.clone();
         revoked.0.retain(|name, key| {
-            matches!((name, key), (Identity::Server(_), _) | (Identity::Provisioner(_), None))
+            matches!(
+                (name, key),
+                (Identity::Server(_), _) | (Identity::Provisioner(_) | Identity::Root(_), None)
+            )
         });
         Self { addresses, removed: layout.removed.clone(), revoked }
     }

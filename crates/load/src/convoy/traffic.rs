@@ -87,7 +87,7 @@ impl Convoy<'_> {
                     bytes,
                     transit_us: micros(fate.delays().min().unwrap_or_default()),
                 };
-                let secret = member.vehicle.key(&header).expect("it has just used this key");
+                let secret = member.vehicle.ack_key(&header).expect("it has just used this key");
                 (Seen::Sent(packet), Some(AckKey { name: packet.key, secret, expected }))
             }
         };

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use context::SeriesSecret;
 use context::{GroupTime, WallTime};
 use directory::{
-    CredentialList, Layout, LayoutError, LogId, Member, Recovery, ServerId, Signed, Site, WriteOffs,
+    CredentialList, Layout, LayoutError, LogId, Member, Recovery, ServerId, Signed, Site, Statements,
+    WriteOffs,
 };
 use replication::Incarnation;
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,8 @@ pub enum Request {
     /// effect without a quorum, and so do `removed`, so that no server has the secret without them.
     FreshRekey {
         secret: Box<SeriesSecret>,
+        /// What else the root has to say as the series begins: that it has taken over, or retires the one before.
+        signed: Box<Statements>,
         removed: BTreeSet<ServerId>,
     },
     /// Likewise, but it also replaces the layout, and turns retention off. A thief may have cut the servers
@@ -70,6 +73,7 @@ pub enum Request {
     /// Tells the group of vehicles that have been enrolled. From then on no other key opens their sessions.
     Register {
         vehicles: Vec<(SessionId, Fingerprint)>,
+        by_admin: bool,
     },
     /// Gives a session to a new device. Every ticket of the old one ends, as does any revocation.
     ReplaceKey {
@@ -174,6 +178,8 @@ pub struct Summary {
     /// Whether any packet of it has been accepted.
     pub connected: bool,
     pub revoked: bool,
+    /// What it declared with its latest ticket. The bits are the application's.
+    pub supports: u16,
     /// As far as its shard's present leader remembers.
     pub last_refusal: Option<Refused>,
 }
@@ -215,9 +221,9 @@ pub enum Refusal {
     #[error("this period has had too many forced rekeys; wait for the next scheduled one")]
     TooManyRekeys,
     #[error(
-        "the handshake key is not signed by this group's root for a series after {after}; make a new one"
+        "the handshake key is not signed by this group's root for a series after {after}, or that series has another key; run the command again"
     )]
-    WrongHandshakeKey { after: u8 },
+    WrongHandshakeKey { after: u16 },
     #[error("this group has run before, and a group is bootstrapped only once")]
     HasRun,
     #[error("this server has restarted since the bootstrap began, so it can join logs but not found them")]

@@ -90,7 +90,7 @@ pub struct ServerStatus {
     /// Its last request to the store was answered, or there is no archive.
     pub can_use_archive: bool,
     /// The latest series whose secret is on its disk.
-    pub saved_series: u8,
+    pub saved_series: u16,
     /// Set even while it stays in the routes because too many are out.
     pub slow: Option<Slowness>,
     /// The logs that it is copying from peers.

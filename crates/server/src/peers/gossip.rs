@@ -146,12 +146,13 @@ impl Gossip {
         let ours = &self.directory;
         ours.check(other)?;
         secrets.truncate(2);
-        secrets.retain(|secret| !self.secrets.contains(secret) && secret.is_from(&ours.root));
+        secrets.retain(|secret| !self.secrets.contains(secret) && secret.matches_its_key());
         let is_later_series = other.latest_series() > ours.latest_series();
-        if is_later_series && !secrets.iter().any(|secret| secret.handshake_key() == other.latest_key()) {
+        let mut merged = ours.merged(other);
+        let key = merged.latest_key();
+        if key != ours.latest_key() && !secrets.iter().any(|secret| secret.handshake_key() == key) {
             return Ok(());
         }
-        let mut merged = ours.merged(other);
         if is_later_series && is_unproven {
             merged.layout.removed = &other.layout.removed | &merged.layout.write_offs.servers;
         }

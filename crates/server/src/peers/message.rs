@@ -137,9 +137,12 @@ pub(crate) enum Call {
         id: u64,
     },
     /// Answered once the shard has left all earlier series behind.
-    ReachSeries(u8),
+    ReachSeries(u16),
     /// Each shard takes the vehicles that are its own.
-    Register(Vec<(SessionId, Fingerprint)>),
+    Register {
+        vehicles: Vec<(SessionId, Fingerprint)>,
+        by_admin: bool,
+    },
     ReplaceKey {
         session: SessionId,
         public_key: Fingerprint,

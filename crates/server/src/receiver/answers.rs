@@ -1,7 +1,7 @@
 //! Turns a shard's verdict into the one datagram that a vehicle gets back.
 
 use context::{AckSealer, Keyring, steps_behind};
-use wire::{Ack, BusyReason, Greeted, Outcome, Reply, Welcome};
+use wire::{Ack, BusyReason, Greeted, KeyId, Outcome, Reply, Welcome};
 
 use super::pending::ToAnswer;
 use crate::{
@@ -29,7 +29,11 @@ pub(super) fn to_packet(
         Verdict::Superseded => Outcome::Superseded,
         Verdict::Revoked => Outcome::Revoked,
         Verdict::Stale => Outcome::Stale,
-        Verdict::Expired => return Some(Reply::expired(packet.tag, offer.series)),
+        Verdict::Expired => {
+            // The shard may be in a series that we have yet to hear of. Its date is then later than this one.
+            let KeyId { series, date } = local.directory().latest_key().id();
+            return Some(Reply::expired(packet.tag, KeyId { series: series.max(offer.series), date }));
+        }
         Verdict::Known { .. } => return None,
     };
 
@@ -43,7 +47,7 @@ pub(super) fn to_packet(
         _ => false,
     };
     let ack = Ack { packet_number: packet.packet_number, outcome, clock: tells_time.then_some(clock) };
-    let reply = sealer?.seal(&packet.key, &ack, packet.reports).ok()?;
+    let reply = sealer?.seal(&packet.ack_key, &ack, packet.reports).ok()?;
     // The vehicle's retry will be padded to fit.
     (reply.len() <= packet.bytes.into()).then_some(reply)
 }
@@ -58,7 +62,7 @@ pub(super) fn to_hello(
     let welcome = match verdict {
         // A fresh rekey may have reached either end since the hello came. The vehicle's retry will find out.
         Verdict::Known { generation, position }
-            if [offer.series, keyring.series()] == [greeted.series; 2] =>
+            if [offer.series, keyring.series()] == [greeted.key.series; 2] =>
         {
             let generation = generation.successor(rand::Rng::random(&mut local.rng));
             let grant =
@@ -67,6 +71,7 @@ pub(super) fn to_hello(
             Welcome::Granted(grant)
         }
         Verdict::Busy { retry_ms } => Welcome::Busy { retry_ms, reason: BusyReason::Unavailable },
+        Verdict::OverQuota { retry_ms } => Welcome::Busy { retry_ms, reason: BusyReason::OverQuota },
         Verdict::Revoked => Welcome::Revoked,
         _ => return None,
     };

@@ -55,7 +55,7 @@ impl Greeter {
         let time = local.stamp().ok_or(Dropped::NotReady)?.time();
         if let Err(refusal) = responder.check_series(&hello) {
             if refusal == Refusal::OlderSeries {
-                out.replies.push(path, &responder.new_key());
+                out.replies.push(path, &responder.new_key(&hello));
             }
             return Err(reason(refusal));
         }
@@ -63,8 +63,9 @@ impl Greeter {
         if self.working_on.contains(&name) {
             return Err(Dropped::Replayed);
         }
-        let admitted =
-            self.admission.admit(path.vehicle.ip(), || responder.has_cookie(&hello, path.vehicle, time));
+        let admitted = self
+            .admission
+            .admit(path.vehicle, local.now, || responder.has_cookie(&hello, path.vehicle, time));
         if admitted == Err(Dropped::NeedsCookie) {
             out.replies.push(path, &responder.demand_cookie(&hello, path.vehicle, time));
         }
@@ -76,7 +77,7 @@ impl Greeter {
     }
 
     pub fn on_worked(&mut self, worked: WorkedHandshake) -> Result<(Box<Greeted>, ReturnPath), Dropped> {
-        self.admission.release(worked.place);
+        self.admission.release(worked.place, worked.greeted.is_err());
         self.working_on.remove(&(worked.path.vehicle, worked.tag));
         Ok((worked.greeted.map_err(reason)?, worked.path))
     }

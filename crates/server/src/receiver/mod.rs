@@ -100,7 +100,7 @@ impl Receiver {
         let (keyring, _) = self.keys.as_mut().ok_or(Dropped::NotReady)?;
         let opened = keyring.open(sealed, time, &mut self.plaintext).map_err(|unopened| {
             if matches!(unopened, Unopened::Expired | Unopened::Forged) {
-                out.replies.push(path, &Reply::expired(sealed.tag, keyring.series()));
+                out.replies.push(path, &Reply::expired(sealed.tag, keyring.key_id()));
             }
             match unopened {
                 Unopened::Expired => Dropped::Expired,
@@ -112,10 +112,10 @@ impl Receiver {
         if self.nonces.sealer.is_none() {
             return Err(Dropped::NotReady);
         }
-        let Opened { session, generation, epoch, body, key } = opened;
+        let Opened { session, generation, epoch, body, ack_key } = opened;
         let &SealedPacket { packet_number, tag, .. } = sealed;
         let (reports, bytes) = (body.reports.len() as u8, sealed.bytes.len() as u16);
-        let packet = ToAnswer { session, epoch, key, packet_number, tag, reports, bytes };
+        let packet = ToAnswer { session, epoch, ack_key, packet_number, tag, reports, bytes };
         let id = self.pending.next_id();
         if let Sighting::CopyOf(original) = self.window.sight(tag, id, local.now)
             && !self.pending.get_mut(original).is_some_and(|slot| slot.only_shares_a_tag_with(&packet))
@@ -123,8 +123,9 @@ impl Receiver {
             return self.on_copy(original, path, local, out);
         }
 
+        let supports = body.extras.supports();
         let reports = Run::pack(body.reports, &mut self.run);
-        let forwarded = Packet { session, generation, epoch, first: body.first, reports };
+        let forwarded = Packet { session, generation, epoch, first: body.first, supports, reports };
         self.forwards.push(&Forwarded::Packet { id, packet: forwarded }, local);
         self.pending.push(Slot { arrived: local.now, path, about: About::Packet { packet, verdict: None } });
         Ok(())
@@ -155,7 +156,7 @@ impl Receiver {
         let (greeted, path) = self.greeter.on_worked(worked)?;
         let (id, session) = (self.pending.next_id(), greeted.session());
         let public_key = Fingerprint::of(session, greeted.certificate().public);
-        let by_root = greeted.certificate().issuer == local.directory().root.issuer();
+        let by_root = local.directory().takes_the_word_of(greeted.certificate().issuer);
         self.forwards.push(&Forwarded::Hello { id, session, public_key, by_root }, local);
         self.pending.push(Slot { arrived: local.now, path, about: About::Hello(Some(greeted)) });
         Ok(())
@@ -253,9 +254,18 @@ impl Receiver {
 }
 
 fn keys_of(local: &Local) -> Option<(Keyring, Responder)> {
-    let Directory { seeds, schedule, root, signed, .. } = &**local.directory();
+    let Directory { seeds, schedule, signed, .. } = &**local.directory();
     let secret = &local.gossip.secret_of(seeds.handshake_key())?.secret;
-    // Revoked enrollers too: the vehicles that they registered in time go on working.
-    let issuers = [*root].into_iter().chain(signed.credentials.enrollers()).collect();
-    Some((Keyring::new(secret, seeds, *schedule), Responder::trusting(secret, seeds, issuers)))
+    // Retired roots and revoked enrollers too: their vehicles that were registered in time go on working.
+    let issuers = local
+        .directory()
+        .roots()
+        .so_far()
+        .map(|(_, root)| root)
+        .chain(signed.credentials.enrollers())
+        .collect();
+    Some((
+        Keyring::new(secret, seeds, *schedule),
+        Responder::trusting(secret, seeds, issuers, signed.rollovers.clone()),
+    ))
 }

@@ -36,7 +36,7 @@ pub(super) enum About {
 pub(super) struct ToAnswer {
     pub session: SessionId,
     pub epoch: Epoch,
-    pub key: Secret,
+    pub ack_key: Secret,
     pub packet_number: u16,
     pub tag: Tag,
     pub reports: u8,

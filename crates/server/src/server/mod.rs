@@ -54,7 +54,7 @@ pub struct Server {
     local: Local,
     receiver: Receiver,
     disk_key: Secret,
-    saved_series: u8,
+    saved_series: u16,
     hosted: BTreeMap<LogId, Hosted>,
     requests: Requests,
     vitals: Vitals,

@@ -142,7 +142,7 @@ mod tests {
                 let record = match rng.random_range(0..20) {
                     0 => Record::Command(Command::GrantNonces),
                     1 => Record::Revoke { session },
-                    2 => Record::Open { session, generation: Generation(second) },
+                    2 => Record::Open { session, generation: Generation(second), supports: second as u16 },
                     _ => {
                         let (count, next) = (rng.random_range(1..4), &mut next[session.0 as usize]);
                         *next += count;

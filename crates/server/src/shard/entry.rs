@@ -24,7 +24,7 @@ use crate::{
     encoding::{self, put_varint, take_varint},
 };
 
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 const TIME_ENDS_AT: usize = 1 + 8;
 const HEADER_BYTES: usize = TIME_ENDS_AT + 8 + 4;
 
@@ -53,6 +53,7 @@ pub(crate) enum Record<'a> {
     Open {
         session: SessionId,
         generation: Generation,
+        supports: u16,
     },
     Revoke {
         session: SessionId,
@@ -90,7 +91,11 @@ impl<'a> Record<'a> {
                 first_seq.checked_add(count)?.checked_add(1)?;
                 Record::Reports { session, first_seq, via, reports: Run::take(count, &mut rest)? }
             }
-            OPEN => Record::Open { session, generation: Generation(rest.try_get_u64_le().ok()?) },
+            OPEN => Record::Open {
+                session,
+                generation: Generation(rest.try_get_u64_le().ok()?),
+                supports: rest.try_get_u16_le().ok()?,
+            },
             REVOKE => Record::Revoke { session },
             REGISTER => Record::Register {
                 session,
@@ -212,8 +217,9 @@ impl Draft {
                 );
                 REPORTS << KIND_SHIFT | if count == 1 { 0 } else { SEVERAL_REPORTS }
             }
-            Record::Open { generation, .. } => {
+            Record::Open { generation, supports, .. } => {
                 out.put_u64_le(generation.0);
+                out.put_u16_le(*supports);
                 OPEN << KIND_SHIFT
             }
             Record::Revoke { .. } => REVOKE << KIND_SHIFT,

@@ -38,7 +38,7 @@ pub(crate) struct Epochs {
 /// What a receiver needs, besides the time, to name a shard's epoch to a vehicle.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Offer {
-    pub series: u8,
+    pub series: u16,
     pub step: u16,
 }
 

@@ -17,19 +17,20 @@ use super::{
 };
 use crate::{Report, prefetch::prefetch};
 
-/// Counts places from 1. The default is no place. Seven bytes are what a session's cache line has left.
+/// Counts places from 1. The default is no place. Six bytes are what a session's cache line has left,
+/// and last one leader for nine years at a million records a second.
 #[derive(Clone, Copy, Default)]
-struct Link([u8; 7]);
+struct Link([u8; 6]);
 
 impl Link {
     fn to(place: u64) -> Self {
-        let [low @ .., _] = place.to_le_bytes();
+        let [low @ .., _, _] = place.to_le_bytes();
         Self(low)
     }
 
     fn place(self) -> u64 {
-        let [a, b, c, d, e, f, g] = self.0;
-        u64::from_le_bytes([a, b, c, d, e, f, g, 0])
+        let [a, b, c, d, e, f] = self.0;
+        u64::from_le_bytes([a, b, c, d, e, f, 0, 0])
     }
 }
 

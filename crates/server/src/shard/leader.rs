@@ -16,7 +16,7 @@ use std::{
 use context::{ClockOffset, GroupTime, WallTime};
 use directory::LogId;
 use replication::Replica;
-use wire::{Fingerprint, SessionId, SignedHandshakeKey};
+use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
 
 use super::{
     BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
@@ -121,13 +121,13 @@ impl Leader {
     /// Ends every ticket, at once, if their age is unknown or their secrets were replaced.
     fn drop_unsound_keys(&mut self, stamp: Stamp, local: &Local) {
         let key = local.directory().seeds.handshake_key();
-        if !self.ledger.has_reached(key, &local.directory().root) || stamp.era != self.ledger.era {
-            self.end_tickets(key, stamp.era, local);
+        if !self.ledger.has_reached(key) || stamp.era != self.ledger.era {
+            self.end_tickets(key, stamp.era);
         }
     }
 
-    fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era, local: &Local) {
-        let series = Some(*key).filter(|key| !self.ledger.has_reached(key, &local.directory().root));
+    fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era) {
+        let series = Some(*key).filter(|key| !self.ledger.has_reached(key));
         self.grace = Grace::default();
         self.draft_command(Command::EndTickets { series, era });
     }
@@ -137,7 +137,7 @@ impl Leader {
     pub fn allow_for_loss(&mut self, grounds: &Grounds<'_>, local: &Local) {
         let count = local.layout().write_offs.count;
         if count > self.ledger.write_offs() {
-            self.end_tickets(local.directory().latest_key(), self.ledger.era, local);
+            self.end_tickets(local.directory().latest_key(), self.ledger.era);
             self.command(Command::WriteOff { count }, grounds);
         }
     }
@@ -201,16 +201,21 @@ impl Leader {
         Ok(())
     }
 
-    /// Notes all of `vehicles` or, if one is registered with another key, none. A session that connected
-    /// before it was registered is left as it is, since nothing shows that this is the key that it used.
-    pub fn register(&mut self, vehicles: &[(SessionId, Fingerprint)], grounds: &Grounds<'_>) -> Reply {
+    /// Notes all of `vehicles` or, if one is registered with another key, none. Nothing shows that a session
+    /// which connected before it was registered used this key, so for that only an admin's word will do.
+    pub fn register(
+        &mut self,
+        vehicles: &[(SessionId, Fingerprint)],
+        by_admin: bool,
+        grounds: &Grounds<'_>,
+    ) -> Reply {
         let is_taken = |&&(id, key): &&_| self.session(id, grounds).public_key.is_some_and(|it| it != key);
         if let Some(&(id, _)) = vehicles.iter().find(is_taken) {
             return Reply::Answer(Err(Refusal::SessionTaken(id)));
         }
         for &(id, public_key) in vehicles {
             let session = self.session(id, grounds);
-            if !session.is_a_vehicles() {
+            if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
                 self.draft.push(&Record::Register { session: id, public_key });
                 self.change(id, Session { public_key: Some(public_key), ..session });
             }
@@ -222,6 +227,7 @@ impl Leader {
     fn replace_key(&mut self, id: SessionId, public_key: Fingerprint, grounds: &Grounds<'_>) {
         let mut session = self.session(id, grounds);
         if { session.public_key } != Some(public_key) {
+            self.meter.forgive(id);
             let record = Record::ReplaceKey { session: id, public_key };
             session.apply(&record, grounds.time);
             self.draft.push(&record);
@@ -303,15 +309,19 @@ impl Leader {
         if registered.is_none() && !by_root {
             return Verdict::Superseded;
         }
-        Verdict::Known { generation, position }
+        self.meter
+            .wait_for_ticket(id, grounds.now)
+            .map_or(Verdict::Known { generation: generation.get(), position }, Verdict::over_quota)
     }
 
     fn judge_packet(&mut self, asker: Asker, packet: Packet<'_>, grounds: &Grounds<'_>) -> Verdict {
-        let Packet { session: id, generation, epoch, first, mut reports } = packet;
+        let Packet { session: id, generation, epoch, first, supports, mut reports } = packet;
         let mut session = self.session(id, grounds);
         let (next, is_opening) = (session.position.next, !session.is_on(generation));
-        if is_opening && generation.succeeds(session.generation) {
-            session.open(generation);
+        // A vehicle with a large quota needs many tickets, and has paid for them in reports.
+        let was_due_a_ticket = !session.has_numbers_for(MAX_REPORTS_PER_TICKET / 2);
+        if is_opening && generation.succeeds(session.generation.get()) {
+            session.open(generation, supports);
         }
         // An empty packet only asks for the position, so its sequence number means nothing.
         let first = if reports.0.is_empty() { Some(next) } else { first.nearest(next) };
@@ -328,11 +338,14 @@ impl Leader {
         } else if grounds.out_of_space && new > 0 {
             return Verdict::DiskFull;
         } else if let Some(wait) = self.meter.wait(id, grounds.now).filter(|_| new > 0) {
-            return Verdict::OverQuota { retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) };
+            return Verdict::over_quota(wait);
         }
 
         if is_opening {
-            self.draft.push(&Record::Open { session: id, generation });
+            if !was_due_a_ticket {
+                self.meter.charge_ticket(id, grounds.now);
+            }
+            self.draft.push(&Record::Open { session: id, generation, supports });
         }
         let saves = already_saved.is_some() && new > 0;
         if saves {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use context::GroupTime;
 use directory::{ManifestChange, REPLICAS, ServerId};
 use serde::{Deserialize, Serialize};
-use wire::{MAX_STEPS_PER_TICKET, RootPublic, SignedHandshakeKey};
+use wire::{MAX_STEPS_PER_TICKET, SignedHandshakeKey};
 
 use super::Offer;
 use crate::clock::Era;
@@ -95,10 +95,10 @@ impl Ledger {
     }
 
     /// Whether the shard is already in the series of `key`, or in a later one that the root really did begin.
-    pub fn has_reached(&self, key: &SignedHandshakeKey, root: &RootPublic) -> bool {
+    pub fn has_reached(&self, key: &SignedHandshakeKey) -> bool {
         let Some(ours) = &self.series else { return key.series == 0 };
         // A signature is checked only in the moment before this leader's directory catches up.
-        ours == key || ours.series > key.series && ours.verify(root).is_ok()
+        ours == key || ours.series > key.series && ours.verify_after(key).is_ok()
     }
 
     pub fn may_rekey_in(&self, period: u32) -> bool {
@@ -148,21 +148,29 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use wire::{PublicKey, RootKey};
+    use wire::{KeyId, PublicKey, RootKey};
 
     use super::*;
 
     #[test]
     fn a_series_that_a_stolen_leader_made_up_gives_way_to_the_roots_and_a_real_later_one_does_not() {
         let (root, thief) = (RootKey::from_seed(&[1; 32]), RootKey::from_seed(&[6; 32]));
-        let key = |signer: &RootKey, series| signer.sign_handshake_key(series, PublicKey([series; 32]));
+        let key = |signer: &RootKey, series| {
+            signer.sign_handshake_key(
+                KeyId { series, date: 0 },
+                PublicKey([2; 32]),
+                RootKey::from_seed(&[2; 32]).public(),
+            )
+        };
         let has_reached_the_first = |series| {
             let mut ledger = Ledger::default();
             ledger.apply(Command::EndTickets { series: Some(series), era: Era(0) });
-            ledger.has_reached(&key(&root, 1), &root.public())
+            ledger.has_reached(&key(&root, 1))
         };
         let claims = [key(&thief, 255), key(&thief, 1), key(&root, 1), key(&root, 2)];
         assert_eq!(claims.map(has_reached_the_first), [false, false, true, true]);
+        let of_the_next_root = [&thief, &root, &RootKey::from_seed(&[2; 32])].map(|signer| key(signer, 257));
+        assert_eq!(of_the_next_root.map(has_reached_the_first), [false, false, true]);
     }
 
     #[test]

@@ -272,9 +272,9 @@ impl Shard {
             Call::Summary { session } => Wanted::Summary(session, leader.refusals.last(session)),
             Call::Find { within_shard } => Wanted::Presence(SessionId::new(shard, within_shard)),
             Call::Feed { cursor, most_bytes } => Wanted::Feed { cursor, most_bytes },
-            Call::Register(mut vehicles) => {
+            Call::Register { mut vehicles, by_admin } => {
                 vehicles.retain(|(session, _)| session.shard() == shard);
-                let reply = leader.register(&vehicles, &grounds);
+                let reply = leader.register(&vehicles, by_admin, &grounds);
                 leader.withhold(asker, Told::Reply { id, reply });
                 return Ok(());
             }

@@ -24,6 +24,7 @@ pub(crate) struct Held {
     generation: Generation,
     epoch: Epoch,
     first: ShortSeq,
+    supports: u16,
     reports: Vec<u8>,
 }
 
@@ -34,6 +35,7 @@ impl Held {
             generation: self.generation,
             epoch: self.epoch,
             first: self.first,
+            supports: self.supports,
             reports: Run(&self.reports),
         }
     }
@@ -53,15 +55,17 @@ pub(crate) struct Reorder {
 impl Reorder {
     /// Holds a packet that starts beyond its session's `next`. Returns whether there was room.
     pub fn hold(&mut self, asker: Asker, id: u64, packet: Packet<'_>, next: u64, now: Duration) -> bool {
-        let Packet { session, generation, epoch, first, reports } = packet;
+        let Packet { session, generation, epoch, first, supports, reports } = packet;
         let Some(first_seq) = first.nearest(next) else { return false };
         if self.deadlines.len() >= MOST || self.up_to(session, u64::MAX).count() >= MOST_A_SESSION {
             return false;
         }
         self.arrivals += 1;
         let slot = (session, first_seq, self.arrivals);
-        self.held
-            .insert(slot, Held { asker, id, session, generation, epoch, first, reports: reports.0.to_vec() });
+        self.held.insert(
+            slot,
+            Held { asker, id, session, generation, epoch, first, supports, reports: reports.0.to_vec() },
+        );
         self.deadlines.push_back((now + HOLD, slot));
         true
     }

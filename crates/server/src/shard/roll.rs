@@ -3,10 +3,10 @@
 use bytes::{Buf, BufMut};
 use wire::{Fingerprint, Generation, Position, SessionId};
 
-use super::session::Session;
+use super::session::{PackedGeneration, Session};
 use crate::Checkpoint;
 
-pub(super) type Row = [u8; 57];
+pub(super) type Row = [u8; 59];
 
 pub(super) fn rows(roll: &[u8]) -> &[Row] {
     roll.as_chunks().0
@@ -22,12 +22,13 @@ pub(super) fn encode(id: SessionId, session: &Session, row: &mut Row) {
     rest.put_u64_le(id.0);
     rest.put_u64_le(session.position.next);
     rest.put_slice(&{ session.position.hash });
-    rest.put_u64_le(session.generation.0);
+    rest.put_u64_le(session.generation.get().0);
     rest.put_u16_le(session.opened_at);
     rest.put_u64_le(session.public_key.map_or(0, |key| key.0.get()));
     rest.put_u8(session.revoked.into());
     rest.put_u16_le(session.via);
     rest.put_u32_le(session.heard_s);
+    rest.put_u16_le(session.supports);
 }
 
 #[inline]
@@ -38,12 +39,13 @@ pub(super) fn decode(row: &Row) -> Session {
     let public_key = rest.get_u64_le().try_into().ok().map(Fingerprint);
     Session {
         position,
-        generation,
+        generation: PackedGeneration::new(generation),
         opened_at,
         public_key,
         revoked: rest.get_u8() != 0,
         via: rest.get_u16_le(),
         heard_s: rest.get_u32_le(),
+        supports: rest.get_u16_le(),
     }
 }
 

@@ -14,14 +14,32 @@ use crate::{Refused, Summary};
 pub(crate) struct Session {
     pub position: Position,
     /// Of the only ticket that it accepts, and the low bits of where it stood when that was first used.
-    pub generation: Generation,
+    pub generation: PackedGeneration,
     pub opened_at: u16,
+    /// What the vehicle declared then.
+    pub supports: u16,
     /// The only key that may handshake, if its enrolment was registered with the group.
     pub public_key: Option<Fingerprint>,
     pub revoked: bool,
     /// The server that received its last reports, or 0; and when, in seconds of group time.
     pub via: u16,
     pub heard_s: u32,
+}
+
+/// Its 52 bits, in seven bytes and not eight.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct PackedGeneration([u8; 7]);
+
+impl PackedGeneration {
+    pub fn new(generation: Generation) -> Self {
+        let [low @ .., _] = generation.0.to_le_bytes();
+        Self(low)
+    }
+
+    pub fn get(self) -> Generation {
+        let [a, b, c, d, e, f, g] = self.0;
+        Generation(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))
+    }
 }
 
 impl Session {
@@ -40,23 +58,24 @@ impl Session {
                 self.position = reports.fold(self.position, Position::after);
                 (self.via, self.heard_s) = (via.0, (time.0 / 1000) as u32);
             }
-            Record::Open { generation, .. } => self.open(generation),
+            Record::Open { generation, supports, .. } => self.open(generation, supports),
             Record::Revoke { .. } => self.revoked = true,
             Record::Register { public_key, .. } => self.public_key = Some(public_key),
             Record::ReplaceKey { public_key, .. } => {
                 (self.public_key, self.revoked) = (Some(public_key), false);
-                self.open(self.generation.beyond_every_ticket());
+                self.open(self.generation.get().for_a_new_key(), 0);
             }
             Record::Command(_) => unreachable!("a command is about no session"),
         }
     }
 
     pub fn is_on(&self, generation: Generation) -> bool {
-        generation == { self.generation }
+        generation == self.generation.get()
     }
 
-    pub fn open(&mut self, generation: Generation) {
-        (self.generation, self.opened_at) = (generation, self.position.next as u16);
+    pub fn open(&mut self, generation: Generation, supports: u16) {
+        self.generation = PackedGeneration::new(generation);
+        (self.opened_at, self.supports) = (self.position.next as u16, supports);
     }
 
     /// Whether the ticket in use may save this many more. Vehicles keep to the limit themselves, but one
@@ -88,6 +107,7 @@ impl Session {
             last_heard: (self.via != 0).then_some(heard),
             connected: self.has_connected(),
             revoked: self.revoked,
+            supports: self.supports,
             last_refusal,
         }
     }

@@ -1,5 +1,7 @@
 //! What a receiver asks a shard about each datagram, and what the shard decides.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Fingerprint, Generation, Position, SessionId, ShortSeq};
 
@@ -18,7 +20,7 @@ pub(crate) enum Forwarded<'a> {
         id: u64,
         session: SessionId,
         public_key: Fingerprint,
-        /// Its certificate is from the root itself, and not from an enroller.
+        /// Its certificate is from a root that is still in service, and not from an enroller.
         by_root: bool,
     },
 }
@@ -30,6 +32,8 @@ pub(crate) struct Packet<'a> {
     pub generation: Generation,
     pub epoch: Epoch,
     pub first: ShortSeq,
+    /// It counts only in the packet that commits the generation.
+    pub supports: u16,
     #[serde(borrow)]
     pub reports: Run<'a>,
 }
@@ -92,6 +96,10 @@ impl Verdict {
     pub const NO_LEADER: Self = Self::Busy { retry_ms: 150 };
     /// Long enough for the vehicle's next report to join the retry, more often than not under load.
     pub const OVERLOADED: Self = Self::Busy { retry_ms: 500 };
+
+    pub fn over_quota(wait: Duration) -> Self {
+        Self::OverQuota { retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) }
+    }
 
     /// Why it saves nothing, if it is a refusal.
     pub fn refusal(self) -> Option<Dropped> {

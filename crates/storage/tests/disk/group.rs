@@ -320,7 +320,7 @@ pub fn payload(seq: u64) -> Vec<u8> {
 
 /// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of cut `cut`.
 pub fn reports_of(cut: u64) -> Bytes {
-    let mut entry = vec![7];
+    let mut entry = vec![8];
     entry.put_u64_le(time_of(cut).0);
     entry.put_i64_le(0);
     entry.put_u32_le(REPORTS_IN_A_CUT as u32);
@@ -373,7 +373,7 @@ pub fn sealed(disks: &[&Disk], flushes: u64) -> Manifest {
 pub fn flush_job(cut: u64, pieces: Pieces) -> Job {
     // The session's row, laid out as in `server`'s `shard/roll.rs`.
     let mut roll = [SESSION.0, cut * REPORTS_IN_A_CUT].map(u64::to_le_bytes).concat();
-    roll.resize(57, 0);
+    roll.resize(59, 0);
     let checkpoint = Checkpoint { roll: roll.into(), ..checkpoint(cut + 1, cut + 1) };
     Job::Flush {
         shard: ShardId(0),
@@ -415,11 +415,18 @@ pub fn directory(version: u64) -> Directory {
         settled_at: Default::default(),
     };
     let (root, schedule) = (RootKey::from_seed(&[1; 32]), Schedule::new(GroupTime(0), 3_600_000));
-    let handshake = HandshakeSeed::new(0, &GroupSecret::random(&mut rng), &root, &mut rng);
+    let handshake = HandshakeSeed::new(
+        Default::default(),
+        &GroupSecret::random(&mut rng),
+        &root,
+        root.public(),
+        &mut rng,
+    );
     Directory {
         format: Directory::FORMAT,
         group: 1,
         root: root.public(),
+        successor: root.public(),
         version,
         layout: Layout {
             write_offs: Default::default(),

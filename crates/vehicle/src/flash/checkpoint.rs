@@ -7,7 +7,7 @@ use super::{
     record::{Kind, Place, Records, Span, Tail, Written},
 };
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 pub const POSITION_BYTES: usize = 8 + 16;
 /// `version 1 | session 8 | enrolment 8 | front 8 | lost 4 | has a position 1 | position | has a key 1 | key`
 const BYTES: usize = 1 + 8 + 8 + 8 + 4 + 1 + POSITION_BYTES + 1 + SignedHandshakeKey::BYTES;

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, ops::Range};
 
 use rand::Rng;
-use wire::{PublicKey, SignedHandshakeKey};
+use wire::SignedHandshakeKey;
 use wrenfield_vehicle::{FlashOutbox, Outbox, Position};
 
 use crate::chip::Shared;
@@ -42,11 +42,7 @@ impl Contents {
             }
             Step::Number(position) => after.position = Some(*position),
             &Step::Key(series) => {
-                after.key = Some(SignedHandshakeKey {
-                    series,
-                    public: PublicKey([series; _]),
-                    signature: [!series; _],
-                });
+                after.key = Some(SignedHandshakeKey::from_bytes(&[series; _]));
             }
         }
         after

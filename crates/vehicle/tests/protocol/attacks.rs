@@ -1,6 +1,6 @@
 //! What someone on the path can do to a vehicle with the datagrams that they see.
 
-use wire::{Cookie, Datagram, PublicKey, Reply, RootKey, Tag};
+use wire::{Cookie, Datagram, KeyId, PublicKey, Reply, RootKey, Tag};
 use wrenfield_vehicle::{Event, Ignored, MemoryOutbox, Outbox, Vehicle};
 
 use crate::{
@@ -8,7 +8,7 @@ use crate::{
     world::{HOUR, Link, World, ms, secs},
 };
 
-fn last_tag(world: &World) -> Tag {
+pub fn last_tag(world: &World) -> Tag {
     Tag(*world.sent.last().unwrap().bytes.last_chunk().unwrap())
 }
 
@@ -26,7 +26,7 @@ fn forged_hints_that_beat_every_ack_cause_no_handshake() {
     for _ in 0..100 {
         world.push(100);
         world.transmit();
-        assert_eq!(world.deliver(&Reply::expired(last_tag(&world), 0)), Event::Hinted);
+        assert_eq!(world.deliver(&Reply::expired(last_tag(&world), KeyId::default())), Event::Hinted);
         world.run_for(secs(5));
     }
 
@@ -38,7 +38,7 @@ fn a_hint_from_off_the_path_is_ignored() {
     let mut world = World::connected(1, HOUR);
     world.link = Link::DOWN;
     world.report_every(ms(10), 1);
-    world.deliver(&Reply::expired(Tag([7; 16]), 0));
+    world.deliver(&Reply::expired(Tag([7; 16]), KeyId::default()));
     world.run_for(secs(10));
 
     assert_eq!(world.hellos(), 0);
@@ -55,7 +55,7 @@ fn swapping_every_ack_for_a_hint_causes_only_a_trickle_of_handshakes() {
         for index in before..world.sent.len() {
             let datagram = world.sent[index].bytes.clone();
             let reply = match Datagram::parse(&datagram).unwrap() {
-                Datagram::Packet(packet) => Reply::expired(packet.tag, 0),
+                Datagram::Packet(packet) => Reply::expired(packet.tag, KeyId::default()),
                 _ => world.group.receive(&datagram, world.now).remove(0),
             };
             world.deliver(&reply);
@@ -124,6 +124,21 @@ fn a_busy_welcome_fetched_by_replaying_the_hello_does_not_spoil_the_real_one() {
 }
 
 #[test]
+fn a_busy_welcome_that_is_replayed_does_not_hold_hellos_back() {
+    let mut world = World::new(1, HOUR);
+    world.push(100);
+    world.group.busy_ms = Some(500);
+    let busy = intercept_reply(&mut world);
+    world.group.busy_ms = None;
+    for _ in 0..20 {
+        world.deliver(&busy);
+        world.run_for(ms(100));
+    }
+
+    assert!(world.vehicle.outbox().is_empty());
+}
+
+#[test]
 fn a_hint_from_a_server_that_has_not_heard_of_the_series_is_ignored() {
     let mut world = World::new(1, HOUR);
     world.group.rekey_fresh(world.now);
@@ -131,7 +146,10 @@ fn a_hint_from_a_server_that_has_not_heard_of_the_series_is_ignored() {
     world.push(100);
     world.transmit();
 
-    assert_eq!(world.deliver(&Reply::expired(last_tag(&world), 0)), Event::Ignored(Ignored::Unexpected));
+    assert_eq!(
+        world.deliver(&Reply::expired(last_tag(&world), KeyId::default())),
+        Event::Ignored(Ignored::Unexpected)
+    );
 }
 
 #[test]
@@ -173,7 +191,7 @@ fn acks_held_back_from_the_last_generation_neither_renumber_nor_close_the_new_on
     world.link = Link::DOWN;
     world.report_every(ms(1), 1);
     let old_packet = world.sent.last().unwrap().bytes.clone();
-    world.deliver(&Reply::expired(last_tag(&world), 0));
+    world.deliver(&Reply::expired(last_tag(&world), KeyId::default()));
     while world.hellos() == 0 {
         world.run_for(ms(1));
     }
@@ -228,9 +246,13 @@ fn a_handshake_key_is_taken_only_if_the_root_signed_it_and_it_is_newer() {
     world.push(100);
     world.transmit();
 
-    let forged = RootKey::from_seed(&[6; 32]).sign_handshake_key(2, PublicKey([9; 32]));
+    let forged = RootKey::from_seed(&[6; 32]).sign_handshake_key(
+        KeyId { series: 2, date: 2 },
+        PublicKey([9; 32]),
+        stolen.successor,
+    );
     for key in [stolen, forged] {
-        assert!(matches!(world.deliver(&Reply::new_key(&key)), Event::Ignored(_)));
+        assert!(matches!(world.deliver(&Reply::new_key(last_tag(&world), &key)), Event::Ignored(_)));
     }
     assert_eq!(world.vehicle.outbox().handshake_key().unwrap().series, 1);
 }

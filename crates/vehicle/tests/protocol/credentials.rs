@@ -54,7 +54,7 @@ fn erased_or_zeroed_credentials_are_refused() {
         let mut bad = [(); 4].map(|()| good.clone());
         bad[0].private_key = Secret::new([blank; _]);
         bad[1].certificate.signature = [blank; _];
-        bad[2].root.0 = [blank; _];
+        bad[2].handshake_key.root.0 = [blank; _];
         bad[3].handshake_key.public.0 = [blank; _];
         for (index, credentials) in bad.into_iter().enumerate() {
             let why = if index == 0 { BadCredentials::OtherKey } else { BadCredentials::Blank };

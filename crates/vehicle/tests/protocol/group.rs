@@ -1,7 +1,7 @@
 //! The far end of one session, as `docs/protocol.md` specifies it: the real context, and a list of
 //! reports where the real group has a replicated shard.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{mem, net::SocketAddr, time::Duration};
 
 use context::{
     AckSealer, GroupSecret, GroupTime, HandshakeSeed, Keyring, NonceRange, Refusal, Responder, Schedule,
@@ -10,8 +10,9 @@ use context::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::{
-    Ack, Body, BusyReason, Credentials, Datagram, Epoch, Generation, Hello, MAX_DATAGRAM_BYTES,
-    MAX_REPORTS_PER_TICKET, Outcome, Position, Reply, RootKey, Secret, SessionId, ShardId, Welcome,
+    Ack, Body, BusyReason, Credentials, Datagram, Epoch, ExtrasBuf, Generation, Hello, KeyId,
+    MAX_DATAGRAM_BYTES, MAX_REPORTS_PER_TICKET, Outcome, Position, Reply, RootKey, RootPublic, Secret,
+    SessionId, ShardId, SignedHandshakeKey, Welcome,
 };
 
 const EARLY: Duration = Duration::from_secs(1);
@@ -24,7 +25,15 @@ pub struct Group {
     pub session: Session,
     pub busy_ms: Option<u16>,
     pub wants_cookies: bool,
-    root: RootKey,
+    /// What the packet that opened the last ticket declared, and the extras in the last packet.
+    pub supports: u16,
+    pub extras: ExtrasBuf,
+    /// Of the last ticket granted.
+    pub ticket_secret: Option<Secret>,
+    pub root: RootKey,
+    pub successor: RootKey,
+    issuers: Vec<RootPublic>,
+    rollovers: Vec<SignedHandshakeKey>,
     secret: GroupSecret,
     schedule: Schedule,
     seeds: Seeds,
@@ -50,7 +59,7 @@ pub struct Session {
 }
 
 impl Session {
-    fn save(&mut self, Body { first, reports }: Body<'_>) -> Outcome {
+    fn save(&mut self, Body { first, reports, .. }: Body<'_>) -> Outcome {
         let next = self.position.next;
         let first = if reports.len() == 0 { Some(next) } else { first.nearest(next) };
         let Some(already_saved) = first.and_then(|first| next.checked_sub(first)) else {
@@ -70,8 +79,9 @@ impl Group {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         let (root, secret) = (RootKey::from_seed(&rng.random()), GroupSecret::random(&mut rng));
         let schedule = Schedule::new(GroupTime(0), period.as_millis() as u64);
-        let seeds =
-            Seeds::new(HandshakeSeed::new(0, &secret, &root, &mut rng), &schedule, GroupTime(0), &mut rng);
+        let successor = RootKey::from_seed(&rng.random());
+        let handshake = HandshakeSeed::new(KeyId::default(), &secret, &root, successor.public(), &mut rng);
+        let seeds = Seeds::new(handshake, &schedule, GroupTime(0), &mut rng);
         Self {
             session: Session::default(),
             busy_ms: None,
@@ -82,7 +92,13 @@ impl Group {
             grace_ends: Duration::ZERO,
             time_offset_ms: 0,
             held: Vec::new(),
+            supports: 0,
+            ticket_secret: None,
+            extras: ExtrasBuf::default(),
+            issuers: vec![root.public()],
+            rollovers: Vec::new(),
             root,
+            successor,
             secret,
             schedule,
             seeds,
@@ -107,7 +123,29 @@ impl Group {
     }
 
     pub fn rekey_fresh(&mut self, now: Duration) {
-        let handshake = HandshakeSeed::new(self.seeds.series() + 1, &self.secret, &self.root, &mut self.rng);
+        self.begin_series(self.key_id().next(0).unwrap(), now);
+    }
+
+    pub fn key_id(&self) -> KeyId {
+        self.keyring.key_id()
+    }
+
+    /// Returns the old root.
+    pub fn roll(&mut self, now: Duration) -> RootKey {
+        let new = mem::replace(&mut self.successor, RootKey::from_seed(&self.rng.random()));
+        self.issuers.push(new.public());
+        let old = mem::replace(&mut self.root, new);
+        self.begin_series(
+            KeyId { series: KeyId::first_series_of(self.key_id().root_number() + 1), date: 0 },
+            now,
+        );
+        self.rollovers.push(*self.seeds.handshake_key());
+        old
+    }
+
+    pub fn begin_series(&mut self, id: KeyId, now: Duration) {
+        let handshake =
+            HandshakeSeed::new(id, &self.secret, &self.root, self.successor.public(), &mut self.rng);
         self.seeds = Seeds::new(handshake, &self.schedule, self.time(now), &mut self.rng);
         self.keyring = Keyring::new(&self.secret, &self.seeds, self.schedule);
     }
@@ -149,26 +187,26 @@ impl Group {
     }
 
     fn answer_hello(&mut self, hello: &Hello, now: Duration) -> Option<Reply> {
-        let responder = Responder::new(&self.secret, &self.seeds, self.root.public());
+        let responder =
+            Responder::trusting(&self.secret, &self.seeds, self.issuers.clone(), self.rollovers.clone());
         let from = SocketAddr::from(([192, 0, 2, 1], 4000));
         if self.wants_cookies && !responder.has_cookie(hello, from, self.time(now)) {
             return Some(responder.demand_cookie(hello, from, self.time(now)));
         }
         let greeted = match responder.greet(hello, Secret::random(&mut self.rng)) {
             Ok(greeted) => greeted,
-            Err(refusal) => return (refusal == Refusal::OlderSeries).then(|| responder.new_key()),
+            Err(refusal) => return (refusal == Refusal::OlderSeries).then(|| responder.new_key(hello)),
         };
         let (generation, time) = (self.session.generation.successor(self.rng.random()), self.time(now));
         Some(greeted.welcome(&match self.busy_ms {
             _ if self.session.revoked => Welcome::Revoked,
             Some(retry_ms) => Welcome::Busy { retry_ms, reason: BusyReason::Unavailable },
-            None => Welcome::Granted(self.keyring.grant(
-                SESSION,
-                generation,
-                self.session.position,
-                self.step,
-                time,
-            )?),
+            None => {
+                let grant =
+                    self.keyring.grant(SESSION, generation, self.session.position, self.step, time)?;
+                self.ticket_secret = Some(grant.secret.clone());
+                Welcome::Granted(grant)
+            }
         }))
     }
 
@@ -178,11 +216,14 @@ impl Group {
         let opened = match self.keyring.open(&packet, time, &mut scratch) {
             Ok(opened) => opened,
             Err(why) => {
-                return (why != Unopened::NotYetKnown)
-                    .then(|| Reply::expired(packet.tag, self.seeds.series()));
+                return (why != Unopened::NotYetKnown).then(|| Reply::expired(packet.tag, self.key_id()));
             }
         };
         let (epoch, reports) = (opened.epoch, opened.body.reports.len() as u8);
+        self.extras = ExtrasBuf::new(opened.body.extras.clone()).unwrap();
+        if opened.generation.succeeds(self.session.generation) {
+            self.supports = opened.body.extras.supports();
+        }
         let is_accepted = self.accepts(epoch, now);
         let session = &mut self.session;
         let outcome = if let Some(retry_ms) = self.busy_ms {
@@ -209,7 +250,7 @@ impl Group {
         let is_short = matches!(outcome, Outcome::Saved { saved_now: count @ 1.., .. } if count == reports);
         let clock = (outcome == Outcome::Stale || is_short && !is_in_force).then_some(clock);
         self.sealer
-            .seal(&opened.key, &Ack { packet_number: packet.packet_number, outcome, clock }, reports)
+            .seal(&opened.ack_key, &Ack { packet_number: packet.packet_number, outcome, clock }, reports)
             .ok()
     }
 

@@ -77,8 +77,9 @@ fn a_vehicle_that_outslept_its_ticket_or_met_a_blackout_handshakes_once() {
 #[test]
 fn a_vehicle_whose_clock_stopped_or_raced_is_put_right() {
     for (periods_behind, hellos) in
-        [(1, 0), (11, 0), (12, 1), (16, 1), (40, 1), (-1, 0), (-4, 0), (-5, 1), (-16, 1)]
+        [(1, 0), (11, 0), (12, 1), (16, 1), (40, 1), (-1, 1), (-4, 1), (-5, 1), (-16, 1)]
     {
+        // One that has raced needs a handshake, since no ack may put its time back.
         let mut world = World::new(1, secs(60));
         // It is the group's time that moves here, so all of this stays within one hour's seed.
         world.group.time_offset_ms = 60_000 * 17 + 1_000;
@@ -134,4 +135,17 @@ fn a_cookie_costs_one_more_round_trip() {
     world.push(100);
 
     assert_eq!((world.drain(), world.hellos()), (ms(400), 2));
+}
+
+#[test]
+fn a_later_step_puts_a_vehicles_time_back_without_a_handshake() {
+    let mut world = World::new(1, secs(60));
+    world.group.time_offset_ms = 60_000 * 3;
+    world.report_every(secs(1), 1);
+    world.group.time_offset_ms = 60_000;
+    world.group.rekey(world.now);
+    world.report_every(secs(1), 2);
+
+    world.assert_all_saved_once();
+    assert_eq!(world.hellos(), 1);
 }

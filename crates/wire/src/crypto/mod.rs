@@ -15,7 +15,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::{aws_lc, portable};
-    use crate::{PublicKey, RootKey};
+    use crate::{KeyId, PublicKey, RootKey, SignedHandshakeKey};
 
     #[test]
     fn firmware_and_servers_compute_the_same() {
@@ -45,9 +45,9 @@ mod tests {
     #[test]
     fn both_take_a_signature_only_for_its_own_claim() {
         let root = RootKey::from_seed(&[1; 32]);
-        let signed = root.sign_handshake_key(3, PublicKey([2; 32]));
+        let signed = root.sign_handshake_key(KeyId { series: 3, date: 0 }, PublicKey([2; 32]), root.public());
         for verify in [portable::verify, aws_lc::verify] {
-            let claim = |series| crate::identity::handshake_claim(series, signed.public);
+            let claim = |series| SignedHandshakeKey { series, ..signed }.claim();
             let verdicts = [3, 4].map(|series| verify(&root.public().0, &claim(series), &signed.signature));
             assert_eq!(verdicts, [true, false]);
         }

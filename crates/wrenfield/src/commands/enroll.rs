@@ -75,8 +75,9 @@ impl Enroll {
         }
         if let Some(delegate) = Delegate::open(&self.target.credentials(paths))? {
             let mut group = self.target.connect(paths)?;
-            let _known_there = group.ask(|server| server.publish(delegate.record()))?;
             let directory = group.ask(api::Client::directory)?;
+            delegate.check(&directory)?;
+            let _known_there = group.ask(|server| server.publish(delegate.record()))?;
             self.check_name_is_free(&mut group)?;
             let enrolled = self.enroll(paths, delegate.begin_batch(&directory)?, &directory.layout.sites)?;
             return register(&mut group, enrolled)

@@ -43,6 +43,10 @@ impl Init {
         println!(
             "Keep {dir}/authority offline: it can certify anyone. `wrenfield credential issue` makes delegates."
         );
+        println!(
+            "Move {} offline too, to another place: it alone can replace a root that is lost or stolen.",
+            paths.successor_key(1).display()
+        );
         Ok(())
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::ensure;
 use api::FreshRekey;
 use authority::{Authority, Name, Paths};
-use directory::{Layout, ServerId};
+use directory::{Layout, ServerId, Statements};
 use wire::SessionId;
 
 use crate::group::{Group, PROBE_TIMEOUT, Target, unknown_vehicle};
@@ -16,7 +16,7 @@ use crate::group::{Group, PROBE_TIMEOUT, Target, unknown_vehicle};
 /// The old key is refused within 10 seconds of that.
 #[derive(clap::Args)]
 pub struct Rekey {
-    /// Replace the group secret and every seed, after removing a stolen server. This needs the root key, and makes every
+    /// Replace the group secret and every seed, after removing a stolen server or restoring a backup. This needs the root key, and makes every
     /// vehicle handshake again
     #[arg(long)]
     fresh: bool,
@@ -34,18 +34,22 @@ impl Rekey {
             return Ok(());
         }
 
-        let mut authority = Authority::open(paths.dir())?;
-        let in_use = authority.verified(&group.ask(api::Client::directory)?.signed).series();
-        let removed = keep_from_the_removed(&authority, &mut group)?;
-        let rekey = FreshRekey { secret: authority.fresh_series(in_use)?, removed };
-        let series = rekey.secret.series();
-        group.finish(|server| server.rekey_fresh(&rekey))?;
-        authority.adopt_handshake_key(*rekey.secret.handshake_key())?;
+        let series = rekey_fresh(&mut Authority::open(paths.dir())?, &mut group, Statements::default())?;
         println!(
             "rekeyed: the group secret and every seed are new (series {series}), and vehicles are handshaking again"
         );
         Ok(())
     }
+}
+
+/// Begins a series, and with it whatever else is `signed`. Returns its number.
+pub fn rekey_fresh(authority: &mut Authority, group: &mut Group, signed: Statements) -> anyhow::Result<u16> {
+    let in_use = authority.verified(&group.ask(api::Client::directory)?.signed).key_id();
+    let removed = keep_from_the_removed(authority, group)?;
+    let rekey = FreshRekey { secret: authority.fresh_series(in_use)?, removed, signed };
+    group.finish(|server| server.rekey_fresh(&rekey))?;
+    authority.adopt_handshake_key(*rekey.secret.handshake_key())?;
+    Ok(rekey.secret.series())
 }
 
 /// Returns the servers that are on record here as removed. One may have been removed from another machine, so

@@ -23,6 +23,7 @@ mod recover;
 mod redundancy;
 mod register;
 mod retain;
+mod root;
 mod safe_to;
 mod send;
 mod serve;
@@ -67,6 +68,7 @@ pub enum Command {
     Remove(membership::Remove),
     WriteOff(write_off::WriteOff),
     Recover(recover::Recover),
+    Root(root::Root),
     Inspect(inspect::Inspect),
     Drill(drill::Drill),
     Load(drill::Load),
@@ -104,6 +106,7 @@ impl Command {
             Self::Revoke(command) => command.run(paths),
             Self::Credential(command) => command.run(paths),
             Self::Recover(command) => command.run(paths),
+            Self::Root(command) => command.run(paths),
             Self::Init(command) => command.run(paths),
             Self::Server(command) => command.run(),
             Self::Bootstrap(command) => command.run(paths),

@@ -68,7 +68,7 @@ impl Recover {
                 answer.with_context(|| format!("server {id} must answer: start it, or name it as stolen"))?;
             replicas.insert(id, answer.replicas);
         }
-        let secret = authority.fresh_series(signed.series())?;
+        let secret = authority.fresh_series(signed.key_id())?;
         let series = secret.series();
         layout.place_as_found(&replicas, series);
         layout

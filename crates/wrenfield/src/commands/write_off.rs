@@ -82,7 +82,7 @@ impl WriteOff {
             note_removal(paths, *id, &layout)?;
         }
         let mut group = self.target.connect(paths)?;
-        let secret = authority.fresh_series(authority.verified(&directory.signed).series())?;
+        let secret = authority.fresh_series(authority.verified(&directory.signed).key_id())?;
         let write_off = api::WriteOff { write_offs: authority.sign(layout.write_offs.clone()), secret };
         // As with a removal, it holds from the first answer on.
         let _repair = group.ask(|server| server.write_off(&write_off))?;

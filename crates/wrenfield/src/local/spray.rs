@@ -71,7 +71,7 @@ fn capture(
             if let Sent::Packet { header, expected } = transmit.sent
                 && expected.reports > 0
             {
-                return Ok((datagram.into(), vehicle.key(&header).context("it has no key")?, expected));
+                return Ok((datagram.into(), vehicle.ack_key(&header).context("it has no key")?, expected));
             }
             socket.send_to(datagram, router)?;
         }

@@ -6,14 +6,18 @@ use std::{
     net::TcpStream,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use api::Credentials;
 use aws_lc_rs::cipher::{AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey};
 use directory::ServerId;
-use wire::{Datagram, Epoch, Grant, Header, Initiator, Kind, PacketWriter, Secret, Tag, Welcome};
+use wire::{
+    BusyReason, Datagram, Epoch, Expected, Grant, Header, Initiator, Kind, Outcome, PacketWriter, Secret,
+    Tag, Welcome,
+};
 
-use crate::rig::{DEADLINE, Group, Van, assert_mentions, wait_for, wait_until};
+use crate::rig::{DEADLINE, Group, Route, Van, assert_mentions, wait_for, wait_until};
 
 #[test]
 fn sprayed_replays_are_answered_in_no_more_bytes_and_cause_no_disk_write() {
@@ -57,17 +61,9 @@ fn a_short_packet_with_a_long_ones_tag_does_not_draw_the_long_ones_reply() {
     let group = Group::new();
     let (credentials, _) = group.enroll("van").vehicle.into_parts();
     let van = Van::new(credentials.clone());
-    let grant = wait_for("a key", || {
-        let ephemeral = Secret::random(&mut rand::rng());
-        let initiator = Initiator::new(&credentials, &credentials.handshake_key, ephemeral).unwrap();
-        let mut hello = [0; _];
-        let len = initiator.hello.write(&mut hello);
-        let reply = van.exchange(group.server(1), &hello[..len]);
-        let Ok(Datagram::Welcome(welcome)) = Datagram::parse(&reply) else { return None };
-        match initiator.open(&welcome, &credentials.private_key) {
-            Ok(Welcome::Granted(grant)) => Some(grant),
-            _ => None,
-        }
+    let grant = wait_for("a key", || match handshake(&van, &credentials, group.server(1)) {
+        Some(Welcome::Granted(grant)) => Some(grant),
+        _ => None,
     });
     // The first saves a report, so the long one is a retry, whose answer spells out a position.
     van.exchange(group.server(1), &seal(&grant, 1, b"first").0);
@@ -81,7 +77,52 @@ fn a_short_packet_with_a_long_ones_tag_does_not_draw_the_long_ones_reply() {
     wait_until("the short one to be judged", || group.api(1).counters().unwrap().server.acks == 3);
     // Replies keep their order, so any to the short one would come before this one's.
     van.send(group.server(1), &seal(&grant, 2, &[0; 20]).0);
-    assert_eq!(wait_for("the last one's reply", || van.receive())[..3], [0x22, 0, 2]);
+    assert_eq!(wait_for("the last one's reply", || van.receive())[..3], [0x32, 0, 2]);
+}
+
+#[test]
+fn a_thief_is_held_to_its_share_of_tickets_and_none_that_it_kept_works_once_its_key_is_replaced() {
+    let group = Group::new();
+    let (credentials, _) = group.enroll("van").vehicle.into_parts();
+    let (thief, route) = (Van::new(credentials.clone()), group.server(1));
+    let (mut kept, began) = (Vec::new(), Instant::now());
+    loop {
+        match handshake(&thief, &credentials, route) {
+            Some(Welcome::Granted(grant)) => {
+                thief.exchange(route, &seal(&grant, 0, &[0; 20]).0);
+                kept.push(grant);
+            }
+            Some(Welcome::Busy { reason: BusyReason::OverQuota, .. }) => break,
+            _ => {}
+        }
+        assert!(kept.len() < 1100 + began.elapsed().as_secs() as usize / 4, "its handshakes are not metered");
+    }
+
+    group.run("revoke van");
+    group.run("enroll van --replace");
+    let mut tracker = group.van("van");
+    tracker.report(route);
+    for grant in kept.iter().rev().take(20) {
+        let expected = Expected { packet_number: 1, reports: 1, end: Default::default() };
+        let reply = thief.exchange(route, &seal(grant, 1, &[1; 20]).0);
+        let Ok(Datagram::Ack(ack)) = Datagram::parse(&reply) else { panic!("not an ack") };
+        assert_eq!(
+            ack.open(&epoch(grant).ack_key(&grant.secret), &expected).unwrap().outcome,
+            Outcome::Superseded
+        );
+    }
+    tracker.report(route);
+    assert_eq!(tracker.hellos_answered, 1);
+}
+
+fn handshake(van: &Van, credentials: &wire::Credentials, route: Route) -> Option<Welcome> {
+    let ephemeral = Secret::random(&mut rand::rng());
+    let initiator = Initiator::new(credentials, &credentials.handshake_key, ephemeral).unwrap();
+    let mut hello = [0; _];
+    let len = initiator.hello.write(&mut hello);
+    let reply = van.exchange(route, &hello[..len]);
+    let Ok(Datagram::Welcome(welcome)) = Datagram::parse(&reply) else { return None };
+    initiator.open(&welcome, &credentials.private_key).ok()
 }
 
 fn epoch(grant: &Grant) -> Epoch {
@@ -94,7 +135,7 @@ fn seal(grant: &Grant, packet_number: u16, report: &[u8]) -> (Vec<u8>, Tag) {
     let mut packet = PacketWriter::new(&mut buffer, 0);
     assert!(packet.push(report));
     let header = Header { epoch: epoch(grant), ticket: grant.ticket, packet_number };
-    let (len, tag) = packet.seal(header, false, &header.epoch.key(&grant.secret));
+    let (len, tag) = packet.seal(header, false, &header.epoch.packet_key(&grant.secret));
     (buffer[..len].into(), tag)
 }
 
@@ -102,7 +143,7 @@ fn seal(grant: &Grant, packet_number: u16, report: &[u8]) -> (Vec<u8>, Tag) {
 /// the text (RFC 8452, section 4), so the holder of the key can solve for any tag.
 fn twin(grant: &Grant, tag: Tag) -> Vec<u8> {
     let aes = |key: &[u8]| UnboundCipherKey::new(&AES_256, key).unwrap();
-    let key = epoch(grant).key(&grant.secret);
+    let key = epoch(grant).packet_key(&grant.secret);
     let mut blocks = [2, 3, 4, 5].map(u128::to_le_bytes);
     EncryptingKey::ecb(aes(key.expose())).unwrap().encrypt(blocks.as_flattened_mut()).unwrap();
     let tag_key = DecryptingKey::ecb(aes(&blocks.map(|block| block[..8].to_vec()).concat())).unwrap();

@@ -70,6 +70,52 @@ fn vehicles_are_served_through_strangers_and_replayed_hellos_with_valid_cookies(
 }
 
 #[test]
+fn junk_hellos_from_a_carriers_address_do_not_shut_out_the_vehicles_behind_it() {
+    const VEHICLES: usize = 63;
+    let group = Group::new();
+    let (route, enroller) = (group.server(VICTIM), Authority::open(group.paths.dir()).unwrap().enroller());
+    let mut junk = Vec::from_iter((0..512).map(|_| strangers_hello(&group)));
+    // Vans have this address too, and ports that the system chooses, which are higher.
+    let mut guns = Vec::from_iter((1..=16).map(|port| (Gun::new(&group), ([127, 0, 0, 1], port).into())));
+    let turned_away = || group.api(VICTIM).counters().unwrap().server.dropped.get(&Dropped::Busy).copied();
+
+    let mut hellos = thread::scope(|scope| {
+        let (_flooding, ended) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while ended.try_recv() != Err(mpsc::TryRecvError::Disconnected) {
+                for (gun, source) in &mut guns {
+                    for hello in &mut junk {
+                        hello.cookie = gun.cookie;
+                        gun.fire(*source, &written(hello));
+                    }
+                }
+            }
+        });
+        wait_until("the address to use up its share", || turned_away() > Some(DATAGRAMS));
+        Vec::from_iter((0..VEHICLES).map(|nth| {
+            let mut van = Van::new(enroller.derive(&format!("van-{nth}"), SiteId(1)));
+            van.queue();
+            let mut hellos = 0;
+            // The first hello draws a cookie. Only the rest ask for a place, unless the queue has just emptied.
+            while van.hellos_answered == 0 && hellos < 4 {
+                van.transmit().into_iter().for_each(|(hello, _)| {
+                    van.send(route, &hello);
+                    hellos += 1;
+                });
+                van.hear();
+            }
+            (0..50).take_while(|_| van.hear() == 0).for_each(drop);
+            if van.hellos_answered == 0 { usize::MAX } else { hellos }
+        }))
+    });
+
+    hellos.sort_unstable();
+    let within = |most| hellos.partition_point(|&count| count <= most);
+    println!("of {VEHICLES}, {} were welcomed within 2 hellos, and {} within 4", within(2), within(4));
+    assert_eq!(within(4), VEHICLES);
+}
+
+#[test]
 fn vehicles_are_served_through_a_flood_of_connections_to_the_peer_and_api_ports() {
     let group = Group::new();
     let ports = [group.listens(VICTIM).peers, group.listens(VICTIM).api];

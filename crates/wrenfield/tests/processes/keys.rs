@@ -161,3 +161,19 @@ fn a_hello_repeated_while_it_is_being_worked_on_is_not_worked_on_again() {
     while van.receive().is_some() {}
     van.flush(group.server(1));
 }
+
+#[test]
+fn what_a_vehicle_declares_is_kept_with_its_session_and_its_extras_are_no_part_of_its_reports() {
+    let mut group = Group::new();
+    let mut van = group.enroll("van");
+    van.vehicle.declare(0x8005);
+    van.vehicle.set_extras([vehicle::Extra { kind: 64, value: b"ready" }]).unwrap();
+    (1..=6).for_each(|id| van.report(group.server(id)));
+    assert_mentions(&group.run("vehicle van"), &["0x8005"]);
+
+    group.cut(1);
+    group.stop();
+    group.resume("--vehicles 0");
+    assert_mentions(&group.run("vehicle van"), &["0x8005"]);
+    assert_eq!(group.query("van"), van.reports);
+}

@@ -33,6 +33,7 @@ mod outages;
 mod quota;
 mod restarts;
 mod rig;
+mod roots;
 mod separate_machines;
 mod theft;
 mod write_off;

@@ -56,8 +56,7 @@ fn a_thiefs_root_is_never_believed_even_after_the_control_group_fails_over() {
     let (thiefs_root, authority) =
         (RootKey::from_seed(&[6; 32]), Authority::open(group.paths.dir()).unwrap());
     let session = authority.enroller().session("victim", SiteId(1));
-    let mut credentials = thiefs_root.enroll(session, Secret::new([7; 32]), *authority.handshake_key());
-    credentials.root = authority.directory().root;
+    let credentials = thiefs_root.enroll(session, Secret::new([7; 32]), *authority.handshake_key());
 
     assert!(!steal(&group, |it| it["root"] = json!(thiefs_root.public())));
     let leader = authority.directory().layout.control.target[0].0;
@@ -122,8 +121,8 @@ fn a_fresh_rekey_replaces_the_group_secret_and_no_data_disk_shows_the_new_one() 
     let group = Group::new();
     let mut van = group.enroll("van");
     let stolen = fs::read_to_string(group.paths.server_folder(ServerId(6)).join("group.secret")).unwrap();
-    let secret = Authority::open(group.paths.dir()).unwrap().fresh_series(0).unwrap();
-    let rekey = api::FreshRekey { secret, removed: [].into() };
+    let secret = Authority::open(group.paths.dir()).unwrap().fresh_series(Default::default()).unwrap();
+    let rekey = api::FreshRekey { secret, removed: [].into(), signed: Default::default() };
     wait_until("the rekey", || group.api(1).rekey_fresh(&rekey).is_ok_and(|it| it.is_done()));
     (1..=6).for_each(|id| van.report(group.server(id)));
 
@@ -132,7 +131,8 @@ fn a_fresh_rekey_replaces_the_group_secret_and_no_data_disk_shows_the_new_one() 
         secret: serde_json::from_value(stolen.trim().into()).unwrap(),
         ..rekey.secret.clone()
     };
-    assert!(rekey.secret.is_from(&root) && !with_the_old.is_from(&root));
+    assert!(rekey.secret.matches_its_key() && !with_the_old.matches_its_key());
+    rekey.secret.handshake_key().verify(&root).unwrap();
 
     // After a blackout each has only its own disk, and one of them not even that.
     (1..=6).for_each(|id| group.kill(id));

@@ -88,12 +88,18 @@ impl Van {
         while let Some((datagram, _)) = self.transmit() {
             self.send(route, &datagram);
         }
-        let Some(reply) = self.receive() else { return };
+        self.hear();
+    }
+
+    /// Hears one reply if there is one. Returns how many welcomes it has had.
+    pub fn hear(&mut self) -> usize {
+        let Some(reply) = self.receive() else { return self.hellos_answered };
         match self.vehicle.handle_datagram(self.started.elapsed(), &mut rand::rng(), &reply).unwrap() {
             Event::Welcomed { .. } => self.hellos_answered += 1,
             Event::Acked(acked) => self.acks.push(acked),
             _ => {}
         }
+        self.hellos_answered
     }
 
     pub fn acknowledged(&self) -> &[String] {
@@ -111,7 +117,7 @@ impl Van {
         self.push(format!("captured report {}", self.reports.len()));
         wait_for("a packet with the report", || match self.transmit()? {
             (bytes, Sent::Packet { header, expected }) if expected.reports > 0 => {
-                Some(Captured { bytes, key: self.vehicle.key(&header).unwrap(), expected })
+                Some(Captured { bytes, key: self.vehicle.ack_key(&header).unwrap(), expected })
             }
             _ => None,
         })

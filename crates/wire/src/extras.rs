@@ -1,0 +1,116 @@
+//! Typed fields that ride in a packet or an ack, and are no part of the session. They are room for commands.
+//!
+//! ```text
+//! 1, type 7 bits | length 1 | value
+//! ```
+//!
+//! No report's length has that first bit set, and nor has padding, so extras need no count.
+
+use core::fmt;
+
+use arrayvec::ArrayVec;
+
+use crate::{ACK_BYTES, Clock, MIN_PATH_BYTES, reader::Reader};
+
+/// What the longest ack has room for, each extra's type and length included.
+pub const MAX_EXTRAS_BYTES: usize = MIN_PATH_BYTES - ACK_BYTES - Clock::BYTES;
+
+const EXTRA: u8 = 0b1000_0000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extra<'a> {
+    /// 0 is filler, 1 to 63 are the protocol's, and 64 to 127 are the application's.
+    pub kind: u8,
+    pub value: &'a [u8],
+}
+
+impl<'a> Extra<'a> {
+    const SUPPORTS: u8 = 1;
+
+    /// A vehicle's declaration, as big-endian bits. It goes in the packet that commits a ticket and not in the
+    /// hello, since only that packet is known to be fresh, and changes anything in the shard.
+    pub fn supports(bits: &'a [u8; 2]) -> Self {
+        Self { kind: Self::SUPPORTS, value: bits }
+    }
+}
+
+/// The extras at the start of some bytes, in order.
+#[derive(Clone, Default)]
+pub struct Extras<'a>(&'a [u8]);
+
+impl<'a> Extras<'a> {
+    /// Takes as many whole extras as `fields` starts with.
+    pub(crate) fn read(fields: &mut Reader<'a>) -> Self {
+        let mut rest = Self(fields.0);
+        rest.by_ref().for_each(drop);
+        let (extras, rest) = fields.0.split_at(fields.0.len() - rest.0.len());
+        fields.0 = rest;
+        Self(extras)
+    }
+
+    /// What they declare, or 0. A later vehicle may have more to declare after these two bytes.
+    pub fn supports(&self) -> u16 {
+        let declared = self.clone().find(|extra| extra.kind == Extra::SUPPORTS);
+        declared.and_then(|extra| extra.value.first_chunk()).map_or(0, |bits| u16::from_be_bytes(*bits))
+    }
+
+    pub(crate) fn bytes(&self) -> &'a [u8] {
+        self.0
+    }
+}
+
+impl<'a> Iterator for Extras<'a> {
+    type Item = Extra<'a>;
+
+    fn next(&mut self) -> Option<Extra<'a>> {
+        let mut fields = Reader(self.0);
+        let (kind, length) = (fields.u8().ok()?.checked_sub(EXTRA)?, fields.u8().ok()?);
+        let value = fields.slice(length.into()).ok()?;
+        self.0 = fields.0;
+        Some(Extra { kind, value })
+    }
+}
+
+/// They may be as private as reports.
+impl fmt::Debug for Extras<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Extras({})", self.clone().count())
+    }
+}
+
+/// Extras that are owned, without allocation.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct ExtrasBuf(ArrayVec<u8, MAX_EXTRAS_BYTES>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "an extra's type is below 128, and all of them take at most {MAX_EXTRAS_BYTES} bytes, with 2 more for each"
+)]
+pub struct BadExtras;
+
+impl ExtrasBuf {
+    pub fn new<'a>(extras: impl IntoIterator<Item = Extra<'a>>) -> Result<Self, BadExtras> {
+        let mut bytes = ArrayVec::new();
+        for Extra { kind, value } in extras {
+            if kind >= EXTRA || 2 + value.len() > bytes.remaining_capacity() {
+                return Err(BadExtras);
+            }
+            bytes.extend([EXTRA + kind, value.len() as u8].iter().chain(value).copied());
+        }
+        Ok(Self(bytes))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> Extras<'_> {
+        Extras(&self.0)
+    }
+}
+
+impl fmt::Debug for ExtrasBuf {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.iter().fmt(f)
+    }
+}

@@ -1,0 +1,115 @@
+//! The servers' handshake key, as the root signs it. The latest is all that a vehicle needs to trust its group.
+//!
+//! Each root names its successor in advance, and only that successor signs when it takes over. So a root
+//! that is lost can still be replaced, and a root that is stolen cannot choose who comes next.
+
+use arrayvec::ArrayVec;
+
+use crate::{Malformed, PublicKey, Reply, RootPublic, Untrusted, reader::Reader};
+
+/// Names a handshake key in a hello or a hint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
+pub struct KeyId {
+    /// Its high byte is the number of the root that signed it, and its low byte counts that root's series.
+    pub series: u16,
+    /// When it was signed, in seconds since 1970, and later than that root's key before.
+    pub date: u32,
+}
+
+impl KeyId {
+    pub(crate) const BYTES: usize = 2 + 4;
+
+    pub fn first_series_of(root: u8) -> u16 {
+        u16::from(root) << 8
+    }
+
+    pub fn root_number(self) -> u8 {
+        (self.series >> 8) as u8
+    }
+
+    /// Nothing that a root can sign outranks its successor. Within a root the date decides and not the count,
+    /// because a group that is restored from a backup has forgotten how far it had counted.
+    pub fn is_after(self, other: Self) -> bool {
+        (self.root_number(), self.date) > (other.root_number(), other.date)
+    }
+
+    /// The same root's next, if it has any left.
+    pub fn next(self, today: u32) -> Option<Self> {
+        let next = Self { series: self.series.checked_add(1)?, date: self.date.checked_add(1)?.max(today) };
+        (next.root_number() == self.root_number()).then_some(next)
+    }
+
+    pub(crate) fn to_bytes(self) -> [u8; Self::BYTES] {
+        let ([a, b], [c, d, e, f]) = (self.series.to_be_bytes(), self.date.to_be_bytes());
+        [a, b, c, d, e, f]
+    }
+
+    pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(Self { series: fields.u16()?, date: fields.u32()? })
+    }
+}
+
+/// The root's word that every server answers hellos with this key during this series.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(deny_unknown_fields))]
+pub struct SignedHandshakeKey {
+    /// These two are its [`KeyId`].
+    pub series: u16,
+    pub date: u32,
+    pub public: PublicKey,
+    pub root: RootPublic,
+    /// The only key that may take over from `root`.
+    pub successor: RootPublic,
+    #[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))]
+    pub signature: [u8; 64],
+}
+
+impl SignedHandshakeKey {
+    pub const BYTES: usize = KeyId::BYTES + 3 * 32 + 64;
+
+    pub fn id(&self) -> KeyId {
+        KeyId { series: self.series, date: self.date }
+    }
+
+    pub fn verify(&self, root: &RootPublic) -> Result<(), Untrusted> {
+        if self.root == *root { root.verify(&self.claim(), &self.signature) } else { Err(Untrusted) }
+    }
+
+    /// Whether it is signed by the root of `trusted`, and names the same successor, or by that successor.
+    pub fn verify_after(&self, trusted: &Self) -> Result<(), Untrusted> {
+        match self.id().root_number().checked_sub(trusted.id().root_number()) {
+            Some(0) if self.successor == trusted.successor => self.verify(&trusted.root),
+            Some(1) => self.verify(&trusted.successor),
+            _ => Err(Untrusted),
+        }
+    }
+
+    /// The label keeps its signature from passing for one of another kind.
+    pub(crate) fn claim(&self) -> ArrayVec<u8, 128> {
+        b"wrenfield 3 handshake key".iter().chain(&self.to_bytes()[..Self::BYTES - 64]).copied().collect()
+    }
+
+    /// As a new key datagram ends, and as a vehicle saves it.
+    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
+        let parts =
+            [&self.id().to_bytes()[..], &self.public.0, &self.root.0, &self.successor.0, &self.signature];
+        parts.into_iter().fold(Reply::default(), Reply::and)[..].try_into().expect("each has a fixed length")
+    }
+
+    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
+        Self::read(&mut Reader(bytes)).expect("each field has a fixed length")
+    }
+
+    pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let KeyId { series, date } = KeyId::read(fields)?;
+        Ok(Self {
+            series,
+            date,
+            public: PublicKey(fields.array()?),
+            root: RootPublic(fields.array()?),
+            successor: RootPublic(fields.array()?),
+            signature: fields.array()?,
+        })
+    }
+}

@@ -1,0 +1,169 @@
+//! `root`: replacing the root key with the successor that was named in advance.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use api::{Client, Credentials, Identity, Refusal, Registration};
+use authority::{Authority, Paths};
+
+use super::{keys::rekey_fresh, register::register};
+use crate::{
+    group::{Group, PROBE_TIMEOUT, Target},
+    text,
+};
+
+/// Replace the root key, because it is old, lost or stolen
+///
+/// Run `root roll`, give every server and operator new credentials with `credential issue`, and then run
+/// `root retire`. Vehicles follow by themselves, however long they sleep.
+#[derive(clap::Args)]
+pub struct Root {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Roll(Roll),
+    Retire(Retire),
+}
+
+/// Make the successor the root, and name its own successor. It is also a `rekey --fresh`, and is safe to repeat
+///
+/// It needs the authority's folder, but not the old root's key.
+#[derive(clap::Args)]
+struct Roll {
+    /// The successor's key, which `init` or the last roll wrote
+    key: PathBuf,
+    /// The key to name as the next successor. It is made if it is missing [default: a new one, in successor/]
+    #[arg(long, value_name = "FILE")]
+    next: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// End the old root's certificates, once all have been replaced. It is also a `rekey --fresh`
+///
+/// Vehicles keep theirs, which from then on count only for the keys that are registered with the group. So it first
+/// registers every vehicle in the authority's list.
+#[derive(clap::Args)]
+struct Retire {
+    /// Go on even though it cuts off the servers and credentials that it names
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Root {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        match self.action {
+            Action::Roll(roll) => roll.run(paths),
+            Action::Retire(retire) => retire.run(paths),
+        }
+    }
+}
+
+impl Roll {
+    fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut authority = Authority::roll(paths.dir(), &self.key, self.next.as_deref())?;
+        let number = authority.root_number();
+        let next = self.next.clone().unwrap_or_else(|| paths.successor_key(number + 1));
+        println!("root {number} is now the root here. Back up the authority's folder, which has its key");
+        println!("move {} offline, to another place: it is the next successor", next.display());
+
+        let series =
+            self.tell_group(&mut authority, paths).context("the group has yet to follow; run this again")?;
+        println!("the group is under root {number} (series {series}), and vehicles are handshaking again");
+        println!("The old root's certificates still work. To end them:");
+        println!("  wrenfield credential issue server ID, and restart it, for one server at a time");
+        println!("  wrenfield credential issue ROLE NAME --replace, for each admin, reader and scraper");
+        println!("  issue enrollers and provisioners under new names, and revoke the old ones");
+        println!("  wrenfield root retire");
+        println!("Any copy of {} must be made again.", paths.revocations().display());
+        Ok(())
+    }
+
+    fn tell_group(&self, authority: &mut Authority, paths: &Paths) -> anyhow::Result<u16> {
+        let mut group = self.target.connect(paths)?;
+        // Every server is asked, since a revocation may not have reached them all.
+        let first = group.ask(Client::directory)?;
+        let members = authority.plan().members_in_service()?;
+        let rest = group.at_each(&members, |server| server.with_timeout(PROBE_TIMEOUT).directory());
+        let seen = Vec::from_iter(rest.into_values().flatten().chain([first]).map(|it| it.signed));
+        let (signed, left_out) = authority.sign_again(&seen)?;
+        for record in left_out {
+            println!("leaving out the group's record of {}, which was not made here", record.holder);
+        }
+        rekey_fresh(authority, &mut group, signed)
+    }
+}
+
+impl Retire {
+    fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut authority = Authority::open(paths.dir())?;
+        let (old, retirement) = (authority.predecessor().zip(authority.retirement()))
+            .context("this is the group's first root; `wrenfield root roll` comes first")?;
+        let credentials = Credentials::load(&self.target.credentials(paths))?.distrusting(old.clone());
+        ensure!(
+            !credentials.revoked().refuses(credentials.holder()),
+            "{} is from the old root; replace it first, with `wrenfield credential issue`",
+            credentials.identity()
+        );
+        let mut group = self.target.connect(paths)?;
+        let directory = group.ask(Client::directory)?;
+        ensure!(
+            directory.root == authority.roots().current(),
+            "the group is not under this root yet; run `wrenfield root roll` again"
+        );
+
+        authority.note_credentials(&authority.verified(&directory.signed).credentials)?;
+        let records = authority.credentials()?;
+        let not_replaced = records.iter().filter(|it| !it.revoked && it.root < authority.root_number());
+        let holders =
+            not_replaced.map(|it| it.holder.clone()).filter(|it| !matches!(it, Identity::Server(_)));
+        // Only a connection shows which certificate a server is really running with.
+        let servers = directory.layout.servers().map(|(id, member)| (id, member.clone())).collect();
+        let answers = group.at_each(&servers, |server| {
+            Client::new(&credentials, server.address()).with_timeout(PROBE_TIMEOUT).health()
+        });
+        let silent =
+            answers.iter().filter(|(_, answer)| answer.is_err()).map(|(id, _)| Identity::Server(*id));
+        let cut_off = Vec::from_iter(silent.chain(holders));
+        ensure!(
+            cut_off.is_empty() || self.force,
+            "that could cut off {}; give each new credentials and restart it, or revoke it, or repeat this with --force",
+            text::list(&cut_off)
+        );
+
+        if paths.ledger().exists() {
+            pin_keys(&mut group, authority::read_ledger(&paths.ledger())?)?;
+        }
+        let series = rekey_fresh(&mut authority, &mut group, retirement.clone())?;
+        authority.note_retirement(&retirement)?;
+        println!(
+            "retired {old}: its certificates open nothing, and the group secret is new (series {series})"
+        );
+        println!("copy root.pem and revoked.txt from any folder here to those that are kept elsewhere");
+        Ok(())
+    }
+}
+
+/// A session that has another key is passed over, or whoever took it could keep the old root in service.
+fn pin_keys(group: &mut Group, mut vehicles: Vec<Registration>) -> anyhow::Result<()> {
+    vehicles.sort_unstable_by_key(|vehicle| vehicle.session);
+    for mut some in vehicles.chunks(Registration::MAX_IN_A_CALL).map(<[_]>::to_vec) {
+        while let Err(error) = register(group, some.clone()) {
+            let Some(&api::Error::Refused(Refusal::SessionTaken(session))) = error.downcast_ref() else {
+                return Err(error);
+            };
+            let taken = some.iter().position(|it| it.session == session).ok_or(error)?;
+            let name = some.remove(taken).name;
+            println!(
+                "{name} is registered with a key that is not on record here; `wrenfield enroll --replace` ends that"
+            );
+        }
+    }
+    println!("registered the keys of {}", text::count(vehicles.len(), "vehicle"));
+    Ok(())
+}
