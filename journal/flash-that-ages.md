@@ -44,4 +44,10 @@ Each of a flipped bit, a misread and a stuck bit is tried at every byte of a use
 all ones, and all zeros. Spells of six lengths start at every third read. The power is cut at every byte, alone and with a flipped bit. Damage that cannot be
 corrected is followed through a vehicle to the group, with packets delayed and the power cut while the report is given up.
 
+Six safeguards were then removed one at a time, the three above among them, and a test failed each time.
+
+The Cortex-M4 example went from 60,700 bytes of flash to 73,700, together with the secure element and the rules for overload. Its RAM went from 15,540 to 15,340.
+
+Opening a file outbox with room for a day of the longest reports reads all 19 MB several times, which took 1.5 s in a development build.
+
 **Left out.** No real chip was used. A cell that a power cut left half programmed is modelled as steady. [The guide](../firmware/README.md#flash-that-ages) has the limits that remain.
