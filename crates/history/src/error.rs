@@ -12,6 +12,9 @@ pub enum Error {
     /// Set the file aside, and use another copy.
     #[error("{id} is damaged: {why}")]
     Damaged { id: PieceId, why: String },
+    /// Use another copy. The file may be sound, and only its permissions or the way to its disk at fault.
+    #[error("{id} cannot be read: {source}")]
+    Unreadable { id: PieceId, source: io::Error },
     /// Try again later.
     #[error("no server that answers can give {0}")]
     Unavailable(PieceId),

@@ -3,7 +3,7 @@
 //! It only stores files. The shard's manifest says which are needed, and its leader says which to make.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
     time::Duration,
@@ -27,6 +27,9 @@ pub struct Folder {
     shard: ShardId,
     /// Each is durable for as long as it is listed, unless it is damaged.
     pieces: Mutex<BTreeMap<PieceId, Description>>,
+    /// Those whose reads have failed. They are not listed, but are left in place: one mistake in permissions,
+    /// or one outage of a storage network, can make every copy unreadable for a while.
+    unreadable: Mutex<BTreeSet<PieceId>>,
     /// Held while files are renamed or deleted, which is too slow to do under `pieces`.
     changing: Mutex<OnChange>,
 }
@@ -39,15 +42,20 @@ impl Folder {
     pub fn open(path: &Path, shard: ShardId, on_change: OnChange) -> Result<Self, Error> {
         create_folder(path)?;
         NewFile::sweep(path)?;
-        let mut pieces = BTreeMap::new();
+        let (mut pieces, mut unreadable) = (BTreeMap::new(), BTreeSet::new());
         for id in pieces_in(path)? {
             match open_piece(path, shard, id) {
                 Ok(piece) => drop(pieces.insert(id, piece.description())),
                 Err(Error::Damaged { why, .. }) => move_aside(&path.join(file_name(id)), &why)?,
+                Err(Error::Unreadable { source, .. }) => {
+                    log_unreadable(&path.join(file_name(id)), &source);
+                    unreadable.insert(id);
+                }
                 Err(other) => return Err(other),
             }
         }
-        Ok(Self { path: path.to_owned(), shard, pieces: Mutex::new(pieces), changing: Mutex::new(on_change) })
+        let (pieces, unreadable) = (Mutex::new(pieces), Mutex::new(unreadable));
+        Ok(Self { path: path.to_owned(), shard, pieces, unreadable, changing: Mutex::new(on_change) })
     }
 
     pub fn path(&self) -> &Path {
@@ -86,6 +94,7 @@ impl Folder {
         file.sync()?;
         let mut on_change = locked(&self.changing);
         file.commit(&self.path.join(file_name(id)))?;
+        locked(&self.unreadable).remove(&id);
         locked(&self.pieces).insert(id, description);
         on_change(vec![(id, Some(description))]);
         Ok(())
@@ -109,7 +118,7 @@ impl Folder {
             LocalFile::open(file.temporary_path(), id).and_then(|it| CheckedPiece::open(it, self.shard, id));
         match copy.and_then(|copy| copy.verify(pace).map(|()| copy.description() == expected)) {
             Ok(true) => Ok(self.add(id, expected, file)?),
-            Ok(false) | Err(Error::Damaged { .. }) => {
+            Ok(false) | Err(Error::Damaged { .. } | Error::Unreadable { .. }) => {
                 tracing::warn!("a copy of {id} of shard {} arrived damaged, and is deleted", self.shard);
                 file.discard();
                 Err(Error::Unavailable(id))
@@ -133,21 +142,57 @@ impl Folder {
     pub fn delete(&self, id: PieceId) -> Result<u64, WriteError> {
         let mut on_change = locked(&self.changing);
         let (path, description) = (self.path.join(file_name(id)), locked(&self.pieces).remove(&id));
+        locked(&self.unreadable).remove(&id);
         unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))?;
         on_change(vec![(id, None)]);
         Ok(description.map_or(0, |it| it.bytes))
     }
 
-    /// Sets aside the piece that `error` says is damaged, if it does. Returns whether it was here.
+    /// Stops listing the piece that `error` says is damaged or unreadable, if it does. Returns whether it was here.
     pub fn note(&self, error: &Error) -> Result<bool, WriteError> {
-        let Error::Damaged { id, why } = error else { return Ok(false) };
+        let (Error::Damaged { id, .. } | Error::Unreadable { id, .. }) = error else { return Ok(false) };
         let mut on_change = locked(&self.changing);
-        let was_here = locked(&self.pieces).remove(id).is_some();
-        if was_here {
-            move_aside(&self.path.join(file_name(*id)), why)?;
-            on_change(vec![(*id, None)]);
+        if locked(&self.pieces).remove(id).is_none() {
+            return Ok(false);
         }
-        Ok(was_here)
+        let path = self.path.join(file_name(*id));
+        match error {
+            Error::Damaged { why, .. } => move_aside(&path, why)?,
+            _ => {
+                log_unreadable(&path, error);
+                locked(&self.unreadable).insert(*id);
+            }
+        }
+        on_change(vec![(*id, None)]);
+        Ok(true)
+    }
+
+    pub fn unreadable(&self) -> Vec<PieceId> {
+        locked(&self.unreadable).iter().copied().collect()
+    }
+
+    /// Lists an unreadable piece again if all of it now reads. If not, and it is no longer needed, it is set aside.
+    pub fn recheck(&self, id: PieceId, is_needed: bool, pace: Pace<'_>) -> Result<(), Error> {
+        let piece = open_piece(&self.path, self.shard, id);
+        let checked = piece.and_then(|piece| piece.verify(pace).map(|()| piece.description()));
+        let (path, mut on_change) = (self.path.join(file_name(id)), locked(&self.changing));
+        match checked {
+            Err(Error::Unreadable { .. }) if is_needed => {}
+            Err(error @ (Error::Damaged { .. } | Error::Unreadable { .. })) => {
+                if locked(&self.unreadable).remove(&id) {
+                    move_aside(&path, &error.to_string())?;
+                }
+            }
+            Err(other) => return Err(other),
+            // Otherwise it has been rebuilt or deleted meanwhile.
+            Ok(description) if locked(&self.unreadable).remove(&id) => {
+                tracing::info!(file = %path.display(), "a piece of history can be read again");
+                locked(&self.pieces).insert(id, description);
+                on_change(vec![(id, Some(description))]);
+            }
+            Ok(_) => {}
+        }
+        Ok(())
     }
 }
 
@@ -193,6 +238,10 @@ fn move_aside(path: &Path, why: &str) -> Result<(), WriteError> {
     let aside = path.with_extension("damaged");
     tracing::error!(file = %aside.display(), "a piece of history is damaged ({why}); it is set aside, to be rebuilt");
     unless_gone(fs::rename(path, &aside)).map_err(WriteError::at(&aside))
+}
+
+fn log_unreadable(path: &Path, why: &dyn std::error::Error) {
+    tracing::error!(file = %path.display(), "a piece of history is unreadable ({why}); it will be rebuilt");
 }
 
 fn unless_gone(result: io::Result<()>) -> io::Result<()> {

@@ -112,10 +112,14 @@ impl ReadAt for LocalFile {
     }
 }
 
+/// File systems have many errors for a corrupt file, so it is the few that are not the file's fault that are listed.
 fn read_failed(path: &Path, id: PieceId, source: io::Error) -> Error {
-    let is_gone = matches!(source.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof);
-    if is_gone || source.raw_os_error() == Some(libc::EIO) {
-        return Error::damaged(id, source);
+    let is_out_of_descriptors = matches!(source.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
+    match source.kind() {
+        ErrorKind::NotFound | ErrorKind::UnexpectedEof => Error::damaged(id, source),
+        kind if is_out_of_descriptors || kind == ErrorKind::OutOfMemory => {
+            Error::Read { path: path.to_owned(), source }
+        }
+        _ => Error::Unreadable { id, source },
     }
-    Error::Read { path: path.to_owned(), source }
 }

@@ -28,6 +28,7 @@ mod log;
 mod outage;
 mod proof_file;
 mod reads;
+mod recheck;
 mod replica;
 mod scrub;
 mod sealed;
@@ -181,6 +182,7 @@ fn start_upkeep(shared: &Arc<Shared>) -> Threads {
         ("compact", |shared| tasks::keep_working(shared, Crew::Compaction)),
         ("scrub", scrub::keep_scrubbing),
         ("list", scrub::keep_listing),
+        ("recheck", recheck::keep_rechecking),
         ("archive", archive::keep_checking),
         ("space", space::keep_measuring),
     ] {

@@ -93,7 +93,7 @@ impl Shared {
     pub fn put_up_with(&self, folder: &Folder, error: history::Error) {
         match error {
             history::Error::Write(error) => self.fail(error.into()),
-            history::Error::Damaged { .. } => {
+            history::Error::Damaged { .. } | history::Error::Unreadable { .. } => {
                 folder.note(&error).map_or_else(|error| self.fail(error.into()), drop)
             }
             history::Error::Stopped => {}

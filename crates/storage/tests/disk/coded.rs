@@ -1,6 +1,6 @@
 //! Erasure-coded history on five real disks, each with one piece of every segment.
 
-use std::fs;
+use std::{fs, os::unix::fs::symlink, path::Path};
 
 use directory::{Manifest, ManifestChange, Piece, PieceId, Pieces, Redundancy, Seal, SegmentId};
 use server::{Done, Job, Recipe};
@@ -81,6 +81,45 @@ fn a_damaged_piece_is_found_by_its_holder_and_never_decoded_into_another() {
     assert!(!disks[0].has(part(2, 2)) && !disks[3].has(parity));
     assert!(disks[0].make(&manifest, part(2, 2), rebuild(&manifest, 2)));
     assert!(fs::read(disks[0].segment(2, 2)).unwrap() == before);
+}
+
+/// Opening it then fails with `ELOOP`, which stands for any error that nobody has thought of.
+fn make_unreadable(file: &Path) {
+    fs::rename(file, file.with_extension("intact")).unwrap();
+    symlink(file, file).unwrap();
+}
+
+#[test]
+fn a_piece_that_cannot_be_read_for_any_reason_is_done_without_and_rebuilt() {
+    for is_found_at_start in [false, true] {
+        let (mut disks, manifest) = coded();
+        let before = fs::read(disks[0].segment(2, 2)).unwrap();
+        make_unreadable(&disks[0].segment(2, 2));
+        if is_found_at_start {
+            disks[0].restart();
+            disks[0].show(&manifest);
+            assert!(!disks[0].has(part(2, 2)));
+        }
+
+        assert!(disks[0].can_read(FLUSHES) && disks[1].can_read(FLUSHES));
+
+        assert!(!disks[0].has(part(2, 2)), "the leader would not know to repair it");
+        assert!(disks[0].make(&manifest, part(2, 2), rebuild(&manifest, 2)));
+        assert!(fs::read(disks[0].segment(2, 2)).unwrap() == before);
+    }
+}
+
+#[test]
+fn history_that_three_servers_could_not_read_for_a_while_comes_back_by_itself() {
+    let (disks, _) = coded();
+    let files = [0, 3, 4].map(|number| disks[number].file(PieceId { piece: piece(number), ..part(2, 2) }));
+    files.iter().for_each(|file| make_unreadable(file));
+    assert!(!disks[1].can_read(FLUSHES) && !disks[0].has(part(2, 2)));
+
+    files.iter().for_each(|file| fs::rename(file.with_extension("intact"), file).unwrap());
+
+    eventually(|| disks[0].has(part(2, 2)).then_some(()));
+    assert!(disks[1].can_read(FLUSHES));
 }
 
 #[test]
