@@ -76,11 +76,33 @@ A command can now be drafted only with a value that the check makes, and a new e
 disks. It needs two builds that encode a part differently, as in a rolling upgrade. While a part's holder was away, the leader took another server's file of
 it as the standard, and ordered the parity made again to fit. The holder returned, the segment was sealed on the parity as last reported, the order was then
 carried out, and the whole copies were deleted. CI's 400 seeds had never met it. A file is now replaced only to fit parts that their own holders have. One
-case remains: if that holder also loses its disk or its place while such an order is on its way, one piece can be wrong until the next inventory has it repaired.
+case remained: that holder also loses its disk or its place while such an order is on its way. A task now stops once its server has applied a seal of other parts
+(`a_task_that_is_under_way_never_replaces_...`). **Still open:** one that finishes in the round trip before that seal arrives leaves one piece wrong until the next
+inventory has it repaired. To close that, the log would have to name the parts before any file is replaced. The case is in `docs/limits.md`.
 
 **Old holders let go while the third copy was not yet synced.** Seed 13481 at `23c1e1f`. A move ends once an unsealed flush is whole on three of the new servers, and
 a log counted as whole once its replica had applied the flush. But a replica applies what others have committed before its own slow disk has it. For that moment,
-two lost disks and a power cut would have lost reports. Inventories now say how far each log is synced. The fix changes the seed's timing, so it has no test but the storms.
+two lost disks and a power cut would have lost reports. Inventories now say how far each log is synced. The fix changes the seed's timing, so it is pinned on the survey
+itself, by `old_holders_are_needed_until_three_new_ones_have_synced_...`.
+
+**A piece that could not be read counted as held for ever.** Only `EIO` was taken for damage, and ext4 and XFS answer `EUCLEAN` for a corrupt extent tree.
+Queries failed beside four sound pieces, `compact` hung, and the server could not start again. Our tests had only flipped bytes and removed files. The list is now of the few errors
+that are *not* the file's fault. Setting every unreadable file aside would have been simpler, but one wrong `chmod` on three servers would then lose history until someone
+renamed it all back. So the file stays, counts for nothing, and is tried again. Pinned by `a_piece_that_cannot_be_read_for_any_reason_...` and `history_that_three_servers_could_not_read_...`.
+
+**Full disks and one damaged part stopped a shard for good.** The repair needed room, nothing was deleted while any of the shard's history needed repair, and the upload that
+would have made room needed the damaged part. Deletion is now judged for each segment, and any server can decode a part as it uploads it. The read-back only compares the store with
+what was sent, so a decoded part is checked against the seal's fingerprint on its way (`a_part_that_decodes_to_other_bytes_...`). That cured real processes, and the story that we wrote for it still hung.
+It had found a second circle: whole copies fill a disk, they go only after a seal, and the seal needs a piece of parity for which that disk has no room to spare.
+Such a piece may now use the reserve. `a_group_that_fills_up_and_then_finds_its_oldest_parts_damaged_...` fails without either that or the rule for deletion.
+
+**A new leader let copies be deleted before it had heard of any.** `is_protected()` asked whether any *readable* segment was short of copies. To a leader that has only its own
+inventory nothing is readable, so it said yes, and the inputs of a compaction could go while they were all that was left. Orders now list the flushes that have not been
+shown to survive two lost disks, which for such a leader is all of them. Pinned by `copies_are_deleted_only_of_segments_...`.
+
+**A stated limit was false.** `docs/limits.md` let any number of former voters come back empty. That is true of the log, which is all that the model checks. But a replaced voter holds
+its pieces until repair has remade them, so two of those and one present voter lose history. `status` did say that no further disk could be lost. We could have made votes wait for history, but
+a shard would then run on three voters for the hours that a repair takes. We changed the page.
 
 **A revoked credential was served once, at a server's start.** The audit saw it in 1 restart of 12. Our first guess was that the loop checked callers against a list one turn
 old, and mending that changed nothing: 28 restarts of 96 still leaked. The queries were those under way when the list arrived, so the caller is now checked again when the

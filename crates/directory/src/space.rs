@@ -5,7 +5,7 @@
 //! | Reserves free | Below this |
 //! |---|---|
 //! | 7 | Replicas are moved away, and none is moved here |
-//! | 6 | Nothing that can wait is written here: no compaction, and no copy of another replica |
+//! | 6 | Nothing that can wait is written here: no compaction, and no repair unless it frees room |
 //! | 4 | [`DiskLevel::Low`]: a shard without three voters above this refuses new reports |
 //! | 2 | [`DiskLevel::Full`]: its shards go on without it, if they can |
 //! | 1 | No flush is written. The server takes itself out of service, and only deletes what has expired |
@@ -59,6 +59,11 @@ impl DiskSpace {
     /// Whether work that can wait may write `bytes`, and leave the server well clear of refusing reports.
     pub fn can_spare(self, bytes: u64) -> bool {
         self.free_bytes >= bytes.saturating_add(6 * self.reserve_bytes())
+    }
+
+    /// Whether work that will free more than it takes may write `bytes` first.
+    pub fn can_lend(self, bytes: u64) -> bool {
+        self.after(bytes).level() < DiskLevel::Full
     }
 
     /// How much more can be written before the disk is [`DiskLevel::Low`].

@@ -43,17 +43,25 @@ impl ReadAt for Bytes {
 /// column, and this serves a run with one larger read.
 pub struct ReadAhead<'a> {
     source: Source<'a>,
+    min_read_bytes: u64,
     /// Where each began, newest last.
     reads: Mutex<VecDeque<(u64, Bytes)>>,
 }
 
 impl<'a> ReadAhead<'a> {
-    const MIN_READ_BYTES: u64 = 64 << 10;
+    const LOOKUP_READ_BYTES: u64 = 64 << 10;
+    /// Several row groups.
+    const BULK_READ_BYTES: u64 = 2 << 20;
     /// One for each level of the index, and two for the columns.
     const READS_KEPT: usize = 5;
 
     pub fn of(source: Source<'a>) -> Source<'a> {
-        Box::new(Self { source, reads: Mutex::default() })
+        Box::new(Self { source, min_read_bytes: Self::LOOKUP_READ_BYTES, reads: Mutex::default() })
+    }
+
+    /// For a reader of the whole piece.
+    pub fn in_bulk(source: Source<'a>) -> Source<'a> {
+        Box::new(Self { source, min_read_bytes: Self::BULK_READ_BYTES, reads: Mutex::default() })
     }
 }
 
@@ -71,7 +79,7 @@ impl ReadAt for ReadAhead<'_> {
         if let Some(bytes) = reads.iter().find_map(within) {
             return Ok(bytes);
         }
-        let ahead = Self::MIN_READ_BYTES.min(self.bytes() - offset) as usize;
+        let ahead = self.min_read_bytes.min(self.bytes() - offset) as usize;
         let bytes = self.source.read_at(offset, len.max(ahead))?;
         if reads.len() == Self::READS_KEPT {
             reads.pop_front();

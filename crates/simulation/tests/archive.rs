@@ -74,6 +74,29 @@ fn while_the_store_is_of_no_use_acks_go_on_and_history_stays_local() {
     }
 }
 
+/// The holder may be out of service for want of the room that the archive would make.
+#[test]
+fn sealed_history_is_archived_while_the_holder_of_a_part_is_away() {
+    let mut world = World::new(7, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, VEHICLES) });
+    world.run_until_whole(seconds(10));
+    world.is_reporting = true;
+    world.run_for(seconds(10));
+    world.is_reporting = false;
+    world.run_for(seconds(20));
+    let has_a_part = |server: &ServerId| world.pieces_on(*server).iter().any(|(_, id)| id.piece.is_part());
+    let holder = (1..=5).map(ServerId).find(has_a_part).unwrap();
+    let other = ServerId(holder.0 % 5 + 1);
+    let sealed = world.pieces_on(other);
+
+    world.inflict(Fault::Kill(holder));
+    world.run_for(seconds(10));
+    world.set_archive(Archive::new("first".into(), 3));
+
+    world.run_until(seconds(300), |world| {
+        world.pieces_on(other).iter().any(|it| sealed.contains(it)).then(|| "it is still local".into())
+    });
+}
+
 #[test]
 fn uploads_that_are_under_way_when_the_archive_moves_strand_nothing() {
     for seed in 10..14 {

@@ -95,6 +95,31 @@ fn a_group_that_fills_up_resumes_once_it_has_an_archive() {
     }
 }
 
+/// The repair has no room until something is deleted, and nothing can be deleted until it has been uploaded.
+#[test]
+fn a_group_that_fills_up_and_then_finds_its_oldest_parts_damaged_resumes_once_it_has_an_archive() {
+    for seed in 1..=3 {
+        let mut world = with_small_disks(seed, 5, 1..=5);
+        fill(&mut world);
+        let victim = ServerId(seed as u16);
+        let mut oldest = world.pieces_on(victim);
+        oldest.dedup_by_key(|(shard, _)| *shard);
+        oldest.into_iter().for_each(|(shard, piece)| world.inflict(Fault::Damage(victim, shard, piece)));
+        // Something else takes the room that those had.
+        leave_free(&mut world, victim, 10 * RESERVE_BYTES / 3);
+        run_for(&mut world, seconds(10));
+
+        world.set_archive(Archive::new("lake".into(), 5));
+        world.is_reporting = false;
+        // No compaction has room, so a hundred small segments go one by one.
+        world.run_until(seconds(600), |world| {
+            let is_empty = world.servers().into_iter().all(|id| world.pieces_on(id).is_empty());
+            (!is_empty).then(|| "history is still on the disks".into())
+        });
+        finish(world);
+    }
+}
+
 #[test]
 fn two_full_disks_refuse_no_report_and_catch_up_once_reports_expire() {
     let mut world = with_small_disks(3, 5, [1, 2]);

@@ -98,7 +98,7 @@ impl DataDir {
         if space.is_exhausted() { Err(Failure::Full { path: self.path.clone() }) } else { Ok(space) }
     }
 
-    fn space(&self) -> Result<DiskSpace, Failure> {
+    pub(crate) fn space(&self) -> Result<DiskSpace, Failure> {
         let disk = fs::space(&self.path).map_err(Failure::reading(&self.path))?;
         let capacity_bytes = self.capacity_bytes.unwrap_or(u64::MAX);
         Ok(DiskSpace {

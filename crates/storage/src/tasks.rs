@@ -94,7 +94,8 @@ fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -
     let throttle = Throttle::new(MAX_COMPACTION_BYTES_PER_S.min(COMPACTION_BYTES_PER_S * backlog));
     let mut patience = shared.data_dir.tuning().give_way_for;
     let mut pace = |bytes| loop {
-        let is_wanted = shared.manifest(shard).is_some_and(|it| it.keeps(shared.data_dir.server(), id));
+        let is_wanted =
+            shared.manifest(shard).is_some_and(|it| task.is_wanted(&it, shared.data_dir.server()));
         if shared.is_stopped() || replica.is_retired() || !is_wanted {
             return Err(Error::Stopped);
         } else if Crew::of(&task) == Crew::Repair || bytes == 0 {
@@ -107,7 +108,7 @@ fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -
         patience = patience.saturating_sub(GIVE_WAY_STEP);
     };
     let sources = Sources::new(shared, folder, silent, Urgency::Background);
-    let job = Work { shared, folder, sources, manifest: &manifest, id };
+    let job = Work { shared, folder, sources, manifest: &manifest, task };
     let made = match (task.recipe, folder.description(id)) {
         (Recipe::Compact, None) => job.compact(&mut pace),
         (Recipe::Rebuild(parts), held) if held != Some(id.piece.description(&parts)) => {
@@ -124,13 +125,13 @@ struct Work<'a> {
     folder: &'a Folder,
     sources: Sources<'a>,
     manifest: &'a Manifest,
-    id: PieceId,
+    task: Task,
 }
 
 impl Work<'_> {
     fn compact(&self, pace: Pace<'_>) -> Result<(), Error> {
-        let piece = self.id.piece;
-        let inputs = self.manifest.inputs_of(self.id.segment).ok_or(Error::Stopped)?.iter();
+        let piece = self.task.piece.piece;
+        let inputs = self.manifest.inputs_of(self.task.piece.segment).ok_or(Error::Stopped)?.iter();
         let inputs = inputs.map(|input| self.sources.open_part(input, PieceId { segment: input.id, piece }));
         let inputs = inputs.collect::<Result<Vec<_>, _>>()?;
         let mut left_bytes = inputs.iter().map(|input| input.description().bytes).sum();
@@ -145,12 +146,12 @@ impl Work<'_> {
             }
             Ok(ControlFlow::<Infallible>::Continue(()))
         })?;
-        let (file, description) = writer.finish_file(self.folder.shard(), self.id)?;
-        Ok(self.folder.add(self.id, description, file)?)
+        let (file, description) = writer.finish_file(self.folder.shard(), self.task.piece)?;
+        Ok(self.folder.add(self.task.piece, description, file)?)
     }
 
     fn rebuild(&self, parts: [Description; PARTS], pace: Pace<'_>) -> Result<(), Error> {
-        let (id, description) = (self.id, self.id.piece.description(&parts));
+        let (id, description) = (self.task.piece, self.task.piece.piece.description(&parts));
         let listed = self.manifest.holding(id.segment.last).filter(|segment| segment.id == id.segment);
         let being_compacted =
             Segment { id: id.segment, last_index: 0, seal: None, lost: Pieces::NONE, archived: None };
@@ -176,7 +177,9 @@ impl Work<'_> {
     }
 
     fn check_room(&self, bytes: u64) -> Result<(), Error> {
-        if self.shared.data_dir.has_room_for(bytes) { Ok(()) } else { Err(Error::NoRoom(bytes)) }
+        let fits =
+            |space| self.task.fits(bytes, space, self.manifest, |id| self.folder.description(id).is_some());
+        if self.shared.data_dir.space().is_ok_and(fits) { Ok(()) } else { Err(Error::NoRoom(bytes)) }
     }
 }
 

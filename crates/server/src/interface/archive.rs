@@ -20,7 +20,7 @@ pub struct Transfer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransferStep {
-    /// From this server's own file. Without `replace`, an object of the right length is left as it is.
+    /// From any pieces that can be had. Without `replace`, an object of the right length is left as it is.
     /// Either way, a small receipt is put beside it, named by the transfer's id.
     Upload { replace: bool },
     /// Counts only if that upload's receipt is there too. The object alone could be one that this server

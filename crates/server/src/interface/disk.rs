@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use context::{GroupTime, WrappedSecret};
 use directory::{
-    Description, Directory, LogId, Manifest, Object, ObjectFault, PARTS, Piece, PieceId, Pieces, SegmentId,
-    ServerId,
+    Description, Directory, DiskSpace, LogId, Manifest, Object, ObjectFault, PARTS, Piece, PieceId, Pieces,
+    SegmentId, ServerId,
 };
 use replication::{Checkpointed, Index, LogWrite, Proof, SavedLog};
 use serde::{Deserialize, Serialize};
@@ -134,6 +134,33 @@ pub struct Task {
     pub recipe: Recipe,
     /// How many more disks its segment could lose. The lowest of all a server's shards goes first.
     pub spare_disks: u8,
+}
+
+impl Task {
+    /// Orders can be late, or from a leader that has been deposed, and a task can outlast its reason.
+    pub fn is_wanted(&self, manifest: &Manifest, by: ServerId) -> bool {
+        let listed = manifest.holding(self.piece.segment.last).filter(|it| it.id == self.piece.segment);
+        let is_current = match (listed, self.recipe) {
+            (Some(segment), Recipe::Rebuild(parts)) => segment.seal.is_none_or(|seal| seal.parts == parts),
+            _ => manifest.compacting == Some(self.piece.segment),
+        };
+        is_current && manifest.keeps(by, self.piece)
+    }
+
+    /// Whether a disk with `space` may write `bytes` more of it. A whole copy that the disk `has` can be deleted
+    /// only once its segment is sealed, so a piece for that seal must not wait for room to spare.
+    pub fn fits(
+        &self,
+        bytes: u64,
+        space: DiskSpace,
+        manifest: &Manifest,
+        has: impl Fn(PieceId) -> bool,
+    ) -> bool {
+        let listed = manifest.holding(self.piece.segment.last).filter(|it| it.id == self.piece.segment);
+        let frees_room = listed.is_some_and(|it| it.seal.is_none())
+            && Piece::PARTS.into_iter().all(|piece| has(PieceId { piece, ..self.piece }));
+        if frees_room { space.can_lend(bytes) } else { space.can_spare(bytes) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

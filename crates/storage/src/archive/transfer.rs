@@ -1,15 +1,15 @@
-//! Uploads a part from this disk, or reads back one that another server has uploaded.
+//! Uploads a part, or reads back one that another server has uploaded.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use directory::{LogId, Object, Piece};
-use history::{CheckedPiece, ReadAt};
+use history::{CheckedPiece, Folder, ReadAhead, ReadAt, Source};
 use server::{Done, Transfer, TransferStep, Transferred};
 use wire::ShardId;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{Connection, Work, connect, spawn};
-use crate::{lock, shared::Shared};
+use crate::{copy::Urgency, lock, shared::Shared, sources::Sources};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
 const READ_BYTES: u64 = 1 << 20;
@@ -46,8 +46,11 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
     let replica = shared.replica(LogId::Shard(shard));
     let folder =
         replica.as_ref().and_then(|replica| replica.folder.as_ref()).ok_or("it does not hold that shard")?;
-    // Every byte is checked against the file's checksums, which the seal's fingerprint depends on.
-    let uploaded = folder.checked(object.id).map_err(Failed::Here).and_then(|piece| {
+    let sources = Sources::new(shared, folder, &[], Urgency::Background);
+    // Every byte, decoded or not, is checked against the part's checksums, and those against the fingerprint
+    // in the manifest. The read-back only shows that the store has what was sent.
+    let part = find(shared, folder, &sources, object).and_then(|it| CheckedPiece::open(it, shard, object.id));
+    let uploaded = part.map_err(Failed::Here).and_then(|piece| {
         match piece.description().fingerprint == object.fingerprint {
             true => upload(shared, &connection, &piece, &path, replace),
             false => Err(Failed::Here(history::Error::Unavailable(object.id))),
@@ -67,6 +70,21 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
             Err(why)
         }
     }
+}
+
+/// A part that is not on this disk is copied or decoded as it is sent, and so needs no room here.
+fn find<'a>(
+    shared: &Shared,
+    folder: &Folder,
+    sources: &'a Sources<'_>,
+    Object { id, fingerprint }: Object,
+) -> Result<Source<'a>, history::Error> {
+    if folder.description(id).is_some_and(|here| here.fingerprint == fingerprint) {
+        return folder.source(id);
+    }
+    let listed = shared.manifest(folder.shard()).and_then(|it| it.holding(id.segment.last).copied());
+    let segment = listed.filter(|it| it.id == id.segment).ok_or(history::Error::Unavailable(id))?;
+    sources.piece(&segment, id, segment.seal.map(|seal| seal.parts)).map(ReadAhead::in_bulk)
 }
 
 fn read_back(

@@ -1,10 +1,13 @@
 //! Erasure-coded history on five real disks, each with one piece of every segment.
 
-use std::{fs, os::unix::fs::symlink, path::Path};
+use std::{fs, os::unix::fs::symlink, path::Path, sync::mpsc};
 
-use directory::{Manifest, ManifestChange, Piece, PieceId, Pieces, Redundancy, Seal, SegmentId};
-use server::{Done, Job, Recipe};
+use directory::{Manifest, ManifestChange, PARITY_FILE, Piece, PieceId, Pieces, Redundancy, Seal, SegmentId};
+use server::{Done, Job, Recipe, Transfer, TransferStep, Transferred};
+use tempfile::TempDir;
+use wire::ShardId;
 use wrenfield_storage::{Event, Failure};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::group::{Disk, eventually, flip, flush_job, group, manifest_with, part};
 
@@ -122,6 +125,46 @@ fn history_that_three_servers_could_not_read_for_a_while_comes_back_by_itself() 
     assert!(disks[1].can_read(FLUSHES));
 }
 
+/// What ends up in a new archive when `disk` is told to upload the part that holds flush 2's reports.
+fn upload(disk: &Disk, manifest: &Manifest) -> Option<Vec<u8>> {
+    let (lake, shard) = (TempDir::new().unwrap(), ShardId(0));
+    disk.use_archive(lake.path());
+    let (object, _) = manifest.holding(2).unwrap().object(piece(0)).unwrap();
+    let step = TransferStep::Upload { replace: false };
+    disk.storage().submit(Job::Transfer(Transfer { id: 1, shard, object, epoch: 0, step }));
+    let Done::Transferred { outcome, .. } = disk.done() else { panic!("not a transfer") };
+    let uploaded = fs::read(lake.path().join(object.path(1, shard))).ok();
+    assert_eq!(uploaded.is_some(), matches!(outcome, Transferred::Checksum(_)), "{outcome:?}");
+    uploaded
+}
+
+#[test]
+fn a_part_that_no_disk_has_is_decoded_as_it_is_uploaded() {
+    let (mut disks, manifest) = coded();
+    disks[0].stop();
+
+    assert!(upload(&disks[1], &manifest) == fs::read(disks[0].segment(2, 2)).ok());
+    assert!(!disks[1].has(part(2, 2)), "a full disk would have no room for it");
+}
+
+/// The read-back only compares the store with what was sent, and every piece is deleted after it.
+#[test]
+fn a_part_that_decodes_to_other_bytes_than_were_sealed_is_never_uploaded() {
+    let (mut disks, manifest) = coded();
+    disks[0].stop();
+    // Parity that was computed wrongly passes its own checksums.
+    let id = PieceId { piece: piece(3), ..part(2, 2) };
+    let mut file = fs::read(disks[3].file(id)).unwrap();
+    let framed = file[PARITY_FILE.header_bytes as usize..].chunks_mut(PARITY_FILE.block_bytes as usize + 8);
+    let (block, checksum) = { framed }.next().unwrap().split_last_chunk_mut().unwrap();
+    block[3000] ^= 1;
+    *checksum = xxh3_64_with_seed(block, disks[3].description(id).unwrap().fingerprint).to_le_bytes();
+    fs::write(disks[3].file(id), file).unwrap();
+
+    assert_eq!(upload(&disks[3], &manifest), None);
+    assert!(disks[3].has(id), "the parity's own checksums were meant to pass");
+}
+
 #[test]
 fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_loses_nothing() {
     let (mut disks, mut manifest) = coded();
@@ -149,6 +192,29 @@ fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_lose
     }
     [0, 4].into_iter().for_each(|number| disks[number].stop());
     assert!(disks[1].can_read(FLUSHES));
+}
+
+/// The order was to fit another build's parts, which then went with their holder's disk.
+#[test]
+fn a_task_that_is_under_way_never_replaces_a_piece_that_a_seal_has_since_named() {
+    let (disks, sealed) = coded();
+    let (id, mut unsealed) =
+        (PieceId { piece: piece(3), ..part(2, 2) }, manifest_with(Redundancy::Coded, FLUSHES));
+    let (before, parts) = (disks[3].description(id), sealed.holding(2).unwrap().seal.unwrap().parts);
+    unsealed.apply(ManifestChange::Lose(id.segment, Pieces::PARTS - piece(0).into()));
+    let ((has_begun, began), (go_on, may_go_on)) = (mpsc::channel(), mpsc::channel::<()>());
+    *disks[3].network.on_read.lock().unwrap() = Some(Box::new(move |_| {
+        let _ = (has_begun.send(()), may_go_on.recv());
+        Ok(())
+    }));
+    disks[3].order(&unsealed, id, Recipe::Rebuild([parts[0], Default::default(), Default::default()]));
+    began.recv().unwrap();
+
+    disks[3].show(&sealed);
+    drop(go_on);
+
+    eventually(|| (disks[3].status().tasks == 0).then_some(()));
+    assert_eq!(disks[3].description(id), before);
 }
 
 #[test]

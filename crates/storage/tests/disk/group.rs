@@ -73,7 +73,7 @@ impl Write for Connection {
 pub struct Disk {
     running: Option<(Storage, mpsc::Receiver<Event>)>,
     id: ServerId,
-    network: Arc<Network>,
+    pub network: Arc<Network>,
     batches: u64,
     /// For its next start.
     pub copy_bytes_per_s: u64,
@@ -206,6 +206,15 @@ impl Disk {
 
     pub fn show(&self, manifest: &Manifest) {
         self.storage().submit(Job::Manifest { shard: ShardId(0), manifest: Arc::new(manifest.clone()) });
+    }
+
+    /// Until its next start.
+    pub fn use_archive(&self, lake: &Path) {
+        let url = format!("file://{}", lake.display());
+        archive::Store::new(&url, Path::new("")).unwrap().mark(1).unwrap();
+        self.storage().open_archives_with(|url| archive::Store::new(url, Path::new("")));
+        let archive = Some(directory::Archive::new(url, 1));
+        self.storage().set_directory(Arc::new(Directory { archive, ..directory(0) }));
     }
 
     pub fn has(&self, piece: PieceId) -> bool {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Inventory, compaction,
-    survey::{Inventories, Survey},
+    survey::{Inventories, Survey, Unprotected},
 };
 use crate::{
     Census, HeardFrom, Task,
@@ -27,8 +27,8 @@ pub(crate) struct Orders {
     pub tasks: Vec<Task>,
     /// The servers that it would be a waste of time to ask for anything.
     pub silent: Vec<ServerId>,
-    /// While any history is short of copies, none is deleted.
-    pub may_reduce_copies: bool,
+    /// No copy of these is deleted. Other history does not wait for them, since their repair may need its room.
+    pub unprotected: Unprotected,
 }
 
 pub(crate) struct Coordinator {
@@ -119,7 +119,7 @@ impl Coordinator {
                 version: self.inventories.get(&server).map(|(_, inventory)| inventory.state.version),
                 tasks: self.survey.tasks.get(&server).cloned().unwrap_or_default(),
                 silent: self.silent(local.layout()),
-                may_reduce_copies: self.survey.is_protected(),
+                unprotected: self.survey.unprotected.clone(),
             };
             local.reply(self.log, asker, 0, Reply::Orders(Box::new(orders)));
         }
@@ -163,12 +163,9 @@ impl Coordinator {
     /// The compaction to begin now, if any. It goes in an entry of its own, since it voids inventories.
     pub fn take_compaction(&mut self, manifest: &Manifest) -> Vec<ManifestChange> {
         let is_idle = self.changes_in_flight == 0 && !self.is_survey_stale && manifest.compacting.is_none();
-        let due = (is_idle && self.survey.is_protected()).then(|| compaction::due(manifest)).flatten();
-        let is_ready = |id: &SegmentId| {
-            let is_whole =
-                |flush| !self.survey.unreadable.iter().any(|(it, _)| it.flushes().contains(&flush));
-            manifest.inputs_of(*id).is_some() && id.flushes().all(is_whole)
-        };
+        let due = (is_idle && !self.survey.has_urgent_repairs()).then(|| compaction::due(manifest)).flatten();
+        let is_ready =
+            |id: &SegmentId| manifest.inputs_of(*id).is_some() && !self.survey.unprotected.overlaps(*id);
         let changes = Vec::from_iter(due.filter(is_ready).map(ManifestChange::Compact));
         self.proposing(changes)
     }

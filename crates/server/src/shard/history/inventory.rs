@@ -12,6 +12,8 @@ use directory::{Description, Manifest, Piece, PieceId, Pieces, SegmentId, Server
 use replication::Incarnation;
 use serde::{Deserialize, Serialize};
 
+use super::survey::Unprotected;
+
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A change is reported at once, but a burst of them no more often than this.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(50);
@@ -77,22 +79,23 @@ impl Holding {
         held.map(|id| id.piece).collect()
     }
 
-    /// The pieces to delete now. Without `may_reduce_copies`, those are only the expired ones.
+    /// The pieces to delete now. Without the leader's word on what is `unprotected`, those are only the expired ones.
     pub fn take_garbage(
         &mut self,
         manifest: &Manifest,
         me: ServerId,
-        may_reduce_copies: bool,
+        unprotected: Option<&Unprotected>,
     ) -> Vec<PieceId> {
-        let is_garbage = |id: &PieceId| {
-            !manifest.keeps(me, *id)
-                && !self.deleting.contains(id)
-                && (may_reduce_copies || manifest.holding(id.segment.last).is_none())
+        let is_needless = |id: &PieceId| !manifest.keeps(me, *id) && !self.deleting.contains(id);
+        let may_go = |id: &PieceId| {
+            manifest.holding(id.segment.last).is_none()
+                || unprotected.is_some_and(|it| !it.overlaps(id.segment))
         };
-        let garbage = Vec::from_iter(self.pieces.keys().copied().filter(is_garbage));
+        let (garbage, spared): (Vec<_>, Vec<_>) =
+            self.pieces.keys().copied().filter(is_needless).partition(may_go);
         self.deleting.extend(&garbage);
         self.version += u64::from(!garbage.is_empty());
-        self.may_have_garbage &= !may_reduce_copies;
+        self.may_have_garbage = !spared.is_empty();
         garbage
     }
 

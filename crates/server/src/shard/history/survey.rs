@@ -1,11 +1,12 @@
 //! Compares a shard's manifest with what its servers say that they hold, and works out what to do.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use directory::{
     Description, Holders, Manifest, ManifestChange, PARTS, Piece, PieceId, Pieces, Seal, Segment, SegmentId,
     ServerId,
 };
+use serde::{Deserialize, Serialize};
 
 use super::Inventory;
 use crate::{Recipe, Spread, Task};
@@ -32,11 +33,32 @@ pub(super) struct Survey {
     pub least_spare: Option<u8>,
     /// The parts that cannot be had from the servers that have reported.
     pub unreadable: Vec<(SegmentId, Pieces)>,
+    pub unprotected: Unprotected,
     /// The oldest segment that is not yet sealed on the target, with every piece still there.
     pub first_unfinished: Option<Segment>,
     /// The oldest of those that is not safe without the servers outside the target.
     pub first_unmoved: Option<Segment>,
     pub spreads: Vec<Spread>,
+}
+
+/// The flushes that the inventories to hand do not show to survive the loss of any two disks, in runs.
+/// For a leader that has heard from few servers, that is all of them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Unprotected(Vec<Range<u64>>);
+
+impl Unprotected {
+    /// Call with the oldest first.
+    fn add(&mut self, segment: SegmentId) {
+        match self.0.last_mut() {
+            Some(last) if last.end == segment.first => last.end = segment.flushes().end,
+            _ => self.0.push(segment.flushes()),
+        }
+    }
+
+    pub fn overlaps(&self, segment: SegmentId) -> bool {
+        let next = self.0.partition_point(|run| run.end <= segment.first);
+        self.0.get(next).is_some_and(|run| run.start <= segment.last)
+    }
 }
 
 /// What the servers have of one segment.
@@ -69,9 +91,9 @@ impl Survey {
         survey
     }
 
-    /// Whether every segment that can be read would survive the loss of any two disks.
-    pub fn is_protected(&self) -> bool {
-        self.least_spare.is_none_or(|spare| spare >= FULL_PROTECTION)
+    /// Whether any segment that can be repaired would not survive the loss of two more disks.
+    pub fn has_urgent_repairs(&self) -> bool {
+        self.least_spare.is_some_and(|spare| spare < FULL_PROTECTION)
     }
 
     fn add_segment(&mut self, copies: &Copies<'_>, wanted: Holders, manifest: &Manifest, leader: ServerId) {
@@ -105,11 +127,15 @@ impl Survey {
         if lacking.is_empty() {
             return self.seals.extend(copies.seal(wanted, manifest));
         }
+        let spare_disks = copies.spare_disks(|_| true);
+        if spare_disks != Some(FULL_PROTECTION) {
+            self.unprotected.add(segment.id);
+        }
         if lacking.iter().all(|(server, _)| is_coming(server)) {
             return;
         }
         self.damaged += 1;
-        let Some(spare_disks) = copies.spare_disks(|_| true) else {
+        let Some(spare_disks) = spare_disks else {
             // An inventory says nothing of a flush that its server had yet to apply, and may have in its log.
             let may_have_it = |(&server, inventory): (&ServerId, &&Inventory)| {
                 (server == leader || is_in_target(server)) && inventory.state.in_log.end <= segment.id.last
@@ -265,7 +291,10 @@ mod tests {
     use directory::{Milestone, Redundancy};
     use replication::Incarnation;
 
-    use super::{super::inventory::ReplicaState, *};
+    use super::{
+        super::inventory::{Holding, ReplicaState},
+        *,
+    };
 
     #[test]
     fn parity_is_not_remade_to_fit_a_part_that_only_stands_in_for_an_absent_holders() {
@@ -293,5 +322,68 @@ mod tests {
         inventories.remove(&servers[1]);
         let survey = Survey::of(&manifest, &inventories, servers[0]);
         assert_eq!(survey.tasks.values().flatten().count(), 0);
+    }
+
+    const SERVERS: [ServerId; 5] = [ServerId(1), ServerId(2), ServerId(3), ServerId(4), ServerId(5)];
+    const SEALED: [Description; 3] = [Description { bytes: 1, fingerprint: 1 }; 3];
+
+    fn coded() -> (Manifest, Holders) {
+        let (mut manifest, holders) = (Manifest::default(), Holders::among(SERVERS, Redundancy::Coded, None));
+        manifest.apply(ManifestChange::Target(holders));
+        (manifest, holders)
+    }
+
+    fn inventory(state: ReplicaState, pieces: impl IntoIterator<Item = PieceId>) -> Inventory {
+        let pieces = pieces.into_iter().map(|id| (id, id.piece.description(&SEALED))).collect();
+        Inventory { incarnation: Incarnation(1), number: 1, state, pieces: Some(pieces) }
+    }
+
+    /// The inputs of a compaction are garbage once it is sealed, and may yet be all that is left of its reports.
+    #[test]
+    fn copies_are_deleted_only_of_segments_that_the_inventories_show_to_be_protected() {
+        let (mut manifest, holders) = coded();
+        let seal = Seal { parts: SEALED, holders };
+        let flushes = [1, 2, 3, 4].map(|index| manifest.flush(Milestone { term: 1, index }));
+        flushes.iter().for_each(|flush| manifest.apply(ManifestChange::Seal(*flush, seal)));
+        let compacted = [0, 2].map(|first| SegmentId { first, last: first + 1, term: 1 });
+        for id in compacted {
+            manifest.apply(ManifestChange::Compact(id));
+            manifest.apply(ManifestChange::Seal(id, seal));
+        }
+        let with = |segments: &[SegmentId], piece| {
+            let state = ReplicaState { in_log: 4..4, first_unwritten: 4, ..ReplicaState::default() };
+            inventory(state, segments.iter().map(|&segment| PieceId { segment, piece }))
+        };
+        let deleted_inputs = |held: &[Inventory]| {
+            let survey = Survey::of(&manifest, &SERVERS.into_iter().zip(held).collect(), SERVERS[0]);
+            let mut holding = Holding::default();
+            holding.change(
+                flushes.map(|segment| (PieceId { segment, piece: Piece::PARTS[0] }, Some(SEALED[0]))),
+            );
+            let garbage = holding.take_garbage(&manifest, SERVERS[0], Some(&survey.unprotected));
+            Vec::from_iter(garbage.iter().map(|id| id.segment.first))
+        };
+        let mut held = Vec::from_iter(Pieces::ALL.iter().map(|piece| with(&compacted, piece)));
+
+        assert_eq!(deleted_inputs(&held), [0, 1, 2, 3]);
+        assert_eq!(deleted_inputs(&held[..1]), [0; 0], "a new leader has heard only from itself");
+        held[1] = with(&compacted[1..], Piece::PARTS[1]);
+        assert_eq!(deleted_inputs(&held), [2, 3], "the repair of one may need the room of another's");
+    }
+
+    /// A replica applies an entry that others have committed before its own disk has it.
+    #[test]
+    fn old_holders_are_needed_until_three_new_ones_have_synced_a_flush_and_not_merely_applied_it() {
+        let (mut manifest, _) = coded();
+        manifest.flush(Milestone { term: 1, index: 1 });
+        let has_moved = |synced_flushes: [u64; 3]| {
+            let held = synced_flushes.map(|synced_flushes| {
+                inventory(ReplicaState { in_log: 0..1, synced_flushes, ..ReplicaState::default() }, [])
+            });
+            Survey::of(&manifest, &SERVERS.into_iter().zip(&held).collect(), SERVERS[0])
+                .first_unmoved
+                .is_none()
+        };
+        assert_eq!([[1, 1, 0], [1, 1, 1]].map(has_moved), [false, true]);
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use directory::{Manifest, ManifestChange, Pieces, SegmentId};
 use replication::Replica;
 
-use super::{Orders, inventory::ReplicaState};
+use super::{Orders, inventory::ReplicaState, survey::Unprotected};
 use crate::{
-    Checkpoint, Gap, HistoryStatus, Job, Outbox, Recipe, Scrub, Task,
+    Checkpoint, Gap, HistoryStatus, Job, Outbox, Scrub,
     local::Local,
     peers::{Call, Reply},
     shard::{Command, Shard, State, entry::Records},
@@ -25,7 +25,7 @@ impl Shard {
                 manifest: self.manifest_on_disk.insert(manifest.clone()).clone(),
             });
             self.holding.may_have_garbage = true;
-            self.delete_garbage(false, local, out);
+            self.delete_garbage(None, local, out);
         }
         let (manifest, is_swamped) = (&self.state.manifest, self.is_swamped(local));
         self.flushes.advance(manifest, &self.holding, is_swamped, local.disk_space, local.now, &mut out.jobs);
@@ -96,22 +96,20 @@ impl Shard {
     }
 
     pub fn follow_orders(&mut self, orders: Orders, replica: &Replica, local: &Local, out: &mut Outbox) {
-        let Orders { version, mut tasks, silent, may_reduce_copies } = orders;
+        let Orders { version, mut tasks, silent, unprotected } = orders;
         self.holding.acknowledged(version);
         // Until it is trusted it may be replaying an old manifest, by which a piece of ours is another's.
-        if may_reduce_copies && replica.is_trusted() && self.holding.may_have_garbage {
-            self.delete_garbage(true, local, out);
+        if replica.is_trusted() && self.holding.may_have_garbage {
+            self.delete_garbage(Some(&unprotected), local, out);
         }
-        tasks.retain(|task| {
-            is_current(task, &self.state.manifest) && self.state.manifest.keeps(local.me, task.piece)
-        });
+        tasks.retain(|task| task.is_wanted(&self.state.manifest, local.me));
         if std::mem::replace(&mut self.has_tasks, !tasks.is_empty()) || self.has_tasks {
             out.jobs.push(Job::Make { shard: self.id, tasks, silent });
         }
     }
 
-    fn delete_garbage(&mut self, may_reduce_copies: bool, local: &Local, out: &mut Outbox) {
-        let pieces = self.holding.take_garbage(&self.state.manifest, local.me, may_reduce_copies);
+    fn delete_garbage(&mut self, unprotected: Option<&Unprotected>, local: &Local, out: &mut Outbox) {
+        let pieces = self.holding.take_garbage(&self.state.manifest, local.me, unprotected);
         if !pieces.is_empty() {
             out.jobs.push(Job::Delete { shard: self.id, pieces });
         }
@@ -172,15 +170,6 @@ impl Shard {
         });
         let gaps = runs.into_iter().map(|(part, flushes)| self.state.gap(self.id, part, flushes));
         gaps.filter(|gap| gap.from != gap.until).collect()
-    }
-}
-
-/// Orders can be late, or from a leader that has been deposed.
-fn is_current(task: &Task, manifest: &Manifest) -> bool {
-    let listed = manifest.holding(task.piece.segment.last).filter(|it| it.id == task.piece.segment);
-    match (listed, task.recipe) {
-        (Some(segment), Recipe::Rebuild(parts)) => segment.seal.is_none_or(|seal| seal.parts == parts),
-        _ => manifest.compacting == Some(task.piece.segment),
     }
 }
 

@@ -1,6 +1,9 @@
 //! Takes one segment to the archive: each part is uploaded by a server that holds it, and read back by a
 //! server in another site. That shows the bytes to be intact, and the store to be one that sites share.
 //!
+//! Failing that, any server uploads it, from whatever pieces there are. An upload must not wait for a repair,
+//! because on full disks the repair is waiting for the room that the upload will make.
+//!
 //! None of this is in the log. A new leader starts again, and an object that is already there is not sent twice.
 
 use std::time::Duration;
@@ -67,6 +70,9 @@ impl Upload {
     pub fn advance(&mut self, holders: Holders, silent: &[ServerId], local: &mut Local) {
         let layout = &local.gossip.directory().layout;
         let site = |server| layout.members.get(&server).map(|member| member.site);
+        let present = || {
+            holders.iter().filter(|(server, _)| !silent.contains(server) && !layout.removed.contains(server))
+        };
         for (part, upload) in Piece::PARTS.into_iter().zip(&mut self.parts) {
             let Some((object, _)) = self.segment.object(part).filter(|_| local.now >= upload.send_at) else {
                 continue;
@@ -77,9 +83,10 @@ impl Upload {
                 Stage::Uploaded { id, by, .. } => (TransferStep::ReadBack { upload: id }, Some(by)),
                 Stage::Verified { .. } => continue,
             };
-            let able = holders.iter().filter(|&(server, pieces)| {
-                let suits = uploader.map_or(pieces.contains(part), |uploader| site(uploader) != site(server));
-                suits && !silent.contains(&server) && !layout.removed.contains(&server)
+            let is_for_a_holder = upload.failures == 0 && present().any(|(_, pieces)| pieces.contains(part));
+            let able = present().filter(|&(server, pieces)| match uploader {
+                Some(uploader) => site(uploader) != site(server),
+                None => pieces.contains(part) || !is_for_a_holder,
             });
             let able = Vec::from_iter(able.map(|(server, _)| server));
             // At random, so that one server with bad credentials holds nothing up for long.
