@@ -94,7 +94,9 @@ renamed it all back. So the file stays, counts for nothing, and is tried again. 
 would have made room needed the damaged part. Deletion is now judged for each segment, and any server can decode a part as it uploads it. The read-back only compares the store with
 what was sent, so a decoded part is checked against the seal's fingerprint on its way (`a_part_that_decodes_to_other_bytes_...`). That cured real processes, and the story that we wrote for it still hung.
 It had found a second circle: whole copies fill a disk, they go only after a seal, and the seal needs a piece of parity for which that disk has no room to spare.
-Such a piece may now use the reserve. `a_group_that_fills_up_and_then_finds_its_oldest_parts_damaged_...` fails without either that or the rule for deletion.
+We let such a piece use the reserve, which is the only cure without an archive. The story then passed, until an unrelated change
+of timing left the disk with no reserve to use. So the archive no longer waits for a seal either. Pinned by `a_group_that_fills_up_and_then_finds_its_oldest_parts_damaged_...`
+and `history_is_archived_while_the_holder_of_a_part_is_away`.
 
 **A new leader let copies be deleted before it had heard of any.** `is_protected()` asked whether any *readable* segment was short of copies. To a leader that has only its own
 inventory nothing is readable, so it said yes, and the inputs of a compaction could go while they were all that was left. Orders now list the flushes that have not been

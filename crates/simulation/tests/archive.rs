@@ -74,27 +74,28 @@ fn while_the_store_is_of_no_use_acks_go_on_and_history_stays_local() {
     }
 }
 
-/// The holder may be out of service for want of the room that the archive would make.
+/// The holder may be out of service for want of the room that the archive would make. The older segments
+/// then lack a part, and the newer ones cannot be sealed.
 #[test]
-fn sealed_history_is_archived_while_the_holder_of_a_part_is_away() {
+fn history_is_archived_while_the_holder_of_a_part_is_away() {
     let mut world = World::new(7, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, VEHICLES) });
     world.run_until_whole(seconds(10));
     world.is_reporting = true;
     world.run_for(seconds(10));
-    world.is_reporting = false;
-    world.run_for(seconds(20));
     let has_a_part = |server: &ServerId| world.pieces_on(*server).iter().any(|(_, id)| id.piece.is_part());
     let holder = (1..=5).map(ServerId).find(has_a_part).unwrap();
-    let other = ServerId(holder.0 % 5 + 1);
-    let sealed = world.pieces_on(other);
-
     world.inflict(Fault::Kill(holder));
     world.run_for(seconds(10));
+    world.is_reporting = false;
+    world.run_until_acked(seconds(20));
+
     world.set_archive(Archive::new("first".into(), 3));
 
-    world.run_until(seconds(300), |world| {
-        world.pieces_on(other).iter().any(|it| sealed.contains(it)).then(|| "it is still local".into())
+    world.run_until(seconds(400), |world| {
+        (world.reports_in_archive() < acceptances(world)).then(|| "some reports are still local".into())
     });
+    world.inflict(Fault::Restart(holder, OnDisk::Empty));
+    drain(&mut world);
 }
 
 #[test]

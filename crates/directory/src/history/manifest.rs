@@ -71,7 +71,7 @@ pub enum ManifestChange {
     CompactBefore(u64),
     Lose(SegmentId, Pieces),
     ArchiveEpoch(u64),
-    /// These `parts` were uploaded under the settings of `epoch`, and read back.
+    /// These `parts` were uploaded under the settings of `epoch`, and read back. That seals a segment too.
     Archived {
         id: SegmentId,
         epoch: u64,
@@ -193,9 +193,13 @@ impl Manifest {
             ManifestChange::ArchiveEpoch(epoch) => self.archive_epoch = self.archive_epoch.max(epoch),
             ManifestChange::Archived { id, epoch, parts, checksums } => {
                 let is_next =
-                    |next: &Segment| next.id == id && next.seal.is_some_and(|seal| seal.parts == parts);
-                if epoch == self.archive_epoch && self.next_to_archive().is_some_and(is_next) {
-                    self.change(id, |segment| segment.archived = Some(checksums));
+                    |next: &Segment| next.id == id && next.seal.is_none_or(|seal| seal.parts == parts);
+                if epoch == self.archive_epoch
+                    && let Some(next) = self.next_to_archive().copied().filter(is_next)
+                    && let Some(holders) = next.seal.map(|seal| seal.holders).or(self.target)
+                {
+                    let (seal, archived) = (Some(Seal { parts, holders }), Some(checksums));
+                    self.change(id, |segment| *segment = Segment { seal, archived, ..next });
                     self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
                 }
             }

@@ -292,3 +292,26 @@ pub enum Found {
     /// Likewise, in this object, which is missing or fails its checksums.
     ArchiveDamaged(Object),
 }
+
+#[cfg(test)]
+mod tests {
+    use directory::Milestone;
+
+    use super::*;
+
+    #[test]
+    fn only_a_piece_that_will_let_a_whole_copy_go_is_made_on_a_disk_that_is_low() {
+        let mut manifest = Manifest::default();
+        let segment = manifest.flush(Milestone { term: 1, index: 1 });
+        let piece = PieceId { segment, piece: Pieces::ALL.iter().last().unwrap() };
+        let task = Task { piece, recipe: Recipe::Rebuild(Default::default()), spare_disks: 2 };
+        // A reserve is 100 bytes.
+        let fits = |(free_bytes, has_whole_copy)| {
+            task.fits(10, DiskSpace { total_bytes: 2000, free_bytes }, &manifest, |_| has_whole_copy)
+        };
+        assert_eq!(
+            [(700, false), (300, false), (300, true), (200, true)].map(fits),
+            [true, false, true, false]
+        );
+    }
+}

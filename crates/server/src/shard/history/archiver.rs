@@ -9,12 +9,12 @@
 use std::{sync::Arc, time::Duration};
 
 use context::GroupTime;
-use directory::{Archive, Manifest, ManifestChange, Object, Segment, ServerId};
+use directory::{Archive, Manifest, ManifestChange, Object, Segment};
 use rand::seq::IteratorRandom;
 use replication::Replica;
 use wire::ShardId;
 
-use super::{bad_objects::BadObjects, compaction, upload::Upload};
+use super::{Coordinator, bad_objects::BadObjects, compaction, upload::Upload};
 use crate::{
     ArchiveProgress, Job, Outbox, Sweep, Transferred,
     local::Local,
@@ -26,8 +26,8 @@ const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// After one that failed or found damage, so that `status` soon shows a repair.
 const SWEEP_RETRY: Duration = Duration::from_secs(300);
-/// A compaction takes a minute or two. One that has no room never ends, and it is the archive that would make
-/// room. So after as long as the archive's age, within these, small segments are uploaded as they are.
+/// A seal and a compaction take a minute or two. Without room they never come, and it is the archive that would
+/// make room. So after as long as the archive's age, within these, segments are uploaded as they are.
 const MIN_COMPACTION_WAIT: Duration = Duration::from_secs(10);
 const MAX_COMPACTION_WAIT: Duration = Duration::from_secs(600);
 /// If there are more, the store itself has gone, and their names add nothing.
@@ -75,7 +75,7 @@ impl Shard {
                 && self.recent.opened().is_some_and(is_old)
                 && archiver.flush_asked_at.replace(flushes) != Some(flushes);
             archiver.sweep_if_due(archive, &state.manifest, local, out);
-            archiver.advance(archive, state, time, &coordinator.silent(local.layout()), local)
+            archiver.advance(archive, state, time, coordinator, local)
         } else {
             (archiver.upload, archiver.obstacle) = (None, None);
             (archive.epoch > state.manifest.archive_epoch)
@@ -134,14 +134,15 @@ impl Archiver {
         archive: &Archive,
         state: &State,
         time: GroupTime,
-        silent: &[ServerId],
+        coordinator: &Coordinator,
         local: &mut Local,
     ) -> Option<ManifestChange> {
         let manifest = &*state.manifest;
         let due = manifest.next_to_archive().filter(|segment| due_at(segment, archive, state) <= time);
         let max_wait = archive.after().clamp(MIN_COMPACTION_WAIT, MAX_COMPACTION_WAIT);
         let may_go = self.compaction_wait.is_over(manifest, due, local.now, max_wait);
-        let ready = due.filter(|_| may_go).and_then(|it| Some((it, it.seal?)));
+        let ready =
+            due.filter(|_| may_go).and_then(|it| Some((it, coordinator.seal_to_archive(it, manifest)?)));
         let Some((segment, seal)) = ready else {
             self.upload = None;
             self.obstacle.take_if(|_| due.is_none());
@@ -150,9 +151,10 @@ impl Archiver {
                 .filter(|it| it.id.last >= manifest.compact_before)
                 .map(|_| ManifestChange::CompactBefore(manifest.flushes()));
         };
+        let segment = &Segment { seal: Some(seal), ..*segment };
         self.upload.take_if(|upload| !upload.is_of(segment, archive.epoch));
         let upload = self.upload.get_or_insert_with(|| Upload::new(self.shard, *segment, archive.epoch));
-        upload.advance(seal.holders, silent, local);
+        upload.advance(seal.holders, &coordinator.silent(local.layout()), local);
         upload.commit().inspect(|_| self.obstacle = None)
     }
 

@@ -27,7 +27,7 @@ pub(super) fn due(manifest: &Manifest) -> Option<SegmentId> {
 pub(super) struct Wait(Option<(Duration, u64)>);
 
 impl Wait {
-    /// Whether `next`, the segment that is due for the archive, need not wait for a compaction.
+    /// Whether `next`, the segment that is due for the archive, need not wait for its seal or a compaction.
     pub fn is_over(
         &mut self,
         manifest: &Manifest,
@@ -35,7 +35,7 @@ impl Wait {
         now: Duration,
         limit: Duration,
     ) -> bool {
-        self.0 = next.filter(|it| it.seal.is_some() && !is_final(manifest, it)).map(|next| {
+        self.0 = next.filter(|it| it.seal.is_none() || !is_final(manifest, it)).map(|next| {
             let current = self.0.filter(|&(_, end)| next.id.first < end);
             current.unwrap_or((now, next.id.first + FLUSHES_IN_A_SEGMENT))
         });

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use directory::{Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, SegmentId, ServerId};
+use directory::{
+    Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, Seal, Segment, SegmentId, ServerId,
+};
 use replication::{Index, Replica};
 use serde::{Deserialize, Serialize};
 
@@ -200,6 +202,13 @@ impl Coordinator {
 
     fn inventory(&self, server: ServerId) -> &Inventory {
         &self.inventories[&server].1
+    }
+
+    /// The seal to archive `segment` under. One that has none may never get one, if the disks are full of its
+    /// whole copies, so the files that servers have reported stand in.
+    pub fn seal_to_archive(&self, segment: &Segment, manifest: &Manifest) -> Option<Seal> {
+        let reported = self.survey.first_local.filter(|(id, _)| *id == segment.id);
+        segment.seal.or(reported.zip(manifest.target).map(|((_, parts), holders)| Seal { parts, holders }))
     }
 
     /// The holders that have not been removed, and whose inventories are not to hand.

@@ -34,6 +34,8 @@ pub(super) struct Survey {
     /// The parts that cannot be had from the servers that have reported.
     pub unreadable: Vec<(SegmentId, Pieces)>,
     pub unprotected: Unprotected,
+    /// The oldest segment that is not archived, and its parts, if there is a file of each.
+    pub first_local: Option<(SegmentId, [Description; PARTS])>,
     /// The oldest segment that is not yet sealed on the target, with every piece still there.
     pub first_unfinished: Option<Segment>,
     /// The oldest of those that is not safe without the servers outside the target.
@@ -73,10 +75,14 @@ struct Copies<'a> {
 
 impl Survey {
     pub fn of(manifest: &Manifest, inventories: &Inventories<'_>, leader: ServerId) -> Self {
-        let mut survey = Self::default();
+        let (mut survey, first_local) = (Self::default(), manifest.next_to_archive().map(|it| it.id));
         for segment in manifest.segments() {
             if let Some(wanted) = manifest.holders_wanted(segment) {
-                survey.add_segment(&Copies::of(segment, wanted, inventories), wanted, manifest, leader);
+                let copies = Copies::of(segment, wanted, inventories);
+                if first_local == Some(segment.id) {
+                    survey.first_local = copies.parts.map(|parts| (segment.id, parts));
+                }
+                survey.add_segment(&copies, wanted, manifest, leader);
             }
         }
         if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
