@@ -9,6 +9,7 @@
 //! control/checkpoint
 //! shards/12/checkpoint
 //! shards/12/*.parquet             this server's pieces of that shard's history
+//! shards/12/indexes/              copies of the indexes of its archived parts
 //! ```
 //!
 //! [`Storage`] takes the server's log batches and jobs and answers with [`Event`]s. It deals with
@@ -184,6 +185,7 @@ fn start_upkeep(shared: &Arc<Shared>) -> Threads {
         ("list", scrub::keep_listing),
         ("recheck", recheck::keep_rechecking),
         ("archive", archive::keep_checking),
+        ("indexes", archive::indexes::keep_fetching),
         ("space", space::keep_measuring),
     ] {
         let shared = shared.clone();

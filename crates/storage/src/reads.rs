@@ -20,7 +20,7 @@ use server::{Batch, Found, LoggedReport, Lookup, Report, Scan};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    archive::{self, Connection, ObjectReader},
+    archive::{self, Connection, ObjectReader, indexes},
     copy::{Reply, Request, Urgency},
     shared::Shared,
     sources::Sources,
@@ -75,11 +75,15 @@ fn read(
     let replica = shared.replica(LogId::Shard(shard))?;
     let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
     let sources = Sources::new(shared, folder, silent, Urgency::Query);
-    let mut damaged = Vec::new();
+    let (mut damaged, mut bad_copies) = (Vec::new(), Vec::new());
     let found = (0..MAX_TRIES).find_map(|_| {
         let manifest = shared.manifest(shard)?;
-        let reader =
-            Reader { archive, damaged: &damaged, ..Reader::new(&sources, &manifest, shard, lookup)? };
+        let reader = Reader {
+            archive,
+            damaged: &damaged,
+            bad_copies: &bad_copies,
+            ..Reader::new(&sources, &manifest, shard, lookup)?
+        };
         let found = match lookup {
             Lookup::Session { session, seqs, kept, most_bytes } => {
                 reader.session(*session, seqs.clone(), kept.since, *most_bytes)
@@ -95,6 +99,12 @@ fn read(
                 tracing::debug!("shard {shard}: {object} in the archive is damaged: {why}");
                 archive?.forget(object);
                 damaged.push(object);
+                None
+            }
+            Err(Error::Unreadable { id, .. }) if manifest.is_archived(id.segment) => {
+                let (object, _) = manifest.holding(id.segment.last)?.object(id.piece)?;
+                indexes::discard(folder, object);
+                bad_copies.push(object);
                 None
             }
             found => found.map_err(|error| shared.put_up_with(folder, error)).ok()?,
@@ -119,6 +129,8 @@ struct Reader<'a> {
     archive: Option<&'a Connection>,
     /// The objects that an earlier try found damaged.
     damaged: &'a [Object],
+    /// Those whose indexes on this disk it found damaged.
+    bad_copies: &'a [Object],
 }
 
 /// Why a segment that might have mattered was passed over.
@@ -144,6 +156,7 @@ impl<'a> Reader<'a> {
             piece,
             archive: None,
             damaged: &[],
+            bad_copies: &[],
         })
     }
 
@@ -158,12 +171,15 @@ impl<'a> Reader<'a> {
             return match self.archive {
                 None => Ok(Err(Obstacle::Archived)),
                 Some(_) if self.damaged.contains(&object) => Ok(Err(Obstacle::Damaged(object))),
-                Some(archive) => Part::open(
-                    Box::new(ObjectReader::new(archive, self.shard, (object, bytes))),
-                    self.shard,
-                    id,
-                )
-                .map(Ok),
+                Some(archive) => {
+                    let source = Box::new(ObjectReader::new(archive, self.shard, (object, bytes)));
+                    match indexes::open(self.sources.folder, object)
+                        .filter(|_| !self.bad_copies.contains(&object))
+                    {
+                        Some(indexes) => Part::open_with_indexes(source, indexes, self.shard, object).map(Ok),
+                        None => Part::open(source, self.shard, id).map(Ok),
+                    }
+                }
             };
         }
         match self.sources.open_part(segment, id) {
@@ -234,12 +250,18 @@ impl<'a> Reader<'a> {
                 }
             };
             let from = (session, seqs.start + reports.len() as u64);
+            let Some(held) = part.seqs_of(session)?.filter(|held| held.end > from.1) else { continue };
             let visited = interleave(&[part], from, |report| {
                 let next = seqs.start + reports.len() as u64;
+                // To look past the session's last report here could cost a request for the next row group.
+                let go_on = match report.seq + 1 < held.end {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(None),
+                };
                 if report.session != session {
                     return Ok(ControlFlow::Break(None));
                 } else if report.position_ms < since.0 {
-                    return Ok(ControlFlow::Continue(()));
+                    return Ok(go_on);
                 } else if report.seq == next {
                     bytes += report.payload.len();
                     let LoggedReport { seq, position, received, payload, .. } = as_logged(report);
@@ -251,7 +273,7 @@ impl<'a> Reader<'a> {
                         payload: Bytes::copy_from_slice(payload),
                     });
                     if next + 1 < seqs.end && bytes < most_bytes {
-                        return Ok(ControlFlow::Continue(()));
+                        return Ok(go_on);
                     }
                 }
                 Ok(ControlFlow::Break(Some(report.seq)))

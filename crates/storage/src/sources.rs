@@ -16,7 +16,7 @@ use crate::{
 /// Serves one lookup or one task.
 pub struct Sources<'a> {
     shared: &'a Shared,
-    folder: &'a Folder,
+    pub folder: &'a Folder,
     urgency: Urgency,
     /// One that fails is dropped, so that it costs one timeout at most.
     peers: Mutex<BTreeSet<ServerId>>,

@@ -75,7 +75,13 @@ type Key = (u64, u64);
 /// the `parquet` crate to read, and it is only ever shown pages that we wrote.
 fn mend_checksums(file: &mut [u8]) -> Option<()> {
     let header = Extent(HEADER_FIELDS.start as u64, HEADER_FIELDS.len() as u32, [0; 8]);
-    rewrite(file, header, |file, (_, _, root, _): &mut (u16, PieceId, Extent, Extent)| {
+    rewrite(file, header, |file, (_, _, root, _, sessions): &mut (u16, PieceId, Extent, Extent, Extent)| {
+        *sessions = rewrite(file, *sessions, |file, blocks: &mut Vec<(u64, Extent)>| {
+            for (_, block) in blocks {
+                *block = rewrite(file, *block, |_, (): &mut ()| Some(()))?;
+            }
+            Some(())
+        })?;
         *root = rewrite(file, *root, |file, row_groups: &mut Vec<(Key, Extent)>| {
             for (_, index) in row_groups {
                 *index = rewrite(file, *index, |_, (): &mut ()| Some(()))?;

@@ -1,14 +1,17 @@
-//! The header and the two levels of index. The indexes are `postcard` lists of the entries below.
+//! The header, and the two levels each of the index of pages and the index of sessions.
+//! The indexes are `postcard` lists of the entries below.
+
+use std::ops::Range;
 
 use directory::{Description, PieceId};
 use serde::{Deserialize, Serialize};
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::{COLUMNS, Codec};
 use crate::Key;
 
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 pub const MAGIC: &[u8; 4] = b"PAR1";
 
 /// The magic, then the version, the fields padded with zeros, and a checksum of all those. Every
@@ -21,6 +24,10 @@ pub struct Header {
     pub id: PieceId,
     pub root: Extent,
     pub footer: Extent,
+    /// The list of the blocks of the session index.
+    pub sessions: Extent,
+    /// Where the row groups end, and the first of those blocks begins.
+    pub indexes_offset: u64,
 }
 
 /// A run of the file's bytes.
@@ -47,6 +54,21 @@ pub struct PageEntry {
     pub columns: [Extent; COLUMNS],
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct SessionBlockEntry {
+    pub first: SessionId,
+    pub block: Extent,
+}
+
+/// Which of one session's reports a part holds.
+#[derive(Serialize, Deserialize)]
+pub struct SessionEntry {
+    /// How far its id is above the one before it in its block, or above the block's first.
+    pub id_step: u64,
+    pub first_seq: u64,
+    pub reports: u64,
+}
+
 pub enum BadHeader {
     Damaged,
     Version(u32),
@@ -55,6 +77,11 @@ pub enum BadHeader {
 impl Header {
     pub fn description(&self) -> Description {
         Description { bytes: self.footer.end(), fingerprint: xxh3_64(&self.encode()) }
+    }
+
+    /// The session index and the root index, which are all that it takes to know which row group to read.
+    pub fn indexes(&self) -> Range<u64> {
+        self.indexes_offset..self.root.end()
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -5,12 +5,15 @@
 //! groups are ours to use:
 //!
 //! ```text
-//! PAR1 header | row group | its index | row group | its index | ... | root index | Parquet footer
+//! PAR1 header | row group | its index | row group | its index | ... | session index | root index | Parquet footer
 //! ```
 //!
 //! The header names the root index and the footer, the root names each row group's index, and that
 //! names each page, always with a checksum. So a lookup is seven small reads whatever the file's size,
 //! and every byte is under exactly one checksum.
+//!
+//! The session index says which reports of each session the part holds, in blocks that one list names.
+//! So a search passes over a part without reading a row group.
 
 mod columns;
 mod index;

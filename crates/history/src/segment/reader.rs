@@ -1,22 +1,30 @@
 //! Reads one part of a segment. No byte is parsed or handed on before its checksum has matched.
 
-use std::{mem, ops::ControlFlow, vec};
+use std::{
+    io, mem,
+    ops::{ControlFlow, Range},
+    vec,
+};
 
 use bytes::Bytes;
-use directory::{Description, PieceId};
+use directory::{Description, Object, PieceId};
 use serde::de::DeserializeOwned;
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     columns::{COLUMNS, Page},
-    index::{BadHeader, Extent, HEADER_BYTES, Header, PageEntry, RowGroupEntry},
+    index::{
+        BadHeader, Extent, HEADER_BYTES, Header, PageEntry, RowGroupEntry, SessionBlockEntry, SessionEntry,
+    },
 };
 use crate::{Error, Key, Source};
 
 pub struct Part<'a> {
     source: Source<'a>,
     header: Header,
+    /// A nearer [copy](Self::copy_indexes) of the header and the indexes.
+    indexes: Option<Source<'a>>,
 }
 
 /// Where a report is, from the point of view of one part.
@@ -34,8 +42,29 @@ pub enum Whereabouts {
 impl<'a> Part<'a> {
     /// Reads only the header.
     pub fn open(source: Source<'a>, shard: ShardId, id: PieceId) -> Result<Self, Error> {
-        let bytes = source.bytes();
-        let header = source.read_at(0, HEADER_BYTES.min(bytes as usize))?;
+        let header = Self::read_header(&source, source.bytes(), shard, id)?;
+        Ok(Self { source, header, indexes: None })
+    }
+
+    /// Reads only row groups from `source`. Any fault in `indexes` is [`Error::Unreadable`], so that it is
+    /// never taken for damage to the part itself.
+    pub fn open_with_indexes(
+        source: Source<'a>,
+        indexes: Source<'a>,
+        shard: ShardId,
+        Object { id, fingerprint }: Object,
+    ) -> Result<Self, Error> {
+        let header = Self::read_header(&indexes, source.bytes(), shard, id).map_err(bad_copy(id))?;
+        let Range { start, end } = header.indexes();
+        let is_whole = indexes.bytes().checked_sub(HEADER_BYTES as u64) == end.checked_sub(start);
+        if !is_whole || header.description().fingerprint != fingerprint {
+            return Err(bad_copy(id)(Error::damaged(id, "its indexes are cut short, or another file's")));
+        }
+        Ok(Self { source, header, indexes: Some(indexes) })
+    }
+
+    fn read_header(source: &Source<'_>, bytes: u64, shard: ShardId, id: PieceId) -> Result<Header, Error> {
+        let header = source.read_at(0, HEADER_BYTES.min(source.bytes() as usize))?;
         let header = header.first_chunk().map_or(Err(BadHeader::Damaged), Header::decode);
         let header = header.map_err(|bad| match bad {
             BadHeader::Damaged => Error::damaged(id, "its header fails its checksum"),
@@ -50,7 +79,10 @@ impl<'a> Part<'a> {
                 format_args!("it is {bytes} bytes long, not {}", header.footer.end()),
             ));
         }
-        Ok(Self { source, header })
+        if header.indexes().is_empty() || header.root.end() > bytes {
+            return Err(Error::damaged(id, "its header points past its end"));
+        }
+        Ok(header)
     }
 
     pub fn id(&self) -> PieceId {
@@ -61,20 +93,36 @@ impl<'a> Part<'a> {
         self.header.description()
     }
 
-    pub fn whereabouts(&self, key: Key) -> Result<Whereabouts, Error> {
-        let (mut pages, mut whereabouts) = (self.pages(key)?, Whereabouts::Unknown);
-        while let Some(page) = pages.next_page()? {
-            for found in (0..).map_while(|row| page.key(row)) {
-                match (found.0 == key.0, found >= key) {
-                    (true, true) if found == key => return Ok(Whereabouts::Here),
-                    (true, true) => return Ok(Whereabouts::Earlier),
-                    (true, false) => whereabouts = Whereabouts::Later,
-                    (false, true) => return Ok(whereabouts),
-                    (false, false) => {}
-                }
-            }
+    /// What [`open_with_indexes`](Self::open_with_indexes) needs. It is checked as it is used.
+    pub fn copy_indexes(&self) -> Result<Vec<u8>, Error> {
+        let Range { start, end } = self.header.indexes();
+        Ok([&self.header.encode()[..], &self.source.read_at(start, (end - start) as usize)?].concat())
+    }
+
+    /// The numbers of a session's reports that are here. It reads no row group.
+    pub fn seqs_of(&self, session: SessionId) -> Result<Option<Range<u64>>, Error> {
+        if self.indexes.is_none() {
+            self.source.prefetch(self.header.indexes())?;
         }
-        Ok(whereabouts)
+        let blocks: Vec<SessionBlockEntry> = self.read_index(self.header.sessions)?;
+        let Some(SessionBlockEntry { first, block }) = blocks.iter().rfind(|it| it.first <= session) else {
+            return Ok(None);
+        };
+        let mut id = first.0;
+        let entry = self.read_index::<SessionEntry>(*block)?.into_iter().find(|entry| {
+            id = id.saturating_add(entry.id_step);
+            id == session.0
+        });
+        Ok(entry.map(|entry| entry.first_seq..entry.first_seq.saturating_add(entry.reports)))
+    }
+
+    pub fn whereabouts(&self, (session, seq): Key) -> Result<Whereabouts, Error> {
+        Ok(match self.seqs_of(session)? {
+            None => Whereabouts::Unknown,
+            Some(seqs) if seq < seqs.start => Whereabouts::Earlier,
+            Some(seqs) if seq < seqs.end => Whereabouts::Here,
+            Some(_) => Whereabouts::Later,
+        })
     }
 
     /// Starts at the page where `from` is, or would be.
@@ -122,7 +170,9 @@ impl<'a> Part<'a> {
                 return Ok(stop);
             }
         }
-        send(&[self.header.root, self.header.footer])
+        let blocks: Vec<SessionBlockEntry> = self.read_index(self.header.sessions)?;
+        let ends = [self.header.sessions, self.header.root, self.header.footer];
+        send(&Vec::from_iter(blocks.iter().map(|entry| entry.block).chain(ends)))
     }
 
     fn read_page(&self, entry: &PageEntry) -> Result<Page, Error> {
@@ -139,16 +189,34 @@ impl<'a> Part<'a> {
     }
 
     fn read(&self, extent: Extent) -> Result<Bytes, Error> {
-        let (id, Extent { offset, len, checksum }) = (self.id(), extent);
+        let (id, copied) = (self.id(), self.header.indexes());
         if extent.end() > self.header.footer.end() {
             return Err(Error::damaged(id, "its index points past its end"));
         }
-        let bytes = self.source.read_at(offset, len as usize)?;
-        if xxh3_64(&bytes) != checksum {
-            return Err(Error::damaged(id, format_args!("the {len} bytes at {offset} fail their checksum")));
+        match &self.indexes {
+            Some(indexes) if copied.start <= extent.offset && extent.end() <= copied.end => {
+                let offset = HEADER_BYTES as u64 + extent.offset - copied.start;
+                read_checked(indexes, id, Extent { offset, ..extent }).map_err(bad_copy(id))
+            }
+            _ => read_checked(&self.source, id, extent),
         }
-        Ok(bytes)
     }
+}
+
+fn read_checked(
+    source: &Source<'_>,
+    id: PieceId,
+    Extent { offset, len, checksum }: Extent,
+) -> Result<Bytes, Error> {
+    let bytes = source.read_at(offset, len as usize)?;
+    if xxh3_64(&bytes) != checksum {
+        return Err(Error::damaged(id, format_args!("the {len} bytes at {offset} fail their checksum")));
+    }
+    Ok(bytes)
+}
+
+fn bad_copy(id: PieceId) -> impl FnOnce(Error) -> Error {
+    move |error| Error::Unreadable { id, source: io::Error::other(error) }
 }
 
 /// A part's pages, in order.

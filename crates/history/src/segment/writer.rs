@@ -3,6 +3,7 @@
 use std::{
     io::{self, BufWriter, Write},
     mem,
+    ops::Range,
     path::Path,
 };
 
@@ -13,12 +14,15 @@ use wire::{SessionId, ShardId};
 
 use super::{
     columns::{self, Codec, PAGE_ROWS, PAYLOAD_COLUMN, SCHEMA},
-    index::{Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry},
+    index::{Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry, SessionBlockEntry, SessionEntry},
 };
 use crate::{Key, NewFile, Report, WriteError};
 
 /// Half a megabyte of typical reports, which stays in the processor's cache while it is encoded.
 pub const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
+
+/// About 2 kB, and at the full size so is the list of a part's blocks.
+const SESSIONS_IN_A_BLOCK: usize = 256;
 
 /// The library writes 8 kB at a time, which nearly doubles the kernel's work.
 const WRITE_BYTES: usize = 256 << 10;
@@ -59,6 +63,7 @@ pub struct Writer<'a, S: Sink> {
     parquet: SerializedFileWriter<S>,
     root: Vec<RowGroupEntry>,
     last: Option<Key>,
+    sessions: Vec<(SessionId, Range<u64>)>,
     row_group_rows: usize,
     /// The open row group's sessions, sequence numbers, dates and clock offsets.
     numbers: [Vec<i64>; PAYLOAD_COLUMN],
@@ -88,6 +93,7 @@ impl<'a, S: Sink> Writer<'a, S> {
             parquet,
             root: Vec::new(),
             last: None,
+            sessions: Vec::new(),
             row_group_rows: ROW_GROUP_ROWS,
             numbers: Default::default(),
             payloads: Vec::new(),
@@ -105,6 +111,11 @@ impl<'a, S: Sink> Writer<'a, S> {
         let key = Some((report.session, report.seq));
         assert!(self.last < key, "{report:?} is repeated or out of order, so lookups would miss it");
         self.last = key;
+        let next = report.seq.saturating_add(1);
+        match self.sessions.last_mut() {
+            Some((session, seqs)) if *session == report.session => seqs.end = next,
+            _ => self.sessions.push((report.session, report.seq..next)),
+        }
         let clock_offset_ms = report.received_ms.wrapping_sub(report.position_ms);
         for (column, number) in
             self.numbers.iter_mut().zip([report.session.0, report.seq, report.received_ms, clock_offset_ms])
@@ -130,10 +141,12 @@ impl<'a, S: Sink> Writer<'a, S> {
         if !self.lengths.is_empty() {
             self.write_row_group()?;
         }
+        let (indexes_offset, sessions) = (self.offset(), self.write_session_index()?);
         let root = mem::take(&mut self.root);
         let root = self.write_index(&root)?;
         let mut sink = self.parquet.into_inner()?;
-        let header = Header { shard, id, root, footer: Extent::of(&sink.read_from(root.end())?, root.end()) };
+        let footer = Extent::of(&sink.read_from(root.end())?, root.end());
+        let header = Header { shard, id, root, footer, sessions, indexes_offset };
         sink.overwrite_start(&header.encode())?;
         Ok((sink, header.description()))
     }
@@ -173,6 +186,20 @@ impl<'a, S: Sink> Writer<'a, S> {
         let index = self.write_index(&pages)?;
         self.root.push(RowGroupEntry { first: pages[0].first, index });
         Ok(())
+    }
+
+    fn write_session_index(&mut self) -> io::Result<Extent> {
+        let mut blocks = Vec::new();
+        for sessions in mem::take(&mut self.sessions).chunks(SESSIONS_IN_A_BLOCK) {
+            let (first, mut previous) = (sessions[0].0, sessions[0].0);
+            let entries = Vec::from_iter(sessions.iter().map(|(session, seqs)| SessionEntry {
+                id_step: session.0 - mem::replace(&mut previous, *session).0,
+                first_seq: seqs.start,
+                reports: seqs.end - seqs.start,
+            }));
+            blocks.push(SessionBlockEntry { first, block: self.write_index(&entries)? });
+        }
+        self.write_index(&blocks)
     }
 
     fn write_index(&mut self, entries: &[impl Serialize]) -> io::Result<Extent> {

@@ -4,6 +4,7 @@
 //! shares. So a store that is slow or silent delays only what needs it.
 
 mod cache;
+pub mod indexes;
 mod inspect;
 mod object;
 mod probe;

@@ -1,5 +1,6 @@
 //! Storage's promises, on real files, with peers joined by socket pairs.
 
+mod archived;
 mod coded;
 mod copies;
 mod data_dir;
