@@ -32,6 +32,7 @@ pub unsafe extern "C" fn wrenfield_set_extras(
     // SAFETY: the caller has promised both.
     let extras = unsafe { slice_at(extras, count) }.iter().map(|extra| vehicle::Extra {
         kind: extra.kind,
+        // SAFETY: as above.
         value: unsafe { slice_at(extra.value, extra.length.into()) },
     });
     vehicle.logic.set_extras(extras).map_or(Status::BadLength, |()| Status::Ok)

@@ -9,7 +9,7 @@ SECTIONS {
     .text : { KEEP(*(.vectors)) *(.text*) *(.rodata*) } > FLASH
 
     /* The stack comes first, so that overflowing it leaves RAM and spoils no data. */
-    .stack (NOLOAD) : { ram_start = .; . += 11840; stack_top = .; } > RAM
+    .stack (NOLOAD) : { ram_start = .; . += 11496; stack_top = .; } > RAM
     .data : { data_start = .; *(.data*) data_end = .; } > RAM AT > FLASH
     data_in_flash = LOADADDR(.data);
     .bss (NOLOAD) : { *(.bss*) *(COMMON) bss_end = .; } > RAM
