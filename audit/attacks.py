@@ -105,15 +105,18 @@ def on_datagrams(stage, dice):
     genuine = intruder.packet([], [b"never delivered intact"]).datagram
     borrowed = replace(intruder.grant, ticket=neighbour.grant.ticket)
     epoch, seq = intruder.grant.clock.epoch, bytes(2)
-    kinds = [*range(0x20, 0x29), 0x80 + intruder.grant.seed_number, 0xA0, 0xBF, 0xC0]
+    kinds = [*range(0x20, 0x39), 0x80 + intruder.grant.seed_number, 0xA0, 0xBF, 0xC0]
     unanswerable = {
         "a packet with any one bit flipped": [flip(genuine, bit) for bit in range(8 * len(genuine))],
         "a packet cut short or lengthened": [genuine[:n] for n in range(len(genuine))] + [genuine + b"\0"],
         "one vehicle's key with another's ticket": [intruder.packet([], [b"x"], borrowed).datagram],
         "a packet sealed as an ack would be": [
             genuine[:20]
-            + AESGCMSIV(intruder.grant.key(epoch)).encrypt(
-                b"\x01" + bytes(9) + genuine[18:20], seq + bytes(20), genuine[:20]
+            + AESGCMSIV(key).encrypt(first + bytes(9) + genuine[18:20], seq + bytes(20), genuine[:20])
+            for key, first in (
+                (intruder.grant.ack_key(epoch), b"\x01"),
+                (intruder.grant.ack_key(epoch), b"\x00"),
+                (intruder.grant.packet_key(epoch), b"\x01"),
             )
         ],
         "the key of 16 periods later": [
@@ -174,8 +177,8 @@ def on_handshakes(stage):
         "another's session": [Handshake(replace(own, session=theirs.session)).hello()],
         "a blank signature": [Handshake(replace(own, signature=bytes(64))).hello()],
         "an unknown issuer": [Handshake(replace(own, issuer=bytes(4))).hello()],
-        "a key of low order": [hello[:18] + bytes(32) + hello[50:]],
-        "an altered message": [flip(hello, 8 * at) for at in range(18, len(hello))],
+        "a key of low order": [hello[:23] + bytes(32) + hello[55:]],
+        "an altered message": [flip(hello, 8 * at) for at in range(23, len(hello))],
     }
     for what, hellos in forgeries.items():
         replies = exchange(server, hellos)
@@ -270,7 +273,7 @@ def with_a_stolen_server(stage, stolen):
             [], [b"forged"], loot.forge(old, contents), Epoch(period + later, issued + ahead)
         ).datagram
         for issued in {0, step, step + 1, step + 16}
-        for chosen in (generation, (generation >> 36) + 1 << 36)
+        for chosen in (generation, (generation >> 32) + 1 << 32)
         for contents in [session.to_bytes(8, "big") + (issued % 4096 << 52 | chosen).to_bytes(8, "big")]
         for later in (0, 1)
         for ahead in range(16)

@@ -43,7 +43,7 @@ class Driver:
                 self.link.send(reply, [host])
             if (ticket := self.vehicle.ticket) and ticket.grant.ticket not in self.link.grants:
                 self.welcomes += 1
-                self.link.learn(ticket.grant, ticket.series)
+                self.link.learn(ticket.grant, ticket.key_id.series)
             if ack:
                 self.on_ack(ack)
 

@@ -118,7 +118,7 @@ def open_socket():
 
 def reports_in(packet, grant):
     header, sealed = packet.datagram[:20], packet.datagram[20:]
-    rest = AESGCMSIV(grant.key(packet.epoch)).decrypt(bytes(10) + header[-2:], sealed, header)[2:]
+    rest = AESGCMSIV(grant.packet_key(packet.epoch)).decrypt(bytes(10) + header[-2:], sealed, header)[2:]
     if not header[0] & FRAMED:
         return [rest]
     reports = []

@@ -93,7 +93,7 @@ def lost_fresh(found, dice):
     stage.rekey(fresh=True, through=lost[0])
     wait_until(
         "every vehicle to learn the new handshake key",
-        lambda: all(driver.vehicle.credentials.series == 1 for driver in stage.honest),
+        lambda: all(driver.vehicle.credentials.handshake_key.id.series == 1 for driver in stage.honest),
     )
     stage.expect_progress("under the new series")
 

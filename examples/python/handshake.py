@@ -4,6 +4,7 @@ import hashlib
 import os
 from copy import copy
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -12,12 +13,41 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from wire import Kind
+from wire import KeyId, Kind
 
-MIN_WELCOME_BYTES, MAX_WELCOME_BYTES = 154, 190
+MIN_WELCOME_BYTES, MAX_WELCOME_BYTES = 154, 195
 COOKIE_BYTES = 33
-NEW_KEY_BYTES = 98
+NEW_KEY_BYTES = 183
 ZERO_NONCE = bytes(12)
+
+
+class HandshakeKey(NamedTuple):
+    """The servers' public key, with the root that signed it and that root's successor."""
+
+    id: KeyId
+    public: bytes
+    root: bytes
+    successor: bytes
+    signature: bytes
+
+    @classmethod
+    def parse(cls, data):
+        return cls(KeyId.parse(data), data[6:38], data[38:70], data[70:102], data[102:166])
+
+    def may_replace(self, trusted):
+        """The document's three checks."""
+        roots_later = self.id.root_number - trusted.id.root_number
+        same_root = roots_later == 0 and (self.root, self.successor) == (trusted.root, trusted.successor)
+        next_root = roots_later == 1 and self.root == trusted.successor
+        return self.id.is_after(trusted.id) and (same_root or next_root) and self._is_signed()
+
+    def _is_signed(self):
+        signed = b"wrenfield 3 handshake key" + bytes(self.id) + self.public + self.root + self.successor
+        try:
+            Ed25519PublicKey.from_public_bytes(self.root).verify(self.signature, signed)
+        except InvalidSignature:
+            return False
+        return True
 
 
 @dataclass
@@ -26,35 +56,31 @@ class Credentials:
     session: int
     issuer: bytes
     signature: bytes
-    root: bytes
-    series: int
-    handshake_key: bytes
+    handshake_key: HandshakeKey
 
     @classmethod
     def from_json(cls, file):
-        if file["version"] != 2:
-            raise ValueError(f"these credentials are of version {file['version']}, and only 2 is known")
+        if file["version"] != 3:
+            raise ValueError(f"these credentials are of version {file['version']}, and only 3 is known")
+        private_key = bytes.fromhex(file["private_key"])
+        if private_key in (bytes(32), b"\xff" * 32):
+            raise ValueError("the private key in these credentials is zeroed or erased")
+        certificate, key = file["certificate"], file["handshake_key"]
         return cls(
-            private_key=bytes.fromhex(file["private_key"]),
-            session=file["certificate"]["session"],
-            issuer=bytes.fromhex(file["certificate"]["issuer"]),
-            signature=bytes.fromhex(file["certificate"]["signature"]),
-            root=bytes.fromhex(file["root"]),
-            series=file["handshake_key"]["series"],
-            handshake_key=bytes.fromhex(file["handshake_key"]["public"]),
+            private_key=private_key,
+            session=certificate["session"],
+            issuer=bytes.fromhex(certificate["issuer"]),
+            signature=bytes.fromhex(certificate["signature"]),
+            handshake_key=HandshakeKey(
+                KeyId(key["series"], key["date"]),
+                *(bytes.fromhex(key[name]) for name in ("public", "root", "successor", "signature")),
+            ),
         )
 
-    def adopt(self, new_key):
-        """Takes the key in a New key datagram if it is later and the root signed it."""
-        if len(new_key) != NEW_KEY_BYTES or new_key[1] <= self.series:
-            return False
-        signed = b"wrenfield 2 handshake key" + new_key[1:34]
-        try:
-            Ed25519PublicKey.from_public_bytes(self.root).verify(new_key[34:], signed)
-        except InvalidSignature:
-            return False
-        self.series, self.handshake_key = new_key[1], new_key[2:34]
-        return True
+    def adopt(self, offered):
+        if taken := offered.may_replace(self.handshake_key):
+            self.handshake_key = offered
+        return taken
 
 
 class Handshake:
@@ -63,29 +89,35 @@ class Handshake:
     def __init__(self, credentials, ephemeral_key=None):
         self._static = X25519PrivateKey.from_private_bytes(credentials.private_key)
         self._ephemeral = X25519PrivateKey.from_private_bytes(ephemeral_key or os.urandom(32))
-        self._series = bytes([credentials.series])
+        self.key_id, server = credentials.handshake_key.id, credentials.handshake_key.public
         self._cookie = bytes(16)
 
         self._noise = noise = Noise()
         ephemeral_public = self._ephemeral.public_key().public_bytes_raw()
-        noise.mix(b"wrenfield 2" + self._series)
-        noise.mix(credentials.handshake_key)
+        noise.mix(b"wrenfield 3" + bytes(self.key_id))
+        noise.mix(server)
         noise.mix(ephemeral_public)
-        noise.mix_key(agree(self._ephemeral, credentials.handshake_key))
+        noise.mix_key(agree(self._ephemeral, server))
         identity = noise.seal(self._static.public_key().public_bytes_raw())
-        noise.mix_key(agree(self._static, credentials.handshake_key))
+        noise.mix_key(agree(self._static, server))
         session = credentials.session.to_bytes(8, "big")
         certificate = noise.seal(session + credentials.issuer + credentials.signature)
         self._message = ephemeral_public + identity + certificate
 
     def hello(self):
-        return bytes([Kind.HELLO]) + self._series + self._cookie + self._message
+        return bytes([Kind.HELLO]) + bytes(self.key_id) + self._cookie + self._message
 
     def take_cookie(self, datagram):
-        echoes = len(datagram) == COOKIE_BYTES and datagram[1:17] == self._message[-16:]
-        if echoes:
-            self._cookie = datagram[17:]
+        if echoes := self._is_echoed(datagram, COOKIE_BYTES):
+            self._cookie = datagram[17:COOKIE_BYTES]
         return echoes
+
+    def offered_key(self, datagram):
+        """The key in a New key datagram, not yet checked, or None if it answers another hello."""
+        return HandshakeKey.parse(datagram[17:]) if self._is_echoed(datagram, NEW_KEY_BYTES) else None
+
+    def _is_echoed(self, datagram, length):
+        return len(datagram) == length and datagram[1:17] == self._message[-16:]
 
     def open_welcome(self, datagram):
         """The welcome's body, or None if it is forged."""

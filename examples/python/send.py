@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import select
 import socket
 import sys
@@ -18,11 +19,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("credentials", type=argparse.FileType(), help="as `wrenfield enroll` wrote them")
     parser.add_argument("address", help="the group's HOST:PORT")
+    parser.add_argument("--declare", type=int, help="16 bits that say what this vehicle supports")
     arguments = parser.parse_args()
 
-    vehicle = Vehicle(Credentials.from_json(json.load(arguments.credentials)))
-    for line in sys.stdin.buffer.read().splitlines():
-        vehicle.push(line)
+    credentials = Credentials.from_json(json.load(arguments.credentials))
+    vehicle = Vehicle(credentials, declaration=arguments.declare)
     host, _, port = arguments.address.rpartition(":")
     family, kind, _, _, address = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_DGRAM)[0]
     with socket.socket(family, kind) as link:
@@ -30,20 +31,28 @@ def main():
 
 
 def deliver(vehicle, link, address):
-    held, progressed = len(vehicle.held), time.monotonic()
-    while vehicle.held:
-        now = time.monotonic()
-        if len(vehicle.held) < held:
-            held, progressed = len(vehicle.held), now
+    sources, unfinished_line = [link, sys.stdin], b""
+    position, progressed = vehicle.position, time.monotonic()
+    while vehicle.held or sys.stdin in sources:
+        now, held = time.monotonic(), len(vehicle.held)
+        if not held or vehicle.position != position:
+            position, progressed = vehicle.position, now
         if vehicle.revoked:
             sys.exit(f"this vehicle is revoked; {held} reports are not acknowledged")
         if now - progressed > PATIENCE_S:
-            sys.exit(f"{held} reports are not acknowledged after {PATIENCE_S} s; is the group running?")
+            why = "the path drops the oldest" if vehicle.oldest_is_too_long() else "is the group running?"
+            sys.exit(f"{held} reports are not acknowledged after {PATIENCE_S} s; {why}")
         while datagram := vehicle.poll(now):
             link.sendto(datagram, address)
-        if select.select([link], [], [], POLL_S)[0]:
-            if reply := vehicle.receive(link.recv(2048), time.monotonic()):
-                link.sendto(reply, address)
+        ready = select.select(sources, [], [], POLL_S)[0]
+        if link in ready and (reply := vehicle.receive(link.recv(2048), time.monotonic())):
+            link.sendto(reply, address)
+        if sys.stdin in ready:
+            if not (chunk := os.read(sys.stdin.fileno(), 65536)):
+                sources.remove(sys.stdin)
+            *lines, unfinished_line = (unfinished_line + (chunk or b"\n")).split(b"\n")
+            for line in filter(None, lines):
+                vehicle.push(line)
 
 
 if __name__ == "__main__":

@@ -4,8 +4,8 @@ import re
 import unittest
 from pathlib import Path
 
-from handshake import Credentials, Handshake
-from wire import Epoch, Grant, Outcome, Position, number
+from handshake import Credentials, Handshake, HandshakeKey
+from wire import DECLARATION, Epoch, Extra, Grant, KeyId, Outcome, Position, number
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "protocol.md"
 
@@ -24,9 +24,7 @@ class Vectors(unittest.TestCase):
             session=number(vectors["session"]),
             issuer=vectors["root public key"][:4],
             signature=vectors["certificate"],
-            root=vectors["root public key"],
-            series=0,
-            handshake_key=vectors["new key"][2:34],
+            handshake_key=HandshakeKey.parse(vectors["handshake key"]),
         )
         self.handshake = Handshake(self.credentials, ephemeral_key=b"\x06" * 32)
         self.grant = Grant.parse(self.handshake.open_welcome(vectors["welcome"])[1:], now=0)
@@ -36,7 +34,8 @@ class Vectors(unittest.TestCase):
         self.assertEqual(self.grant.ticket, self.vectors["ticket"])
         self.assertEqual(self.grant.secret, self.vectors["ticket secret"])
         for step in (17, 18):
-            self.assertEqual(self.grant.key(Epoch(258, step)), self.vectors[f"key of step {step}"])
+            self.assertEqual(self.grant.packet_key(Epoch(258, step)), self.vectors[f"packet key {step}"])
+            self.assertEqual(self.grant.ack_key(Epoch(258, step)), self.vectors[f"ack key {step}"])
         self.assertEqual((self.grant.period_s, self.grant.position), (3600, Position()))
         self.assertEqual(self.grant.clock, (Epoch(258, 17), 0, 50 * 60))
 
@@ -44,12 +43,13 @@ class Vectors(unittest.TestCase):
         start = Position()
         north, south = start.after(b"north"), start.after(b"north", b"east", b"south")
         rows = [
-            (17, start, [], True),
+            (17, start, [], True, [Extra(DECLARATION, b"\x00\x05")]),
             (17, start, [b"north"], False),
             (17, start, [b"north"], True),
             (17, north, [b"east", b"south"], False),
             (17, north, [b"east", b"south"], True),
             (18, south, [b"west"], False),
+            (18, south.after(b"west"), [b"home"], False, [Extra(64, b"ready for a command")]),
         ]
         return [self.grant.seal_packet(n, Epoch(258, step), *rest) for n, (step, *rest) in enumerate(rows)]
 
@@ -57,7 +57,7 @@ class Vectors(unittest.TestCase):
         packets = self.packets()
         for n, packet in enumerate(packets):
             self.assertEqual(packet.datagram, self.vectors[f"packet {n}"])
-        for n in (1, 3, 5):
+        for n in (1, 3, 5, 6):
             self.assertEqual(packets[n].end.hash, self.vectors[f"hash after {n}"])
 
     def test_acks_say_what_the_document_says(self):
@@ -69,19 +69,26 @@ class Vectors(unittest.TestCase):
             (Outcome.SAVED, packets[3].end, [1, 2], Epoch(258, 18)),
             (Outcome.STALE, None, [], Epoch(258, 18)),
             (Outcome.SAVED, packets[5].end, [3], None),
+            (Outcome.SAVED, packets[6].end, [4], Epoch(258, 18)),
         ]
         for n, meaning in enumerate(expected):
             ack = self.grant.open_ack(self.vectors[f"ack {n}"], packets, now=0)
             self.assertIs(ack.answers, packets[n])
             epoch = ack.clock and ack.clock.epoch
             self.assertEqual((ack.outcome, ack.position, list(ack.saved_now), epoch), meaning)
+            self.assertEqual(ack.extras, ((65, b"honk"), (66, b"")) if n == 6 else ())
 
-    def test_a_new_key_is_taken_only_if_later_and_signed(self):
-        new_key = self.vectors["new key"]
-        self.assertFalse(self.credentials.adopt(new_key))
-        self.assertFalse(self.credentials.adopt(new_key[:1] + b"\x01" + new_key[2:]))
-        self.credentials.series = -1
-        self.assertTrue(self.credentials.adopt(new_key))
+    def test_a_new_key_is_taken_only_if_later_and_signed_by_the_right_root(self):
+        old, new = self.credentials.handshake_key, self.handshake.offered_key(self.vectors["new key"])
+        self.assertEqual((old.id, new.id), ((2, 1_800_000_000), (257, 1_700_000_000)))
+        self.assertFalse(new._replace(public=bytes(32)).may_replace(old))
+        self.assertFalse(new.may_replace(old._replace(successor=old.root)))
+        earlier = old._replace(id=KeyId(series=9, date=1))
+        self.assertTrue(old.may_replace(earlier))
+        self.assertFalse(old.may_replace(earlier._replace(successor=old.root)))
+        self.assertEqual(
+            [self.credentials.adopt(key) for key in (old, new, new, old)], [False, True, False, False]
+        )
 
     def test_a_reply_with_any_byte_altered_does_not_open(self):
         def open_ack(datagram):

@@ -12,11 +12,14 @@ from math import inf
 
 import wire
 from handshake import Handshake
-from wire import Clock, Grant, Kind, Outcome, Position
+from path import SHORT_BYTES, Path
+from wire import Clock, Extra, Grant, KeyId, Kind, Outcome, Position, steps_between
 
 FIRST_RETRY_S = 0.4
 LONGEST_RETRY_S = 2.0
 BETWEEN_HANDSHAKES_S = 0.5
+LONGEST_BETWEEN_HANDSHAKES_S = 4.0  # the rate at which a group goes on granting tickets
+EXPIRED_BYTES = 15
 REVOKED_RETRY_S = 3600
 MAX_PACKETS_A_TICKET = 65536
 MAX_REPORTS_A_TICKET = 32767
@@ -29,14 +32,23 @@ class Ticket:
     """A grant in use."""
 
     grant: Grant
-    series: int
+    key_id: KeyId  # of the hello that fetched it
     clock: Clock
     opened_at: int | None = None  # the sequence number from which rule 2 let it send reports
     packets_sent: int = 0
     remembered: deque = field(default_factory=lambda: deque(maxlen=REMEMBERED_PACKETS))
+    told_busy: set = field(default_factory=set)  # the numbers of packets whose Busy has been obeyed
 
     def epoch(self, now):
         return self.clock.epoch_at(now, self.grant.period_s)
+
+    def advance(self, clock, now):
+        """An ack's clock only moves the epoch forward."""
+
+        def order(clock):
+            return steps_between(self.grant.clock.epoch, clock.epoch), clock.time_at(now, self.grant.period_s)
+
+        self.clock = max(self.clock, clock, key=order)
 
     def is_spent(self, now, position):
         reports = 0 if self.opened_at is None else position.next - self.opened_at
@@ -44,31 +56,43 @@ class Ticket:
             now >= self.grant.expires
             or self.packets_sent >= MAX_PACKETS_A_TICKET  # rule 7
             or reports + wire.MAX_REPORTS_A_PACKET > MAX_REPORTS_A_TICKET
-            or (self.clock.epoch.step - self.grant.clock.epoch.step) % 65536 > MAX_STEPS_A_TICKET
+            or steps_between(self.grant.clock.epoch, self.clock.epoch) > MAX_STEPS_A_TICKET
         )
 
 
 class Vehicle:
-    def __init__(self, credentials, held=(), position=None):
-        """After a reboot, pass the `held` and `position` that were stored."""
+    def __init__(self, credentials, held=(), position=None, declaration=None):
+        """After a reboot, pass the `held` and `position` that were stored. A declaration is 16 bits."""
         self.credentials = credentials
         self.held = deque(held)  # not yet acknowledged, oldest first
         self.position = position  # before the oldest report held
         self.revoked = False
         self.mismatches = 0  # rule 4: the application should hear of these
+        self.extras = deque(maxlen=REMEMBERED_PACKETS)  # the application's, from acks; the oldest are dropped
         self.ticket = None
+        self._declares = (
+            [] if declaration is None else [Extra(wire.DECLARATION, declaration.to_bytes(2, "big"))]
+        )
+        self._path = Path()
+        self._in_flight = None  # the latest packet, until there is news of it
+        self._quiet_until = 0.0  # as Busy asked. Nothing cuts it short
         self._held_and_sent = len(self.held)
         self._packets = Backoff()
         self._handshake = None
         self._handshake_due = 0.0
         self._doubted = None  # the packet whose Expired hint made a handshake due
         self._hellos = Backoff()
-        self._may_answer_cookie = False
+        self._between_handshakes_s = BETWEEN_HANDSHAKES_S
+        self._may_answer_cookie = self._may_heed_busy = False
 
     def push(self, report):
         if not 1 <= len(report) <= wire.MAX_REPORT_BYTES:
             raise ValueError(f"a report is 1 to 1,024 bytes, not {len(report)}")
         self.held.append(report)
+
+    def oldest_is_too_long(self):
+        """Whether the path seems too narrow for the oldest report, which the application should hear of."""
+        return bool(self.held) and wire.PACKET_OVERHEAD_BYTES + len(self.held[0]) > self._path.guess
 
     def poll(self, now):
         """The next datagram to send, or None."""
@@ -77,9 +101,10 @@ class Vehicle:
         if now >= max(self._handshake_due, self._hellos.due):
             self._handshake = self._handshake or Handshake(self.credentials)
             self._hellos.sent(now)
-            self._may_answer_cookie = True
+            self._may_answer_cookie = self._may_heed_busy = True
             return self._handshake.hello()
-        if self.ticket and (self.ticket.opened_at is None or self.held) and now >= self._packets.due:
+        has_work = self.ticket and (self.ticket.opened_at is None or self.held)
+        if has_work and now >= max(self._packets.due, self._quiet_until):
             return self._next_packet(now)
         return None
 
@@ -97,7 +122,7 @@ class Vehicle:
             if body := self._handshake.open_welcome(datagram):
                 self._on_welcome(body, now)
         elif kind == Kind.NEW_KEY:
-            if self.credentials.adopt(datagram):
+            if (offered := self._handshake.offered_key(datagram)) and self.credentials.adopt(offered):
                 self._handshake, self._hellos = None, Backoff()
         elif kind == Kind.COOKIE:
             if self._may_answer_cookie and self._handshake.take_cookie(datagram):
@@ -107,34 +132,52 @@ class Vehicle:
 
     def _next_packet(self, now):
         ticket = self.ticket
-        reports = [] if ticket.opened_at is None else wire.one_packet_of(self.held)  # rule 2
+        if self._in_flight:
+            self._path.on_loss(len(self._in_flight.datagram), now)
+        reports, extras = (
+            ([], self._declares) if ticket.opened_at is None else (self._reports(now), [])
+        )  # rule 2
         start, is_retry = self.position or Position(), self._held_and_sent > 0
-        packet = ticket.grant.seal_packet(ticket.packets_sent, ticket.epoch(now), start, reports, is_retry)
+        packet = ticket.grant.seal_packet(
+            ticket.packets_sent, ticket.epoch(now), start, reports, is_retry, extras
+        )
         ticket.packets_sent += 1  # rule 1
         ticket.remembered.append(packet)
+        self._in_flight = packet
         self._held_and_sent = max(self._held_and_sent, len(reports))
         self._packets.sent(now)
         return packet.datagram
 
+    def _reports(self, now):
+        if self._path.is_testing and wire.PACKET_OVERHEAD_BYTES + len(self.held[0]) > SHORT_BYTES:
+            return []
+        return wire.one_packet_of(self.held, self._path.max_bytes(now))
+
     def _on_welcome(self, body, now):
         if body[0] == Outcome.GRANT:
             grant = Grant.parse(body[1:], now)
-            opened_at = grant.position.next if grant.position == self.position else None  # rule 2
-            self.ticket = Ticket(grant, self.credentials.series, grant.clock, opened_at)
-            self.revoked, self._packets = False, Backoff()
+            is_open = grant.position == self.position and not self._declares  # rule 2
+            self.ticket = Ticket(
+                grant, self._handshake.key_id, grant.clock, grant.position.next if is_open else None
+            )
+            self.revoked, self._packets, self._in_flight = False, Backoff(), None
             self._end_handshake(now)
         elif body[0] == Outcome.REVOKED:
             self._on_revoked(now)
-        elif body[0] == Outcome.BUSY:
-            self._hellos.hold(now, wire.number(body[1:3]) / 1000)
-        else:
-            self._hellos.hold(now, wire.UNKNOWN_OUTCOME_RETRY_S)
+        elif self._may_heed_busy:  # once a hello, since it can be replayed
+            self._may_heed_busy = False
+            is_busy = body[0] == Outcome.BUSY
+            self._hellos.hold(now, wire.number(body[1:3]) / 1000 if is_busy else wire.UNKNOWN_OUTCOME_RETRY_S)
 
     def _on_ack(self, ack, now):
         ticket, packet = self.ticket, ack.answers
-        is_latest = packet is ticket.remembered[-1]  # news of one that was sent again calls for no retry
-        if ack.clock and packet.epoch.step == ticket.clock.epoch.step:
-            ticket.clock = ack.clock
+        is_latest = packet is self._in_flight  # news of one that was sent again calls for no retry
+        if is_latest:
+            self._in_flight = None
+        self._path.on_answer(len(packet.datagram), ack.says_overloaded(), now)
+        self.extras.extend(extra for extra in ack.extras if extra.type >= wire.FIRST_APPLICATION_EXTRA)
+        if ack.clock:
+            ticket.advance(ack.clock, now)
         if ack.outcome == Outcome.SAVED:
             if self._doubted and packet.number >= self._doubted.number:  # forged, or one server's mistake
                 self._end_handshake(now)
@@ -143,10 +186,14 @@ class Vehicle:
             self._on_revoked(now)
         elif ack.outcome in (Outcome.SUPERSEDED, Outcome.GAP):  # rule 5: it started with the oldest report
             self._drop_ticket()
-        elif ack.outcome == Outcome.BUSY and is_latest:
-            self._packets.hold(now, ack.retry_s)
-        elif ack.outcome == Outcome.STALE and is_latest and ticket.epoch(now) != packet.epoch:
-            self._packets = Backoff()
+        elif ack.outcome == Outcome.BUSY and packet.number not in ticket.told_busy:
+            ticket.told_busy.add(packet.number)
+            self._quiet_until = max(self._quiet_until, now + ack.retry_s * random.uniform(1, 1.5))
+        elif ack.outcome == Outcome.STALE:
+            if ack.clock and packet.epoch.is_ahead_of(ack.clock.epoch):  # only a welcome puts the epoch back
+                self._drop_ticket()
+            elif is_latest and ticket.epoch(now) != packet.epoch:
+                self._packets = Backoff()
 
     def _on_position(self, theirs):
         saved, opening = self._match(theirs), self.ticket.opened_at is None
@@ -163,7 +210,9 @@ class Vehicle:
         if opening:
             self.ticket.opened_at = theirs.next
         if saved or opening:
-            self._packets = Backoff()
+            self._packets, self._in_flight = Backoff(), None
+        if saved:
+            self._between_handshakes_s = BETWEEN_HANDSHAKES_S
 
     def _match(self, theirs):
         """How many held reports lead to their position, or None if no number does."""
@@ -174,12 +223,11 @@ class Vehicle:
         return saved if ours.after(*islice(self.held, saved)) == theirs else None
 
     def _on_expired(self, hint, now):
-        ticket = self.ticket
-        if not ticket or not ticket.remembered or len(hint) != 10 or self._handshake_due < inf:
+        packet = self._in_flight
+        if not self.ticket or not packet or len(hint) != EXPIRED_BYTES or self._handshake_due < inf:
             return
-        latest = ticket.remembered[-1]
-        if hint[1:9] == latest.datagram[-8:] and hint[9] >= ticket.series:
-            self._handshake_due, self._doubted = now + random.uniform(0, BETWEEN_HANDSHAKES_S), latest
+        if hint[1:9] == packet.datagram[-8:] and not self.ticket.key_id.is_after(KeyId.parse(hint[9:])):
+            self._handshake_due, self._doubted = now + random.uniform(0, BETWEEN_HANDSHAKES_S), packet
 
     def _on_revoked(self, now):
         self.revoked, self._handshake = True, None
@@ -192,7 +240,8 @@ class Vehicle:
     def _end_handshake(self, now):
         """Erases the ephemeral key, so that no welcome can be replayed."""
         self._handshake, self._doubted, self._handshake_due = None, None, inf
-        self._hellos = Backoff(due=now + BETWEEN_HANDSHAKES_S)
+        self._hellos = Backoff(due=now + self._between_handshakes_s)
+        self._between_handshakes_s = min(2 * self._between_handshakes_s, LONGEST_BETWEEN_HANDSHAKES_S)
 
 
 @dataclass

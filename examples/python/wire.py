@@ -20,6 +20,10 @@ PADDED_PACKET_BYTES = 51
 CLOCK_BYTES = 10
 POSITION_BYTES = 21
 FRAMED = 0x20
+EXTRA = 0x80
+DECLARATION = 1
+FIRST_APPLICATION_EXTRA = 64
+OVER_QUOTA, DISKS_FULL = 1, 2
 UNKNOWN_OUTCOME_RETRY_S = 1.0
 SLOWED = 1 - 200e-6  # a key is accepted for longer after its period than before it
 
@@ -29,12 +33,12 @@ class Kind(IntEnum):
 
     PACKET = 0x80
     SHORT_ACK = 0xC0
-    LONG_ACK = 0x22
-    EXPIRED = 0x23
-    HELLO = 0x24
-    WELCOME = 0x25
-    COOKIE = 0x26
-    NEW_KEY = 0x27
+    LONG_ACK = 0x32
+    EXPIRED = 0x33
+    HELLO = 0x34
+    WELCOME = 0x35
+    COOKIE = 0x36
+    NEW_KEY = 0x37
 
 
 class Outcome(IntEnum):
@@ -85,9 +89,46 @@ class Position(NamedTuple):
         return self.next.to_bytes(5, "big") + self.hash
 
 
+class KeyId(NamedTuple):
+    """Names a handshake key."""
+
+    series: int
+    date: int
+
+    @classmethod
+    def parse(cls, data):
+        return cls(number(data[:2]), number(data[2:6]))
+
+    @property
+    def root_number(self):
+        return self.series >> 8
+
+    def is_after(self, other):
+        return (self.root_number, self.date) > (other.root_number, other.date)
+
+    def __bytes__(self):
+        return self.series.to_bytes(2, "big") + self.date.to_bytes(4, "big")
+
+
+class Extra(NamedTuple):
+    type: int
+    value: bytes
+
+    def __bytes__(self):
+        return bytes([EXTRA + self.type, len(self.value)]) + self.value
+
+
 class Epoch(NamedTuple):
     period: int
     step: int
+
+    def is_ahead_of(self, other):
+        steps = steps_between(other, self)
+        return 0 < steps < 32768 or (steps == 0 and self.period > other.period)
+
+
+def steps_between(earlier, later):
+    return (later.step - earlier.step) % 65536
 
 
 class Clock(NamedTuple):
@@ -101,10 +142,14 @@ class Clock(NamedTuple):
     def parse(cls, data, now):
         return cls(Epoch(period=number(data[2:6]), step=number(data[:2])), now, number(data[6:10]) / 1000)
 
+    def time_at(self, now, period_s):
+        """Seconds since period 0 began."""
+        on_arrival = (self.epoch.period + 1) * period_s - min(self.ends_in_s, period_s)
+        return on_arrival + (now - self.arrived) * SLOWED
+
     def epoch_at(self, now, period_s):
-        since_its_end_s = (now - self.arrived) * SLOWED - self.ends_in_s
-        later = 0 if since_its_end_s < 0 else 1 + int(since_its_end_s // period_s)
-        return Epoch(self.epoch.period + later, self.epoch.step)
+        period = max(self.epoch.period, int(self.time_at(now, period_s) // period_s))
+        return Epoch(period % 2**32, self.epoch.step)
 
 
 class Packet(NamedTuple):
@@ -127,6 +172,10 @@ class Ack:
     retry_s: float = 0  # of Busy
     reason: int = 0  # of Busy
     clock: Clock | None = None
+    extras: tuple[Extra, ...] = ()
+
+    def says_overloaded(self):
+        return self.outcome == Outcome.BUSY and self.reason not in (OVER_QUOTA, DISKS_FULL)
 
 
 @dataclass(frozen=True)
@@ -147,16 +196,23 @@ class Grant:
         clock, position = Clock.parse(data[57:67], now), Position.parse(data[67:88])
         return cls(data[0], data[1:17], data[17:49], now + expires_in_s, period_s, clock, position)
 
-    def key(self, epoch):
-        name = epoch.period.to_bytes(4, "big") + bytes([epoch.step % 16])
-        return hashlib.sha256(self.secret + b"wrenfield 2 key" + name).digest()
+    def packet_key(self, epoch):
+        return self._key(b"wrenfield 3 packet", epoch)
 
-    def seal_packet(self, packet_number, epoch, start, reports, padded):
+    def ack_key(self, epoch):
+        return self._key(b"wrenfield 3 ack", epoch)
+
+    def _key(self, label, epoch):
+        name = epoch.period.to_bytes(4, "big") + bytes([epoch.step % 16])
+        return hashlib.sha256(self.secret + label + name).digest()
+
+    def seal_packet(self, packet_number, epoch, start, reports, padded, extras=()):
         """Reports that follow the position `start`. Never give the same packet number twice (rule 1)."""
         room = PADDED_PACKET_BYTES - PACKET_OVERHEAD_BYTES if padded or not reports else 0
-        framed = len(reports) != 1 or len(reports[0]) < room
+        framed = bool(extras) or len(reports) != 1 or len(reports[0]) < room
         if framed:
-            rest = b"".join(len(report).to_bytes(2, "big") + report for report in reports).ljust(room, b"\0")
+            frames = (len(report).to_bytes(2, "big") + report for report in reports)
+            rest = b"".join([*map(bytes, extras), *frames]).ljust(room, b"\0")
         else:
             rest = reports[0]
         datagram = self.seal_body(
@@ -168,7 +224,7 @@ class Grant:
         first_byte = Kind.PACKET + FRAMED * framed + self.seed_number
         epoch_byte = 16 * (epoch.period % 16) + epoch.step % 16
         header = bytes([first_byte]) + self.ticket + bytes([epoch_byte]) + packet_number.to_bytes(2, "big")
-        return header + AESGCMSIV(self.key(epoch)).encrypt(bytes(10) + header[-2:], body, header)
+        return header + AESGCMSIV(self.packet_key(epoch)).encrypt(bytes(10) + header[-2:], body, header)
 
     def open_ack(self, datagram, packets, now):
         """`packets` are those that await an answer, oldest first."""
@@ -186,7 +242,9 @@ class Grant:
         if body is None:
             return None
         saved_now = range(packet.first, packet.end.next)
-        return Ack(datagram[1:10], packet, Outcome.SAVED, packet.end, saved_now, clock=clock_in(body, now))
+        return Ack(
+            datagram[1:10], packet, Outcome.SAVED, packet.end, saved_now, **clock_and_extras(body, now)
+        )
 
     def _open_long(self, datagram, packet, now):
         nonce = datagram[3:12]
@@ -200,33 +258,40 @@ class Grant:
         outcome, details = Outcome(body[0]), body[1:]
         if len(details) < DETAILS_BYTES[outcome]:
             return None
-        clock = clock_in(details[DETAILS_BYTES[outcome] :], now)
+        tail = clock_and_extras(details[DETAILS_BYTES[outcome] :], now)
         if outcome == Outcome.SAVED:
             position = Position.parse(details)
             saved_now = range(position.next - details[POSITION_BYTES], position.next)
-            return Ack(nonce, packet, outcome, position, saved_now, clock=clock)
+            return Ack(nonce, packet, outcome, position, saved_now, **tail)
         if outcome == Outcome.BUSY:
             retry_s = number(details[:2]) / 1000
-            return Ack(nonce, packet, outcome, retry_s=retry_s, reason=details[2], clock=clock)
-        return Ack(nonce, packet, outcome, clock=clock)
+            return Ack(nonce, packet, outcome, retry_s=retry_s, reason=details[2], **tail)
+        return Ack(nonce, packet, outcome, **tail)
 
     def _open(self, packet, nonce, sealed, associated):
         try:
-            return AESGCMSIV(self.key(packet.epoch)).decrypt(b"\x01\0\0" + nonce, sealed, associated)
+            return AESGCMSIV(self.ack_key(packet.epoch)).decrypt(b"\x01\0\0" + nonce, sealed, associated)
         except InvalidTag:
             return None
 
 
-def clock_in(rest, now):
-    return Clock.parse(rest, now) if len(rest) >= CLOCK_BYTES else None
+def clock_and_extras(tail, now):
+    """The fields of an ack that follow its details."""
+    if len(tail) < CLOCK_BYTES:
+        return {}
+    extras, rest = [], tail[CLOCK_BYTES:]
+    while len(rest) >= 2 and rest[0] >= EXTRA and len(rest) >= (end := 2 + rest[1]):
+        extras.append(Extra(rest[0] - EXTRA, rest[2:end]))
+        rest = rest[end:]
+    return {"clock": Clock.parse(tail, now), "extras": tuple(extras)}
 
 
-def one_packet_of(reports):
-    """As many of the leading reports as one packet holds."""
-    room, taken = MAX_DATAGRAM_BYTES - PACKET_OVERHEAD_BYTES, []
+def one_packet_of(reports, max_bytes):
+    """As many of the leading reports as a packet of that length holds, but at least one."""
+    room, taken = max_bytes - PACKET_OVERHEAD_BYTES, []
     for report in reports:
         room -= 2 + len(report)
-        if room < 0 or len(taken) == MAX_REPORTS_A_PACKET:
+        if taken and (room < 0 or len(taken) == MAX_REPORTS_A_PACKET):
             break
         taken.append(report)
     return taken
