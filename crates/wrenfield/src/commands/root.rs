@@ -8,6 +8,7 @@ use authority::{Authority, Paths};
 
 use super::{keys::rekey_fresh, register::register};
 use crate::{
+    consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target},
     text,
 };
@@ -48,9 +49,8 @@ struct Roll {
 /// registers every vehicle in the authority's list.
 #[derive(clap::Args)]
 struct Retire {
-    /// Go on even though it cuts off the servers and credentials that it names
-    #[arg(long)]
-    force: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     target: Target,
 }
@@ -130,11 +130,12 @@ impl Retire {
         let silent =
             answers.iter().filter(|(_, answer)| answer.is_err()).map(|(id, _)| Identity::Server(*id));
         let cut_off = Vec::from_iter(silent.chain(holders));
-        ensure!(
-            cut_off.is_empty() || self.force,
-            "that could cut off {}; give each new credentials and restart it, or revoke it, or repeat this with --force",
-            text::list(&cut_off)
-        );
+        if !cut_off.is_empty() {
+            self.consent.ask(&format!(
+                "That could cut off {}. First give each new credentials and restart it, or revoke it.",
+                text::list(&cut_off)
+            ))?;
+        }
 
         if paths.ledger().exists() {
             pin_keys(&mut group, authority::read_ledger(&paths.ledger())?)?;

@@ -28,6 +28,7 @@ fn known_to(van: &Van) -> SignedHandshakeKey {
 fn replace_certificates(group: &Group) -> Vec<Process> {
     group.run("credential issue admin operator --replace --out wrenfield-group/admin");
     group.run("credential issue reader analyst --replace --out wrenfield-group/reader");
+    assert_mentions(&group.refuse("root retire"), &["could cut off 1.server", "--yes"]);
     let replace = |id| {
         group.run(&format!("credential issue server {id}"));
         group.kill(id);
