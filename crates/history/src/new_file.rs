@@ -40,6 +40,11 @@ impl NewFile {
         let file = File::options().write(true).create(true).truncate(false).open(&temporary);
         let mut file = file.map_err(WriteError::at(&temporary))?;
         let bytes = file.seek(SeekFrom::End(0)).map_err(WriteError::at(&temporary))?;
+        if bytes > 0 {
+            // If that attempt's sync failed, the cache has pages that the disk lacks, and no later sync will say so.
+            file.sync_data().map_err(WriteError::at(&temporary))?;
+            file.forget_cached();
+        }
         Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0 }, bytes))
     }
 

@@ -6,6 +6,7 @@ use std::{
 };
 
 use history::WriteError;
+use rustix::io::Errno;
 
 /// Takes a server out until its storage has been opened afresh. Nothing acknowledged is lost.
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +40,11 @@ pub enum OpenError {
     /// The only one that may pass by itself.
     #[error(transparent)]
     Failed(#[from] Failure),
+}
+
+/// Whether the disk has lost the bytes, as opposed to trouble that would pass.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 impl Failure {

@@ -10,14 +10,13 @@ use std::{
     path::Path,
 };
 
-use history::NewFile;
+use history::{NewFile, sync_folder};
 use host::fs;
 use postcard::ser_flavors::Flavor;
-use rustix::io::Errno;
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::Failure;
+use crate::{Failure, error::is_unreadable};
 
 const VERSION: u32 = 7;
 const PIECE_BYTES: usize = 512 << 10;
@@ -113,7 +112,7 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
         }
         Ok(Err(damaged)) => damaged.to_string(),
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => error.to_string(),
+        Err(error) if is_unreadable(&error) => error.to_string(),
         Err(error) => return Err(Failure::reading(path)(error)),
     };
     set_aside(path, &why)?;
@@ -129,7 +128,9 @@ pub fn peek<T: DeserializeOwned>(path: &Path) -> Option<T> {
 pub fn set_aside(path: &Path, why: &str) -> Result<(), Failure> {
     let aside = path.with_added_extension("damaged");
     tracing::error!(file = %aside.display(), "a damaged file is set aside ({why}); what it held will be replaced");
-    fs::rename(path, &aside).map_err(Failure::writing(path))
+    fs::rename(path, &aside).map_err(Failure::writing(path))?;
+    // A file of the log that a power cut brought back would follow entries that have since been written anew.
+    Ok(sync_folder(path.parent().expect("every file is in the data directory"))?)
 }
 
 #[cfg(test)]

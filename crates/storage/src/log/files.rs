@@ -155,20 +155,18 @@ impl LogFile {
     }
 
     /// The file is kept in case someone needs to know what was in it.
-    fn keep_dropped_tail(&self, offset: usize) -> io::Result<()> {
+    fn keep_dropped_tail(&self, offset: usize) {
         let mut next = [0; 64];
-        self.file.read_at(&mut next, offset as u64)?;
-        if next != [0; 64] {
+        if self.file.read_at(&mut next, offset as u64).is_err() || next != [0; 64] {
             let aside = self.path.with_file_name("tail.damaged");
             tracing::warn!(
                 file = %self.path.display(), kept_as = %aside.display(),
                 "the log is unreadable from byte {offset}, which is usual after a crash and is otherwise \
                  damage; the rest is dropped, and will come back from peers"
             );
-            // Evidence is not worth keeping a server out for, as it would on a nearly full disk.
-            fs::copy(&self.path, &aside).or_else(|_| fs::remove_file(&aside))?;
+            // Evidence is not worth keeping a server out for, as a nearly full disk or a bad sector would.
+            let _ = fs::copy(&self.path, &aside).or_else(|_| fs::remove_file(&aside));
         }
-        Ok(())
     }
 }
 
@@ -186,7 +184,9 @@ impl Handle for LogFile {
             // The engine would go on to the next file, and panic at the hole.
             return Err(io::Error::new(ErrorKind::InvalidData, "an older file ends in a damaged entry"));
         }
-        self.files.fuse.guard(&self.path, || self.keep_dropped_tail(offset));
+        if !self.files.fuse.is_blown() {
+            self.keep_dropped_tail(offset);
+        }
         self.set_len(offset);
         Ok(())
     }

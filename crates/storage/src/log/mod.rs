@@ -10,19 +10,18 @@ mod scrub;
 mod synced;
 mod writer;
 
-use std::{io, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use directory::LogId;
 use host::{fs, thread, time::Instant};
 use raft_engine::{Command, Config, Engine, MessageExt, ReadableSize};
 use replication::{Discard, Entry, HardState};
-use rustix::io::Errno;
 use server::LogChange;
 use wire::ShardId;
 pub use writer::LogWriter;
 
 use self::{files::Files, synced::SyncedLengths};
-use crate::{Failure, Tuning, lock, sealed};
+use crate::{Failure, Tuning, error::is_unreadable, lock, sealed};
 
 /// Old files are reused once the log has this many, by when every shard has normally been flushed and sealed.
 /// Entries that linger must be picked out and written again. With 768 MiB, a busy disk stalled more often.
@@ -87,11 +86,6 @@ impl Log {
         self.record(|_| Ok(()))?;
         self.files.fuse.check(thread::with_fresh_locals(|| self.engine.purge_expired_files())).map(drop)
     }
-}
-
-/// Whether the disk has lost the bytes, as opposed to trouble that would pass.
-fn is_unreadable(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 fn add_change(batch: &mut raft_engine::LogBatch, log: LogId, change: &LogChange) -> Result<(), Failure> {
