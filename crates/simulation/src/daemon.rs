@@ -15,6 +15,7 @@ use storage::{DataDir, OpenError, Outage, Storage, Tuning};
 
 use crate::{
     Fault, OnDisk, World,
+    agenda::ms,
     disk::Mounted,
     holdings::shard_of,
     machine::Input,
@@ -276,10 +277,24 @@ impl World {
         self.close_connections(id, pipes);
     }
 
+    /// A running server that has not then reopened its log has purged or overwritten whatever was damaged there.
+    pub(crate) fn wait_for_log_scrubs(&mut self) {
+        let until = self.now() + REST_BETWEEN_SCRUBS * 3 / 2;
+        let damaged = |world: &Self| {
+            let running = world.machines.values().filter(|machine| machine.running().is_some());
+            Vec::from_iter(running.map(|it| it.disk.clone()).filter(|disk| disk.state().image.is_log_damaged))
+        };
+        while self.now() < until && !damaged(self).is_empty() {
+            self.run_for(ms(250));
+        }
+        damaged(self).iter().for_each(|disk| disk.state().image.is_log_damaged = false);
+    }
+
     fn check_recovered(&mut self, id: ServerId, saved: &Saved) {
         let disk = self.machines[&id].disk.clone();
         let durable = {
             let image = &mut disk.state().image;
+            image.written.check_honest(id, saved);
             if !image.is_suspect {
                 image.written.check_recovered(id, saved);
             }

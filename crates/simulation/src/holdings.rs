@@ -93,7 +93,10 @@ impl Image {
     fn piece(&self, decoder: &Decoder, shard: ShardId, id: PieceId) -> Option<Rc<Decoded>> {
         let path = path_of(shard, id);
         let inode = self.tree.find(&path).ok().filter(|inode| self.tree.is_durable(&path, *inode))?;
-        decoder.decode(shard, id, self.tree.file(inode)?.readable()?)
+        let file = self.tree.file(inode)?;
+        // It may have been damaged while it was being written, and parity is of no use unless its parts are known.
+        file.undamaged.iter().for_each(|bytes| drop(decoder.decode(shard, id, bytes)));
+        decoder.decode(shard, id, file.readable()?)
     }
 
     fn piece_ids(&self, shard: ShardId) -> impl Iterator<Item = PieceId> {
@@ -318,6 +321,7 @@ impl World {
                     whole.is_subset(lost) && !coded.iter().any(|holders| left(holders).suffice())
                 };
                 if let Some(lost) = losses.iter().find(is_fatal) {
+                    disks.iter().for_each(|(id, _)| self.trace_replica(*id, shard));
                     panic!(
                         "report {seq} of {session} is whole on {whole:?} and coded on {coded:?}, \
                          and would not survive the loss of {lost:?}"
@@ -325,6 +329,15 @@ impl World {
                 }
             }
         }
+    }
+
+    fn trace_replica(&self, server: ServerId, shard: ShardId) {
+        self.image_of(server, |image| {
+            let (log, pieces) =
+                (LogId::Shard(shard), Vec::from_iter(image.piece_ids(shard).map(history::file_name)));
+            let (at, log) = (image.checkpoint(log).map(|it| it.at.index), image.written.logs.get(&log));
+            self.trace(format_args!("server {server} has a checkpoint at {at:?}, {log:?} and {pieces:?}"));
+        });
     }
 
     fn stripes(&self, shard: ShardId, disks: &[(ServerId, Holdings)]) -> Vec<Stripe> {

@@ -5,6 +5,7 @@
 //! again, and always five members, counting two a site. `docs/limits.md` lists all that is left out.
 
 mod ambush;
+mod damage;
 mod generations;
 
 use std::{
@@ -191,6 +192,12 @@ const KINDS: &[Kind] = &[
     |spell| spell.slow_networks(),
     |spell| spell.slow_cpus(),
     |spell| spell.damage_history(),
+    |spell| spell.damage_files(),
+    |spell| spell.damage_files(),
+    |spell| spell.damage_in_a_blackout(),
+    |spell| spell.hang_disks(),
+    |spell| spell.fail_disks(),
+    |spell| spell.cut_power_between_calls(),
     |spell| spell.upgrade(),
     |spell| spell.compact(),
     |spell| spell.change_redundancy(),
@@ -245,13 +252,17 @@ impl<'a> Spell<'a> {
     fn restart(&mut self, count: Range<usize>, on: OnDisk) {
         let shared = self.rng.random_bool(0.5).then(|| self.up_to(15_000));
         for id in self.some_up(count) {
-            let stops: [fn(_) -> _; 4] = [Fault::Kill, Fault::CutPower, Fault::CutPower, Fault::Terminate];
-            self.world.inflict(stops.choose(self.rng).expect("some")(id));
             let on = if on != OnDisk::Kept && self.lose_disk() { on } else { OnDisk::Kept };
             let down = shared.unwrap_or_else(|| self.up_to(15_000));
-            self.down_until.insert(id, self.world.now() + down);
-            self.later(down, Fault::Restart(id, on));
+            self.stop(id, down, on);
         }
+    }
+
+    fn stop(&mut self, id: ServerId, down: Duration, on: OnDisk) {
+        let stops: [fn(_) -> _; 4] = [Fault::Kill, Fault::CutPower, Fault::CutPower, Fault::Terminate];
+        self.world.inflict(stops.choose(self.rng).expect("some")(id));
+        self.down_until.insert(id, self.world.now() + down);
+        self.later(down, Fault::Restart(id, on));
     }
 
     fn back_up(&mut self) {

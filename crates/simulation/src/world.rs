@@ -342,6 +342,7 @@ impl World {
     pub fn run_until_whole(&mut self, limit: Duration) -> Duration {
         let began = self.now();
         if self.machines.values().any(|machine| machine.is_damaged) {
+            self.wait_for_log_scrubs();
             self.run_until(limit, |world| world.unnoticed_damage());
             self.run_for(DAMAGE_REPORTED_WITHIN);
         }
@@ -407,6 +408,11 @@ impl World {
     /// How often a server has left because its disk failed.
     pub fn disk_failures(&self, server: ServerId) -> u64 {
         self.machines[&server].disk_failures
+    }
+
+    /// Whether its disk has yet to be mended, or to have the power cut that it was promised.
+    pub fn has_disk_faults(&self, server: ServerId) -> bool {
+        !self.machines[&server].disk.state().faults.is_empty()
     }
 
     pub fn hellos_sent(&self) -> u64 {

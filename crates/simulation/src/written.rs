@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use directory::{LogId, ServerId};
 use memchr::memmem;
-use replication::{LogWrite, SavedLog};
-use server::{LogBatch, LogChange, Saved};
+use replication::{Discard, Index, LogWrite, SavedLog};
+use server::{LogBatch, LogChange, Saved, SavedReplica};
 use wire::SessionId;
 
 use crate::disk::{Inode, Tree};
@@ -21,6 +21,8 @@ type Changes = Vec<(LogId, Option<LogWrite>)>;
 pub(crate) struct Written {
     /// What recovery last found, and the batches that have since been reported as synced.
     pub logs: BTreeMap<LogId, SavedLog>,
+    /// The term and the last index of each log's last critical write, less what has since been replaced.
+    promised: BTreeMap<LogId, (u64, Index)>,
     unreported: VecDeque<(u64, Changes)>,
     /// The shards' entries whose bytes have yet to be seen on the disk.
     unseen: Vec<Bytes>,
@@ -34,6 +36,14 @@ fn apply(logs: &mut BTreeMap<LogId, SavedLog>, changes: &Changes) {
             Some(write) => logs.entry(*log).or_default().apply(write),
             None => drop(logs.remove(log)),
         }
+    }
+}
+
+/// How much is left of a log that reached `last`, once `write` has replaced some of it.
+fn left_by(write: &LogWrite, last: Index) -> Index {
+    match write.discard {
+        Some(Discard::All) => 0,
+        _ => write.entries.first().map_or(last, |first| last.min(first.index - 1)),
     }
 }
 
@@ -52,6 +62,14 @@ impl Written {
     pub fn note_synced(&mut self, number: u64) {
         while let Some((_, changes)) = self.unreported.pop_front_if(|(batch, _)| *batch <= number) {
             apply(&mut self.logs, &changes);
+            for (log, write) in &changes {
+                let Some(write) = write else { continue };
+                self.promised.entry(*log).and_modify(|(_, last)| *last = left_by(write, *last));
+                if let Some(state) = write.hard_state.filter(|_| write.is_critical) {
+                    let last = self.logs[log].entries.last().map_or(0, |entry| entry.index);
+                    self.promised.insert(*log, (state.term, last));
+                }
+            }
         }
     }
 
@@ -60,7 +78,9 @@ impl Written {
         if self.unseen.is_empty() || !tree.is_durable(path, inode) && !self.deleted_files.contains(&inode) {
             return Vec::new();
         }
-        let bytes = &tree.file(inode).expect("it is a file").durable[span];
+        // Damage just before a sync is no different from damage just after it.
+        let file = tree.file(inode).expect("it is a file");
+        let bytes = file.undamaged.as_deref().unwrap_or(&file.durable[span]);
         self.unseen.extract_if(.., |entry| memmem::find(bytes, entry).is_some()).collect()
     }
 
@@ -74,8 +94,29 @@ impl Written {
             durable.extend(self.take_durable(tree, &path, inode, 0..file.durable.len()));
         }
         let logs = saved.replicas.iter().map(|(log, replica)| (*log, replica.log.clone())).collect();
-        *self = Self { logs, ..Self::default() };
+        let mut promised = std::mem::take(&mut self.promised);
+        for (log, replica) in &saved.replicas {
+            promised
+                .entry(*log)
+                .and_modify(|it| *it = (it.0.min(replica.log.hard_state.term), it.1.min(last_of(replica))));
+        }
+        *self = Self { logs, promised, ..Self::default() };
         durable
+    }
+
+    /// Whatever the damage, a replica that does not start blank remembers its last move and its last start.
+    pub fn check_honest(&self, server: ServerId, saved: &Saved) {
+        for (log, replica) in saved.replicas.iter().filter(|(_, it)| !is_blank(it)) {
+            let Some(&(term, last)) = self.promised.get(log) else { continue };
+            let later = self.unreported.iter().flat_map(|(_, changes)| changes).filter(|(id, _)| id == log);
+            let last = later.flat_map(|(_, write)| write).fold(last, |last, write| left_by(write, last));
+            assert!(
+                replica.log.hard_state.term >= term && last_of(replica) >= last,
+                "server {server} had synced {log} to term {term} and entry {last}, and counts as remembering it \
+                 with only {:?}",
+                replica.log
+            );
+        }
     }
 
     /// An undamaged disk gives back every batch that was reported as synced, and perhaps the next few, each whole.
@@ -86,6 +127,10 @@ impl Written {
             let mut changes = self.unreported.iter().flat_map(|(_, changes)| changes);
             changes.any(|(id, write)| id == log && write.is_none())
         };
+        for (log, replica) in saved.replicas.iter().filter(|(log, _)| !is_leaving(log)) {
+            let has_joined = replica.log.hard_state.joined;
+            assert!(!has_joined || !is_blank(replica), "server {server} has lost the checkpoint of {log}");
+        }
         let differences = |logs: &BTreeMap<LogId, SavedLog>| {
             let ids = BTreeSet::from_iter(logs.keys().chain(saved.replicas.keys()));
             let differing = ids.into_iter().filter(|id| !is_leaving(id)).filter_map(|id| {
@@ -111,6 +156,16 @@ impl Written {
             apply(&mut logs, changes);
         }
     }
+}
+
+/// As replication will judge it.
+fn is_blank(replica: &SavedReplica) -> bool {
+    !replica.log.hard_state.joined || replica.log.hard_state.commit > last_of(replica)
+}
+
+fn last_of(replica: &SavedReplica) -> Index {
+    let checkpointed = replica.checkpoint.as_ref().map_or(0, |it| it.at.index);
+    replica.log.entries.last().map_or(0, |entry| entry.index).max(checkpointed)
 }
 
 /// The reports in an entry of a shard's log.

@@ -8,6 +8,8 @@ use super::Damage;
 
 /// The most that a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
+/// The least that the kernel reads, and so what one bad sector makes unreadable.
+const PAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Default)]
 pub(crate) struct File {
@@ -15,8 +17,10 @@ pub(crate) struct File {
     pub durable: Vec<u8>,
     /// What has been written since the last sync.
     dirty: Vec<Range<usize>>,
-    /// The error that reading each of these sectors gives, until it is written again.
-    bad_sectors: BTreeMap<usize, i32>,
+    /// The error that reading each of these pages gives, until it is written again.
+    bad_pages: BTreeMap<usize, i32>,
+    /// Once it has been damaged, what it would otherwise hold. No server can see that.
+    pub undamaged: Option<Vec<u8>>,
 }
 
 fn sectors(bytes: &Range<usize>) -> Range<usize> {
@@ -26,7 +30,9 @@ fn sectors(bytes: &Range<usize>) -> Range<usize> {
 impl File {
     pub fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<usize> {
         let [start, end] = [offset, offset.saturating_add(buffer.len())].map(|at| at.min(self.cached.len()));
-        if let Some((_, errno)) = self.bad_sectors.range(sectors(&(start..end))).next() {
+        if let Some((_, errno)) =
+            self.bad_pages.range(start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).next().filter(|_| start < end)
+        {
             return Err(io::Error::from_raw_os_error(*errno));
         }
         buffer[..end - start].copy_from_slice(&self.cached[start..end]);
@@ -37,8 +43,12 @@ impl File {
         let range = offset..offset + bytes.len();
         self.set_len(self.cached.len().max(range.end));
         self.cached[range.clone()].copy_from_slice(bytes);
-        self.bad_sectors
-            .retain(|sector, _| !(offset.div_ceil(SECTOR_BYTES)..range.end / SECTOR_BYTES).contains(sector));
+        self.bad_pages
+            .retain(|page, _| !(offset.div_ceil(PAGE_BYTES)..range.end / PAGE_BYTES).contains(page));
+        if let Some(undamaged) = &mut self.undamaged {
+            undamaged.resize(undamaged.len().max(range.end), 0);
+            undamaged[range.clone()].copy_from_slice(bytes);
+        }
         self.dirty.push(range);
     }
 
@@ -47,7 +57,7 @@ impl File {
             self.dirty.push(self.cached.len()..len);
         }
         self.cached.resize(len, 0);
-        self.bad_sectors.retain(|sector, _| sector * SECTOR_BYTES < len);
+        self.bad_pages.retain(|page, _| page * PAGE_BYTES < len);
     }
 
     /// Returns the span of the bytes that have become durable.
@@ -84,18 +94,27 @@ impl File {
         self.durable[start..end].copy_from_slice(&self.cached[start..end]);
     }
 
+    /// Its length is not in the page cache, and stays as it is.
     pub fn forget_cached(&mut self) {
         if self.dirty.is_empty() {
+            let len = self.cached.len();
             self.cached.clone_from(&self.durable);
+            self.cached.resize(len, 0);
         }
+    }
+
+    pub fn cut_power(&mut self, rng: &mut impl Rng) {
+        self.tear(rng);
+        self.cached.clone_from(&self.durable);
     }
 
     /// What would be read after a power cut, unless some of it cannot be.
     pub fn readable(&self) -> Option<&[u8]> {
-        self.bad_sectors.is_empty().then_some(&self.durable)
+        self.bad_pages.is_empty().then_some(&self.durable)
     }
 
     pub fn damage(&mut self, damage: Damage) {
+        self.undamaged.get_or_insert_with(|| self.cached.clone());
         for bytes in [&mut self.cached, &mut self.durable] {
             match damage {
                 Damage::Flip { offset, bit } => {
@@ -105,9 +124,7 @@ impl File {
                     bytes.chunks_mut(SECTOR_BYTES).nth(offset / SECTOR_BYTES).unwrap_or_default().fill(0)
                 }
                 Damage::Truncate { len } => bytes.truncate(len),
-                Damage::BadSector { offset, errno } => {
-                    _ = self.bad_sectors.insert(offset / SECTOR_BYTES, errno)
-                }
+                Damage::BadSector { offset, errno } => _ = self.bad_pages.insert(offset / PAGE_BYTES, errno),
                 Damage::Delete => unreachable!("that is done to a folder"),
             }
         }

@@ -188,9 +188,6 @@ impl Tree {
         }
         self.folders.retain(|inode, _| reachable.contains(inode));
         self.files.retain(|inode, _| reachable.contains(inode));
-        for file in self.files.values_mut() {
-            file.tear(rng);
-            file.forget_cached();
-        }
+        self.files.values_mut().for_each(|file| file.cut_power(rng));
     }
 }

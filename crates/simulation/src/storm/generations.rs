@@ -1,8 +1,8 @@
 //! A long history of membership: logs move from one generation of servers to the next, and the servers
 //! that they have left come back.
 //!
-//! Former voters count against no limit. Any number return, empty or as they left, removed or not, and
-//! most often together with the rest of some old five, where nobody else can correct them.
+//! Former voters count against no limit. Any number return, empty, damaged or as they left, removed or not,
+//! and most often together with the rest of some old five, where nobody else can correct them.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -102,20 +102,26 @@ impl Spell<'_> {
         self.later(late, partition);
         self.later(late + lasts, Fault::Heal);
 
-        let mut returns = 0;
+        // A damaged disk may do worse than an empty one, by forgetting the move and nothing before it.
+        let (mut returns, share_damaged) = (0, *[0.0, 0.4, 1.0].choose(self.rng).expect("some"));
         for id in returning {
             let (delay, is_member) = (self.up_to(3000), members.contains(&id));
             let is_absent = self.world.machines[&id].running().is_none();
             let is_wiped = self.rng.random_bool(if is_absent { mildness } else { 1.0 - mildness })
                 && (!is_member || self.lose_disk());
             let is_paused = is_absent && self.world.machines[&id].process.is_some();
-            let fault = match is_wiped {
+            let is_damaged = is_wiped && self.rng.random_bool(share_damaged);
+            let fault = match is_wiped && !is_damaged {
                 true => Fault::Restart(id, OnDisk::Empty),
-                false if is_paused => Fault::Resume(id),
+                false if is_paused && !is_damaged => Fault::Resume(id),
                 false => Fault::Restart(id, OnDisk::Kept),
             };
             if is_wiped && !self.rng.random_bool(mildness) {
-                self.world.inflict(Fault::Kill(id));
+                let stop = if self.rng.random() { Fault::Kill } else { Fault::CutPower };
+                self.world.inflict(stop(id));
+            }
+            if is_damaged {
+                self.damage_some_files(id);
             }
             self.later(delay, fault);
             returns += u64::from(!is_member);

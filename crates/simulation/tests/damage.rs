@@ -1,0 +1,197 @@
+//! Disks that tear, fail and are damaged. At every start the world checks what storage has recovered against what
+//! it was told to keep: all of it on a sound disk, and on a damaged one either the last move or an admission.
+
+use std::time::Duration;
+
+use directory::ServerId;
+use wrenfield_simulation::{Calls, Damage, DiskFault, Effect, Fault, OnDisk, Shape, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// A few reports fill a file of the log, and a few dozen make a flush.
+fn small_files(seed: u64) -> World {
+    let mut world =
+        World::new(seed, Shape { cut_bytes: 4 << 10, log_file_bytes: 512, ..Shape::calm(5, 1, 1) });
+    world.is_reading = false;
+    world
+}
+
+fn report(world: &mut World, batches: usize) {
+    for _ in 0..batches {
+        world.push_reports(0, 8);
+        world.run_for(SECOND / 20);
+    }
+}
+
+fn with_history(seed: u64) -> (World, ServerId) {
+    let mut world = small_files(seed);
+    world.run_until_whole(MINUTE);
+    report(&mut world, 30);
+    world.run_for(2 * SECOND);
+    let victim = world.founders_of(0)[1];
+    (world, victim)
+}
+
+fn assert_heals(world: &mut World) {
+    report(world, 1);
+    world.run_until_acked(15 * SECOND);
+    world.run_until_whole(MINUTE);
+    world.audit();
+}
+
+/// Replays one life of a server once for each of its `calls`, and cuts its power just before that one. The life has
+/// a first start, a log that rotates and is purged and rewritten, flushes, a recovery and a planned stop.
+fn cut_power_before_each(calls: Calls) {
+    for after in 0.. {
+        let mut world = small_files(1);
+        let victim = world.founders_of(0)[1];
+        world.inflict(Fault::FailDisk(
+            victim,
+            DiskFault { calls, paths: "", after, effect: Effect::CutPower },
+        ));
+        world.run_until_whole(MINUTE);
+        for stop in [Fault::CutPower, Fault::Terminate] {
+            report(&mut world, 10);
+            world.inflict(stop(victim));
+            world.run_for(SECOND / 4);
+            world.inflict(Fault::Restart(victim, OnDisk::Kept));
+            if !world.has_disk_faults(victim) {
+                break;
+            }
+        }
+        assert_eq!(world.disk_failures(victim), 0, "after call {after}");
+        if world.has_disk_faults(victim) {
+            let files = world.files_on(victim);
+            let has = |kind| files.iter().any(|(path, bytes)| path.ends_with(kind) && *bytes > 100);
+            assert!(
+                has(".rewrite") && has(".parquet") && has("checkpoint"),
+                "the life was too short: {files:?}"
+            );
+            return println!("{after} calls");
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_before_any_write_makes_no_replica_blank() {
+    cut_power_before_each(Calls::Writes);
+}
+
+#[test]
+fn a_power_cut_before_any_sync_makes_no_replica_blank() {
+    cut_power_before_each(Calls::Syncs);
+}
+
+#[test]
+fn a_power_cut_before_any_change_of_names_makes_no_replica_blank() {
+    cut_power_before_each(Calls::Names);
+}
+
+#[test]
+fn blackouts_that_tear_every_log_need_no_operator() {
+    let (mut world, _) = with_history(2);
+    for _ in 0..20 {
+        world.servers().into_iter().for_each(|id| world.inflict(Fault::SlowDisk(id, SECOND / 20)));
+        report(&mut world, 4);
+        world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+        world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        world.run_until_acked(15 * SECOND);
+    }
+    assert_heals(&mut world);
+}
+
+/// XFS and ext4 report a block that fails their own checks with the last two errors.
+#[test]
+fn a_bad_sector_in_any_file_keeps_no_server_out() {
+    for errno in [libc::EIO, libc::EBADMSG, libc::EUCLEAN] {
+        for kind in ["directory", "checkpoint", "scrubbed", ".parquet", ".raftlog", ".rewrite", "synced.0"] {
+            let (mut world, victim) = with_history(3);
+            // So that the newest file of the log has a readable header, and more after its first page.
+            world.push_reports(0, 300);
+            world.run_until_acked(MINUTE);
+            world.inflict(Fault::Kill(victim));
+            let mut files = world.files_on(victim);
+            files.retain(|(path, _)| path.ends_with(kind));
+            assert!(!files.is_empty(), "there is no {kind}");
+            for (path, bytes) in files {
+                let damage = Damage::BadSector { offset: bytes - 1, errno };
+                world.inflict(Fault::DamageFile(victim, path, damage));
+            }
+            world.inflict(Fault::Restart(victim, OnDisk::Kept));
+            assert_heals(&mut world);
+        }
+    }
+}
+
+#[test]
+fn a_bad_sector_in_the_tail_of_the_log_keeps_no_server_out() {
+    let mut world = World::new(4, Shape::calm(5, 1, 1));
+    world.run_until_whole(MINUTE);
+    report(&mut world, 30);
+    let victim = world.founders_of(0)[1];
+    world.inflict(Fault::Kill(victim));
+    let (path, bytes) = world.files_on(victim).into_iter().rfind(|it| it.0.ends_with(".raftlog")).unwrap();
+
+    world.inflict(Fault::DamageFile(victim, path, Damage::BadSector { offset: bytes - 1, errno: libc::EIO }));
+    world.inflict(Fault::Restart(victim, OnDisk::Kept));
+
+    assert_heals(&mut world);
+}
+
+#[test]
+fn files_of_the_log_that_were_set_aside_do_not_come_back_after_a_power_cut() {
+    for seed in 0..8 {
+        let mut world = World::new(seed, Shape { log_file_bytes: 8 << 10, ..Shape::calm(5, 1, 1) });
+        world.run_until_whole(MINUTE);
+        report(&mut world, 40);
+        let victim = world.founders_of(0)[1];
+        world.inflict(Fault::Kill(victim));
+        let mut files = world.files_on(victim);
+        files.retain(|(path, _)| path.ends_with(".raftlog"));
+        let (path, _) = files.swap_remove(files.len() - 2);
+        world.inflict(Fault::DamageFile(victim, path, Damage::Truncate { len: 2000 }));
+
+        for _ in 0..2 {
+            world.inflict(Fault::CutPower(victim));
+            world.inflict(Fault::Restart(victim, OnDisk::Kept));
+        }
+
+        assert_heals(&mut world);
+    }
+}
+
+#[test]
+fn history_is_durable_in_a_folder_that_a_killed_process_had_just_made() {
+    let mut world = small_files(5);
+    world.run_until_whole(MINUTE);
+    let victim = world.founders_of(0)[1];
+    world.inflict(Fault::FailDisk(victim, DiskFault::of(Calls::Syncs, "shards", Effect::Hang)));
+    report(&mut world, 30);
+
+    world.inflict(Fault::Kill(victim));
+    world.inflict(Fault::MendDisk(victim));
+    world.inflict(Fault::Restart(victim, OnDisk::Kept));
+
+    assert_heals(&mut world);
+}
+
+/// After a failed sync, Linux shows the lost pages to readers and tells the next sync nothing.
+#[test]
+fn a_copy_whose_sync_has_failed_is_not_resumed() {
+    for seed in 0..4 {
+        let (mut world, victim) = with_history(seed);
+        world.inflict(Fault::FailDisk(
+            victim,
+            DiskFault::of(Calls::Syncs, ".partial", Effect::Fail(libc::EIO)),
+        ));
+        world.inflict(Fault::Restart(victim, OnDisk::Empty));
+        world.run_until(MINUTE, |world| {
+            (world.disk_failures(victim) == 0).then(|| "no sync has failed".into())
+        });
+
+        world.inflict(Fault::MendDisk(victim));
+
+        assert_heals(&mut world);
+    }
+}
