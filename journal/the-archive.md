@@ -47,9 +47,8 @@ A part's reader makes eight small reads for one lookup, and a request to a store
 need no change to the reader, but a row group straddles up to three of them. Instead the reader says which row group it is about to read, and
 that is fetched whole. A lookup is then three requests: the header, the root index and one row group. A cache of 32 MiB serves the next page.
 
-There is no index of where each vehicle's reports are. Its latest are found from the time that it was last heard, and older ones by bisection.
-That is 3 requests for a vehicle parked for a month, and about 20 for an active vehicle's first reports. A vehicle that is absent from many
-segments makes the bisection walk over them, at three requests each. An index would cure that, and is not built.
+At first there was no index of where each vehicle's reports are. That made some vehicles impossible to query, and
+[there is one now](finding-archived-reports.md), which also spares the first two of those requests.
 
 A lookup first runs with the archive forbidden. Only if it needs the store is it run again, on a thread of its own. So a silent store holds
 none of the threads that read local history.
