@@ -112,7 +112,7 @@ class Checker:
                 yield not accepted, (f"accepted {age_s:.2f} s after its key was replaced", packet, accepted)
 
     def fencing(self):
-        """Once a later handshake is committed, or after a blackout, every key of a ticket is dead."""
+        """A later handshake ends every key of a ticket, and a blackout every key of the steps before it."""
         for packet, dead_since in self.fenced_packets:
             accepted = self.accepted.get((packet.ticket, packet.number))
             yield not accepted, (f"its key had been dead since {dead_since:.2f}", packet, accepted)
@@ -249,10 +249,15 @@ class Checker:
         for grant in self.record[Granted]:
             later = (other for other in by_session[grant.session] if other.at > grant.at)
             commits = [self.committed_at.get(other.ticket, inf) for other in later]
-            blackouts = [disks.at for disks in self.record[Disks] if disks.at > grant.at]
-            dead_since[grant.ticket] = min([inf, *commits, *blackouts])
-        firsts = (copies[0] for copies in self.copies.values())
-        return [(p, dead_since[p.ticket]) for p in firsts if p.at > dead_since[p.ticket]]
+            dead_since[grant.ticket] = min([inf, *commits])
+        blackouts = [(disks.at, self.steps_before(disks.at)) for disks in self.record[Disks]]
+        fenced = []
+        for packet in (copies[0] for copies in self.copies.values()):
+            step = (self.grants[packet.ticket].series, packet.epoch.step)
+            ends = (at for at, begun in blackouts if step <= begun[shard_of(packet.session)])
+            if packet.at > (since := min([dead_since[packet.ticket], *ends])):
+                fenced.append((packet, since))
+        return fenced
 
     @cached_property
     def histories(self):
@@ -283,20 +288,35 @@ class Checker:
         return highest
 
     @cached_property
-    def steps_ended(self):
-        """For each rekey, the latest (series, step) that each shard was known to be on before it began."""
+    def steps_seen(self):
         seen = [(g.at, g.session, g.series, g.clock.epoch.step) for g in self.record[Granted]]
         for a in self.record[Answered]:
             if a.ack.clock:
                 seen.append((a.at, a.session, self.grants[a.ticket].series, a.ack.clock.epoch.step))
-        ended = []
-        for rekey in self.record[Rekeyed]:
-            begun = defaultdict(tuple)
-            for at, session, *step in seen:
-                if at < rekey.began:
-                    begun[shard_of(session)] = max(begun[shard_of(session)], tuple(step))
-            ended.append((rekey, begun))
-        return ended
+        return seen
+
+    def steps_before(self, moment):
+        """The latest (series, step) that each shard was known to be on."""
+        begun = defaultdict(tuple)
+        for at, session, *step in self.steps_seen:
+            if at < moment:
+                begun[shard_of(session)] = max(begun[shard_of(session)], tuple(step))
+        return begun
+
+    @cached_property
+    def steps_ended(self):
+        return [(rekey, self.steps_before(rekey.began)) for rekey in self.record[Rekeyed]]
+
+    @cached_property
+    def clocks_after_blackouts(self):
+        """Group time may resume behind a ticket's welcome, so a later step's periods go by the ack that named it."""
+        clocks, blackouts = {}, [disks.at for disks in self.record[Disks]]
+        for a in self.record[Answered]:
+            grant = self.grants[a.ticket]
+            is_later = a.ack.clock and a.ack.clock.epoch.step != grant.clock.epoch.step
+            if is_later and any(grant.at < at < a.at for at in blackouts):
+                clocks.setdefault((a.ticket, a.ack.clock.epoch.step), a.ack.clock)
+        return clocks
 
     def replaced_at(self, ticket, epoch):
         """By when a key had certainly been replaced, even if its ticket was granted later."""
@@ -306,7 +326,8 @@ class Checker:
             for rekey, begun in self.steps_ended
             if (grant.series, epoch.step) <= begun[shard_of(grant.session)] or grant.series < rekey.series
         )
-        return min([grant.end_of(epoch.period), *rekeys])
+        clock = self.clocks_after_blackouts.get((ticket, epoch.step), grant.clock)
+        return min([grant._replace(clock=clock).end_of(epoch.period), *rekeys])
 
     @cached_property
     def late_packets(self):

@@ -95,11 +95,10 @@ def a_fenced_off_packet_is_accepted(record):
     return record.replacing(answer, answer, answer._replace(ticket=packet.ticket, ack=ack))
 
 
-def a_ticket_outlives_a_blackout(record):
+def a_key_outlives_a_blackout(record):
     disks, answer = last(record[Disks]), a_saving_ack(record)
-    granted = Checker(record).grants[answer.ticket]
     sent = Checker(record).copies[answer.ticket, answer.ack.answers.number][0]
-    return record.replacing(disks, disks._replace(at=(granted.at + sent.at) / 2))
+    return record.replacing(disks, disks._replace(at=sent.at - 1e-6))
 
 
 def a_handshake_is_forgotten(record):
@@ -170,7 +169,7 @@ FORGERIES = {
     a_period_ended_earlier: Checker.old_keys,
     a_rekey_returned_earlier: Checker.old_keys,
     a_fenced_off_packet_is_accepted: Checker.fencing,
-    a_ticket_outlives_a_blackout: Checker.fencing,
+    a_key_outlives_a_blackout: Checker.fencing,
     a_handshake_is_forgotten: Checker.generations_last,
     a_write_off_is_not_announced: Checker.saved,
     a_write_off_loses_what_a_survivor_had: Checker.exactly_what_was_sent,

@@ -41,6 +41,7 @@ which one random storm happened to line up. An era is now taken only from a prom
 
 After a blackout nobody knows how long it lasted, so every key is given up and every vehicle handshakes. Trusting wall clocks would avoid that
 when they are right, but a step back by less than the blackout's length cannot be detected. The promise outranks the cost.
+(Later, [only the keys were given up](blackouts.md).)
 
 Group time is never pulled back towards the wall clock. Reports were first dated by it, which was a mistake: see [wrong clocks](wrong-clocks.md).
 

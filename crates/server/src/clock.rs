@@ -5,14 +5,14 @@
 //! therefore run a little fast, which only shortens a key's life, but never slow and never back.
 //!
 //! Wall clocks are read only at a [`ColdStart`]: at the founding, and after a blackout. That
-//! starts a new *era*. Nobody can say for sure how long the gap was, so on seeing a new era each
-//! shard moves to a new key. So does a jump to the time of some other era: within an era, all time has
-//! been measured, which retention relies on too.
+//! starts a new *era*. Nobody can say for sure how long the gap was, so each shard moves to a new key,
+//! unless its leader has counted through the gap. A jump to the time of some other era starts one too: within
+//! an era, all time has been measured, which retention relies on.
 //!
 //! The *date* is kept beside it, and decides nothing about keys. It too runs on the monotonic clock,
 //! but it is set again and again to what most wall clocks say, backwards if need be.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use context::{GroupTime, WallTime};
 use directory::{Directory, LogId, ServerId};
@@ -32,6 +32,8 @@ const MAX_YEARS_AHEAD: u32 = 50;
 /// How far past the founding wall clocks can start an era. Group time then stays well under the ceiling above
 /// when they turn out to have been wrong. In an older group blackouts add no time, which nothing relies on.
 const MAX_YEARS_FROM_WALL_CLOCKS: u32 = 25;
+/// One cold start makes a few, as leaders begin them together. Forgetting one costs a shard a step.
+const ERAS_REMEMBERED: usize = 16;
 const DAY: Duration = Duration::from_secs(86_400);
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
@@ -76,6 +78,8 @@ pub(crate) struct Clock {
     salt_ns: u64,
     /// The era, once known.
     era: Option<Era>,
+    /// Those that this process was in before, latest first.
+    former_eras: VecDeque<Era>,
     /// The latest time known to have been reached, and when we knew it.
     reached_ns: u64,
     reached_at: Duration,
@@ -145,6 +149,16 @@ impl Clock {
         self.era.is_some_and(|era| era < stamp.era)
     }
 
+    /// Whether this process was once in `era`. If so it has missed no time since, whatever others have.
+    pub fn has_counted_since(&self, era: Era) -> bool {
+        self.former_eras.contains(&era)
+    }
+
+    fn enter(&mut self, era: Era) {
+        self.era.replace(era).into_iter().for_each(|former| self.former_eras.push_front(former));
+        self.former_eras.truncate(ERAS_REMEMBERED);
+    }
+
     /// A time found in a log, or in the directory.
     pub fn recall(&mut self, time: GroupTime) {
         self.foreign_ns = self.foreign_ns.max(time.0.saturating_mul(1_000_000));
@@ -172,7 +186,7 @@ impl Clock {
             TimeAnswer::Known { stamp, date } if self.era < Some(stamp.era) && self.believes(stamp) => {
                 // The date has aged by anything up to the round trip. If our own clock agrees, it knows how much.
                 let date = wall.clamp(date, date.saturating_add(round_trip));
-                self.era = Some(stamp.era);
+                self.enter(stamp.era);
                 // One that we have kept is better than one that a few servers have just read from their clocks.
                 self.date.get_or_insert((WallTime::from_unix(date), now));
                 self.foreign_ns = self.foreign_ns.max(self.heard_ns).max(self.nanos(now));
@@ -190,8 +204,9 @@ impl Clock {
             self.foreign_ns = 0;
         }
         let measured_ns = self.nanos(now).max(self.heard_ns);
-        if Duration::from_nanos(self.foreign_ns.saturating_sub(measured_ns)) > MAX_CLOCK_ERROR {
-            self.era = self.era.map(|_| Era(self.foreign_ns.saturating_add(self.salt_ns)));
+        let jump = Duration::from_nanos(self.foreign_ns.saturating_sub(measured_ns));
+        if self.era.is_some() && jump > MAX_CLOCK_ERROR {
+            self.enter(Era(self.foreign_ns.saturating_add(self.salt_ns)));
         }
         (self.reached_ns, self.reached_at) = (measured_ns.max(self.foreign_ns), now);
     }
@@ -205,7 +220,7 @@ impl Clock {
         let start = walls.cautious.unwrap_or(earliest).clamp(earliest, latest);
         self.heard_ns = self.heard_ns.max(start.as_nanos().try_into().unwrap_or(u64::MAX));
         self.end_turn(now);
-        self.era = Some(Era(self.reached_ns.saturating_add(self.salt_ns)));
+        self.enter(Era(self.reached_ns.saturating_add(self.salt_ns)));
         self.date = Some((WallTime::from_unix(walls.median), now));
     }
 }

@@ -112,6 +112,7 @@ impl Hosted {
             shard.holding.change(saved.pieces.into_iter().map(|(id, description)| (id, Some(description))));
         }
         saved.proof.into_iter().for_each(|proof| hosted.replica.resume(proof));
+        hosted.replica.campaign_soon(placement.target[0] == local.me);
         hosted.follow_layout(local.layout());
         hosted
     }

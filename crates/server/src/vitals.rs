@@ -84,7 +84,9 @@ impl Vitals {
             let log = LogId::Shard(shard);
             local.layout().placement(log).is_some() && !local.leaders.answered_within(log, now - *since, now)
         });
-        if is_due(&mut self.next_ping, PING_EVERY) {
+        // Routes wait for the first answers, and after a blackout the first pings find no leaders.
+        let is_starting = status.health != Health::Healthy && now < self.started + UNREACHABLE_AFTER;
+        if is_due(&mut self.next_ping, PING_EVERY) || is_starting {
             let is_quiet =
                 |shard: &ShardId| !local.leaders.answered_within(LogId::Shard(*shard), PING_EVERY / 2, now);
             self.await_answers(Vec::from_iter(self.nearby.iter().copied().filter(is_quiet)), now);

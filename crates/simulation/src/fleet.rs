@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use context::GroupTime;
 use directory::ServerId;
 use rand::{Rng, seq::IteratorRandom};
 use server::ReturnPath;
@@ -16,7 +15,7 @@ use crate::{
     World,
     agenda::{Event, ms},
     machine::Input,
-    promises::{Captured, report},
+    promises::{Captured, Moment, report},
 };
 
 pub(crate) struct Van {
@@ -27,7 +26,7 @@ pub(crate) struct Van {
     /// `None` until its next datagram picks one.
     pub route: Option<ServerId>,
     pub offline_until: Duration,
-    pub welcomed_at: GroupTime,
+    pub welcomed_at: Moment,
     pub wakes_at: Option<Duration>,
 }
 
@@ -161,8 +160,8 @@ impl World {
     pub(crate) fn send_reply(&mut self, from: ServerId, path: ReturnPath, reply: &[u8]) {
         let delivery = delivery_of(path).expect("junk gets no reply");
         let server = &self.machines[&from].process.as_ref().expect("it has just replied").server;
-        let time = server.time().expect("it replies only with the time");
-        self.promises.check_opened(delivery, reply, server.directory(), time);
+        let sent = Moment::on(server).expect("it replies only with the time");
+        self.promises.check_opened(delivery, reply, server.directory(), sent);
         if let Some(vehicle) = self.promises.replied(delivery, reply, self.agenda.now) {
             let uplink = &mut self.machines.get_mut(&from).expect("it is a machine").uplink;
             let Some(late) = uplink.send_datagram(reply.len(), self.agenda.now, &mut self.rng) else {

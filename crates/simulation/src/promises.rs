@@ -22,6 +22,9 @@ const GROUP_TIME_ERROR: Duration = Duration::from_millis(500);
 /// Such a server's error, and what a leader lets pass before it changes its offset.
 const DATE_ERROR: Duration = Duration::from_millis(750);
 
+/// What blackouts may add to a ticket's life while wall clocks are right, with the error of two dates.
+const TIME_MISSED: Duration = Duration::from_millis(61_500);
+
 pub(crate) fn report(session: SessionId, seq: u64) -> Vec<u8> {
     let length = if seq % 37 == 5 { 1024 } else { 1 + (seq * 29 % 120) as usize };
     (session.0 ^ seq.wrapping_mul(0x9e37_79b9_7f4a_7c15))
@@ -39,8 +42,21 @@ pub(crate) struct Captured {
     pub bytes: Vec<u8>,
     /// With all that opens its acks. `None` for a hello.
     pub packet: Option<(Header, Secret, Expected)>,
-    /// When its ticket was issued, by the group time of the server that did so.
-    pub welcomed_at: GroupTime,
+    /// When its ticket was issued, by the server that did so.
+    pub welcomed_at: Moment,
+}
+
+/// A reading of one server's clock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Moment {
+    time: GroupTime,
+    era: u64,
+}
+
+impl Moment {
+    pub fn on(server: &Server) -> Option<Self> {
+        server.time().zip(server.era()).map(|(time, era)| Self { time, era })
+    }
 }
 
 struct Delivery {
@@ -54,7 +70,7 @@ struct Delivery {
 /// What a server knew when it tried to open a datagram. It may have learnt more by the end of its turn.
 #[derive(Clone, Copy)]
 struct Tried {
-    time: GroupTime,
+    at: Moment,
     first_seed: Option<u32>,
 }
 
@@ -93,7 +109,7 @@ pub(crate) struct Promises {
     synced: HashMap<(SessionId, u64), BTreeMap<ServerId, SiteId>>,
     pub hellos: u64,
     /// When each welcome was sent, by its server's group time.
-    pub welcomes: HashMap<Vec<u8>, GroupTime>,
+    pub welcomes: HashMap<Vec<u8>, Moment>,
     pub retention: Option<Duration>,
     /// Those whose wall clocks have ever been ahead.
     clocks_ahead: BTreeSet<ServerId>,
@@ -143,24 +159,24 @@ impl Promises {
     /// `server` has just been given the datagram of this delivery.
     pub fn tried(&mut self, delivery: usize, server: &Server) {
         let first_seed = server.directory().seeds.first();
-        self.deliveries[delivery].tried = server.time().map(|time| Tried { time, first_seed });
+        self.deliveries[delivery].tried = Moment::on(server).map(|at| Tried { at, first_seed });
     }
 
     /// Any server decrypts. One that fails to, with the right series, must have the excuse that the packet's
-    /// ticket or period was far from its own time. Otherwise the group's keys have split. The reply leaves at `time`.
-    pub fn check_opened(&mut self, delivery: usize, reply: &[u8], directory: &Directory, time: GroupTime) {
+    /// ticket or period was far from its own time. Otherwise the group's keys have split. The reply leaves at `sent`.
+    pub fn check_opened(&mut self, delivery: usize, reply: &[u8], directory: &Directory, sent: Moment) {
         let schedule = &directory.schedule;
         let Captured { session, packet, welcomed_at, .. } =
             &self.captured[self.deliveries[delivery].datagram];
         match (Datagram::parse(reply), packet) {
-            (Ok(Datagram::Welcome(_)), _) => drop(self.welcomes.insert(reply.into(), time)),
+            (Ok(Datagram::Welcome(_)), _) => drop(self.welcomes.insert(reply.into(), sent)),
             (Ok(Datagram::Expired { key, .. }), Some((Header { epoch, ticket, .. }, ..)))
                 if key.series == epoch.series =>
             {
-                let Tried { time, first_seed } =
+                let Tried { at: Moment { time, .. }, first_seed } =
                     self.deliveries[delivery].tried.expect("it tries a packet only with the time");
                 // The welcome was dated at the end of its turn, which may have been in the next seed.
-                let (period, dated) = (schedule.period_at(time), schedule.seed_at(*welcomed_at));
+                let (period, dated) = (schedule.period_at(time), schedule.seed_at(welcomed_at.time));
                 let seed = dated
                     .saturating_sub(dated.wrapping_sub(ticket.seed.into()) % u32::from(Ticket::SEED_NUMBERS));
                 let is_near = (epoch.period.saturating_sub(3)..=epoch.period + 11).contains(&period);
@@ -178,8 +194,9 @@ impl Promises {
 
     /// Returns the vehicle that the reply goes to, unless it goes to an attacker.
     pub fn replied(&mut self, delivery: usize, reply: &[u8], now: Duration) -> Option<usize> {
+        let clocks_were_right = self.clocks_were_always_right();
         let delivery = &mut self.deliveries[delivery];
-        let Captured { vehicle, session: id, bytes, packet, .. } = &self.captured[delivery.datagram];
+        let Captured { vehicle, session: id, bytes, packet, welcomed_at } = &self.captured[delivery.datagram];
         assert!(reply.len() <= bytes.len() && !delivery.answered, "a sender got back more than it sent");
         delivery.answered = true;
 
@@ -205,8 +222,12 @@ impl Promises {
             }
             if let Outcome::Saved { .. } | Outcome::Gap = ack.outcome {
                 let age = delivery.at - self.ticket_first_used[&header.ticket];
+                // With wrong clocks only its steps end a ticket from an earlier era, which `tests/blackouts.rs` counts.
+                let is_measured = delivery.tried.is_some_and(|tried| tried.at.era == welcomed_at.era);
+                let is_young =
+                    age <= self.ticket_life + if is_measured { GROUP_TIME_ERROR } else { TIME_MISSED };
                 assert!(
-                    age <= self.ticket_life + GROUP_TIME_ERROR,
+                    is_young || !(is_measured || clocks_were_right),
                     "a ticket of {id} was accepted at {age:?} old"
                 );
                 session.acked_under(

@@ -191,7 +191,7 @@ impl World {
                 due: 0,
                 route: None,
                 offline_until: Duration::ZERO,
-                welcomed_at: GroupTime(0),
+                welcomed_at: Default::default(),
                 wakes_at: None,
             }
         };

@@ -121,7 +121,7 @@ impl Keys {
         (header.ticket == self.ticket).then(|| header.epoch.ack_key(&self.secret))
     }
 
-    /// Whether the shard's step has gone beyond what a packet can name, as it does after a blackout.
+    /// Whether the shard's step has gone beyond what a packet can name, as it may after a long blackout.
     pub fn is_outrun(&self) -> bool {
         self.steps() > MAX_STEPS_PER_TICKET
     }

@@ -18,7 +18,7 @@ use crate::{
     timing::up_to,
 };
 
-/// A blackout or a fresh rekey sends the whole fleet to handshake, and this takes the edge off.
+/// A long blackout or a fresh rekey sends the whole fleet to handshake, and this takes the edge off.
 const HANDSHAKE_SPREAD: Duration = Duration::from_millis(250);
 /// A replacement tracker may be switched on before its operator has told the group of its key.
 const REVOKED_RETRY: Duration = Duration::from_secs(3600);

@@ -49,6 +49,8 @@ pub(super) struct Election {
     term: u64,
     terms_without_leader: usize,
     pub campaigns: u64,
+    /// Replaces the timeout until we have campaigned or known a leader.
+    starting_ticks: Option<usize>,
     /// Who has granted our current request, and what each counts for.
     grants: BTreeMap<ServerId, Trust>,
     /// The strongest claim that we have lately made or heard, and the ticks that it has left.
@@ -70,6 +72,7 @@ impl Election {
             term: 0,
             terms_without_leader: 0,
             campaigns: 0,
+            starting_ticks: None,
             grants: BTreeMap::new(),
             backing: None,
             heard: None,
@@ -124,8 +127,16 @@ impl Election {
 }
 
 impl Replica {
+    /// For a replica that has just started. After a blackout there is no leader to wait for, and otherwise asking
+    /// costs only pre-votes. The `preferred` leader goes first, and others in case its log has come up short.
+    pub fn campaign_soon(&mut self, preferred: bool) {
+        let ticks = if preferred { 1 } else { 1 + BACKING_TICKS };
+        self.election.starting_ticks = (self.trust() != Trust::Blank).then_some(ticks);
+    }
+
     pub(super) fn tick_election(&mut self) {
         if self.leader().is_some() {
+            self.election.starting_ticks = None;
             (self.election.terms_without_leader, self.election.heard) = (0, None);
         }
         self.raft.election_elapsed += 1;
@@ -155,6 +166,7 @@ impl Replica {
         self.election.is_long_shot = heard.is_some_and(|others| others.len() + 1 < MAJORITY);
         self.election.start_over();
         self.election.campaigns += 1;
+        self.election.starting_ticks = None;
         let hup = RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() };
         self.raft.step(hup).expect("raft refuses only proposals");
         self.collect();
@@ -191,6 +203,9 @@ impl Replica {
         let is_first_founder = self.log().last() == 0 && self.setup.founders[0] == self.setup.me;
         if is_first_founder && self.raft.state != StateRole::Candidate {
             return FOUNDING_TICKS;
+        }
+        if let Some(ticks) = self.election.starting_ticks {
+            return ticks;
         }
         let extra = if self.lineage.is_some() || self.is_trusted() { 0 } else { DOUBTFUL_EXTRA_TICKS };
         if let Some(ticks) = self.first_timeout_ticks() {
@@ -234,6 +249,7 @@ impl Replica {
                 return;
             }
             self.election.backing = Some((theirs, BACKING_TICKS));
+            self.election.starting_ticks = None;
             if self.raft.state == StateRole::PreCandidate {
                 self.stand_down();
             }

@@ -30,7 +30,8 @@ impl Nonces {
 
     /// Any shard will do, so a server that could acknowledge anything at all can get a range.
     pub fn tick(&mut self, nearby: &[ShardId], local: &mut Local) {
-        if self.is_low() && local.now >= self.next_ask {
+        // No shard grants anything before there is a time, so until then asking would only delay the next try.
+        if self.is_low() && local.now >= self.next_ask && local.stamp().is_some() {
             self.next_ask = local.now + ASK_EVERY;
             self.asked += 1;
             let all: Vec<_> = local.layout().shard_ids().collect();

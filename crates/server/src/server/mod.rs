@@ -328,6 +328,11 @@ impl Server {
         self.local.stamp().map(|stamp| stamp.time())
     }
 
+    /// Names the span in which group time has been measured without a break. A blackout changes it.
+    pub fn era(&self) -> Option<u64> {
+        self.local.stamp().map(|stamp| stamp.era.0)
+    }
+
     /// What a report would be dated now. `None` until it has been learnt.
     pub fn date(&self) -> Option<WallTime> {
         self.local.clock.date(self.local.now)

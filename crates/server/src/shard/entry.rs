@@ -196,6 +196,10 @@ impl Draft {
         self.bytes.len() + self.records.len() * (1 + size_of::<SessionId>())
     }
 
+    pub fn offset(&self) -> ClockOffset {
+        self.offset
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records.is_empty()
     }

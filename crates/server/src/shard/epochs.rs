@@ -109,7 +109,7 @@ mod tests {
     }
 
     #[test]
-    fn no_key_that_a_ticket_can_derive_is_accepted_after_a_blackout() {
+    fn no_key_that_a_ticket_can_derive_is_accepted_once_tickets_have_been_ended() {
         let mut ledger = Ledger::default();
         ledger.apply(Command::EndTickets { series: None, era: Era(1) });
         // Not even in the grace of a later rekey.

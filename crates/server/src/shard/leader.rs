@@ -26,6 +26,7 @@ use super::{
     meter::Meter,
     refusals::Refusals,
     reorder::{Held, Reorder},
+    retirement::Retirement,
     room::{LastRoom, Room},
     session::Session,
     state::State,
@@ -114,15 +115,37 @@ impl Leader {
     /// Comes before anything is drafted. The calendar takes the span that leads up to an era's first entry for
     /// a blackout, so that entry must be dated in the new era, and must be the first that is.
     pub fn follow_clock(&mut self, stamp: Stamp, date: WallTime, local: &Local) {
-        self.draft.follow_clock(stamp.time(), ClockOffset::between(stamp.time(), date));
-        self.drop_unsound_keys(stamp, local);
+        let (offset_before, offset) = (self.draft.offset(), ClockOffset::between(stamp.time(), date));
+        self.draft.follow_clock(stamp.time(), offset);
+
+        let key = local.directory().seeds.handshake_key();
+        let has_begun = self.ledger.era != Era::default();
+        if has_begun && stamp.era != self.ledger.era {
+            if local.clock.has_counted_since(self.ledger.era) {
+                self.draft_command(Command::EnterEra(stamp.era));
+            } else {
+                self.end_keys(stamp, offset_before);
+            }
+        }
+        let are_too_old = self.ledger.retirement.is_some_and(|it| it.cannot_wait(offset));
+        if !has_begun || are_too_old || !self.ledger.has_reached(key) {
+            self.end_tickets(key, stamp.era);
+        }
     }
 
-    /// Ends every ticket, at once, if their age is unknown or their secrets were replaced.
-    fn drop_unsound_keys(&mut self, stamp: Stamp, local: &Local) {
-        let key = local.directory().seeds.handshake_key();
-        if !self.ledger.has_reached(key) || stamp.era != self.ledger.era {
-            self.end_tickets(key, stamp.era);
+    /// Nobody knows how long a blackout lasted, so any key may be past its 10 s. Vehicles have been told of no
+    /// step beyond the present one, so one more, with no grace, ends the keys of every period.
+    fn end_keys(&mut self, stamp: Stamp, offset_before: ClockOffset) {
+        let retirement = Retirement::begin(self.ledger.retirement, offset_before, stamp.time());
+        self.grace = Grace::default();
+        self.draft_command(Command::Retire { era: stamp.era, retirement: Some(retirement) });
+    }
+
+    pub fn retire_tickets(&mut self, grounds: &Grounds<'_>) {
+        if let Some(due) = self.ledger.retirement.filter(|it| it.is_step_due(grounds.time)) {
+            self.grace.begin(grounds.now);
+            let (era, retirement) = (self.ledger.era, due.after_step(grounds.time));
+            self.command(Command::Retire { era, retirement }, grounds);
         }
     }
 

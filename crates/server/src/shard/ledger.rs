@@ -7,7 +7,7 @@ use directory::{ManifestChange, REPLICAS, ServerId};
 use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SignedHandshakeKey};
 
-use super::Offer;
+use super::{Offer, retirement::Retirement};
 use crate::clock::Era;
 
 /// More than a period may have. A rekey is repeated to every shard for as long as any is down,
@@ -29,8 +29,10 @@ pub(crate) struct Ledger {
     /// A series after the first is known by its signed key, which a stolen leader cannot make up.
     series: Option<SignedHandshakeKey>,
     pub step: u16,
-    /// The era of group time in which every live ticket was issued.
+    /// By this era's time, no live key is older than it seems.
     pub era: Era,
+    /// Under way while any ticket from an earlier era may be live.
+    pub retirement: Option<Retirement>,
     /// The last period to have a forced rekey, and how many it had.
     forced: (u32, u8),
     pub rekeys: VecDeque<u64>,
@@ -87,6 +89,13 @@ pub(crate) enum Command {
     },
     /// Changes nothing, and shows that a report would have been saved.
     Probe,
+    /// From a leader that has missed no time since the last era, so that keys go on.
+    EnterEra(Era),
+    /// Takes one step after a blackout, or towards the end of the tickets from before it.
+    Retire {
+        era: Era,
+        retirement: Option<Retirement>,
+    },
 }
 
 impl Ledger {
@@ -120,6 +129,12 @@ impl Ledger {
             Command::EndTickets { series, era } => {
                 (self.series, self.era) = (series.or(self.series), era);
                 self.step = self.step.wrapping_add(MAX_STEPS_PER_TICKET + 1);
+                self.retirement = None;
+            }
+            Command::EnterEra(era) => self.era = era,
+            Command::Retire { era, retirement } => {
+                (self.era, self.retirement) = (era, retirement);
+                self.step = self.step.wrapping_add(1);
             }
             Command::Rekey { id, period } => {
                 self.step = self.step.wrapping_add(1);

@@ -16,6 +16,7 @@ mod reads;
 mod recent;
 mod refusals;
 mod reorder;
+mod retirement;
 mod roll;
 mod room;
 mod run;
@@ -336,6 +337,7 @@ impl Shard {
         let extra_eighths = self.recent.extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
         let Some((leader, grounds)) = self.preside(replica, local) else { return };
         leader.judge_overdue(&grounds, local);
+        leader.retire_tickets(&grounds);
         if extra_eighths != leader.ledger.flush_extra_eighths {
             leader.command(Command::ResizeFlushes { extra_eighths }, &grounds);
         }

@@ -17,7 +17,7 @@ use super::{
 use crate::{Checkpoint, Gap, encoding};
 
 /// It covers the roll too.
-const CHECKPOINT_VERSION: u8 = 10;
+const CHECKPOINT_VERSION: u8 = 11;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {
