@@ -12,7 +12,8 @@ the full-disk message. At that rate the write failed before the twice-a-second c
 
 ## What flipping bits and reading its source found
 
-A damaged log is cut back to its longest intact beginning, which replication already treats as an old disk.
+A damaged log is cut back to its longest intact beginning, which replication already treats as an old disk. That was a mistake:
+see [damaged logs](damaged-logs.md).
 
 - **The compression flag is under no checksum.** Flipped, it gave an error that we did not count as damage, and the server would not
   start. The test that flips a bit in every byte of a log found it.

@@ -41,7 +41,7 @@ mod tests {
     #[test]
     fn a_later_format_is_refused_as_such() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&file, r#"{"format": 9, "novelty": true}"#).unwrap();
-        assert!(read_founding_file(file.path()).unwrap_err().to_string().contains("its format is 9"));
+        fs::write(&file, r#"{"format": 999, "novelty": true}"#).unwrap();
+        assert!(read_founding_file(file.path()).unwrap_err().to_string().contains("its format is 999"));
     }
 }

@@ -38,8 +38,8 @@ pub struct LogWrite {
     /// Consecutive. They replace every saved entry from the first one's index on.
     pub entries: Vec<Entry>,
     pub hard_state: Option<HardState>,
-    /// It changes who votes, or what this replica counts for. Before the disk calls it synced, the disk must be
-    /// sure to notice if it is ever lost. To lose any other write unnoticed is no worse than to be an old copy.
+    /// It changes who votes, or what this replica counts for. The disk must notice the loss of any synced
+    /// write, and of this one even if its own record of what was synced is damaged too.
     pub is_critical: bool,
     /// Whether it matters for more than its commit index, even if it has no entries.
     pub(crate) new_promise: bool,

@@ -32,12 +32,13 @@ struct Syncs {
 }
 
 impl Strain {
-    pub fn time_sync<T>(&self, sync: impl FnOnce() -> T) -> T {
+    /// A write to the log is two syncs: its own, and that of the record of synced lengths.
+    pub fn time_write<T>(&self, write: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         lock(&self.0).under_way_since = Some(began);
-        let outcome = sync();
+        let outcome = write();
         let mut syncs = lock(&self.0);
-        (syncs.last_took, syncs.under_way_since) = (began.elapsed(), None);
+        (syncs.last_took, syncs.under_way_since) = (began.elapsed() / 2, None);
         if syncs.last_took >= SLOW_SYNC {
             syncs.last_felt = Some(Instant::now());
         }

@@ -249,9 +249,10 @@ impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let LogFile { file, path, files, written, .. } = &*self.file;
         let known = *lock(written);
-        let mut prefix = known.unwrap_or_default();
+        let mut prefix = known.unwrap_or(Prefix::EMPTY);
         if known.is_none() {
-            // What came before was synced as the file was opened.
+            // What came before was synced as the file was opened. This may never be: the engine does not sync
+            // the header of its first `rewrite` file, which recovery must then not record as durable.
             files.record(|synced| {
                 prefix = synced.prefix(path, self.offset);
                 synced.set(path, prefix)

@@ -13,7 +13,7 @@ mod writer;
 use std::{path::Path, sync::Arc};
 
 use directory::LogId;
-use host::{fs, thread, time::Instant};
+use host::{fs, thread};
 use raft_engine::{Command, Config, Engine, MessageExt, ReadableSize};
 use replication::{Discard, Entry, HardState};
 use server::LogChange;
@@ -21,7 +21,7 @@ use wire::ShardId;
 pub use writer::LogWriter;
 
 use self::{files::Files, synced::SyncedLengths};
-use crate::{Failure, Tuning, error::is_unreadable, lock, sealed};
+use crate::{Failure, Tuning, error::is_unreadable, sealed};
 
 /// Old files are reused once the log has this many, by when every shard has normally been flushed and sealed.
 /// Entries that linger must be picked out and written again. With 768 MiB, a busy disk stalled more often.
@@ -73,11 +73,6 @@ impl Log {
     fn record(&self, change: impl FnOnce(&mut SyncedLengths) -> Result<(), Failure>) -> Result<(), Failure> {
         self.files.record(change);
         self.files.fuse.check(Ok(()))
-    }
-
-    /// When the record of synced lengths should itself be synced.
-    fn record_due(&self) -> Option<Instant> {
-        lock(self.files.synced.as_ref()?).sync_due()
     }
 
     fn purge(&self) -> Result<(), Failure> {

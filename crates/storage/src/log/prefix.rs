@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 const READ_BYTES: u64 = 1 << 20;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prefix {
     pub bytes: u64,
     /// CRC-32, unless some of those bytes are known to be bad. The log may have no more use for them.

@@ -4,26 +4,25 @@
 //! must not count as if it remembered. So each file's synced length is recorded after every sync, and a log that
 //! turns out shorter than that is damaged.
 //!
-//! To sync the record each time would double the syncs that an ack waits for. It is synced within a second,
-//! whenever the set of files changes, and before a [critical](replication::LogWrite::is_critical) write counts.
+//! The record is synced after the log and before the write counts. Synced together, either could reach the disk
+//! first, and a power cut would look like damage.
 //!
-//! There are two copies. Unsynced writes go to only one of them, so a power cut always leaves the other.
+//! There are two copies, written in turn, so a power cut always leaves one. A
+//! [critical](replication::LogWrite::is_critical) write goes in both.
 
 use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use history::sync_folder;
-use host::{fs::File, time::Instant};
+use host::fs::File;
 use serde::{Deserialize, Serialize};
 
 use super::prefix::Prefix;
 use crate::{Failure, sealed};
 
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// A copy is written in whole blocks, so that it seldom grows, and a full disk seldom refuses it.
 const BLOCK_BYTES: usize = 4096;
 
@@ -44,7 +43,6 @@ pub struct SyncedLengths {
     copies: [(PathBuf, File); 2],
     /// While the log is being recovered, the record stays as it was found, and lengths are gathered here.
     recovering: Option<BTreeMap<String, Prefix>>,
-    unsynced_since: Option<Instant>,
 }
 
 impl SyncedLengths {
@@ -67,7 +65,6 @@ impl SyncedLengths {
             record: record.unwrap_or(Record { is_damaged: has_files, ..Record::default() }),
             copies: [older, newer],
             recovering: Some(BTreeMap::new()),
-            unsynced_since: None,
         })
     }
 
@@ -98,7 +95,7 @@ impl SyncedLengths {
 
     /// Call before anything damaged is cut or set aside, since that destroys the evidence.
     pub fn mark_damaged(&mut self) -> Result<(), Failure> {
-        if std::mem::replace(&mut self.record.is_damaged, true) { Ok(()) } else { self.sync_both() }
+        if std::mem::replace(&mut self.record.is_damaged, true) { Ok(()) } else { self.save_both() }
     }
 
     /// Starts afresh from a recovered log, whose replicas have been made blank if it was damaged. `lengths` are
@@ -109,7 +106,7 @@ impl SyncedLengths {
             files.entry(name_of(file).into()).or_insert_with(|| self.prefix(file, bytes));
         }
         (self.record.files, self.record.is_damaged) = (files, false);
-        self.sync_both()
+        self.save_both()
     }
 
     /// That much of `file` is durable.
@@ -121,55 +118,37 @@ impl SyncedLengths {
         }
         let is_distrusted = self.record.files.get(name).is_some_and(|known| known.checksum.is_none());
         let prefix = Prefix { checksum: prefix.checksum.filter(|_| !is_distrusted), ..prefix };
-        let is_new = self.record.files.insert(name.to_owned(), prefix).is_none();
-        self.write()?;
-        if is_new { self.sync() } else { Ok(()) }
+        let before = self.record.files.insert(name.to_owned(), prefix).unwrap_or(Prefix::EMPTY);
+        if before == prefix { Ok(()) } else { self.save() }
     }
 
     /// Call before the engine deletes or reuses `file`.
     pub fn forget(&mut self, file: &Path) -> Result<(), Failure> {
-        if self.record.files.remove(name_of(file)).is_none() {
-            return Ok(());
-        }
-        self.write().and_then(|()| self.sync())
+        self.record.files.remove(name_of(file)).map_or(Ok(()), |_| self.save())
     }
 
     /// Has the next start take `file` as it finds it. If the damage is in entries that no replica needs any more,
     /// every later scrub would otherwise find it again.
     pub fn distrust(&mut self, file: &Path) -> Result<(), Failure> {
         self.record.files.entry(name_of(file).into()).and_modify(|prefix| prefix.checksum = None);
-        self.sync_both()
-    }
-
-    /// When [`Self::sync`] is next due, if anything awaits it.
-    pub fn sync_due(&self) -> Option<Instant> {
-        self.unsynced_since.map(|since| since + SYNC_INTERVAL)
-    }
-
-    pub fn sync(&mut self) -> Result<(), Failure> {
-        if self.unsynced_since.is_some() {
-            let (path, file) = &self.copies[0];
-            file.sync_data().map_err(Failure::writing(path))?;
-            self.unsynced_since = None;
-            self.copies.reverse();
-        }
-        Ok(())
+        self.save_both()
     }
 
     /// Afterwards even the loss of either copy hides nothing that has been synced so far.
-    pub fn sync_both(&mut self) -> Result<(), Failure> {
-        (0..2).try_for_each(|_| self.write().and_then(|()| self.sync()))
+    pub fn save_both(&mut self) -> Result<(), Failure> {
+        self.save().and_then(|()| self.save())
     }
 
-    fn write(&mut self) -> Result<(), Failure> {
+    fn save(&mut self) -> Result<(), Failure> {
         self.record.serial += 1;
         let mut bytes = sealed::seal_after(vec![0; 4], &self.record);
         let length = bytes.len() as u32 - 4;
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-        self.unsynced_since.get_or_insert_with(Instant::now);
         let (path, file) = &self.copies[0];
-        file.write_all_at(&bytes, 0).map_err(Failure::writing(path))
+        file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()).map_err(Failure::writing(path))?;
+        self.copies.reverse();
+        Ok(())
     }
 }
 

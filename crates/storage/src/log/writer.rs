@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use host::{sync::mpsc, time::Instant};
+use host::sync::mpsc;
 use server::{Done, LogBatch, LogChange};
 
 use super::{Log, add_change, synced::SyncedLengths};
@@ -53,7 +53,7 @@ fn keep_writing(
     let mut merged = raft_engine::LogBatch::default();
     // As if a file had just filled, or a server that restarts often would never purge.
     let mut bytes_since_purge = file_bytes;
-    while let Some(first) = next_batch(log, waiting)? {
+    while let Ok(first) = waiting.recv() {
         let (mut number, mut frees_entries, mut is_critical) = (first.number, false, false);
         for batch in [first].into_iter().chain(waiting.try_iter()) {
             number = batch.number;
@@ -68,9 +68,9 @@ fn keep_writing(
                 break;
             }
         }
-        bytes_since_purge += shared.strain.time_sync(|| log.write(&mut merged))? as u64;
+        bytes_since_purge += shared.strain.time_write(|| log.write(&mut merged))? as u64;
         if is_critical {
-            log.record(SyncedLengths::sync_both)?;
+            log.record(SyncedLengths::save_both)?;
         }
         shared.done(Done::Synced(number));
 
@@ -82,18 +82,5 @@ fn keep_writing(
             let _ = purge.try_send(());
         }
     }
-    log.record(SyncedLengths::sync)
-}
-
-/// Waits for a batch, and meanwhile syncs the record of synced lengths if that falls due. `None` at the stop.
-fn next_batch(log: &Log, waiting: &mpsc::Receiver<LogBatch>) -> Result<Option<LogBatch>, Failure> {
-    if let Some(wait) = log.record_due().map(|due| due - Instant::now()) {
-        if !wait.is_zero()
-            && let Ok(batch) = waiting.recv_timeout(wait)
-        {
-            return Ok(Some(batch));
-        }
-        log.record(SyncedLengths::sync)?;
-    }
-    Ok(waiting.recv().ok())
+    Ok(())
 }
