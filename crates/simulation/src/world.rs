@@ -424,6 +424,11 @@ impl World {
         self.promises.acceptances(self.fleet[vehicle].vehicle.session())
     }
 
+    /// How many of a vehicle's reports have been acknowledged, whether as new or as repeats.
+    pub fn acked(&self, vehicle: usize) -> u64 {
+        self.promises.acked(self.session_of(vehicle))
+    }
+
     /// How many of a vehicle's reports some query or page of the feed has said have expired.
     pub fn expired(&self, vehicle: usize) -> u64 {
         self.promises.expired(self.fleet[vehicle].vehicle.session())

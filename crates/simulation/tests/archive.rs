@@ -20,8 +20,8 @@ fn archiving(seed: u64) -> World {
     world
 }
 
-fn acceptances(world: &World) -> usize {
-    (0..VEHICLES).map(|vehicle| world.acceptances(vehicle)).sum()
+fn acked(world: &World) -> usize {
+    (0..VEHICLES).map(|vehicle| world.acked(vehicle) as usize).sum()
 }
 
 /// Stops reporting, and waits until every report is in the archive once, and in no server's history.
@@ -30,7 +30,7 @@ fn drain(world: &mut World) {
     world.run_until_acked(seconds(20));
     world.run_until(seconds(400), |world| {
         let local = world.servers().into_iter().map(|server| world.pieces_on(server).len()).sum::<usize>();
-        let (archived, saved) = (world.reports_in_archive(), acceptances(world));
+        let (archived, saved) = (world.reports_in_archive(), acked(world));
         (local > 0 || archived != saved)
             .then(|| format!("{archived} of {saved} reports are archived, and {local} files are local"))
     });
@@ -68,7 +68,7 @@ fn while_the_store_is_of_no_use_acks_go_on_and_history_stays_local() {
             world.run_for(seconds(4));
             world.run_until_acked(seconds(1));
         }
-        assert!(world.reports_on_disks() >= acceptances(&world), "{faults:?}");
+        assert!(world.reports_on_disks() >= acked(&world), "{faults:?}");
         world.audit();
         drain(&mut world);
     }
@@ -92,7 +92,7 @@ fn history_is_archived_while_the_holder_of_a_part_is_away() {
     world.set_archive(Archive::new("first".into(), 3));
 
     world.run_until(seconds(400), |world| {
-        (world.reports_in_archive() < acceptances(world)).then(|| "some reports are still local".into())
+        (world.reports_in_archive() < acked(world)).then(|| "some reports are still local".into())
     });
     world.inflict(Fault::Restart(holder, OnDisk::Empty));
     drain(&mut world);
