@@ -131,7 +131,7 @@ fn no_shard_counts_as_acknowledging_while_no_server_has_keys() {
     group.kill(&FOUNDERS);
     // No server can then unwrap the group's secret.
     for id in FOUNDERS {
-        ask(&group.shell, &format!("credential issue server {id}"));
+        ask(&group.shell, &format!("credential issue server {id} --yes"));
     }
     group.start(&FOUNDERS);
 
