@@ -3,6 +3,8 @@
 The authority needs four secrets: a key for X.509, a key for vehicle certificates and handshake keys, the servers'
 group secret, and a seed for each series' handshake key. These choices were reasoned about, not measured.
 
+[Protocol 3](protocol-3.md#ten-years) later made series' secrets random, and gave the root a successor.
+
 **One file.** The other three are derived from the X.509 key with BLAKE3, each under its own label. Separate random
 files would all sit in the same offline folder, so they would add ways to lose part of a backup and no protection.
 Using the one Ed25519 key for both kinds of signature would have worked, given labels, but derivation costs nothing.
