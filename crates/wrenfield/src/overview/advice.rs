@@ -179,7 +179,9 @@ impl Overview {
                 "The others work without it: once `wrenfield safe-to wipe {id}` agrees, start it on an empty disk."
             )
         } else {
-            "The others have no working leader, so do not wipe it: see `wrenfield recover --help`.".into()
+            "The others have no working leader, so do not wipe it: a thief can fake this. Run `wrenfield recover`, \
+             and restart it. If this is still said, move its data directory aside, and start it on an empty one."
+                .into()
         };
         Some(format!(
             "The log of server {id} has forked from its group's, so it has fallen silent: {logs}. {remedy}"
@@ -218,7 +220,9 @@ impl Overview {
     fn about_stalled_logs(&self) -> Vec<String> {
         let mut by_cause = BTreeMap::<Vec<ServerId>, Vec<LogId>>::new();
         let leaderless = self.logs_with(Reason::NoLeader);
-        for log in self.logs().filter(|log| leaderless.contains(&log.id)) {
+        // A forked replica would have sound servers removed, since it is waiting for them.
+        let has_forked = |log: &Log| self.servers.iter().any(|server| server.forked.contains(&log.id));
+        for log in self.logs().filter(|log| leaderless.contains(&log.id) && !has_forked(log)) {
             let mut awaited = self.holding_up(log);
             awaited.retain(|server| !log.catching_up.contains(server));
             if awaited.is_empty() && !log.catching_up.is_empty() {

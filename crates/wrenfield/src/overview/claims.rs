@@ -19,8 +19,7 @@ impl Summary {
     pub fn of(claim: Claim, verdict: &Verdict) -> Self {
         let waits =
             verdict.doubts.iter().filter(|doubt| doubt.claim == claim).map(|doubt| doubt.known_within_s);
-        let longest = waits.collect::<Option<Vec<_>>>().and_then(|waits| waits.into_iter().max());
-        Self { standing: verdict.standing(claim), known_within_s: longest }
+        Self { standing: verdict.standing(claim), known_within_s: longest(waits) }
     }
 }
 
@@ -31,13 +30,23 @@ impl Overview {
             [(Standing::Fails, "failing"), (Standing::Unproven, "unproven"), (Standing::Holds, "proven")];
         headings.into_iter().filter_map(|(standing, heading)| {
             let claims = self.claims.iter().filter(|(_, summary)| summary.standing == standing);
-            let claims = Vec::from_iter(claims.map(|(claim, summary)| describe(*claim, summary)));
-            (!claims.is_empty()).then(|| (heading.into(), claims.join("; ")))
+            let wait = match longest(claims.clone().map(|(_, summary)| summary.known_within_s)) {
+                _ if standing != Standing::Unproven => String::new(),
+                Some(s) => format!(" (known in about {})", text::span(Duration::from_secs(s.max(2)))),
+                None => " (known once the trouble below is mended)".into(),
+            };
+            let claims = Vec::from_iter(claims.map(|(claim, _)| describe(*claim, standing)));
+            (!claims.is_empty()).then(|| (heading.into(), claims.join("; ") + &wait))
         })
     }
 }
 
-fn describe(claim: Claim, summary: &Summary) -> String {
+/// `None` if any is.
+fn longest(waits_s: impl Iterator<Item = Option<u64>>) -> Option<u64> {
+    waits_s.collect::<Option<Vec<_>>>()?.into_iter().max()
+}
+
+fn describe(claim: Claim, standing: Standing) -> &'static str {
     let (claim, denial) = match claim {
         Claim::Acks => ("reports are taken", "some reports are not taken"),
         Claim::Reads => ("history can be read", "some history cannot be read"),
@@ -45,12 +54,5 @@ fn describe(claim: Claim, summary: &Summary) -> String {
         Claim::Room => ("disks have room", "disks are filling up"),
         Claim::Service => ("all are in service", "not all are in full service"),
     };
-    match (summary.standing, summary.known_within_s) {
-        (Standing::Unproven, Some(s)) => {
-            format!("{claim} (known in about {})", text::span(Duration::from_secs(s.max(2))))
-        }
-        (Standing::Unproven, None) => format!("{claim} (known once the trouble below is mended)"),
-        (Standing::Fails, _) => denial.into(),
-        (Standing::Holds, _) => claim.into(),
-    }
+    if standing == Standing::Fails { denial } else { claim }
 }

@@ -102,6 +102,13 @@ fn first_five_that_an_old_copy_has_revived_stop_answering_once_they_meet_the_res
         });
     }
     // It is one of the present voters too, and has committed what they have not.
+    group.wait_for_advice("The log of server 3 has forked");
+    let status: serde_json::Value = serde_json::from_str(&group.shell.run("status --json")).unwrap();
+    let (advice, forked) = (status["advice"].to_string(), status["servers"][2]["forked"].as_array().unwrap());
+    let mut shards = status["shards"].as_array().unwrap().iter();
+    let is_awaited = shards.any(|shard| forked.contains(&shard["id"]) && shard["leader"].is_null());
+    assert!(!is_awaited || advice.contains("so do not wipe it"), "{advice}");
+    assert!(!advice.contains("wrenfield remove ID"), "a sound server might be removed: {advice}");
     group.restart_empty(&[3]);
     for server in 1..=10 {
         let mut found = None;

@@ -191,3 +191,18 @@ fn a_damaged_object_is_not_forgotten_when_its_shard_changes_leader() {
     let name = object.file_name().unwrap().to_str().unwrap();
     wait_until("it to be named", || group.status()["archive"]["damaged"].to_string().contains(name));
 }
+
+#[test]
+fn a_disk_that_is_about_to_fill_is_named_while_it_still_has_room() {
+    let mut group = Group::with("--sites 5 --servers-per-site 1 --vehicles 0");
+    group.run("quota --reports-per-s 1000000 --bytes-per-s 1000000000 --backlog 1000000");
+    group.restart_with(|tuning| tuning.capacity_mib = Some(256));
+    group.run("enroll lorry");
+    let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
+    group.start("send lorry", &(0..30_000).map(noise).collect::<String>()).succeeds();
+
+    let page =
+        wait_for("advice", || Some(group.run("status")).filter(|it| it.contains("* Disks are filling up")));
+    assert_mentions(&page, &["has room for", "wrenfield retain", "5 of 5 shards acknowledging"]);
+    assert!(!page.contains("nearly full"), "{page}");
+}
