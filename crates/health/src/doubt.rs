@@ -59,7 +59,7 @@ pub enum Reason {
     /// No server has the time, keys and nonces that it takes to answer a vehicle.
     NoReceiver,
     OutOfSpace,
-    /// It has had no room for fresh reports for seconds, or for any backlog for far longer than a surge explains.
+    /// It has had no room for fresh reports for seconds, or has none for backlogs and its flushes are stuck.
     Overloaded,
     /// The shard has moved on to a series of keys that has yet to be handed out.
     SeriesUnminted,

@@ -9,9 +9,9 @@ use crate::{Claim, Doubt, Reason, Subject};
 
 /// A compaction and an upload of the largest segment take a few minutes.
 const MAX_ARCHIVE_LAG: Duration = Duration::from_secs(15 * 60);
-/// Even in a surge, each flush that ends makes room for more backlogs, and one ends every few seconds.
-const BACKLOGS_DELAYED_AFTER: Duration = Duration::from_secs(5);
-const BACKLOGS_SHUT_OUT_AFTER: Duration = Duration::from_secs(30);
+const MAX_BACKLOG_DELAY_MS: u64 = 3_000;
+/// A surge may keep backlogs waiting for any time, but even then a flush ends every few seconds.
+const MAX_FLUSH_STUCK_MS: u64 = 30_000;
 
 type Servers = BTreeMap<ServerId, ServerStatus>;
 /// Nothing, if a claim has been shown. Otherwise, the most urgent reason that it has not.
@@ -46,17 +46,13 @@ impl Claim {
 
 fn takes_reports(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
     require(!seen.out_of_space, Reason::OutOfSpace)?;
-    require(!has_refused_backlogs_for(BACKLOGS_SHUT_OUT_AFTER, seen), Reason::Overloaded)?;
+    require(evidence.flushes_stuck_ms <= MAX_FLUSH_STUCK_MS, Reason::Overloaded)?;
     match evidence.probe_refusal.filter(|_| evidence.probe != Check::Passed) {
         Some(ProbeRefusal::OutOfSpace) => Err(Reason::OutOfSpace),
         Some(ProbeRefusal::Overloaded) => Err(Reason::Overloaded),
         Some(ProbeRefusal::NoKeys) => Err(Reason::SeriesUnminted),
         None => passed(evidence.probe, Reason::ProbeFailed),
     }
-}
-
-fn has_refused_backlogs_for(span: Duration, seen: &LogStatus) -> bool {
-    seen.evidence.as_ref().is_some_and(|it| Duration::from_millis(it.backlogs_refused_ms) > span)
 }
 
 fn is_reached(log: LogId, servers: &Servers) -> Shown {
@@ -110,9 +106,10 @@ fn is_being_archived(seen: &LogStatus) -> Shown {
 }
 
 fn is_in_service(log: LogId, seen: &LogStatus, layout: &Layout) -> Shown {
-    // Any longer, and that is a doubt about acks.
-    let is_delaying = has_refused_backlogs_for(BACKLOGS_DELAYED_AFTER, seen)
-        && !has_refused_backlogs_for(BACKLOGS_SHUT_OUT_AFTER, seen);
+    // Flushes that are stuck are a doubt about acks instead.
+    let is_delaying = seen.evidence.as_ref().is_some_and(|it| {
+        it.backlogs_refused_ms > MAX_BACKLOG_DELAY_MS && it.flushes_stuck_ms <= MAX_FLUSH_STUCK_MS
+    });
     require(!is_delaying, Reason::BacklogsDelayed)?;
     let is_settled = layout.placement(log).is_some_and(|placement| !placement.is_moving());
     require(is_settled && seen.history.segments_to_repair == 0, Reason::Moving)

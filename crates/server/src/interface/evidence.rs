@@ -36,6 +36,8 @@ pub struct ShardEvidence {
     pub probe_refusal: Option<ProbeRefusal>,
     /// For how long there has been no room at all for a packet that carries a backlog.
     pub backlogs_refused_ms: u64,
+    /// For how much of that time no flush has ended to make any.
+    pub flushes_stuck_ms: u64,
     /// A read of a random segment, by the path that queries take.
     pub local_read: Check,
     /// A read of one of its objects, straight from the store.

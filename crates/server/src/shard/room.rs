@@ -43,6 +43,8 @@ impl Unwritten {
 
 /// How many more bytes a leader can take, of each kind of packet.
 pub(crate) struct Room {
+    /// The flushes that must end to make more: the shard's own if it is behind, or else any on the server.
+    flushes_in_the_way: usize,
     for_fresh: usize,
     for_backlogs: usize,
 }
@@ -53,6 +55,7 @@ impl Room {
             if is_shut { 0 } else { most_bytes.saturating_sub(uncommitted_bytes) }
         };
         Self {
+            flushes_in_the_way: if unwritten.is_behind() { unwritten.of_shard } else { unwritten.of_server },
             for_fresh: room(MOST_UNCOMMITTED_BYTES, unwritten.is_too_many()),
             for_backlogs: room(MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS, unwritten.shuts_out_backlogs()),
         }
@@ -68,11 +71,13 @@ impl Room {
 pub(crate) struct LastRoom {
     for_fresh: Option<Duration>,
     for_backlogs: Duration,
+    /// When it last had that or came nearer to it, and how many flushes are in the way.
+    progress: (Duration, usize),
 }
 
 impl LastRoom {
     pub fn new(now: Duration) -> Self {
-        Self { for_fresh: None, for_backlogs: now }
+        Self { for_fresh: None, for_backlogs: now, progress: (now, 0) }
     }
 
     pub fn note(&mut self, room: &Room, drafted_bytes: usize, now: Duration) {
@@ -82,6 +87,9 @@ impl LastRoom {
         if drafted_bytes < room.for_backlogs {
             self.for_backlogs = now;
         }
+        let (at, flushes) = self.progress;
+        let at = if room.flushes_in_the_way < flushes { now } else { at.max(self.for_backlogs) };
+        self.progress = (at, room.flushes_in_the_way);
     }
 
     /// A probe is one byte, so it need not win a race with the reports that it stands for.
@@ -91,5 +99,9 @@ impl LastRoom {
 
     pub fn backlogs_refused_for(&self, now: Duration) -> Duration {
         now.saturating_sub(self.for_backlogs)
+    }
+
+    pub fn flushes_stuck_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.progress.0)
     }
 }
