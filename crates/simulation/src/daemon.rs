@@ -273,6 +273,7 @@ impl World {
     fn on_failure(&mut self, id: ServerId, failure: &storage::Failure) {
         self.trace(format_args!("server {id} is out of service: {failure}"));
         self.machine(id).disk_failures += 1;
+        self.verdicts.excuse_until(self.agenda.now);
         let pipes = self.end_service(id, Ended::DiskFailed);
         self.close_connections(id, pipes);
     }

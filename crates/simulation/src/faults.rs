@@ -109,6 +109,7 @@ pub enum OnDisk {
 impl World {
     pub fn inflict(&mut self, fault: Fault) {
         self.trace(format_args!("{fault:?}"));
+        self.excuse_verdicts(&fault);
         let now = self.agenda.now;
         match fault {
             Fault::Kill(id) => {

@@ -27,6 +27,7 @@ mod streams;
 mod theft;
 mod threads;
 mod uplink;
+mod verdicts;
 mod world;
 mod written;
 

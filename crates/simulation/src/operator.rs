@@ -53,6 +53,7 @@ pub(crate) enum Purpose {
     Command(u64),
     Bootstrap,
     Status,
+    Verdict { asked_at: Duration },
 }
 
 impl World {
@@ -97,6 +98,7 @@ impl World {
             self.query(van.vehicle.session(), start);
         }
         self.stir_readers();
+        self.look_at_status();
     }
 
     pub(crate) fn query(&mut self, session: SessionId, start: Start) {
@@ -150,6 +152,7 @@ impl World {
             (Purpose::Query { session, start, acked }, Ok(Answer::Reports(page))) => {
                 self.promises.check_page(session, start, acked, &page, self.agenda.now);
                 self.operator.queries_answered += 1;
+                self.on_query_answered(session, start);
                 if let Some(read) =
                     self.operator.audited.get_mut(&session).filter(|read| start == Start::From(**read))
                 {
@@ -179,6 +182,7 @@ impl World {
             }
             (Purpose::Bootstrap, answer) => self.on_bootstrap_answer(server, answer),
             (Purpose::Status, Ok(Answer::Status(status))) => self.operator.status = Some(status),
+            (Purpose::Verdict { asked_at }, Ok(Answer::Status(status))) => self.on_verdict(asked_at, &status),
             // A server with an old directory may refuse what the next one will do.
             _ => {}
         }

@@ -1,5 +1,5 @@
 //! One run from one seed: a random group, two spells of overlapping faults, and healing after each.
-//! In one run of four, a long history of membership takes the first spell's place.
+//! In one run of four, a long history of membership takes the first spell's place. A lull with a single fault ends each.
 //!
 //! The faults stay within what the promises assume: at most two disks lost before the group is whole
 //! again, and always five members, counting two a site. `docs/limits.md` lists all that is left out.
@@ -7,6 +7,7 @@
 mod ambush;
 mod damage;
 mod generations;
+mod lull;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,6 +33,8 @@ const LOST_DISKS_A_SPELL: usize = 2;
 /// From the end of the last fault.
 const ACKED_WITHIN: Duration = Duration::from_secs(15);
 const WHOLE_WITHIN: Duration = Duration::from_secs(90);
+/// From when the group is whole.
+const HEALTHY_WITHIN: Duration = Duration::from_secs(60);
 
 /// Evidence that a run did something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,6 +47,8 @@ pub struct Tally {
     pub reports_fed: u64,
     pub expiries_seen: u64,
     pub objects_uploaded: u64,
+    /// Times that `status` said `healthy`, and was held to it.
+    pub healthy_looks: u64,
     pub frames: u64,
     pub slowest_recovery: Duration,
 }
@@ -64,6 +69,7 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
                 total.reports_fed += tally.reports_fed;
                 total.expiries_seen += tally.expiries_seen;
                 total.objects_uploaded += tally.objects_uploaded;
+                total.healthy_looks += tally.healthy_looks;
                 total.frames += tally.frames;
                 total.slowest_recovery = total.slowest_recovery.max(tally.slowest_recovery);
             }
@@ -90,6 +96,7 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         world.set_archive(Archive::new("lake".into(), [1, 4, 15][(seed / 5 % 3) as usize]));
     }
     world.is_reporting = true;
+    world.check_verdicts();
     world.run_until_whole(WHOLE_WITHIN);
 
     let mut tally = Tally::default();
@@ -121,8 +128,13 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         if !world.promises.clocks_were_always_right() {
             world.mend_clocks();
         }
+        world.run_until_called_healthy(HEALTHY_WITHIN);
         world.audit();
     }
+    lull::run(&mut world, &mut rng);
+    world.run_until_whole(WHOLE_WITHIN);
+    world.run_until_called_healthy(HEALTHY_WITHIN);
+
     let reports = world.fleet.iter().map(|van| world.promises.acked(van.vehicle.session())).sum();
     Tally {
         reports,
@@ -130,6 +142,7 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         reports_fed: world.operator.reports_fed,
         expiries_seen: world.promises.expiries_seen,
         objects_uploaded: world.objects_and_uploads().1,
+        healthy_looks: world.verdicts.healthy_looks,
         frames: world.take_traffic().values().map(|traffic| traffic.frames_sent).sum(),
         ..tally
     }

@@ -29,6 +29,7 @@ use crate::{
     readers::Reader,
     stores::Stores,
     threads::Threads,
+    verdicts::Verdicts,
 };
 
 /// The true time at which every world begins.
@@ -140,6 +141,7 @@ pub struct World {
     pub(crate) operator: Operator,
     pub(crate) readers: Vec<Reader>,
     pub(crate) promises: Promises,
+    pub(crate) verdicts: Verdicts,
 }
 
 pub(crate) fn site(id: SiteId) -> Site {
@@ -217,6 +219,7 @@ impl World {
                 redundancy: Default::default(),
             },
             promises: Promises::default(),
+            verdicts: Verdicts::default(),
             agenda: Agenda::default(),
             network: Network::default(),
             threads: Threads::new(),

@@ -1,0 +1,212 @@
+//! Holds `status` and `safe-to` to their word.
+//!
+//! An operator looks every second. What it is told is excused only by a fault that is younger than the evidence,
+//! just as `status --wait` would have waited for, and by damage that the running process has yet to read.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use directory::{LogId, REPLICAS, SPARE_REPLICAS, ServerId};
+use health::{Claim, Condition, Outside, Reason, Removal, Standing, Verdict};
+use rand::{Rng, seq::IteratorRandom};
+use server::{GroupStatus, Request, Start};
+use wire::SessionId;
+
+use crate::{Damage, Fault, SlowNet, World, operator::Purpose};
+
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const SERVED_WITHIN: Duration = Duration::from_secs(5);
+/// A vehicle may be sitting out a long wait, and its own link loses some. Neither is the group's doing.
+const MAX_UNANSWERED_DATAGRAMS: usize = 6;
+/// However few it has sent, as when it has been told to stay away.
+const ACKED_WITHIN: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(crate) struct Verdicts {
+    /// `None` while nobody is looking.
+    next_look: Option<Duration>,
+    last_fault_at: Duration,
+    /// The life of the process under which each disk was last damaged.
+    damaged_in: BTreeMap<ServerId, u32>,
+    /// When the last look began that found the group healthy, by evidence from after every fault.
+    healthy_at: Option<Duration>,
+    last: Option<Verdict>,
+    /// What `healthy` has promised, and no later fault has excused.
+    acks_owed: BTreeMap<usize, AckOwed>,
+    query_owed: Option<(Duration, SessionId, Start)>,
+    pub healthy_looks: u64,
+}
+
+struct AckOwed {
+    since: Duration,
+    acked: u64,
+    /// How many the whole fleet had sent.
+    datagrams: usize,
+}
+
+impl Verdicts {
+    /// Call at each fault, and when a disk fails, which may be long after the damage or the fault that it meets.
+    pub fn excuse_until(&mut self, now: Duration) {
+        (self.last_fault_at, self.query_owed) = (now, None);
+        self.acks_owed.clear();
+    }
+}
+
+/// Whether it could make a true verdict false. A kind that is not listed could.
+fn can_do_harm(fault: &Fault) -> bool {
+    match fault {
+        Fault::Spray(_) | Fault::Flap | Fault::Backlog(..) | Fault::Reboot(_) => false,
+        Fault::BackUp(_) | Fault::Rekey | Fault::Heal | Fault::MendDisk(_) => false,
+        Fault::SlowDisk(_, delay) | Fault::SlowCpu(_, delay) => !delay.is_zero(),
+        Fault::SlowNet(_, SlowNet { delay, bytes_per_s, loss }) => {
+            !delay.is_zero() || bytes_per_s.is_some() || *loss > 0.0
+        }
+        Fault::ResizeDisk(_, space) => space.is_some(),
+        _ => true,
+    }
+}
+
+impl World {
+    /// From now on, a verdict that is untrue panics.
+    pub fn check_verdicts(&mut self) {
+        self.verdicts.next_look = Some(self.now());
+    }
+
+    /// What `status` would say now.
+    pub fn verdict(&mut self) -> Verdict {
+        Verdict::of(&self.status(), &Outside::default())
+    }
+
+    /// A verdict that was never `healthy` would be true, and useless.
+    pub fn run_until_called_healthy(&mut self, limit: Duration) {
+        let began = self.now();
+        self.run_until(limit, |World { verdicts, .. }| {
+            (verdicts.healthy_at < Some(began)).then(|| format!("status still says {:?}", verdicts.last))
+        });
+    }
+
+    pub(crate) fn excuse_verdicts(&mut self, fault: &Fault) {
+        if can_do_harm(fault) {
+            self.verdicts.excuse_until(self.agenda.now);
+        }
+        // A listing finds a deleted file, so that needs no read.
+        if let Fault::DamageFile(id, _, damage) = fault
+            && *damage != Damage::Delete
+        {
+            self.verdicts.damaged_in.insert(*id, self.machines[id].life);
+        }
+    }
+
+    pub(crate) fn look_at_status(&mut self) {
+        let now = self.now();
+        let Some(next_look) = self.verdicts.next_look else { return };
+        if now >= next_look {
+            self.verdicts.next_look = Some(now + LOOK_INTERVAL);
+            self.ask(Request::Status, Purpose::Verdict { asked_at: now });
+            self.collect_acks();
+        }
+        if let Some((since, session, start)) = self.verdicts.query_owed {
+            assert!(
+                now < since + SERVED_WITHIN,
+                "healthy at {since:?}, but {session} cannot be read {start:?}"
+            );
+            self.query(session, start);
+        }
+    }
+
+    pub(crate) fn on_query_answered(&mut self, session: SessionId, start: Start) {
+        self.verdicts.query_owed.take_if(|(_, owed, from)| (*owed, *from) == (session, start));
+    }
+
+    pub(crate) fn on_verdict(&mut self, asked_at: Duration, status: &GroupStatus) {
+        let mut verdict = Verdict::of(status, &Outside::default());
+        // Most storms that step clocks leave some wrong, and every other claim must be true even so.
+        verdict.doubts.retain(|doubt| doubt.reason != Reason::ClockWrong);
+        // Nothing can know that a flush would hang until one is tried. It is enough that `status` then says so in time.
+        if verdict.doubts.iter().any(|doubt| doubt.reason == Reason::BacklogsDelayed) {
+            self.verdicts.acks_owed.clear();
+        }
+        let last_fault_at = self.verdicts.last_fault_at;
+        let is_fresh = |age: Duration| last_fault_at + age <= asked_at;
+
+        if is_fresh(health::age_of_objections(status, Removal::Wipe)) {
+            if verdict.standing(Claim::Redundancy) == Standing::Holds {
+                self.trace(format_args!("status says that any two disks may be lost"));
+                self.check_voters(status);
+                self.check_spare_disks(status.layout.shard_ids().map(LogId::Shard), SPARE_REPLICAS);
+            } else {
+                self.check_safe_to_wipe(status);
+            }
+        }
+        if verdict.condition() == Condition::Healthy && is_fresh(health::age_of_verdict(status)) {
+            self.verdicts.healthy_at = Some(asked_at);
+            self.verdicts.healthy_looks += 1;
+            self.expect_service();
+        }
+        self.verdicts.last = Some(verdict);
+    }
+
+    /// With fewer, the loss of two disks would stop a log even if it lost nothing.
+    fn check_voters(&self, status: &GroupStatus) {
+        let replicas = self.machines.values().flat_map(|it| it.running()).flat_map(|it| it.server.logs());
+        let trusted = Vec::from_iter(replicas.filter(|(_, seen)| seen.replica.trusted).map(|(log, _)| log));
+        for (log, _) in &status.logs {
+            let count = trusted.iter().filter(|it| *it == log).count();
+            assert!(count >= REPLICAS, "two disks may be lost, says status, but {log} has {count} replicas");
+        }
+    }
+
+    fn check_safe_to_wipe(&mut self, status: &GroupStatus) {
+        let Some(id) = self.servers().into_iter().choose(&mut self.rng) else { return };
+        if health::objections(status, &[id].into(), Removal::Wipe, 1).is_empty() {
+            self.trace(format_args!("it is said to be safe to wipe server {id}"));
+            self.gone.insert(id);
+            self.check_spare_disks(status.layout.logs_held_by(id), 1);
+            self.gone.remove(&id);
+        }
+    }
+
+    /// Goes by what the disks really hold, however many have been lost already.
+    fn check_spare_disks(&mut self, logs: impl Iterator<Item = LogId>, spare: usize) {
+        let may_hide_damage = |(id, life): &(&ServerId, &u32)| {
+            self.machines[id].is_damaged && self.machines[id].life == **life && !self.gone.contains(id)
+        };
+        let excused = self.verdicts.damaged_in.iter().filter(may_hide_damage).count();
+        let lost = mem::replace(&mut self.disks_lost, SPARE_REPLICAS - spare + excused);
+        for log in logs {
+            if let LogId::Shard(shard) = log {
+                self.check_copies(shard);
+            }
+        }
+        self.disks_lost = lost;
+    }
+
+    /// Of every vehicle that has a report waiting, and of one query from anywhere in a session.
+    fn expect_service(&mut self) {
+        let (since, datagrams) = (self.now(), self.promises.captured.len());
+        for (index, van) in self.fleet.iter().enumerate() {
+            let acked = self.promises.acked(van.vehicle.session());
+            if acked < van.due && since >= van.offline_until && !self.revoked.contains(&index) {
+                self.verdicts.acks_owed.entry(index).or_insert(AckOwed { since, acked, datagrams });
+            }
+        }
+        if let Some(session) = self.fleet.iter().map(|van| van.vehicle.session()).choose(&mut self.rng) {
+            let start = Start::From(self.rng.random_range(0..=self.promises.acked(session)));
+            self.verdicts.query_owed.get_or_insert((since, session, start));
+        }
+    }
+
+    fn collect_acks(&mut self) {
+        let Self { verdicts, promises, fleet, agenda, .. } = self;
+        verdicts
+            .acks_owed
+            .retain(|&index, owed| promises.acked(fleet[index].vehicle.session()) == owed.acked);
+        for (&index, AckOwed { since, datagrams, .. }) in &verdicts.acks_owed {
+            let sent = promises.captured[*datagrams..].iter().filter(|it| it.vehicle == index).count();
+            let limit = if sent > MAX_UNANSWERED_DATAGRAMS { SERVED_WITHIN } else { ACKED_WITHIN };
+            assert!(
+                agenda.now < *since + limit,
+                "healthy at {since:?}, but {sent} datagrams from vehicle {index} have since saved nothing"
+            );
+        }
+    }
+}
