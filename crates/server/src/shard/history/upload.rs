@@ -35,6 +35,7 @@ struct PartUpload {
     attempt: Option<(u64, ServerId)>,
     send_at: Duration,
     failures: u32,
+    mismatches: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -130,8 +131,12 @@ impl Upload {
                 )
             }
         };
-        upload.send_at += max_backoff.min(RESEND_INTERVAL * (1 << upload.failures.min(16)));
+        // Or the failures of an outage would make a first mismatch wait for minutes.
+        let is_mismatch = max_backoff == MAX_BACKOFF_AFTER_MISMATCH;
+        let repeats = if is_mismatch { upload.mismatches } else { upload.failures };
+        upload.send_at += max_backoff.min(RESEND_INTERVAL * (1 << repeats.min(16)));
         upload.failures += 1;
+        upload.mismatches += u32::from(is_mismatch);
         Some(why)
     }
 
