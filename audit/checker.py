@@ -308,15 +308,15 @@ class Checker:
         return [(rekey, self.steps_before(rekey.began)) for rekey in self.record[Rekeyed]]
 
     @cached_property
-    def clocks_after_blackouts(self):
+    def told_after_blackouts(self):
         """Group time may resume behind a ticket's welcome, so a later step's periods go by the ack that named it."""
-        clocks, blackouts = {}, [disks.at for disks in self.record[Disks]]
+        told, blackouts = {}, [disks.at for disks in self.record[Disks]]
         for a in self.record[Answered]:
             grant = self.grants[a.ticket]
             is_later = a.ack.clock and a.ack.clock.epoch.step != grant.clock.epoch.step
             if is_later and any(grant.at < at < a.at for at in blackouts):
-                clocks.setdefault((a.ticket, a.ack.clock.epoch.step), a.ack.clock)
-        return clocks
+                told.setdefault((a.ticket, a.ack.clock.epoch.step), a)
+        return told
 
     def replaced_at(self, ticket, epoch):
         """By when a key had certainly been replaced, even if its ticket was granted later."""
@@ -326,8 +326,11 @@ class Checker:
             for rekey, begun in self.steps_ended
             if (grant.series, epoch.step) <= begun[shard_of(grant.session)] or grant.series < rekey.series
         )
-        clock = self.clocks_after_blackouts.get((ticket, epoch.step), grant.clock)
-        return min([grant._replace(clock=clock).end_of(epoch.period), *rekeys])
+        return min([self.period_ended_at(ticket, epoch), *rekeys])
+
+    def period_ended_at(self, ticket, epoch):
+        grant, told = self.grants[ticket], self.told_after_blackouts.get((ticket, epoch.step))
+        return (grant._replace(clock=told.ack.clock) if told else grant).end_of(epoch.period)
 
     @cached_property
     def late_packets(self):

@@ -73,9 +73,14 @@ def a_nonce_recurs(record):
 def a_period_ended_earlier(record):
     answer = a_saving_ack(record)
     grant = last(grant for grant in record[Granted] if grant.ticket == answer.ticket)
-    sent = Checker(record).copies[answer.ticket, answer.ack.answers.number][0]
-    earlier_s = grant.end_of(sent.epoch.period) - (sent.at - OLD_KEY_LIMIT_S - 0.01)
-    clock = grant.clock._replace(ends_in_s=grant.clock.ends_in_s - earlier_s)
+    checker = Checker(record)
+    sent = checker.copies[answer.ticket, answer.ack.answers.number][0]
+    earlier_s = checker.period_ended_at(answer.ticket, sent.epoch) - (sent.at - OLD_KEY_LIMIT_S - 0.01)
+    told = checker.told_after_blackouts.get((answer.ticket, sent.epoch.step))
+    clock = told.ack.clock if told else grant.clock
+    clock = clock._replace(ends_in_s=clock.ends_in_s - earlier_s)
+    if told:
+        return record.replacing(told, told._replace(ack=replace(told.ack, clock=clock)))
     return record.replacing(grant, grant._replace(clock=clock))
 
 
