@@ -16,16 +16,20 @@ def read_vectors():
     return {name: bytes.fromhex("".join(digits.split())) for name, digits in entries}
 
 
+def credentials_in(vectors):
+    return Credentials(
+        private_key=b"\x05" * 32,
+        session=number(vectors["session"]),
+        issuer=vectors["root public key"][:4],
+        signature=vectors["certificate"],
+        handshake_key=HandshakeKey.parse(vectors["handshake key"]),
+    )
+
+
 class Vectors(unittest.TestCase):
     def setUp(self):
         self.vectors = vectors = read_vectors()
-        self.credentials = Credentials(
-            private_key=b"\x05" * 32,
-            session=number(vectors["session"]),
-            issuer=vectors["root public key"][:4],
-            signature=vectors["certificate"],
-            handshake_key=HandshakeKey.parse(vectors["handshake key"]),
-        )
+        self.credentials = credentials_in(vectors)
         self.handshake = Handshake(self.credentials, ephemeral_key=b"\x06" * 32)
         self.grant = Grant.parse(self.handshake.open_welcome(vectors["welcome"])[1:], now=0)
 
