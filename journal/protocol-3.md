@@ -68,3 +68,10 @@ when its shard refused a packet, and a storm reported split keys. The hint names
 
 **Not done.** The simulation has no rollover among its faults: that is tested on real processes only. A restored group is safe only if vehicles are kept away until
 `rekey --fresh`, and nothing enforces that.
+
+## A second vehicle, from the document alone
+
+The Python vehicle and the audit's clients were moved to version 3 from `docs/protocol.md` and its vectors, without reading the Rust or C code. The vehicle matched every
+vector and had a real group save its reports at its first run, and it then went unchanged through forced and fresh rekeys, a path of 400 bytes and two root rollovers, which
+one vehicle slept through. Three phrases were made exact; what still takes a guess is mostly under "A narrow path" (which size is halved, and whether an unknown outcome counts
+as overload), along with which bytes make credentials "erased", and whether an overlong cookie, new key or hint is dropped.
