@@ -19,6 +19,7 @@ mod hosted;
 mod interface;
 mod isolation;
 mod local;
+pub mod overload;
 mod peers;
 mod prefetch;
 mod receiver;
