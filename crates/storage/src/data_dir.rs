@@ -24,6 +24,8 @@ const MARK_PREFIX: &str = "wrenfield-v";
 #[derive(Clone)]
 pub struct DataDir {
     path: PathBuf,
+    /// The empty file whose name says whose it is.
+    mark: PathBuf,
     server: ServerId,
     was_empty: bool,
     /// The most that it may hold, if that is less than its filesystem.
@@ -41,15 +43,17 @@ impl DataDir {
         let lock = lock_folder(path, |folder| folder.try_lock())?;
         // The owner is in a file's name, where a damaged block cannot make it look like a stranger.
         let expected = format!("group-{group:016x}.server-{}", server.0);
+        let mark = path.join(format!("{MARK_PREFIX}{FORMAT}.{expected}"));
         let was_empty = !fs::exists(log_folder(path));
         match owner(path)? {
             Some(found) if found == expected => {}
             Some(found) => return Err(OpenError::NotOurs { path: path.to_owned(), found, expected }),
             None if !was_empty => return Err(OpenError::NotADataDir(path.to_owned())),
-            None => NewFile::create(path)?.commit(&path.join(format!("{MARK_PREFIX}{FORMAT}.{expected}")))?,
+            None => NewFile::create(path)?.commit(&mark)?,
         }
         Ok(Self {
             path: path.to_owned(),
+            mark,
             server,
             was_empty,
             capacity_bytes: None,
@@ -105,6 +109,16 @@ impl DataDir {
             total_bytes: capacity_bytes.min(disk.total_bytes),
             free_bytes: capacity_bytes.saturating_sub(self.used_bytes()).min(disk.free_bytes),
         })
+    }
+
+    /// Without the file that names its owner, the next start would refuse this directory. If the log has gone too,
+    /// the disk may have been unmounted, and what lies beneath it is not ours.
+    pub(crate) fn restore_mark(&self) -> Result<(), Failure> {
+        if owner(&self.path)?.is_none() && fs::exists(log_folder(&self.path)) {
+            tracing::error!(file = %self.mark.display(), "this file has been deleted, and is made again");
+            NewFile::create(&self.path)?.commit(&self.mark)?;
+        }
+        Ok(())
     }
 
     /// A process may have been killed between making a shard's folder and syncing its name. A power cut would

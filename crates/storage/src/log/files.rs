@@ -106,9 +106,12 @@ impl FileSystem for Files {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        let is_writable = permission == Permission::ReadWrite && !self.fuse.is_blown();
-        let file = File::options().read(true).write(is_writable).open(&path)?;
-        let file = self.handle(file, path.as_ref(), permission);
+        // Recovery takes an error from here for damage, so a disk that only refuses writes must blow the fuse.
+        let (path, readable) = (path.as_ref(), File::open(&path)?);
+        let open = || File::options().read(true).write(true).open(path);
+        let writable = (permission == Permission::ReadWrite).then(|| self.fuse.guard(path, open)).flatten();
+        let is_writable = writable.is_some();
+        let file = self.handle(writable.unwrap_or(readable), path, permission);
         if is_writable {
             // A killed process leaves unsynced entries in the page cache, and all that is recovered
             // is taken to be durable.
@@ -225,6 +228,14 @@ impl Read for Cursor {
                 files.fuse.blow(Failure::reading(path)(io::Error::new(error.kind(), error.to_string())));
             }
         })?;
+        // Only recovery reads on to a file's end. Later, the engine would panic at entries that are not all there.
+        let is_recovered = || files.synced.as_ref().is_some_and(|synced| lock(synced).is_recovered());
+        if read == 0 && !buffer.is_empty() && is_recovered() {
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                format!("{} has been cut short", path.display()),
+            ));
+        }
         if self.offset == 0 {
             clear_alignment(&mut buffer[..read]);
         }

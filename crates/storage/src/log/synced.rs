@@ -93,6 +93,10 @@ impl SyncedLengths {
         self.record.is_damaged
     }
 
+    pub fn is_recovered(&self) -> bool {
+        self.recovering.is_none()
+    }
+
     /// Call before anything damaged is cut or set aside, since that destroys the evidence.
     pub fn mark_damaged(&mut self) -> Result<(), Failure> {
         if std::mem::replace(&mut self.record.is_damaged, true) { Ok(()) } else { self.save_both() }

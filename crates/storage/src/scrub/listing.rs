@@ -38,6 +38,7 @@ pub(super) fn list(shared: &Shared) -> u32 {
 }
 
 fn look_for_everything(shared: &Shared) -> Result<u32, Failure> {
+    shared.data_dir.restore_mark()?;
     let mut pieces = 0;
     for replica in shared.replicas() {
         let Some(_held) = replica.hold() else { continue };
