@@ -91,12 +91,16 @@ impl Image {
     }
 
     fn piece(&self, decoder: &Decoder, shard: ShardId, id: PieceId) -> Option<Rc<Decoded>> {
+        let decode = |inode| {
+            let file = self.tree.file(inode)?;
+            // It may have been damaged while it was being written, and parity is of no use unless its parts are known.
+            file.undamaged.iter().for_each(|bytes| drop(decoder.decode(shard, id, bytes)));
+            decoder.decode(shard, id, file.readable()?)
+        };
+        // While one file is replacing another, a power cut may leave either.
         let path = path_of(shard, id);
-        let inode = self.tree.find(&path).ok().filter(|inode| self.tree.is_durable(&path, *inode))?;
-        let file = self.tree.file(inode)?;
-        // It may have been damaged while it was being written, and parity is of no use unless its parts are known.
-        file.undamaged.iter().for_each(|bytes| drop(decoder.decode(shard, id, bytes)));
-        decoder.decode(shard, id, file.readable()?)
+        let (present, durable) = (self.tree.find(&path).ok()?, self.tree.find_durable(&path)?);
+        decode(present).filter(|_| durable == present || decode(durable).is_some())
     }
 
     fn piece_ids(&self, shard: ShardId) -> impl Iterator<Item = PieceId> {

@@ -206,10 +206,10 @@ impl World {
 
         let (out, life, has_stopped) =
             (mem::take(&mut process.out), machine.life, process.server.has_stopped());
+        machine.disk.state().image.written.note(&out);
         if let Some(proofs) = out.proofs {
             machine.proofs = proofs;
         }
-        out.log.iter().for_each(|batch| machine.disk.state().image.written.note(batch));
         self.threads.as_process(process.pid, || {
             let storage = &process.opened.storage;
             out.directory.into_iter().for_each(|directory| storage.set_directory(directory));

@@ -319,7 +319,10 @@ impl World {
     ) -> Duration {
         let began = self.now();
         while let Some(ailment) = ailment(self) {
-            assert!(self.now() < began + limit, "after {limit:?}, {ailment}");
+            if self.now() >= began + limit {
+                self.trace_servers();
+                panic!("after {limit:?}, {ailment}");
+            }
             self.run_for(ms(250));
         }
         self.now() - began
@@ -543,6 +546,20 @@ impl World {
 
     pub fn shard_servers(&self, vehicle: usize) -> Vec<ServerId> {
         self.holders(LogId::Shard(self.fleet[vehicle].vehicle.session().shard()))
+    }
+
+    fn trace_servers(&self) {
+        for (id, process) in self.machines.iter().flat_map(|(id, it)| Some((id, it.process.as_ref()?))) {
+            let server = &process.server;
+            self.trace(format_args!(
+                "server {id} is {:?}, and dropped {:?}",
+                server.health(),
+                server.counters().dropped
+            ));
+            for (log, status) in server.logs() {
+                self.trace(format_args!("  {log}: {status:?}"));
+            }
+        }
     }
 
     pub(crate) fn trace(&self, what: fmt::Arguments<'_>) {

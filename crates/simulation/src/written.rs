@@ -9,7 +9,7 @@ use bytes::Bytes;
 use directory::{LogId, ServerId};
 use memchr::memmem;
 use replication::{Discard, Index, LogWrite, SavedLog};
-use server::{LogBatch, LogChange, Saved, SavedReplica};
+use server::{Job, LogChange, Outbox, Saved, SavedReplica};
 use wire::SessionId;
 
 use crate::disk::{Inode, Tree};
@@ -24,6 +24,8 @@ pub(crate) struct Written {
     /// The term and the last index of each log's last critical write, less what has since been replaced.
     promised: BTreeMap<LogId, (u64, Index)>,
     unreported: VecDeque<(u64, Changes)>,
+    /// Logs that are being discarded. Their checkpoints may go first, so nothing is expected of them.
+    leaving: BTreeSet<LogId>,
     /// The shards' entries whose bytes have yet to be seen on the disk.
     unseen: Vec<Bytes>,
     /// By damage. A server cannot know that it is writing to one, and its disk counts as lost already.
@@ -48,7 +50,10 @@ fn left_by(write: &LogWrite, last: Index) -> Index {
 }
 
 impl Written {
-    pub fn note(&mut self, batch: &LogBatch) {
+    pub fn note(&mut self, out: &Outbox) {
+        let discarded = |job: &Job| if let Job::Discard { log } = job { Some(*log) } else { None };
+        self.leaving.extend(out.jobs.iter().filter_map(discarded));
+        let Some(batch) = &out.log else { return };
         let changes = Vec::from_iter(batch.changes.iter().map(|(log, change)| match change {
             LogChange::Write(write) => (*log, Some(write.clone())),
             LogChange::Discard => (*log, None),
@@ -63,7 +68,10 @@ impl Written {
         while let Some((_, changes)) = self.unreported.pop_front_if(|(batch, _)| *batch <= number) {
             apply(&mut self.logs, &changes);
             for (log, write) in &changes {
-                let Some(write) = write else { continue };
+                let Some(write) = write else {
+                    self.leaving.remove(log);
+                    continue;
+                };
                 self.promised.entry(*log).and_modify(|(_, last)| *last = left_by(write, *last));
                 if let Some(state) = write.hard_state.filter(|_| write.is_critical) {
                     let last = self.logs[log].entries.last().map_or(0, |entry| entry.index);
@@ -75,7 +83,9 @@ impl Written {
 
     /// The entries that a power cut would now leave in `span` of a file. This knows nothing of the log's format.
     pub fn take_durable(&mut self, tree: &Tree, path: &str, inode: Inode, span: Range<usize>) -> Vec<Bytes> {
-        if self.unseen.is_empty() || !tree.is_durable(path, inode) && !self.deleted_files.contains(&inode) {
+        if self.unseen.is_empty()
+            || tree.find_durable(path) != Some(inode) && !self.deleted_files.contains(&inode)
+        {
             return Vec::new();
         }
         // Damage just before a sync is no different from damage just after it.
@@ -122,11 +132,7 @@ impl Written {
     /// An undamaged disk gives back every batch that was reported as synced, and perhaps the next few, each whole.
     /// So a torn tail costs no replica its standing. Entries under a checkpoint may or may not be there.
     pub fn check_recovered(&self, server: ServerId, saved: &Saved) {
-        // Its checkpoint is deleted meanwhile, on another thread.
-        let is_leaving = |log: &LogId| {
-            let mut changes = self.unreported.iter().flat_map(|(_, changes)| changes);
-            changes.any(|(id, write)| id == log && write.is_none())
-        };
+        let is_leaving = |log: &LogId| self.leaving.contains(log);
         for (log, replica) in saved.replicas.iter().filter(|(log, _)| !is_leaving(log)) {
             let has_joined = replica.log.hard_state.joined;
             assert!(!has_joined || !is_blank(replica), "server {server} has lost the checkpoint of {log}");

@@ -149,8 +149,9 @@ fn files_of_the_log_that_were_set_aside_do_not_come_back_after_a_power_cut() {
         world.inflict(Fault::Kill(victim));
         let mut files = world.files_on(victim);
         files.retain(|(path, _)| path.ends_with(".raftlog"));
+        // Recovery's own writes may fill it again, so that it no longer looks short.
         let (path, _) = files.swap_remove(files.len() - 2);
-        world.inflict(Fault::DamageFile(victim, path, Damage::Truncate { len: 2000 }));
+        world.inflict(Fault::DamageFile(victim, path, Damage::Truncate { len: (8 << 10) - 1 }));
 
         for _ in 0..2 {
             world.inflict(Fault::CutPower(victim));
@@ -159,6 +160,50 @@ fn files_of_the_log_that_were_set_aside_do_not_come_back_after_a_power_cut() {
 
         assert_heals(&mut world);
     }
+}
+
+/// Three servers that gave up their logs for it would stop their shards for good.
+#[test]
+fn a_disk_that_refuses_writes_for_a_while_costs_no_log() {
+    let in_each_file = |calls| [".raftlog", ".rewrite", "synced"].map(|paths| (calls, paths));
+    for (calls, paths) in [Calls::Writes, Calls::Syncs, Calls::Names].into_iter().flat_map(in_each_file) {
+        let (mut world, victim) = with_history(6);
+        world.inflict(Fault::Kill(victim));
+        world.inflict(Fault::FailDisk(victim, DiskFault::of(calls, paths, Effect::Fail(libc::EIO))));
+        world.inflict(Fault::Restart(victim, OnDisk::Kept));
+
+        world.inflict(Fault::MendDisk(victim));
+
+        assert_heals(&mut world);
+    }
+}
+
+#[test]
+fn a_log_that_is_cut_short_under_a_purge_causes_no_panic() {
+    let mut world = World::new(7, Shape { log_file_bytes: 2 << 10, ..Shape::calm(5, 1, 1) });
+    world.run_until_whole(MINUTE);
+    let victim = world.founders_of(0)[1];
+    // The scrub would find it first.
+    world.inflict(Fault::FailDisk(victim, DiskFault::of(Calls::Reads, "log/synced", Effect::Hang)));
+    let (oldest, _) = world.files_on(victim).into_iter().find(|it| it.0.ends_with(".raftlog")).unwrap();
+    world.inflict(Fault::DamageFile(victim, oldest, Damage::Truncate { len: 0 }));
+    report(&mut world, 200);
+    assert!(world.disk_failures(victim) > 0, "no purge has read it");
+
+    world.inflict(Fault::MendDisk(victim));
+    assert_heals(&mut world);
+}
+
+/// Otherwise it would come to light at the next start, perhaps on many servers at once.
+#[test]
+fn the_file_that_names_a_disks_owner_is_made_again_if_it_is_deleted() {
+    let (mut world, victim) = with_history(8);
+    let mark = world.files_on(victim).into_iter().find(|(path, _)| path.starts_with("wrenfield-v")).unwrap();
+
+    world.inflict(Fault::DamageFile(victim, mark.0.clone(), Damage::Delete));
+    world.run_for(5 * SECOND);
+
+    assert!(world.files_on(victim).contains(&mark));
 }
 
 #[test]

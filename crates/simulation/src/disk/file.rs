@@ -60,6 +60,10 @@ impl File {
         self.bad_pages.retain(|page, _| page * PAGE_BYTES < len);
     }
 
+    pub fn is_clean(&self) -> bool {
+        self.dirty.is_empty() && self.cached.len() == self.durable.len()
+    }
+
     /// Returns the span of the bytes that have become durable.
     pub fn sync(&mut self) -> Range<usize> {
         self.durable.resize(self.cached.len(), 0);
@@ -74,7 +78,7 @@ impl File {
     /// which is how Linux leaves a file after a failed sync.
     pub fn tear(&mut self, rng: &mut impl Rng) {
         let (old, new) = (self.durable.len(), self.cached.len());
-        if self.dirty.is_empty() && old == new {
+        if self.is_clean() {
             return;
         }
         let between = rng.random_range(old.min(new)..=old.max(new)) / SECTOR_BYTES * SECTOR_BYTES;

@@ -254,6 +254,9 @@ impl OpenFile for Opened {
     fn sync_data(&self) -> io::Result<()> {
         let is_log = self.path.starts_with("log");
         self.mounted.take_time(|state| {
+            if state.image.tree.file(self.inode).is_some_and(|file| file.is_clean()) {
+                return Duration::ZERO;
+            }
             let longest_ms = state.longest_sync_ms + if is_log { 0 } else { LONGEST_FILE_SYNC_MS };
             state.delay + ms(state.rng.random_range(1..=longest_ms))
         });

@@ -62,9 +62,9 @@ impl Tree {
         self.follow(path, |folder| &folder.cached).ok_or_else(not_found)
     }
 
-    /// Whether `path` would lead to `inode` after a power cut, unless a later change of names got there.
-    pub fn is_durable(&self, path: &str, inode: Inode) -> bool {
-        self.follow(path, |folder| &folder.durable) == Some(inode)
+    /// Where `path` would lead after a power cut, unless a later change of names got there.
+    pub fn find_durable(&self, path: &str) -> Option<Inode> {
+        self.follow(path, |folder| &folder.durable)
     }
 
     fn follow(&self, path: &str, names: impl Fn(&Folder) -> &BTreeMap<String, Inode>) -> Option<Inode> {
