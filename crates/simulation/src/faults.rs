@@ -168,6 +168,7 @@ impl World {
                 Damage::Flip { offset: 100, bit: 0 },
             )),
             Fault::DamageFile(id, path, damage) => {
+                self.decode_while_intact(id, &path);
                 self.count_as_damaged(id);
                 self.machine(id).disk.state().damage(&path, damage);
             }

@@ -168,6 +168,15 @@ impl World {
         look(&self.machines[&server].disk.state().image)
     }
 
+    /// Call before a file is damaged. Parity is matched only with parts that have been decoded, and one whose name is
+    /// not yet durable has not been.
+    pub(crate) fn decode_while_intact(&self, server: ServerId, path: &str) {
+        self.image_of(server, |image| {
+            let (shard, id) = (shard_of(path)?, history::id_of(path.rsplit('/').next()?)?);
+            self.decoder.decode(shard, id, image.tree.file(image.tree.find(path).ok()?)?.readable()?)
+        });
+    }
+
     /// Storage has said that a piece is durable or, with `None`, gone.
     pub(crate) fn check_listed(
         &mut self,
