@@ -142,3 +142,24 @@ longest from 18.25 s to 9.25. With flushes of 32 MiB a seal's round trips matter
 flushes together, so it never had [a leader whose flushes alone hung](slow-servers.md#a-leader-whose-disk-hangs). It slowed servers one by one, so it never had
 [a site's uplink](slow-servers.md#what-we-got-wrong) that got sound servers ejected. And it had no daemon, which is what
 [discarded the restart proofs](outliving-a-failed-disk.md#the-restart-proof-outlives-a-failure) when a disk was full for two seconds.
+
+## Storage in the simulation
+
+These were found once [the simulation ran the real storage](real-storage-in-the-simulation.md). Each has a test in `simulation/tests/damage.rs` that fails without its fix.
+
+| Found by | What happened | Cause | Fix |
+|---|---|---|---|
+| 3 of the first 100 seeds | Pieces that a server had called durable would not have survived a power cut | A process was killed between making a shard's folder and syncing its name. The next found the folder there | Each start syncs the folder of shards |
+| Seed 1093 at `5e3136a` | **A sound log was set aside whole.** Three servers with brief write errors would have stopped their shards | Opening a file for writing failed with `EIO`, and recovery took that for damage | A file is first opened for reading. If only the second open fails, the disk has failed and the log is left alone |
+| 2 of 360 seeds | A server panicked at every start | A file of the log was set aside, and the rename was not synced. A power cut brought it back, behind entries that had been written since | Setting aside syncs the folder |
+| The first storms with damage | A server stayed out for good | A bad sector in the log's tail failed the copy that recovery keeps as evidence, and that failed the recovery | Evidence is kept only if it can be |
+| The same | The same | A checkpoint or the directory counted as damaged only on `EIO`. XFS and ext4 also say `EUCLEAN` and `EBADMSG` | They share the log's list of errors |
+| Reading `NewFile` beside the simulated disk, then a test | A repaired piece was called durable, and was not on the disk | Its sync had failed. The next attempt resumed the file, checked it against the page cache, and synced nothing | A resumed copy is first dropped from the cache |
+| Seed 1028 at `5e3136a` | A running server panicked | A purge read entries from a file that had been cut short, and the engine does not look at how much it got | After recovery, the end of a file is an error |
+| Seed 130 at `5e3136a` | A third disk was lost, half a minute after the group had been whole | The file that names a disk's owner had been deleted. Nothing missed it until the next start, which refused the directory | The listing makes it again |
+
+**A quiet server left the routes when every server became slow at once.** It counted its lateness from its last prompt round trip, which on idle links may be a second
+before anything goes wrong. So it acted before any neighbour could say that it was late too. It now counts from its first late one. `servers_that_are_all_slow_alike_are_left_alone` pins this.
+
+**Open: a shard's backlog can keep another shard's out.** About one storm in 300 fails to drain a vehicle within 15 s of calm. All that we looked at flush every 4 KiB on disks
+whose syncs take up to 60 ms. In one, a follower held eight memtables of a busy shard for 27 s, and so refused all backlogs of a quiet shard that it led. The gate counts a whole server's memtables, and shares nothing out.

@@ -17,7 +17,8 @@ spell every report must be acknowledged within 15 s, every log must become whole
 
 We considered `turmoil`, which simulates tokio's sockets. Our logic has no sockets to simulate, and what we most needed to control was the disk.
 
-It does not run the daemon, the real log or real segments. Their tests use real files and sockets.
+It does not run the daemon. At first it did not run the real log or real segments either, and the figures below are from then. It
+[now does](real-storage-in-the-simulation.md), on disks that it damages.
 
 ## Runs
 
