@@ -163,3 +163,6 @@ before anything goes wrong. So it acted before any neighbour could say that it w
 
 **Open: a shard's backlog can keep another shard's out.** About one storm in 300 fails to drain a vehicle within 15 s of calm. All that we looked at flush every 4 KiB on disks
 whose syncs take up to 60 ms. In one, a follower held eight memtables of a busy shard for 27 s, and so refused all backlogs of a quiet shard that it led. The gate counts a whole server's memtables, and shares nothing out.
+
+**Open: a thief's clock can stop the feed of a shard that it leads.** A stolen leader whose clock leaps 560 years commits an entry at the last millisecond that group time can hold, and
+that shard's feed then stays there. `no_clock_can_take_group_time_to_where_a_fresh_rekey_leaves_no_room` passes only because its seed puts no vehicle in the thief's shard.

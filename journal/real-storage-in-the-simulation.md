@@ -29,7 +29,7 @@ Storage is blocking code on about twenty threads, and `raft-engine` is somebody 
 The engine was the risk. It keeps a cache and some counters in thread-locals, and has locks that know nothing of coroutines. So recovery and each purge run on a
 real thread, while the simulation stands still. That thread's clock is stopped, and it panics if it would wait. The price is that a purge takes no time.
 
-A storm costs 2.4 s of a core (712 s for 300, on a busy machine), against 0.3 s when the simulation was new and its storms were shorter. The profile is flat. Its largest item, at 13%, is
+A storm costs 2.7 s of a core (810 s for 300, on a busy machine), against 0.3 s when the simulation was new and its storms were shorter. The profile is flat. Its largest item, at 13%, is
 making a Zstandard context for every page that is read.
 
 ## Does it find the flipped bit?
@@ -39,22 +39,23 @@ We took both guards out of `5e3136a`: the record of synced lengths and the resta
 | Checks | Seeds | Found it | How |
 |---|---|---|---|
 | All | 1000 to 1199 | 34 | A replica started as if it remembered what it had lost. The first are 1009, 1021 and 1023 |
-| The five promises, without the check at each start | ENDTOEND |
+| The five promises, without the check at each start | 1000 to 1599 | 1 | In seed 1197, a query saw 2 reports after 6 were acknowledged |
 
-The second row is the bug as a user met it. It needs a former voter whose log is cut back to before the move, whose directory is lost too, and two others that missed
-the move. So checking the rule itself, and not only its consequences, is worth many times the seeds.
+The second row is the bug as a user met it. For that, the damaged replica must also meet just the wrong peers. So checking the rule itself, and not only its
+consequences, was worth about a hundred times the seeds.
 
 The opposite mistake is to take a torn write for damage, which would make every blackout need an operator. `tests/damage.rs` replays one life of a server
 about 700 times, and cuts its power before each write, sync and change of names in turn. With every torn tail called damage, those tests fail at once.
 
-The storms' first thousand seeds found [eight other bugs](bugs-found.md#storage-in-the-simulation).
+The work found [eight other bugs](bugs-found.md#storage-in-the-simulation).
 
 ## What we got wrong
 
 - **Dropping a file's cached pages also undid its truncation,** in our file system and in no real one. A sound log then looked damaged.
-- **A check blamed the server for damage that fell between a write and its sync,** or for a piece that was just being replaced by its twin. A damaged file now has a shadow, with what it would have held.
+- **Checks blamed the server for damage that fell between a write and its sync.** A damaged file now has a shadow, with what it would have held.
+- **A piece that was being replaced by its twin counted as absent,** though a power cut would have left one or the other. That was seeds 9001462, 9001545 and 9002904 at `92a87a2`, which pass with only the check mended.
 - **Syncing a clean file took as long as any other.** Storage syncs each piece twice, so flushes were half as slow again as on a real disk.
 - **Disks of 200 kB were too small to mean anything.** Their reserve was less than one burst of real log. The tests of full disks now size the reserve first.
 - **Compaction never finished where syncs took 60 ms.** That was the real code, giving way to the log for five minutes. The simulation's copy had never known of that rule.
 - **Three scripted tests had passed by the luck of their seeds,** and failed when only the random numbers moved. One counted answers to queries as log traffic. One showed
-  [a real fault](bugs-found.md#storage-in-the-simulation) in the detection of slow servers, and one a gap in what a thief's clock can do.
+  [a real fault](bugs-found.md#storage-in-the-simulation) in the detection of slow servers, and one a gap in what a thief's clock can do, which is listed there too.

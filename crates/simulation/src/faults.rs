@@ -170,6 +170,7 @@ impl World {
             Fault::DamageFile(id, path, damage) => {
                 self.decode_while_intact(id, &path);
                 self.count_as_damaged(id);
+                self.remember_piece(id, &path);
                 self.machine(id).disk.state().damage(&path, damage);
             }
             Fault::FailDisk(id, fault) => {

@@ -177,6 +177,14 @@ impl World {
         });
     }
 
+    /// Call before a file is damaged. Its server may be about to call it durable, and parity will then rest on it.
+    pub(crate) fn remember_piece(&self, server: ServerId, path: &str) -> Option<()> {
+        let (shard, id) = (shard_of(path)?, history::id_of(path.rsplit_once('/')?.1)?);
+        self.image_of(server, |Image { tree, .. }| {
+            self.decoder.decode(shard, id, &tree.file(tree.find(path).ok()?)?.cached).map(drop)
+        })
+    }
+
     /// Storage has said that a piece is durable or, with `None`, gone.
     pub(crate) fn check_listed(
         &mut self,
