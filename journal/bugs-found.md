@@ -161,6 +161,9 @@ These were found once [the simulation ran the real storage](real-storage-in-the-
 **A quiet server left the routes when every server became slow at once.** It counted its lateness from its last prompt round trip, which on idle links may be a second
 before anything goes wrong. So it acted before any neighbour could say that it was late too. It now counts from its first late one. `servers_that_are_all_slow_alike_are_left_alone` pins this.
 
+**`status` said that any two disks could be lost, when a flush had two copies.** Seed 3018. The survey takes a replica that is about to apply a flush to have it in its log, and
+leaves it to the log's status to show one that is behind. But the verdict looks at that only for voters, and two empty learners were "about to apply" the first flush. Only voters are now taken at that word.
+
 **Open: a shard's backlog can keep another shard's out.** About one storm in 300 fails to drain a vehicle within 15 s of calm. All that we looked at flush every 4 KiB on disks
 whose syncs take up to 60 ms. In one, a follower held eight memtables of a busy shard for 27 s, and so refused all backlogs of a quiet shard that it led. The gate counts a whole server's memtables, and shares nothing out.
 

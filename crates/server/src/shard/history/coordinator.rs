@@ -113,7 +113,7 @@ impl Coordinator {
                 run: self.runs[&server],
                 is_verified: inventory.state.is_verified,
             }));
-            self.survey = Survey::of(manifest, &inventories, local.me);
+            self.survey = Survey::of(manifest, &inventories, local.me, &replica.status(local.now).voters);
         }
         for asker in mem::take(&mut self.unanswered) {
             let server = asker.origin.server;

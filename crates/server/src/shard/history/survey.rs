@@ -74,7 +74,12 @@ struct Copies<'a> {
 }
 
 impl Survey {
-    pub fn of(manifest: &Manifest, inventories: &Inventories<'_>, leader: ServerId) -> Self {
+    pub fn of(
+        manifest: &Manifest,
+        inventories: &Inventories<'_>,
+        leader: ServerId,
+        voters: &[ServerId],
+    ) -> Self {
         let (mut survey, first_local) = (Self::default(), manifest.next_to_archive().map(|it| it.id));
         for segment in manifest.segments() {
             if let Some(wanted) = manifest.holders_wanted(segment) {
@@ -82,7 +87,7 @@ impl Survey {
                 if first_local == Some(segment.id) {
                     survey.first_local = copies.parts.map(|parts| (segment.id, parts));
                 }
-                survey.add_segment(&copies, wanted, manifest, leader);
+                survey.add_segment(&copies, wanted, manifest, leader, voters);
             }
         }
         if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
@@ -102,7 +107,14 @@ impl Survey {
         self.least_spare.is_some_and(|spare| spare < FULL_PROTECTION)
     }
 
-    fn add_segment(&mut self, copies: &Copies<'_>, wanted: Holders, manifest: &Manifest, leader: ServerId) {
+    fn add_segment(
+        &mut self,
+        copies: &Copies<'_>,
+        wanted: Holders,
+        manifest: &Manifest,
+        leader: ServerId,
+        voters: &[ServerId],
+    ) {
         let Copies { segment, inventories, .. } = *copies;
         let lacking = copies.lacking(wanted);
         if lacking.is_empty() && segment.seal.is_some_and(|seal| seal.holders == wanted) {
@@ -115,9 +127,12 @@ impl Survey {
                     && (state.in_log.contains(&segment.id.first) || is_next)
             })
         };
-        // One that is about to apply the flush has it in its log, unless it is behind, which the log's status shows.
+        // A voter that is about to apply the flush has it in its log, unless it is behind, which the log's status
+        // shows. Nobody looks at that for a learner, which may have nothing at all.
+        let has_applied = |server: &ServerId| inventories[server].state.in_log.contains(&segment.id.first);
         let mut spread = copies.spread();
         let coming = spread.held.iter_mut().filter(|(server, _)| is_coming(server));
+        let coming = coming.filter(|(server, _)| voters.contains(server) || has_applied(server));
         coming.for_each(|(_, pieces)| *pieces = *pieces | Pieces::PARTS);
         self.add_spread(spread);
 
@@ -326,7 +341,7 @@ mod tests {
         let mut inventories: Inventories = servers.into_iter().zip(&held).collect();
 
         inventories.remove(&servers[1]);
-        let survey = Survey::of(&manifest, &inventories, servers[0]);
+        let survey = Survey::of(&manifest, &inventories, servers[0], &servers);
         assert_eq!(survey.tasks.values().flatten().count(), 0);
     }
 
@@ -361,7 +376,8 @@ mod tests {
             inventory(state, segments.iter().map(|&segment| PieceId { segment, piece }))
         };
         let deleted_inputs = |held: &[Inventory]| {
-            let survey = Survey::of(&manifest, &SERVERS.into_iter().zip(held).collect(), SERVERS[0]);
+            let survey =
+                Survey::of(&manifest, &SERVERS.into_iter().zip(held).collect(), SERVERS[0], &SERVERS);
             let mut holding = Holding::default();
             holding.change(
                 flushes.map(|segment| (PieceId { segment, piece: Piece::PARTS[0] }, Some(SEALED[0]))),
@@ -377,6 +393,19 @@ mod tests {
         assert_eq!(deleted_inputs(&held), [2, 3], "the repair of one may need the room of another's");
     }
 
+    #[test]
+    fn an_empty_learner_is_not_taken_to_have_the_first_flush_in_its_log() {
+        let (mut manifest, _) = coded();
+        manifest.flush(Milestone { term: 1, index: 1 });
+        let held = SERVERS.map(|_| inventory(ReplicaState::default(), []));
+
+        let survey =
+            Survey::of(&manifest, &SERVERS.into_iter().zip(&held).collect(), SERVERS[0], &SERVERS[..3]);
+
+        let holders = survey.spreads[0].held.iter().filter(|(_, pieces)| !pieces.is_empty());
+        assert_eq!(Vec::from_iter(holders.map(|(server, _)| *server)), SERVERS[..3]);
+    }
+
     /// A replica applies an entry that others have committed before its own disk has it.
     #[test]
     fn old_holders_are_needed_until_three_new_ones_have_synced_a_flush_and_not_merely_applied_it() {
@@ -386,7 +415,7 @@ mod tests {
             let held = synced_flushes.map(|synced_flushes| {
                 inventory(ReplicaState { in_log: 0..1, synced_flushes, ..ReplicaState::default() }, [])
             });
-            Survey::of(&manifest, &SERVERS.into_iter().zip(&held).collect(), SERVERS[0])
+            Survey::of(&manifest, &SERVERS.into_iter().zip(&held).collect(), SERVERS[0], &SERVERS)
                 .first_unmoved
                 .is_none()
         };
