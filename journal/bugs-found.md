@@ -169,3 +169,13 @@ whose syncs take up to 60 ms. In one, a follower held eight memtables of a busy 
 
 **Open: a thief's clock can stop the feed of a shard that it leads.** A stolen leader whose clock leaps 560 years commits an entry at the last millisecond that group time can hold, and
 that shard's feed then stays there. `no_clock_can_take_group_time_to_where_a_fresh_rekey_leaves_no_room` passes only because its seed puts no vehicle in the thief's shard.
+
+**Two more ways for the outbox to lose reports.** A reviewer found both by reading, where two of its defences met, and neither told the application the truth.
+
+- *Reports erased by count.* No hash can be taken across a hole, so an opening position beyond one was believed by its count. But when the newest records are destroyed together, the scan
+  counts them as one hole, and later reports take the places of the rest. After one more reboot those counted as sent. With five acknowledged reports destroyed, the C library erased the next four
+  unsent, and said nothing. The checkpoint now remembers from where reports were pushed behind a hole, and the vehicle renumbers rather than count those.
+  Pinned by `reports_pushed_after_the_newest_were_destroyed_...`, and on a real group by `firmware/tests/worn_flash.py`.
+- *A hole, and then a spell of misreads.* Before giving up a hole the outbox made a write, to show that the chip answered, and then looked twice for the first readable report. One spell that began
+  after the write spoilt both looks, so readable reports were given up too. The write now comes between the looks. The tests had tried holes and spells, but never together.
+  Pinned by `a_spell_of_misreads_while_a_lost_report_is_given_up_costs_no_other`.

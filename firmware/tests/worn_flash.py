@@ -28,10 +28,14 @@ class Van:
         enrolled = Path(os.environ["WRENFIELD_DIR"], "vehicles", name, "credentials.json").read_bytes()
         self.credentials.write_bytes(output(Path(__file__).parent.parent / "credentials.py", input=enrolled))
         self.send(REPORTS[:1])
+        self.keep(REPORTS[1:], **faults)
+
+    def keep(self, reports, **faults):
+        """Pushes them out of coverage, and is switched off."""
         with socket.socket(type=socket.SOCK_DGRAM) as nowhere:
             nowhere.bind(("127.0.0.1", 0))
             with self.start(nowhere.getsockname(), faults) as van:
-                van.stdin.write("".join(f"{report}\n" for report in REPORTS[1:]))
+                van.stdin.write("".join(f"{report}\n" for report in reports))
                 van.stdin.close()
                 # It says hello only once it has taken every line.
                 nowhere.settimeout(300)
@@ -83,3 +87,18 @@ van = Van("two-destroyed-reports")
 van.flip(van.find(700) + 3, 0x5A)
 van.flip(van.find(1500) - HEADER_BYTES + 2, 0x5A)
 van.expect("reports lost so far: 2", lost=(700, 1500))
+
+# Later reports take the places of destroyed ones that the group has, and must not be erased for those.
+van = Van("newest-reports-destroyed")
+van.send([])
+saved, later = [f"saved {number}" for number in range(5)], [f"later {number}" for number in range(9)]
+van.send(saved)
+contents = bytearray(van.flash.read_bytes())
+start, end = contents.index(b"saved 0") - HEADER_BYTES, contents.index(b"saved 4") + 7 + 8 + 44  # And the mark.
+contents[start:end] = bytes(end - start)
+van.flash.write_bytes(contents)
+van.keep(later)
+warnings = van.send([])
+kept = output(wrenfield, "query", van.name, text=True).splitlines()[len(REPORTS) :]
+assert kept == saved + later and "renumbered" in warnings, (kept, warnings)
+print(f"{van.name}: the group saved all that were pushed afterwards")

@@ -102,6 +102,10 @@ impl Outbox for DiskOutbox {
         self.outbox.discard_holes().map_err(|error| self.explain(error))
     }
 
+    fn countable(&self) -> usize {
+        self.outbox.countable()
+    }
+
     fn position(&self) -> Option<Position> {
         self.outbox.position()
     }

@@ -29,6 +29,12 @@ pub trait Outbox {
         Ok(0)
     }
 
+    /// How many reports, from the front, the group may be taken to have by their count alone. Those after them
+    /// were pushed behind a hole, so they have not been sent, and may be in the places of others that were.
+    fn countable(&self) -> usize {
+        self.len()
+    }
+
     /// Where the session stood before the front report. `None` until a server has said.
     fn position(&self) -> Option<Position>;
 

@@ -395,8 +395,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// wrong only if the storage was also rolled back or cloned. To doubt it would save every report twice.
     fn release_up_to(&mut self, position: Position) -> Result<Option<Range<u64>>, O::Error> {
         let Some(front) = self.outbox.position() else { return Ok(None) };
+        let is_countable =
+            self.stage == Stage::Opening && position.next <= front.next + self.outbox.countable() as u64;
         if !(front.next..=self.sent_end).contains(&position.next)
-            || !self.position_at(position.next).map_or(self.stage == Stage::Opening, |own| own == position)
+            || !self.position_at(position.next).map_or(is_countable, |own| own == position)
         {
             return Ok(None);
         }

@@ -7,10 +7,11 @@ use super::{
     record::{Kind, Place, Records, Span, Tail, Written},
 };
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
+pub const NO_DOUBT: u64 = u64::MAX;
 pub const POSITION_BYTES: usize = 8 + 16;
-/// `version 1 | session 8 | enrolment 8 | front 8 | lost 4 | has a position 1 | position | has a key 1 | key`
-const BYTES: usize = 1 + 8 + 8 + 8 + 4 + 1 + POSITION_BYTES + 1 + SignedHandshakeKey::BYTES;
+/// `version 1 | session 8 | enrolment 8 | front 8 | doubt 8 | lost 4 | has a position 1 | position | has a key 1 | key`
+const BYTES: usize = 1 + 8 + 8 + 8 + 8 + 4 + 1 + POSITION_BYTES + 1 + SignedHandshakeKey::BYTES;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Checkpoint {
@@ -19,6 +20,8 @@ pub struct Checkpoint {
     pub enrolment: [u8; 8],
     /// The serial of the oldest report held, or of the next to come.
     pub front: u64,
+    /// The first serial that was given out behind a hole since the group was last heard from, or `NO_DOUBT`.
+    pub doubtful_from: u64,
     pub lost_reports: u32,
     pub position: Option<Position>,
     pub handshake_key: Option<SignedHandshakeKey>,
@@ -161,6 +164,7 @@ impl Checkpoint {
         put(&self.session.0.to_le_bytes());
         put(&self.enrolment);
         put(&self.front.to_le_bytes());
+        put(&self.doubtful_from.to_le_bytes());
         put(&self.lost_reports.to_le_bytes());
         put(&[self.position.is_some().into()]);
         put(&position_bytes(self.position.unwrap_or_default()));
@@ -178,13 +182,15 @@ impl Checkpoint {
 
         let bytes = &mut bytes.strip_prefix(&[VERSION])?;
         let (session, enrolment) = (SessionId(u64::from_le_bytes(take(bytes)?)), take(bytes)?);
-        let (front, lost_reports) = (u64::from_le_bytes(take(bytes)?), u32::from_le_bytes(take(bytes)?));
+        let (front, doubtful_from) = (u64::from_le_bytes(take(bytes)?), u64::from_le_bytes(take(bytes)?));
+        let lost_reports = u32::from_le_bytes(take(bytes)?);
         let ([has_position], position) = (take(bytes)?, take::<POSITION_BYTES>(bytes)?);
         let ([has_key], key) = (take(bytes)?, take(bytes)?);
         Some(Self {
             session,
             enrolment,
             front,
+            doubtful_from,
             lost_reports,
             position: position_in(&position).filter(|_| has_position == 1),
             handshake_key: (has_key == 1).then(|| SignedHandshakeKey::from_bytes(&key)),

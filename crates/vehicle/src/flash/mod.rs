@@ -22,7 +22,7 @@ mod scan;
 
 use core::cell::Cell;
 
-use checkpoint::{Checkpoint, Checkpoints};
+use checkpoint::{Checkpoint, Checkpoints, NO_DOUBT};
 #[cfg(feature = "std")]
 pub(crate) use record::OVERHEAD_BYTES;
 use record::{Kind, Place, Record, Records, Span, Written};
@@ -100,6 +100,8 @@ pub struct FlashOutbox<F> {
     /// Just past the newest record, and whether the next may go there.
     head: Place,
     is_head_erased: bool,
+    /// Nothing has been pushed since it was opened, so `back` is still what the scan made of the flash.
+    is_back_a_guess: bool,
     /// The ring has no report that is held before this.
     front_hint: Place,
     /// Where the last report to be read was, since the next is usually just after it.
@@ -128,7 +130,17 @@ impl<F: Flash> FlashOutbox<F> {
         let Scan { checkpoints, state, back, head, is_head_erased, front_hint } =
             agreed.ok_or(FlashError::Unsteady)??;
         let cursor = Cell::new((state.front, front_hint));
-        Ok(Self { records, checkpoints, state, back, head, is_head_erased, front_hint, cursor })
+        Ok(Self {
+            records,
+            checkpoints,
+            state,
+            back,
+            head,
+            is_head_erased,
+            is_back_a_guess: true,
+            front_hint,
+            cursor,
+        })
     }
 
     pub fn damage(&self) -> Damage {
@@ -231,6 +243,17 @@ impl<F: Flash> FlashOutbox<F> {
         self.checkpoints.save(&state, in_use, &mut self.records).map(|()| self.state = state)
     }
 
+    /// Damage may have hidden the newest reports altogether, and the next would then take the serials of some
+    /// that the group has. A hash shows that, but none can be taken across a hole, so it must be remembered.
+    fn doubt_what_follows_a_hole(&mut self) -> Result<(), FlashError> {
+        let is_hole = |index| self.with_report(index, |_| ()).is_none();
+        if self.state.doubtful_from == NO_DOUBT && (0..self.len()).any(is_hole) {
+            self.save(Checkpoint { doubtful_from: self.back, ..self.state })?;
+        }
+        self.is_back_a_guess = false;
+        Ok(())
+    }
+
     /// The serial of the oldest report that can be read, or else of the next to come.
     #[inline(never)] // As for `with_report`.
     fn first_readable(&self) -> u64 {
@@ -248,6 +271,9 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
 
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<FlashError>> {
         PushError::check(report, self.len(), usize::MAX)?;
+        if self.is_back_a_guess {
+            self.doubt_what_follows_a_hole()?;
+        }
         self.append(Kind::Report, report)
     }
 
@@ -268,10 +294,11 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     }
 
     fn discard_holes(&mut self) -> Result<usize, FlashError> {
-        // A write that reads back shows that the holes are not just a chip that has stopped answering.
-        self.save(self.state)?;
-        // It looks twice, in case the chip stops again.
-        let front = self.first_readable().min(self.first_readable());
+        // A chip that has stopped answering shows nothing but holes. So it looks twice, with a write between
+        // that reads back, and no one spell of misreads can spoil both looks.
+        let at_first = self.first_readable();
+        self.save(Checkpoint { doubtful_from: NO_DOUBT, ..self.state })?;
+        let front = at_first.min(self.first_readable());
         let count = front - self.state.front;
         if count > 0 {
             let lost_reports = self.state.lost_reports.saturating_add(count as u32);
@@ -281,17 +308,25 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         Ok(count as usize)
     }
 
+    fn countable(&self) -> usize {
+        self.state.doubtful_from.min(self.back).saturating_sub(self.state.front) as usize
+    }
+
     fn position(&self) -> Option<Position> {
         self.state.position
     }
 
     fn number_from(&mut self, position: Position) -> Result<(), FlashError> {
-        self.save(Checkpoint { position: Some(position), ..self.state })
+        self.save(Checkpoint { position: Some(position), doubtful_from: NO_DOUBT, ..self.state })
     }
 
     fn release(&mut self, count: usize, position: Position) -> Result<(), FlashError> {
         self.state.front += count as u64;
         self.state.position = Some(position);
+        if core::mem::replace(&mut self.state.doubtful_from, NO_DOUBT) != NO_DOUBT {
+            // If this fails, the worst that a reboot can do is to have some reports saved twice.
+            let _ = self.save(self.state);
+        }
         if self.is_empty() {
             // The mark spares a round trip after a reboot. Nothing else depends on it.
             let _ = self.append(Kind::Mark, &checkpoint::position_bytes(position));

@@ -4,7 +4,7 @@ use wire::VehicleCertificate;
 
 use super::{
     Flash, FlashError,
-    checkpoint::{self, Checkpoint, Checkpoints},
+    checkpoint::{self, Checkpoint, Checkpoints, NO_DOUBT},
     record::{Kind, Place, Records, Tail},
 };
 
@@ -24,8 +24,15 @@ impl Scan {
     pub fn of(records: &Records<impl Flash>, owner: &VehicleCertificate) -> Result<Self, FlashError> {
         let (checkpoints, saved) = Checkpoints::load(records)?;
         let (session, enrolment) = (owner.session, *owner.signature.first_chunk().expect("it is 64 bytes"));
-        let blank =
-            Checkpoint { session, enrolment, front: 0, lost_reports: 0, position: None, handshake_key: None };
+        let blank = Checkpoint {
+            session,
+            enrolment,
+            front: 0,
+            doubtful_from: NO_DOUBT,
+            lost_reports: 0,
+            position: None,
+            handshake_key: None,
+        };
         let state = match saved {
             Some(saved) if saved.session != session => return Err(FlashError::OtherSession(saved.session)),
             // New credentials bring their own key, and may be of another group.

@@ -22,6 +22,7 @@ struct Tracker {
     rng: ChaCha8Rng,
     /// As the application was told.
     lost: usize,
+    may_be_renumbered: bool,
 }
 
 fn report(number: usize) -> Vec<u8> {
@@ -35,7 +36,9 @@ impl Tracker {
         let (credentials, (outbox, chip)) = (group.enroll(), Chip::new(8, 8).boot());
         let vehicle = Vehicle::new(credentials.clone(), outbox);
         let rng = ChaCha8Rng::seed_from_u64(0);
-        let mut tracker = Self { group, credentials, vehicle, chip, now: Duration::ZERO, rng, lost: 0 };
+        let now = Duration::ZERO;
+        let mut tracker =
+            Self { group, credentials, vehicle, chip, now, rng, lost: 0, may_be_renumbered: false };
         tracker.vehicle.push(&report(0)).unwrap();
         tracker.drain();
         (1..=40).for_each(|number| tracker.vehicle.push(&report(number)).unwrap());
@@ -65,7 +68,7 @@ impl Tracker {
     fn deliver(&mut self, datagram: &[u8]) {
         for reply in self.group.receive(datagram, self.now) {
             if let Ok(Event::Acked(acked)) = self.vehicle.handle_datagram(self.now, &mut self.rng, &reply) {
-                assert_eq!(acked.renumbered, None);
+                assert!(acked.renumbered.is_none() || self.may_be_renumbered);
                 self.lost += acked.lost;
             }
         }
@@ -180,4 +183,72 @@ fn a_chip_that_reads_as_erased_through_a_handshake_costs_no_report() {
         tracker.chip.0.borrow_mut().misread = None;
         tracker.assert_saves_all_but(&[]);
     }
+}
+
+#[test]
+fn a_spell_of_misreads_while_a_lost_report_is_given_up_costs_no_other() {
+    let damaged = || {
+        let tracker = Tracker::new();
+        tracker.damage(1, 50);
+        tracker
+    };
+    let mut sound = damaged();
+    let first = sound.chip.copy().reads;
+    while sound.lost == 0 {
+        sound.step();
+    }
+    for start in (first..sound.chip.copy().reads).step_by(17) {
+        for length in [300, 600, 900, 1500] {
+            let mut tracker = damaged();
+            tracker.chip.0.borrow_mut().misread = Some(Misread::Spell(start..start + length, 0xff));
+            tracker.drain();
+            let expected = (0..=40).filter(|number| *number != 1).map(report);
+            assert!(tracker.group.session.saved.iter().cloned().eq(expected), "{length} reads from {start}");
+        }
+    }
+}
+
+/// Nothing shows how many were destroyed, so later reports take the places of some that the group has.
+#[test]
+fn reports_pushed_after_the_newest_were_destroyed_are_not_erased_as_if_they_were_those() {
+    for (destroyed, reboots) in (1..=5).flat_map(|destroyed| [(destroyed, false), (destroyed, true)]) {
+        let mut tracker = Tracker::new();
+        tracker.drain();
+        for number in 41..=45 {
+            tracker.vehicle.push(&report(number)).unwrap();
+            tracker.drain();
+        }
+        let mut chip = tracker.chip.0.borrow_mut();
+        let (from, to) = (chip.find(&report(46 - destroyed)) - 12, chip.find(&report(45)) + 150);
+        chip.bytes[from..to].fill(0);
+        drop(chip);
+        tracker.reboot();
+        (46..=55).for_each(|number| tracker.vehicle.push(&report(number)).unwrap());
+        if reboots {
+            tracker.reboot();
+        }
+
+        tracker.may_be_renumbered = destroyed > 1;
+        tracker.drain();
+        assert!(
+            tracker.group.session.saved.iter().cloned().eq((0..=55).map(report)),
+            "{destroyed} destroyed"
+        );
+    }
+}
+
+#[test]
+fn reports_pushed_behind_a_hole_are_saved_once_though_it_reboots_soon_after_passing_the_hole() {
+    let mut tracker = Tracker::new();
+    let (_, packet) = tracker.transmit().unwrap();
+    tracker.group.receive(&packet, tracker.now);
+    tracker.damage(1, 50);
+    tracker.reboot();
+    (41..=60).for_each(|number| tracker.vehicle.push(&report(number)).unwrap());
+    while tracker.group.session.saved.len() <= 41 {
+        tracker.step();
+    }
+    tracker.reboot();
+    tracker.drain();
+    assert!(tracker.group.session.saved.iter().cloned().eq((0..=60).map(report)));
 }
