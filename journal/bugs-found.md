@@ -179,3 +179,7 @@ that shard's feed then stays there. `no_clock_can_take_group_time_to_where_a_fre
 - *A hole, and then a spell of misreads.* Before giving up a hole the outbox made a write, to show that the chip answered, and then looked twice for the first readable report. One spell that began
   after the write spoilt both looks, so readable reports were given up too. The write now comes between the looks. The tests had tried holes and spells, but never together.
   Pinned by `a_spell_of_misreads_while_a_lost_report_is_given_up_costs_no_other`.
+
+**A shard whose flushes hung answered no query, though all its reports were in memory.** Eleven of 8,000 storms at `e75c7ca` said `healthy` and then could not be read.
+A follower with too many unwritten memtables ignored every message, heartbeats included, so with three of them no read could be confirmed. We first took that for a limit,
+and excused it in the check (`f530b81`). It now ignores only entries, and the excuse is gone. Pinned by `queries_are_answered_while_every_voters_flushes_...`.

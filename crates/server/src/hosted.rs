@@ -132,8 +132,9 @@ impl Hosted {
         if self.takeover.ignores(from, &self.replica, local.now) {
             return;
         }
+        // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
         let swamped = matches!(&self.machine, Machine::Shard(shard) if shard.is_swamped(local));
-        if !swamped || self.replica.leading().is_some() {
+        if !(swamped && message.has_entries()) {
             self.replica.step(from, message, local.now);
         }
     }

@@ -148,6 +148,9 @@ impl World {
 
     pub(crate) fn on_answer(&mut self, id: RequestId, answer: Result<Answer, Refusal>) {
         let (server, purpose) = self.operator.asked.remove(&id).expect("a request is answered once");
+        if let (Purpose::Query { session, start, .. }, Err(refusal)) = (&purpose, &answer) {
+            self.trace(format_args!("server {server} refused a query of {session} {start:?}: {refusal:?}"));
+        }
         match (purpose, answer) {
             (Purpose::Query { session, start, acked }, Ok(Answer::Reports(page))) => {
                 self.promises.check_page(session, start, acked, &page, self.agenda.now);

@@ -11,7 +11,7 @@ use rand::{Rng, seq::IteratorRandom};
 use server::{GroupStatus, Request, Start};
 use wire::SessionId;
 
-use crate::{Damage, Effect, Fault, SlowNet, World, disk::Disk, operator::Purpose};
+use crate::{Damage, Fault, SlowNet, World, operator::Purpose};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const SERVED_WITHIN: Duration = Duration::from_secs(5);
@@ -124,11 +124,6 @@ impl World {
         // Nothing can know that a flush would hang until one is tried. It is enough that `status` then says so in time.
         if verdict.doubts.iter().any(|doubt| doubt.reason == Reason::BacklogsDelayed) {
             self.verdicts.acks_owed.clear();
-            // Once most voters' flushes have piled up, nothing commits, and so no query is confirmed.
-            let hangs = |disk: &Disk| disk.state().faults.iter().any(|fault| fault.effect == Effect::Hang);
-            if self.machines.values().filter(|it| hangs(&it.disk)).count() > SPARE_REPLICAS {
-                self.verdicts.query_owed = None;
-            }
         }
         let last_fault_at = self.verdicts.last_fault_at;
         let is_fresh = |age: Duration| last_fault_at + age <= asked_at;

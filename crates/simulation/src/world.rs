@@ -388,10 +388,14 @@ impl World {
 
     /// Reads every session and the whole feed, and looks for every acknowledged report on the disks.
     pub fn audit(&mut self) {
+        self.founding.layout.shard_ids().for_each(|shard| self.check_copies(shard));
+        self.audit_queries();
+        self.audit_feed();
+    }
+
+    pub fn audit_queries(&mut self) {
         let sessions = self.fleet.iter().map(|van| van.vehicle.session());
         let acked: BTreeMap<_, _> = sessions.map(|session| (session, self.promises.acked(session))).collect();
-        self.founding.layout.shard_ids().for_each(|shard| self.check_copies(shard));
-
         self.operator.audited = acked.keys().map(|&session| (session, 0)).collect();
         self.run_until(Duration::from_secs(60), |world| {
             let mut unread = world.operator.audited.clone();
@@ -399,7 +403,6 @@ impl World {
             unread.iter().for_each(|(&session, &read)| world.query(session, Start::From(read)));
             (!unread.is_empty()).then(|| format!("the audit has read only {unread:?}"))
         });
-        self.audit_feed();
     }
 
     /// Adds up a counter over the processes now alive.

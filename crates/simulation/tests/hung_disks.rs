@@ -127,3 +127,17 @@ fn leadership_stays_put_when_a_shard_is_offered_far_more_than_its_disks_can_flus
     assert!(world.acceptances(0) < 13_000, "the shard was not overloaded");
     assert_eq!(leader(&mut world), before);
 }
+
+#[test]
+fn queries_are_answered_while_every_voters_flushes_have_piled_up() {
+    let mut world = World::new(1, Shape { cut_bytes: 1 << 10, ..Shape::calm(5, 1, 10) });
+    world.run_until_whole(seconds(20));
+    world.servers().into_iter().for_each(|id| hang(&mut world, id, "shards/"));
+    world.is_reporting = true;
+    world.run_for(seconds(60));
+    let acked = world.acked(0);
+    world.run_for(seconds(10));
+    assert_eq!(world.acked(0), acked, "the flushes have not piled up");
+
+    world.audit_queries();
+}
