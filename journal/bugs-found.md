@@ -164,6 +164,9 @@ before anything goes wrong. So it acted before any neighbour could say that it w
 **`status` said that any two disks could be lost, when a flush had two copies.** Seed 3018. The survey takes a replica that is about to apply a flush to have it in its log, and
 leaves it to the log's status to show one that is behind. But the verdict looks at that only for voters, and two empty learners were "about to apply" the first flush. Only voters are now taken at that word.
 
+**The survey counted pieces that their server was deleting.** Seeds 9101281, 9101485 and 9106041 at `4a5b066`. A server that had been drained while it was away came back, sent an inventory,
+heard of the move and discarded its replica. For 2.5 s the leader still counted those pieces, and `status` and `safe-to` promised a spare disk that did not exist. Only a shard's holders now count.
+
 **Open: a shard's backlog can keep another shard's out.** About one storm in 300 fails to drain a vehicle within 15 s of calm. All that we looked at flush every 4 KiB on disks
 whose syncs take up to 60 ms. In one, a follower held eight memtables of a busy shard for 27 s, and so refused all backlogs of a quiet shard that it led. The gate counts a whole server's memtables, and shares nothing out.
 

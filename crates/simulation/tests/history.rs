@@ -190,3 +190,21 @@ fn a_shard_whose_snapshot_is_large_flushes_half_as_often() {
     let (few, many) = (flushes(5), flushes(300));
     assert!((few * 4..=few * 6).contains(&(many * 10)), "{few} flushes, against {many}");
 }
+
+/// It deletes them as soon as it hears of the move, and tells nobody.
+#[test]
+fn the_pieces_of_a_former_holder_that_returns_count_for_nothing() {
+    let (mut world, [.., former]) = with_history(6);
+    let log = LogId::Shard(world.session_of(BUSY).shard());
+    world.inflict(Fault::Pause(former));
+    world.inflict(Fault::Drain(former));
+    world.run_until_whole(seconds(60));
+
+    world.inflict(Fault::Resume(former));
+
+    for _ in 0..300 {
+        world.run_for(Duration::from_millis(10));
+        let census = world.status_of(log).evidence.and_then(|it| it.census).unwrap();
+        assert!(census.heard.iter().all(|it| it.server != former), "{census:?}");
+    }
+}

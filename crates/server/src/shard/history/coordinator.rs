@@ -103,7 +103,10 @@ impl Coordinator {
         let inventories = self.inventories.iter().filter(|(server, (at, inventory))| {
             // What an earlier process said is void once a later one has taken its place.
             let is_current = replica.incarnation_of(**server).is_none_or(|it| it == inventory.incarnation);
-            is_current && local.now < *at + INVENTORY_TIMEOUT && !local.layout().removed.contains(server)
+            // A former holder deletes its pieces as soon as it hears of the move, and does not say so.
+            let layout = local.layout();
+            let is_holder = layout.placement(self.log).is_some_and(|it| it.holders.contains(server));
+            is_current && is_holder && local.now < *at + INVENTORY_TIMEOUT && !layout.removed.contains(server)
         });
         if mem::take(&mut self.is_survey_stale) || !inventories.clone().map(|(id, _)| id).eq(&self.heard) {
             let inventories: Inventories = inventories.map(|(server, (_, it))| (*server, it)).collect();
