@@ -236,8 +236,7 @@ impl World {
             }
             Fault::Retire(id) => self.command(Request::Drain { id }),
             Fault::Remove(id) => {
-                let holds_any = self.directory().layout.logs_held_by(id).next().is_some();
-                self.disks_lost += usize::from(holds_any);
+                self.disks_lost += usize::from(self.holds_any_log(id));
                 self.gone.insert(id);
                 self.command(Request::Remove { id });
             }
@@ -285,10 +284,15 @@ impl World {
         }
     }
 
+    /// In a blackout no process has a directory, and those that start first may have old ones.
+    fn holds_any_log(&self, id: ServerId) -> bool {
+        let directories = [self.directory()].into_iter().chain(self.latest_directory.as_deref());
+        directories.max_by_key(|it| it.version).is_some_and(|it| it.layout.logs_held_by(id).next().is_some())
+    }
+
     /// Any number of servers that have left the group may be damaged.
     fn count_as_damaged(&mut self, id: ServerId) {
-        let has_left =
-            !self.servers().contains(&id) && self.directory().layout.logs_held_by(id).next().is_none();
+        let has_left = !self.servers().contains(&id) && !self.holds_any_log(id);
         if !has_left && !std::mem::replace(&mut self.machine(id).is_damaged, true) {
             self.disks_lost += 1;
         }

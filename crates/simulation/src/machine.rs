@@ -207,6 +207,8 @@ impl World {
         let (out, life, has_stopped) =
             (mem::take(&mut process.out), machine.life, process.server.has_stopped());
         machine.disk.state().image.written.note(&out);
+        let directories = self.latest_directory.take().into_iter().chain(out.directory.clone());
+        self.latest_directory = directories.max_by_key(|directory| directory.version);
         if let Some(proofs) = out.proofs {
             machine.proofs = proofs;
         }

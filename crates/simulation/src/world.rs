@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
@@ -119,6 +120,8 @@ pub struct World {
     pub(crate) root: RootKey,
     pub(crate) secret: GroupSecret,
     pub(crate) founding: Directory,
+    /// That any process has ever had.
+    pub(crate) latest_directory: Option<Arc<Directory>>,
     pub(crate) series: u16,
     pub(crate) machines: BTreeMap<ServerId, Machine>,
     /// Servers that the operator has begun to remove, or has abandoned.
@@ -232,6 +235,7 @@ impl World {
             decoder: Decoder::default(),
             stores: Stores::new(seed),
             archive_url: None,
+            latest_directory: None,
             operator: Operator::default(),
             gone: BTreeSet::new(),
             drained: BTreeSet::new(),
