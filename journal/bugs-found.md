@@ -186,3 +186,6 @@ that shard's feed then stays there. `no_clock_can_take_group_time_to_where_a_fre
 **A shard whose flushes hung answered no query, though all its reports were in memory.** Eleven of 8,000 storms at `e75c7ca` said `healthy` and then could not be read.
 A follower with too many unwritten memtables ignored every message, heartbeats included, so with three of them no read could be confirmed. We first took that for a limit,
 and excused it in the check (`f530b81`). It now ignores only entries, and the excuse is gone. Pinned by `queries_are_answered_while_every_voters_flushes_...`.
+
+**`root retire` claimed too much.** It said that the old root's certificates "open nothing". With a copy of the old authority, a reviewer enrolled two vehicles before the rollover, and both saved reports after the retirement.
+They were registered, as every honest vehicle is, and the group cannot tell the two apart. The command and the guides now say so, and what to do.

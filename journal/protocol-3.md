@@ -36,7 +36,19 @@ hellos with valid cookies from 16 ports, on a busy machine. Each figure is one r
 | 4 | 2 | 43, 49, 52 | 63, 63, 63 |
 | 4 | 4 | 48, 53, 56 | 63, 63, 63 |
 
-An attacker who has all of an address's ports can still spend all of their allowances.
+A reviewer then made it as hard as the first: one handshake thread, and four processes that between them aimed at 300,000 hellos a second with valid cookies, on the same busy machine.
+From 2 s into the flood, each of 63 vehicles tried four times in 2 s. Each figure is one run, of how many were welcomed at the first try and by the last.
+
+| Ports | Hellos | `40f9010` | With the allowance |
+|---|---|---|---|
+| 2,048 | Junk | 18, 23 | 63, 63 |
+| 2,048 | A stranger's | 24, 30 | 63, 63 |
+| 2,048 | An enrolled vehicle's, replayed | 30, 33 | 63, 63 |
+| 24,000 | Junk | 16, 28 | 63, 63 |
+| 24,000 | A stranger's | 9, 10 | 29, 63 |
+| 24,000 | An enrolled vehicle's, replayed | 14, 16 | 23, 25 |
+
+So it holds against the ports that a carrier gives one subscriber. With ten times as many, an attacker keeps the queue full for as long as their allowances last.
 
 ## Ten years
 
@@ -67,7 +79,7 @@ The first design answered each complaint, and a reviewer broke it in five seriou
 when its shard refused a packet, and a storm reported split keys. The hint names the shard's series again.
 
 **Not done.** The simulation has no rollover among its faults: that is tested on real processes only. A restored group is safe only if vehicles are kept away until
-`rekey --fresh`, and nothing enforces that.
+`rekey --fresh`, and nothing enforces that. We skipped that step on six real servers: the lost group's ticket worked, and one of 62 acks repeated a key and nonce.
 
 ## A second vehicle, from the document alone
 

@@ -143,7 +143,10 @@ impl Retire {
         let series = rekey_fresh(&mut authority, &mut group, retirement.clone())?;
         authority.note_retirement(&retirement)?;
         println!(
-            "retired {old}: its certificates open nothing, and the group secret is new (series {series})"
+            "retired {old}: its servers and operators are refused, and the group secret is new (series {series})"
+        );
+        println!(
+            "vehicles that it certified and that are registered still work; after a theft, revoke any that are not yours"
         );
         println!("copy root.pem and revoked.txt from any folder here to those that are kept elsewhere");
         Ok(())

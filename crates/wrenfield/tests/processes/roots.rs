@@ -69,7 +69,7 @@ fn a_lost_root_is_replaced_on_a_running_group_and_vehicles_follow_though_they_sl
     let _servers = replace_certificates(&group);
     van.report(router);
     let minted = thief.enroller().derive("minted", directory::SiteId(1));
-    group.run("root retire");
+    assert_mentions(&group.run("root retire"), &["that it certified and that are registered still work"]);
     van.report(router);
     assert!(old_admin.directory().is_err());
     let (mut minted, refusals) =
