@@ -10,7 +10,9 @@ info:
     `server.wrenfield`, and may get `/v1/health` and `/v1/status` from any server.
 
     Times are milliseconds since 1970. Status 503 means that the same call is worth making again, here or at another
-    server. Every command is safe to repeat, and is done when its `waiting_for` is empty.
+    server, after the time in `Retry-After`. Reads that exceed the group's capacity get it too. A caller may say in a
+    `Wrenfield-Timeout-Ms` header how long it will wait, and a read is then dropped after that.
+    Every command is safe to repeat, and is done when its `waiting_for` is empty.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
 security: [{ certificate: [] }]
 

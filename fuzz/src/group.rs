@@ -121,7 +121,7 @@ impl Group {
         ];
         for request in requests {
             let (server, out) = group.servers.get_mut(&ServerId(2)).unwrap();
-            server.on_request(group.now, RequestId(0), request, out);
+            server.on_request(group.now, RequestId(0), request, Duration::MAX, out);
             (0..3).for_each(|_| drop(group.run_for(replication::TICK)));
         }
         group.transcript.unwrap()
@@ -145,11 +145,11 @@ impl Group {
         // A server offers no founders until it has heard from its peers.
         (0..10).for_each(|_| drop(group.run_for(replication::TICK)));
         for (server, out) in group.servers.values_mut() {
-            server.on_request(group.now, RequestId(0), Request::Founders, out);
+            server.on_request(group.now, RequestId(0), Request::Founders, Duration::MAX, out);
             let Some((_, Ok(server::Answer::Founders(founders)))) = out.answers.pop() else {
                 panic!("a new server offered no founders");
             };
-            server.on_request(group.now, RequestId(0), Request::Bootstrap { founders }, out);
+            server.on_request(group.now, RequestId(0), Request::Bootstrap { founders }, Duration::MAX, out);
         }
         for _ in 0..100 {
             group.run_for(replication::TICK);

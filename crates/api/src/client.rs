@@ -1,12 +1,19 @@
 //! A blocking client.
 
-use std::{io, iter, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{
+    io, iter,
+    num::NonZeroU64,
+    sync::{Arc, Mutex},
+    thread,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use context::GroupTime;
 use directory::{CredentialList, Member, ServerId, Site};
 use reqwest::{Method, StatusCode, blocking::RequestBuilder, header::ACCEPT};
 use serde::de::{DeserializeOwned, Error as _};
+use server::overload::RetryBudget;
 use wire::{SessionId, ShardId};
 
 use crate::{
@@ -21,12 +28,21 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than a server's, so that no call races the server's closing of its connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How many milliseconds the caller will wait. The group drops a read that it cannot answer by then.
+pub const TIMEOUT_HEADER: &str = "wrenfield-timeout-ms";
+
 /// Calls one server. Clones share their open connections, and may be used from many threads at once.
+///
+/// A read that is refused for overload is made again after the time that the refusal gives, while its timeout
+/// allows. Clones share a budget for that, of about one retry for every ten calls.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::blocking::Client,
     address: Arc<str>,
     timeout: Duration,
+    /// With the start of its clock.
+    retries: Arc<(Mutex<RetryBudget>, Instant)>,
+    is_patient: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -50,6 +66,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// How long to wait before asking any server again, if the group is overloaded.
+    pub fn retry_after(&self) -> Option<Duration> {
+        let Self::Refused(refusal) = self else { return None };
+        refusal.retry_after()
+    }
+
     /// Whether the same call may work later, or at another server.
     pub fn is_transient(&self) -> bool {
         match self {
@@ -73,7 +95,14 @@ impl Client {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .expect("the settings are valid, and a thread can be started");
-        Self { http, address: address.to_string().into(), timeout: DEFAULT_TIMEOUT }
+        let retries = Arc::new((Mutex::default(), Instant::now()));
+        Self {
+            http,
+            address: address.to_string().into(),
+            timeout: DEFAULT_TIMEOUT,
+            retries,
+            is_patient: false,
+        }
     }
 
     /// A client for another server, which costs next to nothing.
@@ -82,10 +111,17 @@ impl Client {
         Self { address: address.to_string().into(), ..self.clone() }
     }
 
-    /// Limits each request, from dialling to the answer's last byte.
+    /// Limits each call and its retries, from dialling to the answer's last byte.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Waits out refusals for overload until the timeout, with no budget. This is for a caller that makes a fixed
+    /// number of calls at a time, such as an export, whose load can only fall while it waits.
+    #[must_use]
+    pub fn patient(&self) -> Self {
+        Self { is_patient: true, ..self.clone() }
     }
 
     pub fn address(&self) -> &str {
@@ -297,7 +333,7 @@ impl Client {
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("https://{}/v1/{path}", self.address)).timeout(self.timeout)
+        self.http.request(method, format!("https://{}/v1/{path}", self.address))
     }
 
     fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
@@ -309,6 +345,29 @@ impl Client {
     }
 
     fn fetch(&self, request: RequestBuilder) -> Result<Bytes, Error> {
+        let (began, (budget, epoch)) = (Instant::now(), &*self.retries);
+        let budget = || budget.lock().expect("no holder of the lock panics");
+        let time_left = || self.timeout.saturating_sub(began.elapsed());
+        budget().on_first_try();
+        loop {
+            // Only a request that could not be built, as for a bad address, has no copy. Sending it says why.
+            let Some(copy) = request.try_clone() else { return self.fetch_once(request, time_left()) };
+            let fetched = self.fetch_once(copy, time_left());
+            // Up to twice as long, or callers that were refused together would come back together.
+            let jitter = 1.0 + f64::from(epoch.elapsed().subsec_micros() % 1000) / 1000.0;
+            match fetched.as_ref().err().and_then(Error::retry_after).map(|wait| wait.mul_f64(jitter)) {
+                Some(wait)
+                    if wait * 2 < time_left() && (self.is_patient || budget().spend(epoch.elapsed())) =>
+                {
+                    thread::sleep(wait)
+                }
+                _ => return fetched,
+            }
+        }
+    }
+
+    fn fetch_once(&self, request: RequestBuilder, timeout: Duration) -> Result<Bytes, Error> {
+        let request = request.timeout(timeout).header(TIMEOUT_HEADER, timeout.as_millis().to_string());
         let address = || self.address.to_string();
         let (status, body) = request
             .send()

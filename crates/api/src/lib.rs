@@ -18,7 +18,7 @@ pub use bodies::{
     Compact, Founders, FreshRekey, NewServer, Page, Problem, Progress, PublicDirectory, Recover,
     Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, Vehicle, WriteOff,
 };
-pub use client::{Client, Error};
+pub use client::{Client, Error, TIMEOUT_HEADER};
 pub use context::{GroupTime, WallTime};
 pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};

@@ -1,4 +1,4 @@
-//! A connection to a store. Every method blocks, and none for longer than its deadline.
+//! A connection to a store. Its methods block, or are `async` for queries, and none outlasts its timeout.
 
 use std::{
     fs,
@@ -128,7 +128,14 @@ impl Store {
 
     /// May return fewer bytes than were asked for, if the object ends first.
     pub fn read(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error> {
-        let bytes = self.request(READ_TIMEOUT, self.objects()?.get_range(&name.into(), range))?;
+        self.block_on(self.get_range(name, range))
+    }
+
+    /// [`Self::read`], for a task given to [`Self::spawn`].
+    pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        let objects = self.objects()?;
+        self.counts.requests.fetch_add(1, Relaxed);
+        let bytes = self.within(READ_TIMEOUT, objects.get_range(&name.into(), range)).await?;
         self.counts.bytes_read.fetch_add(bytes.len() as u64, Relaxed);
         Ok(bytes)
     }
@@ -141,18 +148,25 @@ impl Store {
 
     /// Finds out whether the store works, and is the one that was marked for `group`.
     pub fn ping(&self, group: u64, timeout: Duration) -> Result<(), Error> {
+        self.block_on(self.check_mark(group, timeout))
+    }
+
+    /// [`Self::ping`], for a task given to [`Self::spawn`].
+    pub async fn check_mark(&self, group: u64, timeout: Duration) -> Result<(), Error> {
         let mark = mark_of(group);
         let unmarked = || Error::Unavailable(format!("it has no {mark}; is it mounted, and the right one?"));
-        self.head(&mark, timeout)?.map(drop).ok_or_else(unmarked)
+        self.head(&mark, timeout).await?.map(drop).ok_or_else(unmarked)
     }
 
     /// `None` if there is no such object.
     pub fn size(&self, name: &str) -> Result<Option<u64>, Error> {
-        self.head(name, READ_TIMEOUT * 2)
+        self.block_on(self.head(name, READ_TIMEOUT * 2))
     }
 
-    fn head(&self, name: &str, timeout: Duration) -> Result<Option<u64>, Error> {
-        match self.request(timeout, self.objects()?.head(&name.into())) {
+    async fn head(&self, name: &str, timeout: Duration) -> Result<Option<u64>, Error> {
+        let objects = self.objects()?;
+        self.counts.requests.fetch_add(1, Relaxed);
+        match self.within(timeout, objects.head(&name.into())).await {
             Err(Error::Missing(_)) => Ok(None),
             found => Ok(Some(found?.size)),
         }
@@ -225,37 +239,62 @@ impl Store {
         timeout: Duration,
         step: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Error> {
-        let Backend::Real { runtime, .. } = &self.backend else {
-            return Ok(step.now_or_never().expect("memory answers at once")?);
-        };
+        self.block_on(self.within(timeout, step))
+    }
+
+    /// Begins a task that makes requests of this store. It holds no thread while it waits for them.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        match self.runtime() {
+            Some(runtime) => drop(runtime.spawn(task)),
+            // A simulated network makes its caller sleep.
+            None => drop(host::thread::spawn("archive-io", || task.now_or_never().expect(NEVER_PENDING))),
+        }
+    }
+
+    pub fn block_on<T>(&self, task: impl Future<Output = T>) -> T {
+        match self.runtime() {
+            Some(runtime) => runtime.block_on(task),
+            None => task.now_or_never().expect(NEVER_PENDING),
+        }
+    }
+
+    fn runtime(&self) -> Option<&runtime::Runtime> {
+        let Backend::Real { runtime, .. } = &self.backend else { return None };
+        runtime.as_ref()
+    }
+
+    async fn within<T>(
+        &self,
+        timeout: Duration,
+        step: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Error> {
+        if self.runtime().is_none() {
+            return Ok(step.await?);
+        }
         let mut is_closed = self.is_closed.subscribe();
-        let runtime = runtime.as_ref().expect("it has not been dropped");
-        let outcome = runtime.block_on(async {
-            tokio::select! {
-                outcome = step => outcome.map_err(Error::from),
-                () = tokio::time::sleep(timeout) => Err(Error::Unavailable(format!("no answer in {timeout:?}"))),
-                _ = is_closed.wait_for(|is_closed| *is_closed) => Err(stopping()),
-            }
-        });
+        let outcome = tokio::select! {
+            outcome = step => outcome.map_err(Error::from),
+            () = tokio::time::sleep(timeout) => Err(Error::Unavailable(format!("no answer in {timeout:?}"))),
+            _ = is_closed.wait_for(|is_closed| *is_closed) => Err(stopping()),
+        };
         if matches!(outcome, Err(Error::Unavailable(_) | Error::Denied(_))) {
             self.counts.failures.fetch_add(1, Relaxed);
             self.client.lock().expect(POISONED).iter_mut().for_each(|client| client.has_failed = true);
         }
-        outcome.map_err(|error| match error {
-            Error::Unavailable(_) if !*is_closed.borrow() && self.lacks_credentials(runtime) => {
-                Error::NoCredentials
+        let is_closed = *is_closed.borrow();
+        match outcome {
+            Err(Error::Unavailable(_)) if !is_closed && self.lacks_credentials().await => {
+                Err(Error::NoCredentials)
             }
-            error => error,
-        })
+            outcome => outcome,
+        }
     }
 
     /// With no key, the library asks the cloud for the machine's role, and reports that failure as the store's.
-    fn lacks_credentials(&self, runtime: &runtime::Runtime) -> bool {
+    async fn lacks_credentials(&self) -> bool {
         let keys = self.client.lock().expect(POISONED).as_ref().and_then(|client| client.keys.clone());
-        keys.is_some_and(|keys| {
-            let fetch = async { tokio::time::timeout(CREDENTIALS_TIMEOUT, keys.get_credential()).await };
-            !matches!(runtime.block_on(fetch), Ok(Ok(_)))
-        })
+        let Some(keys) = keys else { return false };
+        !matches!(tokio::time::timeout(CREDENTIALS_TIMEOUT, keys.get_credential()).await, Ok(Ok(_)))
     }
 
     pub(crate) fn objects(&self) -> Result<Arc<dyn ObjectStore>, Error> {
@@ -289,6 +328,7 @@ fn stopping() -> Error {
     Error::Unavailable("this server is stopping".into())
 }
 
+const NEVER_PENDING: &str = "memory answers at once";
 const POISONED: &str = "a panic on any thread stops the server";
 
 impl Drop for Store {

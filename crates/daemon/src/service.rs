@@ -6,7 +6,7 @@ use api::{Replicas, Revoked};
 use bytes::Bytes;
 use directory::{Directory, ServerId};
 use rand::{Rng, TryRngCore};
-use server::{Answer, Health, Outbox, Refusal, RequestId, Server, Setup};
+use server::{Answer, Health, Outbox, Refusal, RequestId, Server, Setup, overload::QueueDelay};
 use storage::Storage;
 use tracing::info;
 
@@ -24,6 +24,8 @@ use crate::{
 const HANDOVER_LIMIT: Duration = Duration::from_secs(3);
 /// It takes a system call, so not every turn does it.
 const READ_CPU_EVERY: Duration = Duration::from_millis(100);
+/// A loop that has kept every call waiting this long, for that long, has no time to spare from reports.
+const LOOP_DELAY: QueueDelay = QueueDelay::new(Duration::from_millis(20), Duration::from_millis(500));
 
 pub enum Ended {
     Stopped,
@@ -45,6 +47,7 @@ pub struct Service<'p> {
     frames: Vec<(ServerId, Bytes)>,
     unanswered: HashMap<RequestId, Responder<Result<Answer, Refusal>>>,
     requests: u64,
+    call_delay: QueueDelay,
     turns: u64,
     cpu_read_at: Duration,
     health: Option<Health>,
@@ -92,6 +95,7 @@ impl<'p> Service<'p> {
             frames: Vec::new(),
             unanswered: HashMap::new(),
             requests: 0,
+            call_delay: LOOP_DELAY,
             turns: 0,
             cpu_read_at: Duration::ZERO,
             health: None,
@@ -188,10 +192,15 @@ impl<'p> Service<'p> {
         match call {
             _ if call.is_barred(&self.revoked.0, self.process.config.id) => call.refuse(Unavailable::Revoked),
             Call::Ask(request, responder) => {
+                self.call_delay.observe(now.saturating_sub(responder.made_at), now);
+                let time_left = responder.time_left(now);
+                if request.is_read() && (time_left.is_zero() || self.call_delay.is_standing(now)) {
+                    return responder.answer(Err(Refusal::OVERLOADED));
+                }
                 self.requests += 1;
                 let id = RequestId(self.requests);
                 self.unanswered.insert(id, responder);
-                self.server.on_request(now, id, request, &mut self.out);
+                self.server.on_request(now, id, request, time_left, &mut self.out);
             }
             Call::ProbeArchive(probe, responder) => {
                 self.storage.probe_archive(probe, |probed| responder.answer(probed))

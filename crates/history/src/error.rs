@@ -27,6 +27,9 @@ pub enum Error {
     Write(#[from] WriteError),
     #[error("the disk here has no room for {0} more bytes; free some space")]
     NoRoom(u64),
+    /// Fetch the bytes that the source has noted, and try again.
+    #[error("bytes from elsewhere have yet to be fetched")]
+    WouldBlock,
     #[error("the work was stopped before it finished")]
     Stopped,
 }

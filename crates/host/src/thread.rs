@@ -60,6 +60,15 @@ impl JoinHandle {
     }
 }
 
+/// Gives the calling thread a third of an ordinary thread's share of a busy processor. With much less, it could
+/// hold up an ordinary one that wants a lock from it.
+pub fn lower_priority() {
+    if simulated().is_none() {
+        // On Linux, niceness belongs to the thread. A failure costs only the preference.
+        rustix::process::nice(5).ok();
+    }
+}
+
 pub fn sleep(span: Duration) {
     match simulated() {
         Some(_) if span.is_zero() => {}

@@ -26,7 +26,10 @@ use crate::{
 /// The audit is untimed. This only keeps a hung server from hanging the driver.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Each query under way has a thread. One that finds this many waits, and its time shows that.
-const MAX_READERS_PER_STREAM: usize = 512;
+const MAX_READERS_PER_STREAM: usize = 1024;
+/// One that has waited this long for a thread fails. Or once the driver had fallen behind, it would send every
+/// query with no time left.
+const MAX_LATENESS: Duration = Duration::from_secs(1);
 /// A read waits for a beat and two round trips, so it is latency that limits the audit.
 const AUDITORS: usize = 256;
 /// A query is skipped if this many draws find no vehicle that has had a session.
@@ -130,12 +133,16 @@ impl Readers<'_> {
     fn ask(&self, errand: &Errand, deadline: Time) -> Result<Vec<Returned>, String> {
         let remote = &self.world.remote;
         remote.carry_on().map_err(|error| error.to_string())?;
+        if !errand.audit && Time::now().since(errand.due) > MAX_LATENESS {
+            return Err("every reader was busy, so it was never sent".into());
+        }
         let server = remote.announced_server(&mut rand::rng()).ok_or("no server is announced")?;
         let start = match errand.asked {
             Asked::From(seq) => Start::From(seq),
             Asked::Last(count) => Start::Last(count),
         };
-        let reports = server.api.with_timeout(deadline.since(Time::now())).reports(errand.session, start);
+        let api = server.api.with_timeout(deadline.since(Time::now()));
+        let reports = if errand.audit { api.patient() } else { api }.reports(errand.session, start);
         let reports = reports.map_err(|error| format!("server {}: {error}", server.name))?;
         Ok(reports.iter().map(|report| Returned::new(report.seq, &report.payload)).collect())
     }

@@ -114,7 +114,7 @@ impl Control {
         if !local.holds_lease(replica) {
             return Err(asked);
         }
-        let Asked::Call { id, call } = asked else { return Ok(()) };
+        let Asked::Call { id, call, .. } = asked else { return Ok(()) };
         let reply = match call {
             Call::CheckIn(status) => {
                 let may_leave_routes =

@@ -200,11 +200,12 @@ impl Hosted {
     ) -> Result<(), Asked> {
         self.catch_up(local, out);
         self.askers.insert(asker.origin.server);
-        if let (Asked::Call { id, call: Call::Status }, None) = (&asked, self.other_leader(local)) {
+        if let (Asked::Call { id, call: Call::Status, .. }, None) = (&asked, self.other_leader(local)) {
             self.tell_status(asker, *id, local);
             return Ok(());
         }
-        if let (Asked::Call { id, call: Call::MayDiscard }, true) = (&asked, local.holds_lease(&self.replica))
+        if let (Asked::Call { id, call: Call::MayDiscard, .. }, true) =
+            (&asked, local.holds_lease(&self.replica))
         {
             let ReplicaState { voters, others, .. } = self.state(local.now);
             let keeps_history = match &mut self.machine {

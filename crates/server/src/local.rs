@@ -39,6 +39,8 @@ pub(crate) struct Local {
     pub post: Post,
     /// The neighbours that this server suspects of being slow, or that say they are.
     pub slow_peers: BTreeSet<ServerId>,
+    /// The peers whose connections have closed, and that have sent nothing since.
+    pub hung_up: BTreeSet<ServerId>,
     pub counters: Counters,
     /// By all of this process's replicas: the measure of its load.
     pub reports_applied: u64,
@@ -101,7 +103,7 @@ impl Local {
     }
 
     pub fn call(&mut self, log: LogId, id: u64, call: Call) {
-        self.ask(log, Asked::Call { id, call });
+        self.ask(log, Asked::Call { id, call, time_left: None });
     }
 
     /// Makes a call whose reply, if any, says all by itself.

@@ -1,5 +1,7 @@
 //! Carries out operators' and readers' requests by calling the logs that they concern, again and
 //! again until each has replied or time is up.
+//!
+//! This is where a read enters the group, so it is where excess is cheapest to refuse, and where retries are limited.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,18 +13,19 @@ use directory::{Directory, Invalid, LogId, ServerId};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Answer, GroupStatus, LogStatus, Outbox, Refusal, Request, RequestId, ServerStatus, control,
+    Answer, GroupStatus, HistoryRead, LogStatus, Outbox, Refusal, Request, RequestId, ServerStatus, Start,
+    control,
     local::Local,
-    peers::{Call, Change, Gossip, Reply},
+    overload::{RetryBudget, Throttle},
+    peers::{Asked, Call, Change, Gossip, Reply},
 };
 
 /// Just over the time after which a silent replica is passed over, so that each try takes another way.
 const RETRY_AFTER: Duration = Duration::from_millis(350);
-/// Outlasts a failover.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+const GIVE_UP_AFTER: Duration = HistoryRead::MAX_TIME_LEFT;
 /// Time to try three replicas of a log. Whoever asks for status wants what there is, soon.
 const GIVE_UP_ON_STATUS_AFTER: Duration = Duration::from_millis(1300);
-/// More are refused at once.
+/// More are refused at once. Reads may take only half, so that an operator can always be heard.
 const MOST_OPEN: usize = 8192;
 
 #[derive(Default)]
@@ -30,6 +33,30 @@ pub(crate) struct Requests {
     open: BTreeMap<u64, Open>,
     /// Call ids count from 1, so a reply to a call that nobody waits for matches no request.
     last_call: u64,
+    /// For reads. Each log has its own, so that one that is down leaves the others theirs.
+    retries: BTreeMap<LogId, RetryBudget>,
+    throttles: BTreeMap<(LogId, ReadKind), Throttle>,
+}
+
+/// These tend to use different things: memory, disks or the archive. An excess of one must not throttle the others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ReadKind {
+    Session,
+    Latest,
+    Older,
+    Feed,
+}
+
+impl ReadKind {
+    fn of(call: &Call) -> Option<Self> {
+        match call {
+            Call::Summary { .. } | Call::Find { .. } => Some(Self::Session),
+            Call::Reports { start: Start::Last(_), .. } => Some(Self::Latest),
+            Call::Reports { start: Start::From(_), .. } => Some(Self::Older),
+            Call::Feed { .. } => Some(Self::Feed),
+            _ => None,
+        }
+    }
 }
 
 struct Open {
@@ -44,16 +71,23 @@ struct Open {
 }
 
 impl Requests {
-    pub fn begin(&mut self, request: RequestId, what: Request, local: &mut Local, out: &mut Outbox) {
-        let planned = plan(what, local).and_then(|(call, logs)| match logs.first() {
-            Some(&log) if self.open.len() >= MOST_OPEN => Err(Refusal::Unavailable(log)),
-            _ => Ok((call, logs)),
-        });
+    pub fn begin(
+        &mut self,
+        request: RequestId,
+        what: Request,
+        time_left: Duration,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let planned = plan(what, local)
+            .and_then(|(call, logs)| self.admit(&call, &logs, local.now).map(|()| (call, logs)));
         let (call, unanswered) = match planned {
             Ok(planned) => planned,
             Err(refusal) => return out.answers.push((request, Err(refusal))),
         };
         let patience = if matches!(call, Call::Status) { GIVE_UP_ON_STATUS_AFTER } else { GIVE_UP_AFTER };
+        // A command is carried out even if its caller has gone.
+        let patience = if ReadKind::of(&call).is_some() { patience.min(time_left) } else { patience };
         let (retry_at, give_up_at) = (local.now, local.now + patience);
         let mut open = Open {
             request,
@@ -65,8 +99,20 @@ impl Requests {
             servers: BTreeMap::new(),
         };
         self.last_call += 1;
-        open.send(self.last_call, local);
+        open.send(self.last_call, local, |_| true);
         self.open.insert(self.last_call, open);
+    }
+
+    fn admit(&mut self, call: &Call, logs: &BTreeSet<LogId>, now: Duration) -> Result<(), Refusal> {
+        let Some(&log) = logs.first() else { return Ok(()) };
+        let Some(kind) = ReadKind::of(call) else {
+            return (self.open.len() < MOST_OPEN).then_some(()).ok_or(Refusal::Unavailable(log));
+        };
+        if self.open.len() >= MOST_OPEN / 2 || !self.throttles.entry((log, kind)).or_default().admits(now) {
+            return Err(Refusal::OVERLOADED);
+        }
+        logs.iter().for_each(|log| self.retries.entry(*log).or_default().on_first_try());
+        Ok(())
     }
 
     /// The answer has this server's `own` status, which is fresher than the control group's copy.
@@ -77,7 +123,7 @@ impl Requests {
         local: &mut Local,
         out: &mut Outbox,
     ) {
-        self.begin(request, Request::Status, local, out);
+        self.begin(request, Request::Status, Duration::MAX, local, out);
         if let Some(open) = self.open.get_mut(&self.last_call).filter(|open| open.request == request) {
             open.servers.insert(local.me, own);
         }
@@ -86,6 +132,13 @@ impl Requests {
     pub fn on_reply(&mut self, log: LogId, id: u64, reply: Reply, local: &Local, out: &mut Outbox) {
         let Some(open) = self.open.get_mut(&id) else { return };
         open.unanswered.remove(&log);
+        if let Some(kind) = ReadKind::of(&open.call) {
+            let throttle = self.throttles.entry((log, kind)).or_default();
+            match reply {
+                Reply::Answer(Err(Refusal::Overloaded { .. })) => throttle.on_refused(),
+                _ => throttle.on_accepted(),
+            }
+        }
         let answer = match reply {
             // Done only once our own directory shows it, or the next `status` here could deny it.
             Reply::Answer(Ok(Answer::WaitingFor(logs))) if logs.is_empty() => {
@@ -114,7 +167,16 @@ impl Requests {
             out.answers.push((open.request, open.conclude(local)));
         }
         for (&id, open) in self.open.iter_mut().filter(|(_, open)| now >= open.retry_at) {
-            open.send(id, local);
+            let is_read = ReadKind::of(&open.call).is_some();
+            open.send(id, local, |log| !is_read || self.retries.entry(log).or_default().spend(now));
+        }
+    }
+
+    /// For when `log`'s leader has changed. That is rare, and these were lost, so they need no budget.
+    pub fn resend_reads(&mut self, log: LogId, local: &mut Local) {
+        let is_lost = |open: &Open| ReadKind::of(&open.call).is_some() && open.unanswered.contains(&log);
+        for (&id, open) in self.open.iter_mut().filter(|(_, open)| is_lost(open)) {
+            open.send(id, local, |to| to == log);
         }
     }
 }
@@ -222,9 +284,7 @@ fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
         | Request::WriteOff { .. }
         | Request::Credentials(_)
         | Request::Status => true,
-        Request::Reports { .. } | Request::Summary { .. } | Request::Find { .. } | Request::Feed { .. } => {
-            gossip.may_serve_data()
-        }
+        _ if request.is_read() => gossip.may_serve_data(),
         _ => gossip.may_take_commands(),
     };
     is_current.then_some(()).ok_or(Refusal::NotCurrent)
@@ -270,10 +330,11 @@ fn begin_series(
 }
 
 impl Open {
-    fn send(&mut self, id: u64, local: &mut Local) {
+    fn send(&mut self, id: u64, local: &mut Local, mut may_send: impl FnMut(LogId) -> bool) {
         self.retry_at = local.now + RETRY_AFTER;
-        for &log in &self.unanswered {
-            local.call(log, id, self.call.clone());
+        let time_left = ReadKind::of(&self.call).map(|_| self.give_up_at.saturating_sub(local.now));
+        for &log in self.unanswered.iter().filter(|log| may_send(**log)) {
+            local.ask(log, Asked::Call { id, call: self.call.clone(), time_left });
         }
     }
 

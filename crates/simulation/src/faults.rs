@@ -36,6 +36,8 @@ pub enum Fault {
     Pause(ServerId),
     Resume(ServerId),
     SlowDisk(ServerId, Duration),
+    /// Each read of history takes this long.
+    SlowReads(ServerId, Duration),
     /// Flips a bit in a file of history. Nobody knows until it is read.
     Damage(ServerId, ShardId, PieceId),
     /// Of any of the paths that [`World::files_on`] gives. The disk counts as lost.
@@ -190,6 +192,7 @@ impl World {
                     self.start(id);
                 }
             }
+            Fault::SlowReads(id, delay) => self.machine(id).disk.state().read_delay = delay,
             Fault::SlowDisk(id, delay) => self.machine(id).disk.state().delay = delay,
             Fault::ResizeDisk(id, space) => self.machine(id).disk.state().empty = space,
             Fault::SlowNet(id, slow) => self.machine(id).uplink.slow = slow,

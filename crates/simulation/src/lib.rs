@@ -34,6 +34,7 @@ mod written;
 pub use disk::{Calls, Damage, DiskFault, Effect};
 pub use faults::{Fault, OnDisk};
 pub use network::Traffic;
+pub use operator::Queries;
 pub use stores::StoreFault;
 pub use storm::{Tally, storm, storms};
 pub use uplink::SlowNet;

@@ -164,7 +164,7 @@ impl World {
                 server.on_datagram(now, path, &datagram, out);
                 fleet::delivery_of(path).into_iter().for_each(|it| self.promises.tried(it, server));
             }
-            Input::Request(id, request) => server.on_request(now, id, request, out),
+            Input::Request(id, request) => server.on_request(now, id, request, Duration::MAX, out),
             Input::Done(done) => server.on_done(now, done),
             Input::Handshake(worked) => server.on_handshake(now, worked),
         }

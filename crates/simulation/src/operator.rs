@@ -35,9 +35,19 @@ pub(crate) struct Operator {
     /// How far each session has been read from its start, while an audit is on.
     pub audited: BTreeMap<SessionId, u64>,
     pub queries_answered: u64,
+    queries: Queries,
     pub reports_fed: u64,
     /// Those that have refused a query until they know who has been revoked.
     not_current: BTreeSet<ServerId>,
+}
+
+/// What has become of queries.
+#[derive(Debug, Default)]
+pub struct Queries {
+    pub answered: u64,
+    /// For overload.
+    pub refused: u64,
+    pub timed_out: u64,
 }
 
 #[derive(Debug)]
@@ -101,6 +111,18 @@ impl World {
         self.look_at_status();
     }
 
+    /// Asks any server for a few of any vehicle's first reports.
+    pub fn query_old_reports(&mut self) {
+        let session = self.fleet.iter().choose(&mut self.rng).expect("there is a fleet").vehicle.session();
+        let (start, acked) = (Start::From(self.rng.random_range(0..10)), self.promises.acked(session));
+        self.ask(Request::Reports { session, start, limit: 3 }, Purpose::Query { session, start, acked });
+    }
+
+    /// Since the last call.
+    pub fn take_queries(&mut self) -> Queries {
+        std::mem::take(&mut self.operator.queries)
+    }
+
     pub(crate) fn query(&mut self, session: SessionId, start: Start) {
         let purpose = Purpose::Query { session, start, acked: self.promises.acked(session) };
         self.ask(Request::Reports { session, start, limit: 500 }, purpose);
@@ -155,6 +177,7 @@ impl World {
             (Purpose::Query { session, start, acked }, Ok(Answer::Reports(page))) => {
                 self.promises.check_page(session, start, acked, &page, self.agenda.now);
                 self.operator.queries_answered += 1;
+                self.operator.queries.answered += 1;
                 self.on_query_answered(session, start);
                 if let Some(read) =
                     self.operator.audited.get_mut(&session).filter(|read| start == Start::From(**read))
@@ -162,6 +185,8 @@ impl World {
                     *read = page.kept_from.unwrap_or(*read) + page.reports.len() as u64;
                 }
             }
+            (Purpose::Query { .. }, Err(Refusal::Overloaded { .. })) => self.operator.queries.refused += 1,
+            (Purpose::Query { .. }, Err(Refusal::Unavailable(_))) => self.operator.queries.timed_out += 1,
             (Purpose::Query { .. }, Err(Refusal::NotCurrent)) => {
                 self.operator.not_current.insert(server);
             }

@@ -8,7 +8,7 @@ use replication::Index;
 use server::Checkpoint;
 
 use crate::{
-    copy::{Reply, Request, Urgency},
+    copy::{Reply, Request},
     replica::Replica,
     shared::Shared,
 };
@@ -20,7 +20,7 @@ pub fn fetch(shared: &Shared, replica: &Replica, from: ServerId, after: Index) -
     let mut peers =
         [from].into_iter().chain(others).take_while(|_| !shared.is_stopped() && !replica.is_retired());
     let fetched = peers.find_map(|peer| {
-        match shared.peers.ask(peer, Urgency::Background, &Request::Checkpoint { log, after }) {
+        match shared.peers.ask(peer, &Request::Checkpoint { log, after }) {
             Ok(Reply::Checkpoint(checkpoint)) => {
                 tracing::info!(
                     "fetched the checkpoint of {log} at entry {} from server {peer}",

@@ -1,8 +1,8 @@
 //! Carries out the server's jobs.
 //!
 //! Jobs that must keep their order share a *lane*, which has a thread only while it has work. So a slow
-//! fetch delays no flush, and an idle server has few threads. Reads are many and short, and have threads
-//! of their own.
+//! fetch delays no flush, and an idle server has few threads. [Reads](crate::reads) are many and short,
+//! and have threads of their own.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,25 +10,23 @@ use std::{
 };
 
 use directory::{LogId, PieceId};
-use host::sync::{Mutex, mpsc};
-use server::{Done, Found, Job};
+use host::sync::Mutex;
+use server::{Done, Job};
 use wire::ShardId;
 
 use crate::{
     Failure, Threads, archive,
     fetch::fetch,
     flush::{self, Haste},
-    lock, reads, sealed,
+    lock,
+    reads::Reads,
+    sealed,
     shared::Shared,
     throttle::Throttle,
 };
 
 /// With these and the jobs in hand, the server is close to refusing reports for want of memory.
 const URGENT_JOBS_WAITING: usize = 7;
-/// They spend most of their time waiting for peers.
-const READ_THREADS: usize = 8;
-/// Over a second's work. Further reads fail at once, and their callers ask again.
-const MAX_READS_WAITING: usize = 1024;
 /// A disk that is told of freed blocks takes time over them, during which the log's syncs wait.
 const DELETE_BYTES_PER_S: u64 = 512 << 20;
 
@@ -47,31 +45,25 @@ type Lanes = Mutex<BTreeMap<Lane, VecDeque<Job>>>;
 pub struct Jobs {
     shared: Arc<Shared>,
     lanes: Arc<Lanes>,
-    /// Dropped before `threads`, which is what ends the readers.
-    reads: mpsc::SyncSender<Job>,
+    reads: Reads,
     threads: Mutex<Threads>,
 }
 
 impl Jobs {
     pub fn start(shared: &Arc<Shared>) -> Self {
-        let (reads, waiting) = mpsc::sync_channel(MAX_READS_WAITING);
-        let waiting = Arc::new(Mutex::new(waiting));
-        let mut threads = Threads::default();
-        for _ in 0..READ_THREADS {
-            let (shared, waiting) = (shared.clone(), waiting.clone());
-            threads.spawn("read", move || work(&shared, || lock(&waiting).recv().ok(), || Haste::None));
+        Self {
+            shared: shared.clone(),
+            lanes: Arc::default(),
+            reads: Reads::start(shared),
+            threads: Mutex::default(),
         }
-        Self { shared: shared.clone(), lanes: Arc::default(), reads, threads: Mutex::new(threads) }
     }
 
     pub fn submit(&self, job: Job) {
         let shared = &self.shared;
         match job {
-            Job::Read { id, .. } => {
-                if self.reads.try_send(job).is_err() {
-                    shared.done(Done::Read { id, found: None });
-                }
-            }
+            Job::Read { id, read } => self.reads.begin(id, read),
+            Job::Receive { from, message } => self.reads.receive(from, message),
             Job::Flush { shard, .. } => self.queue(Lane::Log(LogId::Shard(shard)), job),
             Job::SaveCheckpoint { log, .. } => self.queue(Lane::Log(log), job),
             Job::Fetch { log, .. } => self.queue(Lane::Fetch(log), job),
@@ -170,25 +162,19 @@ fn carry_out(shared: &Arc<Shared>, job: Job, haste: impl Fn() -> Haste) -> Resul
         Job::Fetch { log, from, after } => {
             Some(Done::Fetched { log, checkpoint: fetch(shared, &*shared.open_replica(log)?, from, after) })
         }
-        Job::Read { id, shard, lookup, silent } => match reads::look_up(shared, shard, &lookup, &silent) {
-            Some(Found::ArchiveUnavailable) => {
-                let read = move |shared: &Shared| {
-                    shared.done(Done::Read {
-                        id,
-                        found: reads::look_up_in_archive(shared, shard, &lookup, &silent),
-                    })
-                };
-                (!archive::spawn(shared, archive::Work::Read, read)).then_some(Done::Read { id, found: None })
-            }
-            found => Some(Done::Read { id, found }),
-        },
         Job::Delete { shard, pieces } => delete(shared, shard, pieces).map(|()| None)?,
         Job::Discard { log } => shared.delete_replica(log).map(|()| None)?,
         Job::SaveDirectory(directory) => {
             sealed::save(&shared.data_dir.directory_file(), &directory, drop)?;
             Some(Done::DirectorySaved(directory))
         }
-        Job::Manifest { .. } | Job::Make { .. } | Job::Transfer(_) | Job::Sweep(_) | Job::Sample(_) => {
+        Job::Read { .. }
+        | Job::Receive { .. }
+        | Job::Manifest { .. }
+        | Job::Make { .. }
+        | Job::Transfer(_)
+        | Job::Sweep(_)
+        | Job::Sample(_) => {
             unreachable!("they are begun when they are submitted")
         }
     })

@@ -17,6 +17,7 @@
 //! it would after a restart on an old disk. A disk that will not write is a [`Failure`].
 
 mod archive;
+mod cache;
 mod copy;
 mod data_dir;
 mod error;

@@ -18,6 +18,7 @@ use wire::ShardId;
 use crate::{
     DataDir, Dial, Event, Failure,
     archive::ArchiveClient,
+    cache::Cache,
     copy::{Limits, Peers},
     flush::Buffers,
     lock,
@@ -34,6 +35,8 @@ pub struct Shared {
     pub peers: Peers,
     pub buffers: Buffers,
     pub archive: ArchiveClient,
+    /// Of parts that queries have read from peers.
+    pub decoded: Mutex<Cache>,
     pub tasks: Mutex<Tasks>,
     pub copy_limits: Limits,
     pub measured: Mutex<Measured>,
@@ -61,6 +64,7 @@ impl Shared {
             peers: Peers::new(dial),
             archive: ArchiveClient::default(),
             buffers: Buffers::default(),
+            decoded: Mutex::default(),
             tasks: Mutex::default(),
             copy_limits,
             measured: Mutex::default(),

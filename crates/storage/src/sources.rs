@@ -1,32 +1,55 @@
 //! Finds the bytes of a piece of history: on this disk, or on a peer's, or by decoding three other pieces.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use directory::{Description, LogId, PARTS, PieceId, Pieces, Segment, ServerId};
 use history::{Error, Folder, Part, ReadAhead, ReadAt, Source};
 use host::sync::Mutex;
+use wire::ShardId;
 
 use crate::{
-    copy::{MAX_RANGE_BYTES, Reply, Request, Urgency},
+    copy::{MAX_RANGE_BYTES, Reply, Request},
     lock,
     shared::Shared,
 };
 
-/// Serves one lookup or one task.
+/// A way to read the pieces that peers have.
+pub trait PeerFiles: Sync {
+    /// `None` if the peer does not have the piece, or does not answer.
+    fn describe(&self, peer: ServerId, id: PieceId) -> Result<Option<Description>, Error>;
+
+    /// At most [`MAX_RANGE_BYTES`], which must be of that very `file`.
+    fn read(&self, peer: ServerId, id: PieceId, file: Description, range: Range<u64>)
+    -> Result<Bytes, Error>;
+
+    /// Whether each call takes a round trip.
+    fn waits(&self) -> bool;
+}
+
+/// Serves one run of a lookup, or one task.
 pub struct Sources<'a> {
-    shared: &'a Shared,
     pub folder: &'a Folder,
-    urgency: Urgency,
-    /// One that fails is dropped, so that it costs one timeout at most.
-    peers: Mutex<BTreeSet<ServerId>>,
+    peers: Vec<ServerId>,
+    files: Box<dyn PeerFiles + 'a>,
 }
 
 impl<'a> Sources<'a> {
-    pub fn new(shared: &'a Shared, folder: &'a Folder, silent: &[ServerId], urgency: Urgency) -> Self {
-        let peers =
-            shared.peers_of(LogId::Shard(folder.shard())).into_iter().filter(|peer| !silent.contains(peer));
-        Self { shared, folder, urgency, peers: Mutex::new(peers.collect()) }
+    /// For background work, which waits for peers.
+    pub fn new(shared: &'a Shared, folder: &'a Folder, silent: &[ServerId]) -> Self {
+        let copying = Copying { shared, shard: folder.shard(), failed: Mutex::default() };
+        Self::through(shared, folder, silent, copying)
+    }
+
+    pub fn through(
+        shared: &Shared,
+        folder: &'a Folder,
+        silent: &[ServerId],
+        files: impl PeerFiles + 'a,
+    ) -> Self {
+        let mut peers = shared.peers_of(LogId::Shard(folder.shard()));
+        peers.retain(|peer| !silent.contains(peer));
+        Self { folder, peers, files: Box::new(files) }
     }
 
     /// One part of a segment, from wherever it can be had.
@@ -75,7 +98,9 @@ impl<'a> Sources<'a> {
                 file => known.push((other.piece, file?)),
             }
             known = match known.try_into() {
-                Ok(known) => return Ok(history::derive(self.folder.shard(), id, parts, known, true)),
+                Ok(known) => {
+                    return Ok(history::derive(self.folder.shard(), id, parts, known, self.files.waits()));
+                }
                 Err(too_few) => too_few,
             };
         }
@@ -93,49 +118,68 @@ impl<'a> Sources<'a> {
         if self.folder.description(id).is_some_and(is_expected) {
             return Ok(Box::new(self.folder.checked(id)?));
         }
-        let mut peers = Vec::from_iter(lock(&self.peers).iter().copied());
+        let mut peers = self.peers.clone();
         peers.sort_by_key(|peer| !segment.seal.is_some_and(|seal| seal.holders.of(*peer).contains(id.piece)));
-        let at_peer = |peer| {
-            let (description, _) = self.ask_for_range(peer, id, 0, 0).filter(|(it, _)| is_expected(*it))?;
-            Some(Box::new(AtPeer { sources: self, peer, id, description }) as Source)
-        };
-        peers.into_iter().find_map(at_peer).ok_or(Error::Unavailable(id))
+        for peer in peers {
+            if let Some(description) = self.files.describe(peer, id)?.filter(|it| is_expected(*it)) {
+                return Ok(Box::new(AtPeer { files: &*self.files, peer, id, description }));
+            }
+        }
+        Err(Error::Unavailable(id))
     }
+}
 
-    pub fn ask(&self, peer: ServerId, request: &Request) -> Option<Reply> {
-        if !lock(&self.peers).contains(&peer) || self.shared.is_stopped() {
+/// Reads over connections of its own, within the limit on copies.
+struct Copying<'a> {
+    shared: &'a Shared,
+    shard: ShardId,
+    /// They are not asked again, so that each costs one timeout at most.
+    failed: Mutex<BTreeSet<ServerId>>,
+}
+
+impl Copying<'_> {
+    fn ask(&self, peer: ServerId, id: PieceId, range: Range<u64>) -> Option<(Description, Bytes)> {
+        let (shard, len) = (self.shard, range.end - range.start);
+        if lock(&self.failed).contains(&peer) || self.shared.is_stopped() {
             return None;
         }
-        let reply = self.shared.peers.ask(peer, self.urgency, request).inspect_err(|error| {
-            tracing::debug!(
-                "cannot read the history of shard {} from server {peer}: {error}",
-                self.folder.shard()
-            );
-            lock(&self.peers).remove(&peer);
-        });
-        reply.ok()
-    }
-
-    fn ask_for_range(
-        &self,
-        peer: ServerId,
-        id: PieceId,
-        offset: u64,
-        len: usize,
-    ) -> Option<(Description, Bytes)> {
-        let (shard, urgency) = (self.folder.shard(), self.urgency);
-        if urgency == Urgency::Background {
-            self.shared.copy_limits.incoming.spend(len as u64);
-        }
-        match self.ask(peer, &Request::Range { shard, id, offset, len: len as u32, urgency })? {
-            Reply::Range(description, bytes) if bytes.len() == len => Some((description, bytes)),
-            _ => None,
+        self.shared.copy_limits.incoming.spend(len);
+        match self.shared.peers.ask(peer, &Request::Range { shard, id, offset: range.start, len: len as u32 })
+        {
+            Ok(Reply::Range(description, bytes)) if bytes.len() as u64 == len => Some((description, bytes)),
+            Ok(_) => None,
+            Err(error) => {
+                tracing::debug!("cannot read the history of shard {shard} from server {peer}: {error}");
+                lock(&self.failed).insert(peer);
+                None
+            }
         }
     }
 }
 
+impl PeerFiles for Copying<'_> {
+    fn describe(&self, peer: ServerId, id: PieceId) -> Result<Option<Description>, Error> {
+        Ok(self.ask(peer, id, 0..0).map(|(description, _)| description))
+    }
+
+    fn read(
+        &self,
+        peer: ServerId,
+        id: PieceId,
+        file: Description,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        let read = self.ask(peer, id, range).filter(|(description, _)| *description == file);
+        read.map(|(_, bytes)| bytes).ok_or(Error::Unavailable(id))
+    }
+
+    fn waits(&self) -> bool {
+        true
+    }
+}
+
 struct AtPeer<'a> {
-    sources: &'a Sources<'a>,
+    files: &'a dyn PeerFiles,
     peer: ServerId,
     id: PieceId,
     description: Description,
@@ -148,10 +192,8 @@ impl ReadAt for AtPeer<'_> {
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
         let mut ranges = (0..len).step_by(MAX_RANGE_BYTES).map(|start| {
-            let len = MAX_RANGE_BYTES.min(len - start);
-            let range = self.sources.ask_for_range(self.peer, self.id, offset + start as u64, len);
-            let range = range.filter(|(description, _)| *description == self.description);
-            range.map(|(_, bytes)| bytes).ok_or(Error::Unavailable(self.id))
+            let range = offset + start as u64..offset + len.min(start + MAX_RANGE_BYTES) as u64;
+            self.files.read(self.peer, self.id, self.description, range)
         });
         match len {
             1..=MAX_RANGE_BYTES => ranges.next().expect("there is one"),

@@ -10,7 +10,7 @@ use host::thread;
 use server::{Recipe, Task};
 use wire::ShardId;
 
-use crate::{CopyProgress, copy::Urgency, lock, shared::Shared, sources::Sources, throttle::Throttle};
+use crate::{CopyProgress, lock, shared::Shared, sources::Sources, throttle::Throttle};
 
 /// The pace when one compaction is due. It rises with the backlog, so that compaction keeps up with any
 /// load while taking no more of the disk than that load needs.
@@ -107,7 +107,7 @@ fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -
         thread::sleep(GIVE_WAY_STEP);
         patience = patience.saturating_sub(GIVE_WAY_STEP);
     };
-    let sources = Sources::new(shared, folder, silent, Urgency::Background);
+    let sources = Sources::new(shared, folder, silent);
     let job = Work { shared, folder, sources, manifest: &manifest, task };
     let made = match (task.recipe, folder.description(id)) {
         (Recipe::Compact, None) => job.compact(&mut pace),

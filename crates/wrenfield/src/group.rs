@@ -114,7 +114,8 @@ pub fn own_api_address(config: &daemon::Config) -> SocketAddr {
 
 impl Group {
     fn new(credentials: &Credentials, addresses: &[String]) -> anyhow::Result<Self> {
-        let client = Client::new(credentials, addresses.first().context("the group has no servers left")?);
+        let client =
+            Client::new(credentials, addresses.first().context("the group has no servers left")?).patient();
         let as_server = if let Identity::Server(id) = credentials.identity() { Some(*id) } else { None };
         Ok(Self {
             servers: addresses.iter().map(|it| client.at(it)).collect(),
@@ -127,7 +128,7 @@ impl Group {
     /// The same servers, judged by `revoked` and not by the list in our credentials folder.
     pub fn refusing_only(&self, revoked: Revoked) -> Self {
         let credentials = self.credentials.refusing_only(revoked);
-        let client = Client::new(&credentials, self.servers[0].address());
+        let client = Client::new(&credentials, self.servers[0].address()).patient();
         Self {
             servers: self.servers.iter().map(|it| client.at(it.address())).collect(),
             credentials,

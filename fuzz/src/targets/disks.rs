@@ -4,12 +4,13 @@ use std::{
     fs,
     io::{self, Cursor, ErrorKind, Read, Write},
     sync::{Arc, LazyLock, Mutex, mpsc},
+    time::Duration,
 };
 
 use directory::{LogId, Manifest, Milestone, ServerId};
 use history::Folder;
 use serde::Serialize;
-use server::{Checkpoint, Done, Job, Kept, Lookup};
+use server::{Checkpoint, Done, HistoryRead, Job, Kept, Lookup, ReadMessage, ReadReply};
 use storage::{DataDir, Dial, Event, OpenError, Storage};
 use tempfile::TempDir;
 use vehicle::{DiskOutbox, Outbox};
@@ -34,9 +35,8 @@ pub const COPY_REQUEST: Target = Target {
         SOURCE.lock().unwrap().0.copy_source().serve(Script::of(split(input).flat_map(message)));
     },
     seeds: || {
-        let range = postcard(&(1u8, SHARD, segments::PIECE, 200u64, 100u32, 0u8));
-        let lookup = postcard(&(2u8, SHARD, lookup(), 0u8));
-        vec![join(&[&postcard(&(0u8, LogId::Shard(SHARD), 0u64))]), join(&[&range, &lookup])]
+        let range = postcard(&(1u8, SHARD, segments::PIECE, 200u64, 100u32));
+        vec![join(&[&postcard(&(0u8, LogId::Shard(SHARD), 0u64))]), join(&[&range])]
     },
 };
 
@@ -44,9 +44,9 @@ pub const COPY_REPLY: Target = Target {
     name: "copy-reply",
     // The first piece of the input answers a fetch, and the others a query of history that is not here.
     run: |input| {
-        let mut pieces = split(input).map(message);
-        let fetch = Script::of(pieces.next().unwrap_or_default());
-        let scripts = Mutex::new(vec![Script::of(pieces.flatten()), fetch]);
+        let mut pieces = split(input);
+        let fetch = Script::of(pieces.next().map(message).unwrap_or_default());
+        let scripts = Mutex::new(vec![fetch]);
         let dial: Dial =
             Arc::new(move |_, _| Ok(Box::new(scripts.lock().unwrap().pop().ok_or(ErrorKind::NotFound)?)));
         let (_folder, data_dir) = data_dir();
@@ -58,15 +58,29 @@ pub const COPY_REPLY: Target = Target {
         );
         storage.set_directory(Arc::new(FOUNDING.directory.clone()));
         storage.submit(show_manifest());
-        storage.submit(Job::Read { id: 1, shard: SHARD, lookup: lookup(), silent: Vec::new() });
-        assert!(matches!(events.recv(), Ok(Event::Done(Done::Read { .. }))), "a peer took us out of service");
+        let read =
+            HistoryRead { shard: SHARD, lookup: lookup(), silent: Vec::new(), time_left: Duration::MAX };
+        storage.submit(Job::Read { id: 1, read });
+        loop {
+            match events.recv() {
+                Ok(Event::Done(Done::Send { to, message: ReadMessage::Request { call, .. } })) => {
+                    let reply = pieces.next().and_then(|it| postcard::from_bytes(it).ok());
+                    let message = ReadMessage::Reply { call, reply: reply.unwrap_or(ReadReply::Nothing) };
+                    storage.submit(Job::Receive { from: to, message });
+                }
+                Ok(Event::Done(Done::Read { .. })) => break,
+                _ => panic!("a peer took us out of service"),
+            }
+        }
     },
     seeds: || {
         let path = scratch();
         write_in(&path, &history::file_name(segments::PIECE), &segments::VALID);
         let description = Folder::open(path.path(), SHARD, Box::new(drop)).unwrap().list()[0].1;
-        let range = |len: usize| postcard(&(1u8, description, &segments::VALID[..len]));
-        vec![join(&[&postcard(&(0u8, checkpoint())), &range(0), &range(160)]), join(&[&[3], &[3]])]
+        let pieces = postcard(&ReadReply::Pieces(vec![(segments::PIECE.piece, description)]));
+        let range = postcard(&ReadReply::Range(description, segments::VALID.to_vec().into()));
+        let fetched = postcard(&(0u8, checkpoint()));
+        vec![join(&[&fetched, &pieces, &pieces, &pieces, &pieces, &range]), join(&[&[2], &[3]])]
     },
 };
 

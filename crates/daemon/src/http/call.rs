@@ -11,7 +11,10 @@ use tokio::{
     time,
 };
 
-use crate::inbox::{self, Input};
+use crate::{
+    clock,
+    inbox::{self, Input},
+};
 
 /// A running server answers sooner, if only to say that a shard did not.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -36,6 +39,9 @@ pub struct Snapshot {
 pub struct Responder<T> {
     answer: oneshot::Sender<Result<T, Unavailable>>,
     holder: Arc<Holder>,
+    /// When the call was made, by the loop's clock, and how long its caller will wait.
+    pub made_at: Duration,
+    pub timeout: Duration,
     /// Held until the loop is done with the call, even if its caller hangs up.
     _permit: OwnedSemaphorePermit,
 }
@@ -80,6 +86,12 @@ impl Call {
 }
 
 impl<T> Responder<T> {
+    /// Zero if its caller has given up or hung up.
+    pub fn time_left(&self, now: Duration) -> Duration {
+        let waited = now.saturating_sub(self.made_at);
+        if self.answer.is_closed() { Duration::ZERO } else { self.timeout.saturating_sub(waited) }
+    }
+
     pub fn answer(self, answer: T) {
         // The caller may have hung up.
         self.answer.send(Ok(answer)).ok();
@@ -97,12 +109,14 @@ pub struct Caller {
     inbox: inbox::Sender,
     pub holder: Arc<Holder>,
     permits: Arc<Semaphore>,
+    /// How long it will wait for each call.
+    pub timeout: Duration,
 }
 
 impl Caller {
     /// Each call that the loop has yet to answer holds one of `permits`. With none left, it is told to try again.
     pub fn new(inbox: inbox::Sender, holder: Holder, permits: Arc<Semaphore>) -> Self {
-        Self { inbox, holder: Arc::new(holder), permits }
+        Self { inbox, holder: Arc::new(holder), permits, timeout: PATIENCE }
     }
 
     pub async fn call<T>(&self, make: impl FnOnce(Responder<T>) -> Call) -> Result<T, Unavailable> {
@@ -111,6 +125,8 @@ impl Caller {
         self.inbox.send(Input::Call(Box::new(make(Responder {
             answer,
             holder: self.holder.clone(),
+            made_at: clock::now(),
+            timeout: self.timeout,
             _permit,
         }))));
         match time::timeout(PATIENCE, answered).await {

@@ -1,5 +1,5 @@
 //! The API's threads. One takes connections, answers health checks and, having a runtime to hand, waits for
-//! signals. Readers have a second, and admins a third.
+//! signals. Readers have a second, which gives way to the loop, and admins a third.
 
 mod call;
 mod connections;
@@ -39,6 +39,7 @@ impl Api {
     pub fn start(listener: TcpListener, credentials: &Credentials, inbox: inbox::Sender) -> io::Result<Self> {
         let (main, data, admins) =
             (Thread::start("api")?, Thread::start("api-data")?, Thread::start("api-admin")?);
+        data.runtime.spawn(async { host::thread::lower_priority() });
         let entered = main.runtime.enter();
         signals::forward(&inbox)?;
         listener.set_nonblocking(true)?;

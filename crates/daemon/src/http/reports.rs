@@ -15,7 +15,8 @@ use axum::{
     response::IntoResponse,
 };
 use futures_util::stream;
-use server::{Answer, Request};
+use server::{Answer, Refusal, Request};
+use tokio::time;
 use wire::SessionId;
 
 use super::{
@@ -25,6 +26,8 @@ use super::{
 
 /// One JSON object a line.
 const STREAM: &str = "application/x-ndjson";
+/// A stream that has begun cannot be refused, so in an overload it waits as a client would, up to this many times a page.
+const MAX_WAITS: usize = 40;
 
 pub async fn of_session(
     Extension(caller): Api,
@@ -40,12 +43,12 @@ pub async fn of_session(
     let (until, left) = (query.until.unwrap_or(u64::MAX), query.limit.map_or(u64::MAX, u64::from));
     let mut pages = Pages { caller, session, next: Some(start), until, left };
     // Read before the status is sent, so that a shard that is down is a 503 and not a broken stream.
-    let first = pages.next().await?.expect("there is a first page, if only an empty one");
+    let first = pages.next(0).await?.expect("there is a first page, if only an empty one");
     if !accepts(&headers, STREAM) {
         return Ok(Json(first).into_response());
     }
     let lines = stream::try_unfold((Some(first), pages), async |(first, mut pages)| {
-        let page = if first.is_some() { first } else { pages.next().await? };
+        let page = if first.is_some() { first } else { pages.next(MAX_WAITS).await? };
         Ok::<_, Failure>(page.map(|page| (as_lines(&page), (None, pages))))
     });
     Ok(([(CONTENT_TYPE, STREAM)], Body::from_stream(lines)).into_response())
@@ -62,15 +65,20 @@ struct Pages {
 }
 
 impl Pages {
-    async fn next(&mut self) -> Result<Option<Page>, Failure> {
+    async fn next(&mut self, mut waits_left: usize) -> Result<Option<Page>, Failure> {
         let Some(start) = self.next.take() else { return Ok(None) };
         let in_range = if let Start::From(from) = start { self.until.saturating_sub(from) } else { u64::MAX };
         let limit = self.left.min(in_range).try_into().unwrap_or(u32::MAX);
         let request = Request::Reports { session: self.session, start, limit };
-        let Answer::Reports(mut page) = self.caller.call(|responder| Call::Ask(request, responder)).await??
-        else {
-            unreachable!("reports were asked for")
+        let answer = loop {
+            let answer = self.caller.call(|responder| Call::Ask(request.clone(), responder)).await?;
+            match answer.as_ref().err().and_then(Refusal::retry_after).filter(|_| waits_left > 0) {
+                Some(wait) => time::sleep(wait).await,
+                None => break answer?,
+            }
+            waits_left -= 1;
         };
+        let Answer::Reports(mut page) = answer else { unreachable!("reports were asked for") };
         // It stops at the end that the first page gave, or it could chase a busy vehicle for ever.
         self.until = self.until.min(page.end);
         page.reports.retain(|report| report.seq < self.until);

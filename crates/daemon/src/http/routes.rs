@@ -9,7 +9,7 @@ use axum::{
     extract::{DefaultBodyLimit, FromRequestParts, Path, Query},
     http::{
         HeaderValue, StatusCode,
-        header::{CONNECTION, CONTENT_TYPE},
+        header::{CONNECTION, CONTENT_TYPE, RETRY_AFTER},
         request::Parts,
     },
     middleware,
@@ -42,7 +42,16 @@ pub fn router() -> Router {
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn(roles::authorise))
+        .layer(middleware::map_request(note_timeout))
         .layer(middleware::map_response(as_problem))
+}
+
+async fn note_timeout(mut request: axum::extract::Request) -> axum::extract::Request {
+    let timeout_ms = request.headers().get(api::TIMEOUT_HEADER).and_then(|ms| ms.to_str().ok()?.parse().ok());
+    if let (Some(ms), Some(caller)) = (timeout_ms, request.extensions_mut().get_mut::<Caller>()) {
+        caller.timeout = std::time::Duration::from_millis(ms);
+    }
+    request
 }
 
 /// `axum` refuses a bad parameter, body or method in plain text, and `openapi.yaml` promises a [`Problem`].
@@ -263,7 +272,10 @@ impl From<Refusal> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let mut response = (self.0, Json(self.1)).into_response();
-        if self.0 == StatusCode::FORBIDDEN {
+        if self.0 == StatusCode::SERVICE_UNAVAILABLE {
+            // The header has only whole seconds. A refusal for overload gives milliseconds too.
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        } else if self.0 == StatusCode::FORBIDDEN {
             // Or a revoked caller could keep its place in a pool.
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }

@@ -1,4 +1,4 @@
-//! Connections that carry file copies and reads of history. They share the peer port, but block on threads of their own,
+//! Connections that carry file copies. They share the peer port, but block on threads of their own,
 //! so that rebuilding a replica never holds up a frame.
 
 use std::{
@@ -16,7 +16,7 @@ use socket2::SockRef;
 use super::endpoint::{Endpoint, Protocol};
 
 /// One more is turned away, and its dialler tries another holder or tries later. Each of a server's
-/// dozen peers may keep one open for each of its threads that read history.
+/// dozen peers may keep one open for each of its threads that copy history.
 const MAX_SERVED: usize = 192;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);

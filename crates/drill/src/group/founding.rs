@@ -61,7 +61,7 @@ impl Founding<'_> {
             members.push(authority.servers().provision(server, None)?);
         }
 
-        let admin = api::Client::new(&api::Credentials::load(&authority.paths().admin())?, "");
+        let admin = api::Credentials::load(&authority.paths().admin())?;
         fs::create_dir_all(self.logs)?;
         let mut servers = BTreeMap::new();
         for ((name, disk), (id, member)) in named().zip(disks).zip(members) {
@@ -78,7 +78,8 @@ impl Founding<'_> {
             let log = self.logs.join(format!("server-{name}.log"));
             File::create(&log)?;
             let (api, machine) =
-                (admin.at(&member.addresses.api), Mutex::new(Machine::new(disk, runtime_dir, command, log)));
+                // A client has one thread for all its calls, which is too little for a whole group's.
+                (api::Client::new(&admin, &member.addresses.api), Mutex::new(Machine::new(disk, runtime_dir, command, log)));
             servers.insert(name, Server { name, id, member, listen, api, dials, slowed, machine });
         }
         Ok((authority, servers))

@@ -1,6 +1,6 @@
 //! Channels whose senders never wait.
 
-pub use std::sync::mpsc::{RecvError, SendError, TrySendError};
+pub use std::sync::mpsc::{RecvError, RecvTimeoutError, SendError, TrySendError};
 use std::{
     iter,
     sync::{
@@ -13,6 +13,7 @@ use std::{
 use crate::{
     WaitKey,
     scheduler::{simulated, wake},
+    time::Instant,
 };
 
 pub struct Sender<T>(mpsc::Sender<T>, Waker);
@@ -66,6 +67,18 @@ impl<T> Receiver<T> {
             match self.0.try_recv() {
                 Err(TryRecvError::Empty) => scheduler.wait(WaitKey::of(&*self.1), Duration::MAX),
                 received => return received.map_err(|_| RecvError),
+            }
+        }
+    }
+
+    pub fn recv_timeout(&self, timeout: Duration) -> Result<T, RecvTimeoutError> {
+        let Some(scheduler) = simulated() else { return self.0.recv_timeout(timeout) };
+        let began = Instant::now();
+        loop {
+            match (self.0.try_recv(), timeout.saturating_sub(began.elapsed())) {
+                (Err(TryRecvError::Empty), Duration::ZERO) => return Err(RecvTimeoutError::Timeout),
+                (Err(TryRecvError::Empty), left) => scheduler.wait(WaitKey::of(&*self.1), left),
+                (received, _) => return received.map_err(|_| RecvTimeoutError::Disconnected),
             }
         }
     }

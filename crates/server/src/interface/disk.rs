@@ -12,7 +12,7 @@ use replication::{Checkpointed, Index, LogWrite, Proof, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use crate::{Batch, Cut, Report, ReportKey, Sample, Sweep, Transfer, Transferred};
+use crate::{Batch, Cut, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep, Transfer, Transferred};
 
 /// What a starting server found on its disk. Any part may be old or missing.
 #[derive(Default)]
@@ -112,12 +112,15 @@ pub enum Job {
         shard: ShardId,
         pieces: Vec<PieceId>,
     },
-    /// Reads history from whichever servers have it, but for the `silent` ones.
+    /// Reads history from whichever servers have it. `id` must be random.
     Read {
         id: u64,
-        shard: ShardId,
-        lookup: Lookup,
-        silent: Vec<ServerId>,
+        read: HistoryRead,
+    },
+    /// What a peer's disk has sent.
+    Receive {
+        from: ServerId,
+        message: ReadMessage,
     },
     /// These three wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
     Transfer(Transfer),
@@ -249,6 +252,11 @@ pub enum Done {
         id: u64,
         found: Option<Found>,
     },
+    /// For a peer's disk.
+    Send {
+        to: ServerId,
+        message: ReadMessage,
+    },
     Transferred {
         shard: ShardId,
         id: u64,
@@ -291,6 +299,8 @@ pub enum Found {
     ArchiveUnavailable,
     /// Likewise, in this object, which is missing or fails its checksums.
     ArchiveDamaged(Object),
+    /// It waited too long behind other reads, and was not tried.
+    Overloaded,
 }
 
 #[cfg(test)]

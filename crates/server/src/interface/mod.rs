@@ -7,6 +7,7 @@ mod evidence;
 mod feed;
 mod latencies;
 mod outbox;
+mod reads;
 mod request;
 mod status;
 
@@ -21,6 +22,7 @@ pub(crate) use feed::PartlyRead;
 pub use feed::{BadCursor, Batch, BatchedReport, Cursor, FeedPage, ReportKey};
 pub use latencies::{Histogram, Latencies};
 pub use outbox::{Outbox, Replies, ReturnPath};
+pub use reads::{CallId, HistoryRead, ReadMessage, ReadReply, ReadRequest};
 pub use replication::Incarnation;
 pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Start, Summary};
 pub use status::{Gap, GroupStatus, Health, HistoryStatus, LogStatus, ServerStatus, Slowness};

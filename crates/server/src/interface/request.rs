@@ -1,6 +1,6 @@
 //! What operators and readers can ask of any server. The API checks their credentials first.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use context::SeriesSecret;
@@ -245,11 +245,33 @@ pub enum Refusal {
     ArchiveNotPaused,
     #[error(transparent)]
     Layout(#[from] LayoutError),
+    #[error(
+        "the group has more reads than it can serve; try again in {retry_after_ms} ms, and ask less often"
+    )]
+    Overloaded { retry_after_ms: u32 },
+}
+
+impl Request {
+    /// Whether it only reads reports or sessions. Those are what is refused in an overload.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Reports { .. } | Self::Summary { .. } | Self::Find { .. } | Self::Feed { .. })
+    }
 }
 
 impl Refusal {
+    /// The wait is several times what work may wait in a queue that stands, so a retry meets other work.
+    pub const OVERLOADED: Self = Self::Overloaded { retry_after_ms: 250 };
+
+    pub fn retry_after(&self) -> Option<Duration> {
+        let Self::Overloaded { retry_after_ms } = self else { return None };
+        Some(Duration::from_millis((*retry_after_ms).into()))
+    }
+
     /// Whether the same request is worth making again.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unavailable(_) | Self::NotCurrent | Self::ArchiveUnavailable)
+        matches!(
+            self,
+            Self::Unavailable(_) | Self::NotCurrent | Self::ArchiveUnavailable | Self::Overloaded { .. }
+        )
     }
 }

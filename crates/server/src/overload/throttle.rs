@@ -8,7 +8,7 @@ use std::time::Duration;
 const SENT_PER_ACCEPTED: f64 = 1.5;
 /// So that a few refusals throttle nothing, and something always gets through.
 const ALLOWANCE: f64 = 8.0;
-const HALF_LIFE: Duration = Duration::from_millis(500);
+const HALF_LIFE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Throttle {

@@ -57,10 +57,12 @@ pub(crate) enum Message {
     Padding(Bytes),
 
     Detoured(Detoured),
+    /// From one disk to another.
+    Read(crate::ReadMessage),
 }
 
 /// The process that asked. A later process of the same server must not take the answer for its own.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Origin {
     pub server: ServerId,
     /// Random for each process.
@@ -89,6 +91,8 @@ pub(crate) enum Asked {
     Call {
         id: u64,
         call: Call,
+        /// How long the caller will wait, for a read.
+        time_left: Option<Duration>,
     },
 }
 

@@ -48,7 +48,7 @@ impl Server {
             Message::Transfer(transfer) => out.jobs.push(Job::Transfer(transfer)),
             Message::Leader { log, leader, term } => {
                 if local.leaders.hinted(log, leader, term, local.now) {
-                    self.receiver.resend(log, local);
+                    self.resend(log);
                 }
             }
             Message::Probe => local.post.send(from, Message::ProbeReply),
@@ -59,6 +59,7 @@ impl Server {
                 self.hosted.values_mut().for_each(|hosted| hosted.replace_a_slow_leader(&self.slow, local));
             }
             Message::Detoured(detoured) => self.on_detoured(from, detoured),
+            Message::Read(message) => out.jobs.push(Job::Receive { from, message }),
             Message::Hail | Message::Padding(_) => {}
             // For an earlier process of this server.
             Message::Tell(_) | Message::Time { .. } => {}
@@ -139,7 +140,7 @@ impl Server {
 
     fn on_leader_heard(&mut self, log: LogId, leader: ServerId, through: ServerId) {
         if self.local.leaders.answered(log, leader, through, self.local.now) {
-            self.receiver.resend(log, &mut self.local);
+            self.resend(log);
         }
     }
 }

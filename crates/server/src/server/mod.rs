@@ -100,6 +100,7 @@ impl Server {
             scrubbed: Default::default(),
             post,
             slow_peers: Default::default(),
+            hung_up: Default::default(),
             counters,
             reports_applied: 0,
             bytes_applied: 0,
@@ -149,7 +150,15 @@ impl Server {
         }
     }
 
-    pub fn on_request(&mut self, now: Duration, id: RequestId, request: Request, out: &mut Outbox) {
+    /// `time_left` is how long the caller will wait. It is answered by then, or after a few seconds if that is sooner.
+    pub fn on_request(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        request: Request,
+        time_left: Duration,
+        out: &mut Outbox,
+    ) {
         self.local.now = now;
         match request {
             Request::Founders => {
@@ -159,7 +168,7 @@ impl Server {
             }
             Request::Bootstrap { founders } => out.answers.push((id, self.found(&founders))),
             Request::Status => self.requests.begin_status(id, self.status(), &mut self.local, out),
-            request => self.requests.begin(id, request, &mut self.local, out),
+            request => self.requests.begin(id, request, time_left, &mut self.local, out),
         }
     }
 
@@ -179,6 +188,7 @@ impl Server {
         }
         self.vitals.isolation.on_frame(from, local);
         local.detours.on_frame(from, now);
+        local.hung_up.remove(&from);
         local.disk_levels.set(from, frame.header.disk_level);
         if frame.messages.iter().any(|it| matches!(it, Message::Time { run, .. } if *run == local.run)) {
             local.gossip.compare_with(from, &frame.header);
@@ -201,15 +211,26 @@ impl Server {
     pub fn on_connection_closed(&mut self, now: Duration, peer: ServerId) {
         let local = &mut self.local;
         local.now = now;
+        local.hung_up.insert(peer);
         self.hosted.values_mut().for_each(|hosted| hosted.replica.leader_lost(peer));
         for log in local.leaders.disconnected(peer, &local.gossip.directory().layout, now) {
-            self.receiver.resend(log, local);
+            self.resend(log);
         }
+    }
+
+    /// For when what was last sent to `log` may have gone to a server that will never answer.
+    fn resend(&mut self, log: LogId) {
+        self.receiver.resend(log, &mut self.local);
+        self.requests.resend_reads(log, &mut self.local);
     }
 
     pub fn on_done(&mut self, now: Duration, done: Done) {
         self.local.now = now;
+        if let Done::Send { to, message } = done {
+            return self.local.post.send(to, Message::Read(message));
+        }
         let log = match &done {
+            Done::Send { .. } => unreachable!("it has been sent"),
             Done::Synced(batch) => {
                 self.slow.checks.disk.synced(*batch, now, &mut self.local.counters.latencies.sync);
                 return self.hosted.values_mut().for_each(|hosted| hosted.replica.synced(*batch));

@@ -10,7 +10,9 @@ use replication::Replica;
 use wire::SessionId;
 
 use super::{Reads, Shard};
-use crate::{Check, Found, Job, Lookup, Outbox, ProbeRefusal, Sample, Scan, ShardEvidence, local::Local};
+use crate::{
+    Check, Found, HistoryRead, Job, Lookup, Outbox, ProbeRefusal, Sample, Scan, ShardEvidence, local::Local,
+};
 
 /// Of probes, and of reads of local history. A probe costs a sync on each of five servers.
 const INTERVAL: Duration = Duration::from_secs(3);
@@ -65,7 +67,10 @@ impl Checks {
 
     /// Call with the outcome of every read of history, whoever asked for it.
     pub fn on_read(&mut self, id: u64, found: Option<&Found>) {
-        if self.local_read.under_way == Some(id) {
+        if matches!(found, Some(Found::Overloaded)) {
+            // That shows nothing either way. If it lasts, the last proof grows old.
+            self.local_read.under_way.take_if(|under_way| *under_way == id);
+        } else if self.local_read.under_way == Some(id) {
             self.local_read.end(found.is_some());
             self.failed_locally.take_if(|_| found.is_some());
         } else if matches!(found, Some(Found::ArchiveUnavailable)) {
@@ -133,7 +138,9 @@ impl Shard {
             most_bytes: 1,
         };
         let (id, silent) = (Reads::new_id(self.id, rng), self.reads.silent.clone());
-        out.jobs.push(Job::Read { id, shard: self.id, lookup: Lookup::Scan(scan), silent });
+        let read =
+            HistoryRead { shard: self.id, lookup: Lookup::Scan(scan), silent, time_left: READ_TIMEOUT };
+        out.jobs.push(Job::Read { id, read });
         checks.failed_locally = Some((segment.id.first, part));
         checks.local_read.begin(id, local.now);
     }

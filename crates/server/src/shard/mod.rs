@@ -57,7 +57,7 @@ pub(crate) use verdict::{Forwarded, Packet, Verdict};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Checkpoint, Found, LogStatus, Outbox,
+    Checkpoint, Found, HistoryRead, LogStatus, Outbox,
     local::Local,
     peers::{Asked, Asker, Call, Reply, Shortage, Told},
 };
@@ -256,8 +256,8 @@ impl Shard {
         let Some((leader, grounds)) = self.preside(replica, local).filter(|_| !replica.is_short()) else {
             return Err(asked);
         };
-        let (id, call) = match asked {
-            Asked::Call { id, call } => (id, call),
+        let (id, call, time_left) = match asked {
+            Asked::Call { id, call, time_left } => (id, call, time_left),
             Asked::Verdicts(batch) => {
                 leader.judge(asker, &batch, &grounds, log, local);
                 if leader.has_full_draft() {
@@ -313,7 +313,8 @@ impl Shard {
                 return Ok(());
             }
         };
-        self.reads.admit(Read { asker, call: id, wanted }, self.state.timeline.end);
+        let deadline = local.now + time_left.unwrap_or_default().min(HistoryRead::MAX_TIME_LEFT);
+        self.reads.admit(Read { asker, call: id, wanted, deadline }, self.state.timeline.end, local);
         // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the beat.
         if !matches!(wanted, Wanted::Feed { .. }) {
             self.reads.ask_to_confirm(replica);
@@ -327,6 +328,7 @@ impl Shard {
             Some(_) => local.disk_levels.shortage(|| replica.status(local.now)),
             None => Shortage::default(),
         };
+        self.reads.drop_the_late(local.now);
         self.begin_any_compaction(replica, local);
         if self.is_in_the_logs_way(local)
             && let Some((leader, grounds)) = self.preside(replica, local)
@@ -452,6 +454,7 @@ impl Shard {
             };
             self.reads.silent =
                 self.coordinator.as_ref().map(|it| it.silent(local.layout())).unwrap_or_default();
+            self.reads.silent.extend(&local.hung_up);
             self.reads.serve(replica.applied(), index, &feed, local, out);
         }
     }

@@ -2,7 +2,7 @@
 //! that this replica still leads; so it sees every report acknowledged before it began.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -17,9 +17,11 @@ use super::{
     state::State,
 };
 use crate::{
-    Answer, Batch, Cursor, Found, Job, Kept, Lookup, Outbox, Page, Refusal, Refused, Scan, Start,
+    Answer, Batch, Cursor, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Refusal, Refused, Scan,
+    Start,
     local::Local,
-    peers::{Asker, Reply},
+    overload::Queue,
+    peers::{Asker, Origin, Reply},
 };
 
 /// Small enough that a page does not hold up the heartbeats behind it on a link.
@@ -27,9 +29,16 @@ const PAGE_BYTES: usize = 256 << 10;
 const PAGE_REPORTS: u32 = 4096;
 /// A feed page that crosses no link may be larger. A reader gets one a turn, and a busy turn is long.
 const LOCAL_FEED_PAGE_BYTES: usize = 1 << 20;
-/// When this many are waiting, or on the disk, more are dropped, and their callers ask again.
-const MOST_WAITING: usize = 4096;
-const MOST_ON_DISK: usize = 256;
+/// Bounds on memory, beyond which reads are refused. It is delay that usually refuses them, well before.
+const MAX_WAITING: usize = 4096;
+const MAX_CATCHING_UP: usize = 256;
+/// Pages from memory are copied on the loop, between reports. This much takes a millisecond or two.
+const BYTES_A_TURN: usize = 2 << 20;
+/// What a read counts for, besides its page.
+const BYTES_A_READ: usize = 2 << 10;
+/// How long a confirmed read may wait for its turn during an overload, and during a burst.
+const TARGET_DELAY: Duration = Duration::from_millis(50);
+const MAX_DELAY: Duration = Duration::from_millis(500);
 /// A feed's reader that is further behind needs no confirmation, and so need not wait for the beat.
 /// What has committed is right whoever leads.
 const FAR_BEHIND: Duration = Duration::from_millis(100);
@@ -41,6 +50,8 @@ pub(crate) struct Read {
     pub asker: Asker,
     pub call: u64,
     pub wanted: Wanted,
+    /// After this its caller has given up.
+    pub deadline: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -78,12 +89,18 @@ pub(crate) struct Reads {
     pub silent: Vec<ServerId>,
     /// Each with the token of the confirmation that it needs.
     waiting: VecDeque<(u64, Read)>,
+    /// Confirmed, and waiting for a turn with time to spare.
+    ready: Queue<Read>,
     catching_up: VecDeque<Read>,
+    /// Of the pages given in this turn.
+    bytes_given: usize,
     /// The last token that the replica was asked to confirm.
     token: u64,
     /// The last token confirmed, and how much of the log its reads must see.
     confirmed: (u64, replication::Index),
     on_disk: BTreeMap<u64, (Read, OnDisk)>,
+    /// The calls that those are for.
+    calls_on_disk: BTreeSet<(Origin, u64)>,
 }
 
 impl Reads {
@@ -92,19 +109,28 @@ impl Reads {
             shard,
             silent: Vec::new(),
             waiting: VecDeque::new(),
+            ready: Queue::new(TARGET_DELAY, MAX_DELAY),
             catching_up: VecDeque::new(),
+            bytes_given: 0,
             token: 0,
             confirmed: (0, 0),
             on_disk: BTreeMap::new(),
+            calls_on_disk: BTreeSet::new(),
         }
     }
 
     /// `reports_end` is just after the shard's last report.
-    pub fn admit(&mut self, read: Read, reports_end: GroupTime) {
+    pub fn admit(&mut self, read: Read, reports_end: GroupTime, local: &mut Local) {
         match read.wanted {
+            // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
+            _ if self.calls_on_disk.contains(&(read.asker.origin, read.call)) => {}
+            _ if self.waiting.len() + self.ready.len() + self.on_disk.len() >= MAX_WAITING => {
+                self.answer(read, Err(Refusal::OVERLOADED), local)
+            }
             Wanted::Feed { cursor, .. } if cursor.from + FAR_BEHIND < reports_end => {
-                if self.catching_up.len() < MOST_ON_DISK {
-                    self.catching_up.push_back(read);
+                match self.catching_up.len() < MAX_CATCHING_UP {
+                    true => self.catching_up.push_back(read),
+                    false => self.answer(read, Err(Refusal::OVERLOADED), local),
                 }
             }
             _ => self.push(read),
@@ -112,8 +138,15 @@ impl Reads {
     }
 
     fn push(&mut self, read: Read) {
-        if self.waiting.len() < MOST_WAITING {
-            self.waiting.push_back((self.token + 1, read));
+        self.waiting.push_back((self.token + 1, read));
+    }
+
+    /// Forgets the reads that nobody awaits, so that a disk or a quorum that never answers cannot fill the queues.
+    pub fn drop_the_late(&mut self, now: Duration) {
+        self.waiting.retain(|(_, read)| now < read.deadline);
+        self.catching_up.retain(|read| now < read.deadline);
+        for (_, (read, _)) in self.on_disk.extract_if(.., |_, (read, _)| now >= read.deadline) {
+            self.calls_on_disk.remove(&(read.asker.origin, read.call));
         }
     }
 
@@ -135,6 +168,7 @@ impl Reads {
 
     pub fn abandon(&mut self) {
         self.waiting.clear();
+        self.ready.clear();
         self.catching_up.clear();
     }
 
@@ -150,6 +184,16 @@ impl Reads {
         while let Some((_, read)) =
             self.waiting.pop_front_if(|(token, _)| *token <= confirmed && must_see <= applied)
         {
+            self.ready.push(read, local.now);
+        }
+        while let Some(read) = self.ready.shed(local.now) {
+            self.answer(read, Err(Refusal::OVERLOADED), local);
+        }
+        self.bytes_given = 0;
+        while self.bytes_given < BYTES_A_TURN
+            && let Some(read) = self.ready.pop()
+        {
+            self.bytes_given += BYTES_A_READ;
             self.serve_one(read, index, &Feed { end: Some(feed.timeline.end), ..*feed }, local, out);
         }
         for _ in 0..MOST_CATCHING_UP_A_TURN {
@@ -160,6 +204,7 @@ impl Reads {
 
     fn serve_one(&mut self, read: Read, index: &Index, feed: &Feed, local: &mut Local, out: &mut Outbox) {
         match read.wanted {
+            _ if local.now >= read.deadline => {}
             Wanted::Reports(query) => self.serve_reports(read, query, index, feed, local, out),
             Wanted::Summary(id, last_refusal) => {
                 let summary = index.session(id).map(|session| session.summary(last_refusal, feed.calendar));
@@ -218,13 +263,11 @@ impl Reads {
     }
 
     fn look_up(&mut self, lookup: Lookup, read: Read, on_disk: OnDisk, local: &mut Local, out: &mut Outbox) {
-        // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
-        let is_repeat =
-            |(other, _): &(Read, _)| (other.asker.origin, other.call) == (read.asker.origin, read.call);
-        if self.on_disk.len() < MOST_ON_DISK && !self.on_disk.values().any(is_repeat) {
-            let id = Self::new_id(self.shard, &mut local.rng);
+        if self.calls_on_disk.insert((read.asker.origin, read.call)) {
+            let (id, time_left) = (Self::new_id(self.shard, &mut local.rng), read.deadline - local.now);
             self.on_disk.insert(id, (read, on_disk));
-            out.jobs.push(Job::Read { id, shard: self.shard, lookup, silent: self.silent.clone() });
+            let read = HistoryRead { shard: self.shard, lookup, silent: self.silent.clone(), time_left };
+            out.jobs.push(Job::Read { id, read });
         }
     }
 
@@ -239,7 +282,9 @@ impl Reads {
 
     /// If no server could give what was needed, the caller gets no answer and asks again.
     pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, state: &State, local: &mut Local) {
-        let (Some((read, on_disk)), Some(found)) = (self.on_disk.remove(&id), found) else { return };
+        let Some((read, on_disk)) = self.on_disk.remove(&id) else { return };
+        self.calls_on_disk.remove(&(read.asker.origin, read.call));
+        let Some(found) = found.filter(|_| local.now < read.deadline) else { return };
         match (on_disk, found) {
             (OnDisk::Reports { count, rest, .. }, Found::Reports(mut reports)) if !reports.is_empty() => {
                 if reports.len() as u64 == count {
@@ -255,6 +300,7 @@ impl Reads {
             (OnDisk::Feed(window), Found::Scanned { reports, stopped_after }) => {
                 self.answer(read, Ok(Answer::Feed(window.page(reports, stopped_after))), local)
             }
+            (_, Found::Overloaded) => self.answer(read, Err(Refusal::OVERLOADED), local),
             (_, Found::ArchiveUnavailable) => self.answer(read, Err(Refusal::ArchiveUnavailable), local),
             // Otherwise it has expired and been deleted since, and the caller's next try is told so.
             (_, Found::ArchiveDamaged(object)) if state.manifest.checksum_of(object).is_some() => {
@@ -275,7 +321,7 @@ impl Reads {
         }
     }
 
-    fn answer_page(&self, read: Read, mut page: Page, local: &mut Local) {
+    fn answer_page(&mut self, read: Read, mut page: Page, local: &mut Local) {
         let mut bytes = 0;
         page.reports.retain(|report| {
             bytes += report.payload.len();
@@ -284,7 +330,12 @@ impl Reads {
         self.answer(read, Ok(Answer::Reports(page)), local);
     }
 
-    fn answer(&self, read: Read, answer: Result<Answer, Refusal>, local: &mut Local) {
+    fn answer(&mut self, read: Read, answer: Result<Answer, Refusal>, local: &mut Local) {
+        self.bytes_given += match &answer {
+            Ok(Answer::Reports(page)) => page.reports.iter().map(|report| report.payload.len()).sum(),
+            Ok(Answer::Feed(page)) => page.reports.0.len(),
+            _ => 0,
+        };
         local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Answer(answer));
     }
 }

@@ -106,6 +106,8 @@ pub(crate) struct State {
     pub delay: Duration,
     /// Added to every save of the directory.
     pub directory_delay: Duration,
+    /// Of every read of history.
+    pub read_delay: Duration,
     rng: ChaCha8Rng,
 }
 
@@ -115,7 +117,7 @@ pub(crate) struct Disk(Arc<Mutex<State>>);
 
 impl Disk {
     pub fn new(seed: u64, server: ServerId, longest_sync_ms: u64) -> Self {
-        let (image, faults, empty, delay, directory_delay) = Default::default();
+        let (image, faults, empty, delay, directory_delay, read_delay) = Default::default();
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(server.0.into());
         Self(Arc::new(Mutex::new(State {
@@ -125,6 +127,7 @@ impl Disk {
             longest_sync_ms,
             delay,
             directory_delay,
+            read_delay,
             rng,
         })))
     }

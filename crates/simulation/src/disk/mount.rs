@@ -219,6 +219,9 @@ fn no_space() -> io::Error {
 
 impl OpenFile for Opened {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        if self.path.starts_with("shards/") {
+            self.mounted.take_time(|state| state.read_delay);
+        }
         self.mounted
             .call(Calls::Reads, &self.path)?
             .image

@@ -1,9 +1,8 @@
 //! This server's dealings with the archive.
 //!
-//! Every call to the store is made on a thread of its own, which no flush, repair or read of local history
-//! shares. So a store that is slow or silent delays only what needs it.
+//! A query's requests to the store hold no thread. Every other call is made on a thread of its own, which no flush
+//! or repair shares. So a store that is slow or silent delays only what needs it.
 
-mod cache;
 pub mod indexes;
 mod inspect;
 mod object;
@@ -12,23 +11,21 @@ mod sample;
 mod sweep;
 mod transfer;
 
-use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use archive::{Error, Store, Traffic};
-use bytes::Bytes;
 use host::{sync::Mutex, time::Instant};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
 pub use self::{
     inspect::{ArchiveInspection, ArchiveListing},
-    object::ObjectReader,
     probe::{ArchiveProbe, ProbeStep, Probed, probe},
     sample::sample,
     sweep::sweep,
     transfer::transfer,
 };
-use crate::{Threads, lock, shared::Shared, throttle::Throttle};
+use crate::{Threads, cache::Cache, lock, shared::Shared, throttle::Throttle};
 
 /// For uploads and read-backs together. It is a hundred times what a server of the full fleet needs.
 const TRANSFER_BYTES_PER_S: u64 = 64 << 20;
@@ -37,8 +34,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(600);
 const CHECK_INTERVAL_WHILE_FAILING: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const BRIEF_PING_TIMEOUT: Duration = Duration::from_millis(300);
-/// Each holds a thread. Further reads fail at once, and their callers ask again.
-const MAX_READS: usize = 32;
 const MAX_PROBES: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,13 +59,12 @@ pub struct Connection {
     url: String,
     group: u64,
     store: Store,
-    cache: Mutex<cache::Cache>,
+    cache: Mutex<Cache>,
     failure: Mutex<Option<Error>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Work {
-    Read,
     Probe,
     Transfer(ShardId, directory::Piece),
     Sweep(ShardId),
@@ -112,7 +106,6 @@ impl ArchiveClient {
 /// Does `job` on a new thread, unless too much such work is under way. Returns whether it began.
 pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send + 'static) -> bool {
     let limit = match work {
-        Work::Read => MAX_READS,
         Work::Probe => MAX_PROBES,
         Work::Transfer(..) | Work::Sweep(_) | Work::Sample(_) => 1,
     };
@@ -155,29 +148,14 @@ pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, E
 impl Connection {
     /// The mark is checked afterwards, so that whatever was found, or not found, was in the real store.
     fn call<T>(&self, call: impl FnOnce(&Store) -> Result<T, Error>) -> Result<T, Error> {
-        self.attempt(|store| match call(store) {
-            outcome @ (Ok(_) | Err(Error::Missing(_))) => store.ping(self.group, PING_TIMEOUT).and(outcome),
+        self.store.block_on(self.check_is_back())?;
+        let outcome = match call(&self.store) {
+            outcome @ (Ok(_) | Err(Error::Missing(_))) => {
+                self.store.ping(self.group, PING_TIMEOUT).and(outcome)
+            }
             failure => failure,
-        })
-    }
-
-    /// A read that finds its object needs no second request, since checksums vouch for its bytes.
-    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, Error> {
-        match self.attempt(|store| store.read(path, range)) {
-            missing @ Err(Error::Missing(_)) => self.call(|_| missing),
-            outcome => outcome,
-        }
-    }
-
-    /// While the store is failing, it first gets a brief chance to show that it is back. So readers get an
-    /// error instead of a long wait, and no error once the outage is over.
-    fn attempt<T>(&self, call: impl FnOnce(&Store) -> Result<T, Error>) -> Result<T, Error> {
-        let failure = lock(&self.failure).clone();
-        if let Some(failure) = failure {
-            self.store.ping(self.group, BRIEF_PING_TIMEOUT).map_err(|_| failure)?;
-            self.note(None);
-        }
-        call(&self.store).inspect_err(|error| self.note(Some(error)))
+        };
+        outcome.inspect_err(|error| self.note(Some(error)))
     }
 
     fn note(&self, error: Option<&Error>) {

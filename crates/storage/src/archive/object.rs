@@ -1,52 +1,51 @@
-//! An archived part, as a source of bytes like any file. Its reader checks every one of them.
+//! Reads ranges of archived parts. Whoever is given the bytes checks every one of them.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use directory::{Object, PieceId};
-use history::{Error, ReadAt};
-use host::sync::Mutex;
+use history::Error;
 use wire::ShardId;
 
-use super::{Connection, cache::Fetched};
-use crate::lock;
-
-/// A request costs about as long as this many bytes do, so a smaller object is fetched whole.
-const SMALL_OBJECT_BYTES: u64 = 512 << 10;
-
-pub struct ObjectReader<'a> {
-    connection: &'a Connection,
-    shard: ShardId,
-    object: Object,
-    bytes: u64,
-    /// The row group that is being read, which the cache might let go of meanwhile.
-    current: Mutex<Option<Fetched>>,
-}
-
-impl<'a> ObjectReader<'a> {
-    pub fn new(connection: &'a Connection, shard: ShardId, (object, bytes): (Object, u64)) -> Self {
-        Self { connection, shard, object, bytes, current: Mutex::default() }
-    }
-
-    fn fetch(&self, range: Range<u64>) -> Result<Fetched, Error> {
-        let (connection, Object { id, .. }) = (self.connection, self.object);
-        if let Some(fetched) = lock(&connection.cache).get(self.object, &range) {
-            return Ok(fetched);
-        }
-        let range = if self.bytes <= SMALL_OBJECT_BYTES { 0..self.bytes } else { range };
-        let path = self.object.path(connection.group, self.shard);
-        let bytes = connection.read_object(&path, id, range.clone())?;
-        // Copied, since the network's buffer may be far larger than what the cache would count.
-        let fetched = Fetched { offset: range.start, bytes: Bytes::copy_from_slice(&bytes) };
-        lock(&connection.cache).insert(self.object, fetched.clone());
-        Ok(fetched)
-    }
-}
+use super::{BRIEF_PING_TIMEOUT, Connection, PING_TIMEOUT};
+use crate::{cache::Fetched, lock};
 
 impl Connection {
+    /// Returns at once, and calls `then` on another thread within a few seconds. What it fetches is cached even
+    /// if its query has run out of time, so the caller's next try gets further.
+    pub fn begin_fetch(
+        self: Arc<Self>,
+        shard: ShardId,
+        object: Object,
+        range: Range<u64>,
+        then: impl FnOnce(Result<Fetched, Error>) + Send + 'static,
+    ) {
+        self.clone().store.spawn(async move {
+            let (path, offset) = (object.path(self.group, shard), range.start);
+            // Copied, since the network's buffer may be far larger than what the cache would count.
+            let copy = |bytes: Bytes| Fetched { offset, bytes: Bytes::copy_from_slice(&bytes) };
+            let fetched = self.read_object(&path, object.id, range).await.map(copy);
+            then(fetched.inspect(|fetched| lock(&self.cache).insert(object, fetched.clone())));
+        });
+    }
+
+    /// A range that includes `range`.
+    pub fn cached(&self, object: Object, range: &Range<u64>) -> Option<Fetched> {
+        lock(&self.cache).get(object, range)
+    }
+
+    pub fn forget(&self, object: Object) {
+        lock(&self.cache).forget(object);
+    }
+
     /// Exactly `range` of the object at `path`, which is the piece `id`.
-    pub(super) fn read_object(&self, path: &str, id: PieceId, range: Range<u64>) -> Result<Bytes, Error> {
-        match self.read(path, range.clone()) {
+    pub(super) async fn read_object(
+        &self,
+        path: &str,
+        id: PieceId,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        match self.read(path, range.clone()).await {
             Ok(bytes) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
             Ok(_) | Err(archive::Error::Missing(_)) => {
                 Err(Error::Damaged { id, why: "its object is missing or cut short".into() })
@@ -55,26 +54,26 @@ impl Connection {
         }
     }
 
-    pub fn forget(&self, object: Object) {
-        lock(&self.cache).forget(object);
+    /// A read that finds its object needs no second request, since checksums vouch for its bytes.
+    async fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, archive::Error> {
+        self.check_is_back().await?;
+        let outcome = match self.store.get_range(path, range).await {
+            missing @ Err(archive::Error::Missing(_)) => {
+                self.store.check_mark(self.group, PING_TIMEOUT).await.and(missing)
+            }
+            outcome => outcome,
+        };
+        outcome.inspect_err(|error| self.note(Some(error)))
     }
-}
 
-impl ReadAt for ObjectReader<'_> {
-    fn bytes(&self) -> u64 {
-        self.bytes
-    }
-
-    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
-        let range = offset..offset + len as u64;
-        match lock(&self.current).as_ref().and_then(|current| current.slice(&range)) {
-            Some(bytes) => Ok(bytes),
-            None => self.fetch(range.clone())?.slice(&range).ok_or(Error::Unavailable(self.object.id)),
+    /// While the store is failing, it first gets a brief chance to show that it is back. So readers get an
+    /// error instead of a long wait, and no error once the outage is over.
+    pub(super) async fn check_is_back(&self) -> Result<(), archive::Error> {
+        let failure = lock(&self.failure).clone();
+        if let Some(failure) = failure {
+            self.store.check_mark(self.group, BRIEF_PING_TIMEOUT).await.map_err(|_| failure)?;
+            self.note(None);
         }
-    }
-
-    fn prefetch(&self, range: Range<u64>) -> Result<(), Error> {
-        *lock(&self.current) = Some(self.fetch(range)?);
         Ok(())
     }
 }

@@ -39,6 +39,7 @@ impl ReadAt for Uncached {
     }
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
-        self.connection.read_object(&self.path, self.id, offset..offset + len as u64)
+        let read = self.connection.read_object(&self.path, self.id, offset..offset + len as u64);
+        self.connection.store.block_on(read)
     }
 }

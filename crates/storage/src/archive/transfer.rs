@@ -9,7 +9,7 @@ use wire::ShardId;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{Connection, Work, connect, spawn};
-use crate::{copy::Urgency, lock, shared::Shared, sources::Sources};
+use crate::{lock, shared::Shared, sources::Sources};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
 const READ_BYTES: u64 = 1 << 20;
@@ -46,7 +46,7 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
     let replica = shared.replica(LogId::Shard(shard));
     let folder =
         replica.as_ref().and_then(|replica| replica.folder.as_ref()).ok_or("it does not hold that shard")?;
-    let sources = Sources::new(shared, folder, &[], Urgency::Background);
+    let sources = Sources::new(shared, folder, &[]);
     // Every byte, decoded or not, is checked against the part's checksums, and those against the fingerprint
     // in the manifest. The read-back only shows that the store has what was sent.
     let part = find(shared, folder, &sources, object).and_then(|it| CheckedPiece::open(it, shard, object.id));

@@ -1,4 +1,5 @@
-//! What servers' disks ask of each other: a checkpoint, some bytes of a piece, or a lookup in history.
+//! What servers' disks ask of each other: a checkpoint, or some bytes of a piece. This is for background work,
+//! which may wait. Queries use [messages](crate::reads).
 //!
 //! A connection carries one request after another, and the answering end keeps nothing between them.
 
@@ -12,12 +13,12 @@ use std::{
 };
 
 use bytes::Bytes;
-pub use client::{Peers, Urgency};
+pub use client::Peers;
 use directory::{Description, LogId, PieceId, ServerId};
 use replication::Index;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use server::{Checkpoint, Found, Lookup};
-pub use source::CopySource;
+use server::Checkpoint;
+pub use source::{CopySource, read_range};
 use wire::ShardId;
 
 use crate::{
@@ -58,30 +59,15 @@ impl Limits {
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// The peer's checkpoint, if its index is above `after`.
-    Checkpoint {
-        log: LogId,
-        after: Index,
-    },
+    Checkpoint { log: LogId, after: Index },
     /// As much of this range of a piece as there is.
-    Range {
-        shard: ShardId,
-        id: PieceId,
-        offset: u64,
-        len: u32,
-        urgency: Urgency,
-    },
-    Lookup {
-        shard: ShardId,
-        lookup: Lookup,
-        silent: Vec<ServerId>,
-    },
+    Range { shard: ShardId, id: PieceId, offset: u64, len: u32 },
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Checkpoint(Checkpoint),
     Range(Description, Bytes),
-    Found(Found),
     Nothing,
 }
 

@@ -2,12 +2,13 @@
 
 use std::sync::{Arc, Weak};
 
-use directory::{LogId, PieceId};
+use bytes::Bytes;
+use directory::{Description, LogId, PieceId};
 use history::ReadAt;
 use wire::ShardId;
 
-use super::{CopyError, MAX_RANGE_BYTES, Reply, Request, Stream, Urgency, receive, send};
-use crate::{reads, shared::Shared};
+use super::{CopyError, MAX_RANGE_BYTES, Reply, Request, Stream, receive, send};
+use crate::shared::Shared;
 
 /// Serves peers for as long as the [`Storage`](crate::Storage) that made it is open.
 #[derive(Clone)]
@@ -45,29 +46,29 @@ fn answer(shared: &Shared, request: Request) -> Option<Reply> {
         Request::Checkpoint { log, after } => {
             shared.replica(log)?.checkpoint().filter(|it| it.at.index > after).map(Reply::Checkpoint)
         }
-        Request::Range { shard, id, offset, len, urgency } => {
+        Request::Range { shard, id, offset, len } => {
             let len = MAX_RANGE_BYTES.min(len as usize);
-            if urgency == Urgency::Background {
-                shared
-                    .copy_limits
-                    .outgoing
-                    .spend(shared.description(shard, id)?.bytes.saturating_sub(offset).min(len as u64));
-            }
-            read_range(shared, shard, id, offset, len)
-        }
-        Request::Lookup { shard, lookup, silent } => {
-            reads::look_up_here(shared, shard, &lookup, &silent).map(Reply::Found)
+            let left = shared.description(shard, id)?.bytes.saturating_sub(offset);
+            shared.copy_limits.outgoing.spend(left.min(len as u64));
+            read_range(shared, shard, id, offset, len).map(|(file, bytes)| Reply::Range(file, bytes))
         }
     }
 }
 
-fn read_range(shared: &Shared, shard: ShardId, id: PieceId, offset: u64, len: usize) -> Option<Reply> {
+/// As much of a range of a piece as there is, checked.
+pub fn read_range(
+    shared: &Shared,
+    shard: ShardId,
+    id: PieceId,
+    offset: u64,
+    len: usize,
+) -> Option<(Description, Bytes)> {
     let replica = shared.replica(LogId::Shard(shard))?;
     let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
     let read = folder.checked(id).and_then(|piece| {
         let offset = offset.min(piece.bytes());
-        let bytes = piece.read_at(offset, len.min((piece.bytes() - offset) as usize))?;
-        Ok(Reply::Range(piece.description(), bytes))
+        let bytes = piece.read_at(offset, len.min(MAX_RANGE_BYTES).min((piece.bytes() - offset) as usize))?;
+        Ok((piece.description(), bytes))
     });
     read.map_err(|error| shared.put_up_with(folder, error)).ok()
 }

@@ -5,7 +5,7 @@ use std::{fs, ops::Range, path::PathBuf, time::Instant};
 use context::GroupTime;
 use directory::{Manifest, ManifestChange, Piece, PieceId, Pieces};
 use history::{Report, Writer};
-use server::{Done, Found, Job, Kept, Lookup};
+use server::{Done, Found, Kept, Lookup};
 use tempfile::TempDir;
 use wire::{SessionId, ShardId};
 
@@ -105,7 +105,7 @@ impl Archived {
         while !seqs.is_empty() {
             let kept = Kept { cuts: 0..self.manifest.flushes(), since: GroupTime(0) };
             let lookup = Lookup::Session { session, seqs: seqs.clone(), kept, most_bytes: usize::MAX };
-            self.disk.storage().submit(Job::Read { id: 1, shard: SHARD, lookup, silent: Vec::new() });
+            self.disk.storage().submit(crate::group::read_job(lookup));
             let Done::Read { found: Some(Found::Reports(reports)), .. } = self.disk.done() else {
                 panic!("reports {seqs:?} of session {session} were not found")
             };

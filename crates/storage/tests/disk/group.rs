@@ -8,7 +8,7 @@ use std::{
     os::unix::{fs::FileExt, net::UnixStream},
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, Weak,
         atomic::{AtomicU64, Ordering},
         mpsc,
     },
@@ -24,7 +24,10 @@ use directory::{
 };
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use replication::{Checkpointed, Entry, HardState, LogWrite};
-use server::{Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Recipe, Saved, Task};
+use server::{
+    Checkpoint, Done, Found, HistoryRead, Job, Kept, LogBatch, LogChange, Lookup, ReadMessage, Recipe, Saved,
+    Task,
+};
 use tempfile::TempDir;
 use wire::{RootKey, SessionId, ShardId};
 use wrenfield_storage::{CopySource, DataDir, Event, ReplicaStatus, Storage, Tuning};
@@ -39,9 +42,29 @@ const PATIENCE: Duration = Duration::from_secs(120);
 #[derive(Default)]
 pub struct Network {
     sources: Mutex<BTreeMap<ServerId, CopySource>>,
+    /// Where messages go, as the servers would pass them on.
+    storages: Mutex<BTreeMap<ServerId, Weak<Storage>>>,
     pub bytes_delivered: AtomicU64,
     /// Called with `bytes_delivered` before each read. An error breaks that connection.
     pub on_read: Mutex<Option<OnRead>>,
+}
+
+impl Network {
+    /// A server that is not there refuses at once, so that no test waits for a timeout.
+    fn deliver(&self, from: ServerId, to: ServerId, message: ReadMessage) {
+        let bytes = postcard::to_extend(&message, Vec::new()).unwrap().len();
+        self.bytes_delivered.fetch_add(bytes as u64, Ordering::SeqCst);
+        let storages = self.storages.lock().unwrap();
+        let submit = |to, from, message| {
+            storages.get(&to).and_then(Weak::upgrade).map(|it| it.submit(Job::Receive { from, message }))
+        };
+        match message {
+            ReadMessage::Request { call, .. } if !storages.contains_key(&to) => {
+                submit(from, to, ReadMessage::Reply { call, reply: server::ReadReply::Nothing })
+            }
+            message => submit(to, from, message),
+        };
+    }
 }
 
 type OnRead = Box<dyn FnMut(u64) -> io::Result<()> + Send>;
@@ -71,7 +94,7 @@ impl Write for Connection {
 }
 
 pub struct Disk {
-    running: Option<(Storage, mpsc::Receiver<Event>)>,
+    running: Option<(Arc<Storage>, mpsc::Receiver<Event>)>,
     id: ServerId,
     pub network: Arc<Network>,
     batches: u64,
@@ -83,11 +106,24 @@ pub struct Disk {
     folder: TempDir,
 }
 
+pub fn read_job(lookup: Lookup) -> Job {
+    Job::Read {
+        id: 1,
+        read: HistoryRead { shard: ShardId(0), lookup, silent: Vec::new(), time_left: PATIENCE },
+    }
+}
+
 /// Servers 1 to `N`.
 pub fn group<const N: usize>() -> (Arc<Network>, [Disk; N]) {
     let network = Arc::default();
     let disks = std::array::from_fn(|at| Disk::new(at as u16 + 1, &network));
     (network, disks)
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.stop();
+    }
 }
 
 impl Disk {
@@ -115,6 +151,7 @@ impl Disk {
     }
 
     pub fn stop(&mut self) {
+        self.network.storages.lock().unwrap().remove(&self.id);
         self.running = None;
     }
 
@@ -129,13 +166,14 @@ impl Disk {
             Ok(Box::new(Connection(ours, network.clone())) as _)
         });
         let (notify, events) = mpsc::channel();
-        let pieces = self.pieces.clone();
+        let (pieces, network, me) = (self.pieces.clone(), self.network.clone(), self.id);
         let notify = move |event| match event {
             Event::Done(Done::Pieces { changes, .. }) => changes.into_iter().for_each(|(id, description)| {
                 let mut pieces = pieces.lock().unwrap();
                 pieces.remove(&id);
                 pieces.extend(description.map(|description| (id, description)));
             }),
+            Event::Done(Done::Send { to, message }) => network.deliver(me, to, message),
             Event::Done(Done::Listed { .. }) => {}
             event => _ = notify.send(event),
         };
@@ -143,6 +181,8 @@ impl Disk {
         *self.pieces.lock().unwrap() = saved.replicas.values().flat_map(|it| it.pieces.clone()).collect();
         storage.set_directory(Arc::new(directory(0)));
         self.network.sources.lock().unwrap().insert(self.id, storage.copy_source());
+        let storage = Arc::new(storage);
+        self.network.storages.lock().unwrap().insert(self.id, Arc::downgrade(&storage));
         self.running = Some((storage, events));
         saved
     }
@@ -273,7 +313,7 @@ impl Disk {
         most_bytes: usize,
     ) -> Option<Found> {
         let lookup = Lookup::Session { session: SESSION, seqs, kept: Kept { cuts, since }, most_bytes };
-        self.storage().submit(Job::Read { id: 1, shard: ShardId(0), lookup, silent: Vec::new() });
+        self.storage().submit(read_job(lookup));
         let Done::Read { found, .. } = self.done() else { panic!("not a read") };
         found
     }

@@ -1,136 +1,79 @@
-//! Reads reports back from history: one session's for a query, and a span of time for the feed.
+//! Finds a lookup's reports in the segments that may hold them.
 //!
-//! A lookup concerns one part of each segment. It is sent whole to a server that holds that part, which
-//! takes one round trip. If none answers, it is done here, on whatever [`Sources`] can find.
-//!
-//! That first try never calls the archive, so a store in trouble holds up no thread that reads local history.
-//! If it turns out to need the archive, the lookup is done again on a thread of its own.
+//! Any read may fail with [`Error::WouldBlock`]. What has been [`Gathered`] by then is right, and the next run goes
+//! on from there.
 
 use std::{
+    mem,
     ops::{ControlFlow, Range},
-    time::Duration,
 };
 
 use bytes::Bytes;
 use context::{GroupTime, WallTime};
-use directory::{LogId, Manifest, Object, Piece, PieceId, Segment, ServerId};
+use directory::{Object, Piece, PieceId, Seal, Segment};
 use history::{Error, Key, Part, Whereabouts, interleave};
-use host::time::Instant;
+use host::{sync::Mutex, time::Instant};
 use server::{Batch, Found, LoggedReport, Lookup, Report, Scan};
 use wire::{SessionId, ShardId};
 
+use super::{
+    decoded::Decoded,
+    remote::{ObjectReader, Remote},
+};
 use crate::{
-    archive::{self, Connection, ObjectReader, indexes},
-    copy::{Reply, Request, Urgency},
-    shared::Shared,
+    archive::{Connection, indexes},
+    cache::Cache,
     sources::Sources,
 };
 
-/// A page that has taken this long, as one decoded from distant servers may, is given as far as it goes.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A file may turn out damaged, or be compacted away, and each try after that finds another.
-const MAX_TRIES: usize = 8;
-
-pub fn look_up(shared: &Shared, shard: ShardId, lookup: &Lookup, silent: &[ServerId]) -> Option<Found> {
-    ask_a_holder(shared, shard, lookup, silent).or_else(|| look_up_here(shared, shard, lookup, silent))
-}
-
-/// `None` if the newest part that the lookup may need is here, or if no holder of it gives an answer.
-fn ask_a_holder(shared: &Shared, shard: ShardId, lookup: &Lookup, silent: &[ServerId]) -> Option<Found> {
-    let (replica, manifest) = (shared.replica(LogId::Shard(shard))?, shared.manifest(shard)?);
-    let (piece, flushes) = scope(lookup, shard);
-    let (folder, segment) = (replica.folder.as_ref()?, manifest.overlapping(flushes).last()?);
-    if folder.description(PieceId { segment: segment.id, piece }).is_some() || segment.archived.is_some() {
-        return None;
-    }
-    let holders = segment.seal.map(|seal| seal.holders).or(manifest.target)?;
-    let sources = Sources::new(shared, folder, silent, Urgency::Query);
-    let request = Request::Lookup { shard, lookup: lookup.clone(), silent: silent.to_vec() };
-    holders.iter().filter(|(_, pieces)| pieces.contains(piece)).find_map(|(holder, _)| {
-        let Reply::Found(found) = sources.ask(holder, &request)? else { return None };
-        Some(found)
-    })
-}
-
-pub fn look_up_here(shared: &Shared, shard: ShardId, lookup: &Lookup, silent: &[ServerId]) -> Option<Found> {
-    read(shared, shard, lookup, silent, None)
-}
-
-pub fn look_up_in_archive(
-    shared: &Shared,
-    shard: ShardId,
-    lookup: &Lookup,
-    silent: &[ServerId],
-) -> Option<Found> {
-    read(shared, shard, lookup, silent, archive::connect(shared, None).ok().as_deref())
-}
-
-fn read(
-    shared: &Shared,
-    shard: ShardId,
-    lookup: &Lookup,
-    silent: &[ServerId],
-    archive: Option<&Connection>,
-) -> Option<Found> {
-    let replica = shared.replica(LogId::Shard(shard))?;
-    let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
-    let sources = Sources::new(shared, folder, silent, Urgency::Query);
-    let (mut damaged, mut bad_copies) = (Vec::new(), Vec::new());
-    let found = (0..MAX_TRIES).find_map(|_| {
-        let manifest = shared.manifest(shard)?;
-        let reader = Reader {
-            archive,
-            damaged: &damaged,
-            bad_copies: &bad_copies,
-            ..Reader::new(&sources, &manifest, shard, lookup)?
-        };
-        let found = match lookup {
-            Lookup::Session { session, seqs, kept, most_bytes } => {
-                reader.session(*session, seqs.clone(), kept.since, *most_bytes)
-            }
-            Lookup::Scan(scan) => reader.scan(scan, shared.data_dir.tuning().reports_a_scan).map(Some),
-        };
-        match found {
-            Err(Error::Unavailable(id)) if manifest.is_archived(id.segment) => {
-                Some(Found::ArchiveUnavailable)
-            }
-            Err(Error::Damaged { id, why }) if manifest.is_archived(id.segment) => {
-                let (object, _) = manifest.holding(id.segment.last)?.object(id.piece)?;
-                tracing::debug!("shard {shard}: {object} in the archive is damaged: {why}");
-                archive?.forget(object);
-                damaged.push(object);
-                None
-            }
-            Err(Error::Unreadable { id, .. }) if manifest.is_archived(id.segment) => {
-                let (object, _) = manifest.holding(id.segment.last)?.object(id.piece)?;
-                indexes::discard(folder, object);
-                bad_copies.push(object);
-                None
-            }
-            found => found.map_err(|error| shared.put_up_with(folder, error)).ok()?,
-        }
-    });
-    found.or(damaged.first().map(|object| Found::ArchiveDamaged(*object)))
-}
-
 /// The part that a lookup reads, and the flushes that it may need that part of.
-fn scope(lookup: &Lookup, shard: ShardId) -> (Piece, Range<u64>) {
+pub fn scope(lookup: &Lookup, shard: ShardId) -> (Piece, Range<u64>) {
     match lookup {
         Lookup::Session { session, kept, .. } => (Piece::of(*session), kept.cuts.clone()),
         Lookup::Scan(scan) => (scan.part(shard), scan.cuts.clone()),
     }
 }
 
-struct Reader<'a> {
-    sources: &'a Sources<'a>,
-    shard: ShardId,
-    segments: &'a [Segment],
-    piece: Piece,
-    archive: Option<&'a Connection>,
+pub struct Reader<'a> {
+    pub sources: &'a Sources<'a>,
+    pub decoded: &'a Mutex<Cache>,
+    pub shard: ShardId,
+    pub segments: &'a [Segment],
+    pub piece: Piece,
+    pub archive: Option<(&'a Connection, &'a Remote)>,
     /// The objects that an earlier try found damaged.
-    damaged: &'a [Object],
+    pub damaged: &'a [Object],
     /// Those whose indexes on this disk it found damaged.
-    bad_copies: &'a [Object],
+    pub bad_copies: &'a [Object],
+    pub page_due: Instant,
+}
+
+/// The start of a page.
+#[derive(Default)]
+pub struct Gathered {
+    /// One session's, with the bytes of their payloads.
+    reports: Vec<Report>,
+    bytes: usize,
+    /// No earlier flush has any more of them.
+    resume_at: Option<u64>,
+
+    /// A scan's, with how many it has looked at and the last of those.
+    batch: Vec<u8>,
+    scanned: usize,
+    scanned_last: Option<Key>,
+}
+
+impl Gathered {
+    /// The page as far as it goes, if that is any distance.
+    pub fn take(&mut self) -> Option<Found> {
+        match self.scanned_last.take() {
+            None if self.reports.is_empty() => None,
+            None => Some(Found::Reports(mem::take(self).reports)),
+            stopped_after => {
+                Some(Found::Scanned { reports: Batch(mem::take(self).batch.into()), stopped_after })
+            }
+        }
+    }
 }
 
 /// Why a segment that might have mattered was passed over.
@@ -142,24 +85,6 @@ enum Obstacle {
 }
 
 impl<'a> Reader<'a> {
-    fn new(
-        sources: &'a Sources<'a>,
-        manifest: &'a Manifest,
-        shard: ShardId,
-        lookup: &Lookup,
-    ) -> Option<Self> {
-        let (piece, flushes) = scope(lookup, shard);
-        Some(Self {
-            sources,
-            shard,
-            segments: manifest.covering(flushes)?,
-            piece,
-            archive: None,
-            damaged: &[],
-            bad_copies: &[],
-        })
-    }
-
     /// A missing segment need not fail a query, whose reports may all be in others.
     fn open(&self, place: usize) -> Result<Result<Part<'a>, Obstacle>, Error> {
         let segment = &self.segments[place];
@@ -171,8 +96,8 @@ impl<'a> Reader<'a> {
             return match self.archive {
                 None => Ok(Err(Obstacle::Archived)),
                 Some(_) if self.damaged.contains(&object) => Ok(Err(Obstacle::Damaged(object))),
-                Some(archive) => {
-                    let source = Box::new(ObjectReader::new(archive, self.shard, (object, bytes)));
+                Some((connection, remote)) => {
+                    let source = Box::new(ObjectReader { remote, connection, object, bytes });
                     match indexes::open(self.sources.folder, object)
                         .filter(|_| !self.bad_copies.contains(&object))
                     {
@@ -182,7 +107,14 @@ impl<'a> Reader<'a> {
                 }
             };
         }
-        match self.sources.open_part(segment, id) {
+        let opened = match segment.seal.filter(|_| self.sources.folder.description(id).is_none()) {
+            Some(Seal { parts, .. }) => {
+                let source = Decoded { sources: self.sources, cache: self.decoded, segment, id, parts };
+                Part::open(Box::new(source), self.shard, id)
+            }
+            None => self.sources.open_part(segment, id),
+        };
+        match opened {
             Err(Error::Unavailable(id)) => Ok(Err(Obstacle::Unavailable(id))),
             opened => opened.map(Ok),
         }
@@ -224,16 +156,25 @@ impl<'a> Reader<'a> {
 
     /// Consecutive reports from the first of `seqs`, or why there are none. Those before `since` have
     /// expired, though their segment stays until all of it has.
-    fn session(
+    pub fn session(
         &self,
         session: SessionId,
         seqs: Range<u64>,
         since: GroupTime,
         most_bytes: usize,
+        gathered: &mut Gathered,
     ) -> Result<Option<Found>, Error> {
-        let (mut reports, mut bytes, mut obstacle) = (Vec::new(), 0, None);
-        let (mut stopped_at, began) = (None, Instant::now());
-        for place in self.search((session, seqs.start))?..self.segments.len() {
+        let Gathered { reports, bytes, resume_at, .. } = gathered;
+        let (mut obstacle, mut stopped_at) = (None, None);
+        let first = match *resume_at {
+            Some(flush) => self.segments.partition_point(|segment| segment.id.last < flush),
+            None => self.search((session, seqs.start))?,
+        };
+        for place in first..self.segments.len() {
+            // The next run must meet any obstacle again, or it could take a gap for an expiry.
+            if obstacle.is_none() {
+                *resume_at = Some(self.segments[place].id.first);
+            }
             // What is on servers' disks is read much faster by their holders, for the next page.
             if self.archive.is_some() && self.segments[place].archived.is_none() && !reports.is_empty() {
                 break;
@@ -263,7 +204,7 @@ impl<'a> Reader<'a> {
                 } else if report.position_ms < since.0 {
                     return Ok(go_on);
                 } else if report.seq == next {
-                    bytes += report.payload.len();
+                    *bytes += report.payload.len();
                     let LoggedReport { seq, position, received, payload, .. } = as_logged(report);
                     // Copied, or each report would keep its whole page in memory.
                     reports.push(Report {
@@ -272,25 +213,25 @@ impl<'a> Reader<'a> {
                         received,
                         payload: Bytes::copy_from_slice(payload),
                     });
-                    if next + 1 < seqs.end && bytes < most_bytes {
+                    if next + 1 < seqs.end && *bytes < most_bytes {
                         return Ok(go_on);
                     }
                 }
                 Ok(ControlFlow::Break(Some(report.seq)))
             });
             stopped_at = visited?.break_value().flatten();
-            if stopped_at.is_some() || !reports.is_empty() && began.elapsed() > PAGE_TIMEOUT {
+            if stopped_at.is_some() || !reports.is_empty() && Instant::now() >= self.page_due {
                 break;
             }
         }
         match obstacle {
-            _ if !reports.is_empty() => Ok(Some(Found::Reports(reports))),
+            _ if !reports.is_empty() => Ok(gathered.take()),
             Some(obstacle) => obstacle.into_outcome().map(Some),
             None => Ok((since.0 > 0).then_some(Found::Expired { first_kept: stopped_at })),
         }
     }
 
-    fn scan(&self, scan: &Scan, max_scanned: usize) -> Result<Found, Error> {
+    pub fn scan(&self, scan: &Scan, max_scanned: usize, gathered: &mut Gathered) -> Result<Found, Error> {
         let mut parts = Vec::new();
         for place in 0..self.segments.len() {
             match self.open(place)? {
@@ -298,20 +239,21 @@ impl<'a> Reader<'a> {
                 Err(obstacle) => return obstacle.into_outcome(),
             }
         }
-        let (mut reports, mut scanned) = (Vec::new(), 0);
-        let visited = interleave(&parts, scan.first_key(), |report| {
+        let Gathered { batch, scanned, scanned_last, .. } = gathered;
+        let from = Scan { after: scanned_last.or(scan.after), ..scan.clone() }.first_key();
+        let visited = interleave(&parts, from, |report| {
             let report = as_logged(report);
             if scan.positions.contains(&report.position) {
-                Batch::put(&report, &mut reports);
+                Batch::put(&report, batch);
             }
-            scanned += 1;
-            Ok(match reports.len() >= scan.most_bytes || scanned == max_scanned {
+            (*scanned, *scanned_last) = (*scanned + 1, Some(report.key()));
+            Ok(match batch.len() >= scan.most_bytes || *scanned == max_scanned {
                 true => ControlFlow::Break(report.key()),
                 false => ControlFlow::Continue(()),
             })
         });
         let stopped_after = visited?.break_value().or(Scan::end_of(self.piece, self.shard));
-        Ok(Found::Scanned { reports: Batch(reports.into()), stopped_after })
+        Ok(Found::Scanned { reports: Batch(mem::take(batch).into()), stopped_after })
     }
 }
 

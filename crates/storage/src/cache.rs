@@ -1,14 +1,14 @@
-//! The ranges of archived objects that were read last.
+//! The ranges of parts that were last read from the archive, or from peers.
 //!
 //! One query reads the same row group twice, and the next page of a query or of the feed starts where the
-//! last one ended. So a small cache spares the store most requests.
+//! last one ended. So a small cache spares them most requests.
 
 use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 use directory::Object;
 
-const MAX_BYTES: usize = 32 << 20;
+const MAX_BYTES: usize = 64 << 20;
 /// They are searched one by one, which takes microseconds beside a request's milliseconds.
 const MAX_RANGES: usize = 1024;
 

@@ -1,0 +1,90 @@
+//! Too many queries cost only the excess, and only while they last. Every answer is checked as usual.
+
+use std::time::Duration;
+
+use directory::{Archive, ServerId};
+use wrenfield_simulation::{Calls, DiskFault, Effect, Fault, OnDisk, Queries, Shape, World};
+
+const VEHICLES: usize = 30;
+const SECOND: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_millis(20);
+
+/// Its history is on disks that are a long round trip apart, and together they give about 600 lookups a second.
+fn with_history(seed: u64) -> World {
+    let (cut_bytes, delay_a_site) = (32 << 10, Duration::from_millis(20));
+    let mut world = World::new(seed, Shape { cut_bytes, delay_a_site, ..Shape::calm(5, 1, VEHICLES) });
+    world.run_until_whole(60 * SECOND);
+    (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 100));
+    world.run_until_acked(60 * SECOND);
+    world.command(server::Request::Cut);
+    world.run_for(10 * SECOND);
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::SlowReads(id, Duration::from_millis(3))));
+    world
+}
+
+/// Returns what became of queries meanwhile.
+fn query(world: &mut World, per_s: u32, seconds: u32) -> Queries {
+    let steps_a_second = SECOND.div_duration_f64(STEP) as u32;
+    world.take_queries();
+    for _ in 0..seconds * steps_a_second {
+        (0..per_s / steps_a_second).for_each(|_| world.query_old_reports());
+        world.run_for(STEP);
+    }
+    world.take_queries()
+}
+
+#[test]
+fn a_burst_of_queries_and_a_restart_leave_no_lasting_collapse() {
+    let mut world = with_history(1);
+    let burst = query(&mut world, 6000, 3);
+    assert!(burst.refused > burst.answered, "that was no overload: {burst:?}");
+    assert!(burst.answered > 3 * 400 && burst.timed_out == 0, "{burst:?}");
+
+    world.inflict(Fault::Terminate(ServerId(2)));
+    query(&mut world, 6000, 3);
+    world.inflict(Fault::Restart(ServerId(2), OnDisk::Kept));
+    query(&mut world, 200, 3);
+
+    let after = query(&mut world, 200, 5);
+    assert!(after.answered > 950 && after.refused + after.timed_out == 0, "{after:?}");
+}
+
+#[test]
+fn queries_are_decoded_round_a_holder_that_is_paused_or_whose_reads_hang() {
+    let hung_reads = DiskFault::of(Calls::Reads, "shards/", Effect::Hang);
+    for fault in [Fault::Pause(ServerId(3)), Fault::FailDisk(ServerId(3), hung_reads)] {
+        let mut world = with_history(2);
+        world.inflict(fault.clone());
+        query(&mut world, 100, 8);
+
+        let during = query(&mut world, 100, 5);
+        assert!(during.answered > 350 && during.refused == 0, "with {fault:?}: {during:?}");
+    }
+}
+
+#[test]
+fn a_few_queries_are_answered_though_one_server_is_dead_and_anothers_reads_hang() {
+    let mut world = with_history(4);
+    world.inflict(Fault::CutPower(ServerId(1)));
+    world.run_for(5 * SECOND);
+    world.inflict(Fault::FailDisk(ServerId(3), DiskFault::of(Calls::Reads, "shards/", Effect::Hang)));
+    query(&mut world, 50, 10);
+
+    let during = query(&mut world, 50, 5);
+    assert!(during.answered > 200 && during.refused + during.timed_out == 0, "{during:?}");
+}
+
+#[test]
+fn a_burst_of_queries_for_the_archive_leaves_none_either() {
+    let mut world = with_history(3);
+    world.set_archive(Archive::new("store".into(), 3));
+    world.run_until(400 * SECOND, |world| {
+        (world.reports_in_archive() < VEHICLES * 100).then(|| "some history is not archived".into())
+    });
+    let burst = query(&mut world, 20_000, 2);
+    assert!(burst.refused > 0 && burst.answered > 2 * 400, "{burst:?}");
+    query(&mut world, 400, 5);
+
+    let after = query(&mut world, 400, 5);
+    assert!(after.answered > 1900 && after.refused + after.timed_out == 0, "{after:?}");
+}

@@ -1,0 +1,59 @@
+//! Reads reports back from history: one session's for a query, and a span of time for the feed.
+//!
+//! No thread here waits for a network. One [dispatcher] decides everything and touches no disk, and a few
+//! workers read the disk and decode.
+//!
+//! - A lookup concerns one part of each segment. It is sent whole, as a message, to a server that holds that part.
+//! - If none answers, or the part is archived, it is done here. A worker goes as far as it can with the
+//!   [bytes to hand](remote), and names those that it lacks. The dispatcher asks for them, and has the
+//!   [query] run again when they have come.
+
+mod decoded;
+mod dispatcher;
+mod peers;
+mod query;
+mod reader;
+mod remote;
+mod workers;
+
+use std::sync::Arc;
+
+use directory::ServerId;
+use host::{sync::mpsc, time::Instant};
+use server::{HistoryRead, ReadMessage};
+
+use self::dispatcher::{Dispatcher, Input};
+use crate::{Threads, shared::Shared};
+
+pub struct Reads {
+    inputs: Arc<mpsc::Sender<Input>>,
+    _dispatcher: Threads,
+}
+
+impl Reads {
+    pub fn start(shared: &Arc<Shared>) -> Self {
+        let (inputs, received) = mpsc::channel();
+        let inputs = Arc::new(inputs);
+        let (dispatcher, mut thread) = (Dispatcher::new(shared, &inputs), Threads::default());
+        thread.spawn("dispatch-reads", move || dispatcher.run(&received));
+        Self { inputs, _dispatcher: thread }
+    }
+
+    pub fn begin(&self, id: u64, read: HistoryRead) {
+        self.send(Input::Read { id, read, came: Instant::now() });
+    }
+
+    pub fn receive(&self, from: ServerId, message: ReadMessage) {
+        self.send(Input::Message { from, message, came: Instant::now() });
+    }
+
+    fn send(&self, input: Input) {
+        self.inputs.send(input).ok();
+    }
+}
+
+impl Drop for Reads {
+    fn drop(&mut self) {
+        self.send(Input::Stop);
+    }
+}
