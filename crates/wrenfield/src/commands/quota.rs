@@ -3,8 +3,9 @@
 use std::num::NonZeroU32;
 
 use authority::Paths;
+use wire::MAX_REPORT_BYTES;
 
-use crate::{group::Target, text};
+use crate::{consent::Consent, group::Target, text};
 
 /// Show or set how much each vehicle may save; what is left out stays as it is
 #[derive(clap::Args)]
@@ -19,6 +20,8 @@ pub struct Quota {
     #[arg(long)]
     backlog: Option<u32>,
     #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
     target: Target,
 }
 
@@ -31,6 +34,14 @@ impl Quota {
             bytes_per_s: self.bytes_per_s.unwrap_or(present.bytes_per_s),
             backlog: self.backlog.unwrap_or(present.backlog),
         };
+        // Probes are under no quota, so `status` would go on saying that reports are taken.
+        if let Some(rate) = self.bytes_per_s.filter(|rate| (rate.get() as usize) < MAX_REPORT_BYTES) {
+            self.consent.ask(&format!(
+                "That could hold back every vehicle: at {} a second, one report of the longest size takes {} s.",
+                text::count(rate.get(), "byte"),
+                MAX_REPORT_BYTES.div_ceil(rate.get() as usize)
+            ))?;
+        }
         // Even if it looks unchanged, since the server that was asked may have an old directory.
         if self.reports_per_s.is_some() || self.bytes_per_s.is_some() || self.backlog.is_some() {
             group.finish(|server| server.set_quota(quota))?;

@@ -8,6 +8,7 @@ use authority::{Authority, Paths};
 use directory::{Layout, Member, Recovery, ServerId, Statements};
 
 use crate::{
+    consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
     text,
 };
@@ -26,15 +27,19 @@ pub struct Recover {
     #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
     reinstate: Option<Vec<u16>>,
     #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
     target: Target,
 }
 
 impl Recover {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::open(paths.dir())?;
+        let members = authority.plan().members()?;
+        let stolen = self.stolen.iter().map(|it| find_server(&members, it)).collect::<Result<_, _>>()?;
+        self.ask_if_needed(&stolen, &authority, paths)?;
         // First, so that nothing below listens to a thief.
-        for server in &self.stolen {
-            let id = find_server(&authority.plan().members()?, server)?;
+        for id in stolen {
             authority.servers().retire(id)?;
         }
         let mut group = self.target.connect(paths)?;
@@ -98,6 +103,36 @@ impl Recover {
         }
         println!("repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair");
         Ok(())
+    }
+
+    /// `remove` would refuse a third of a log's servers. A thief's lies can add or spare a question, and no more.
+    fn ask_if_needed(
+        &self,
+        stolen: &BTreeSet<ServerId>,
+        authority: &Authority,
+        paths: &Paths,
+    ) -> anyhow::Result<()> {
+        let (named, others): (BTreeMap<_, _>, _) =
+            authority.plan().members_in_service()?.into_iter().partition(|(id, _)| stolen.contains(id));
+        if named.is_empty() {
+            return Ok(());
+        }
+        let group = self.target.connect(paths)?;
+        let seen = group.at_each(&others, |server| server.with_timeout(PROBE_TIMEOUT).directory());
+        let latest = seen.into_values().flatten().max_by_key(|it| it.version);
+        let mut layout = latest.map_or_else(|| authority.directory().layout.clone(), |it| it.layout);
+        layout.removed = authority.plan().retired().chain(named.keys().copied()).collect();
+        let logs = layout.placements().map(|(log, _)| log);
+        let stopped = Vec::from_iter(logs.filter(|log| layout.lost_holders(*log).is_some()));
+        if stopped.is_empty() {
+            return Ok(());
+        }
+        self.consent.ask(&format!(
+            "This removes {} for good.\n* That would stop {}, until `wrenfield write-off`, which may lose \
+             acknowledged reports.\nIf a server is only down, start it instead.",
+            text::servers(&Vec::from_iter(named.into_keys())),
+            text::logs(&stopped)
+        ))
     }
 }
 

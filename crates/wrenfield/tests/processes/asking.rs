@@ -137,3 +137,29 @@ fn a_dead_server_is_not_removed_unasked_while_a_shard_waits_for_it() {
     assert_mentions(&group.shell.refuse("remove 1"), &["for good", "can say what that would do", "--yes"]);
     assert!(group.api(4).directory().unwrap().layout.removed.is_empty());
 }
+
+#[test]
+fn a_recovery_does_not_give_up_three_of_a_shards_servers_unasked() {
+    let group = bootstrapped();
+
+    for named in ["1 2 3", "1 2 3 4 5"] {
+        let refusal = group.shell.refuse(&format!("recover {named}"));
+        assert_mentions(&refusal, &["for good", "would stop the control group and shards", "--yes"]);
+    }
+
+    assert_eq!(group.paths.read_plan().unwrap().retired().count(), 0);
+    group.send("unharmed", 1, 60).succeeds();
+    group.shell.run("recover 1 2");
+    assert_mentions(&group.shell.refuse("recover 3"), &["would stop"]);
+}
+
+#[test]
+fn a_quota_that_could_hold_back_every_vehicle_is_not_set_unasked() {
+    let group = Group::new();
+    group.run("quota --bytes-per-s 4000");
+
+    assert_mentions(&group.refuse("quota --bytes-per-s 4"), &["every vehicle", "256 s", "--yes"]);
+
+    assert_mentions(&group.run("quota"), &["4,000 bytes"]);
+    assert_mentions(&group.run("quota --bytes-per-s 4 --yes"), &["4 bytes"]);
+}
