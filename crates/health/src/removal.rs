@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use directory::{DiskLevel, LogId, REPLICAS, SPARE_REPLICAS, ServerId};
-use server::{Census, GroupStatus, Health, LogStatus, Spread};
+use server::{Census, GroupStatus, Health, LogStatus, ServerStatus, Slowness, Spread};
 
 use crate::{
     has_heard_from_control,
@@ -92,13 +92,9 @@ impl Question<'_> {
             LogId::Shard(_) => Some(census_of(seen).ok_or(Objection::Unknown(log))?),
         };
         let GroupStatus { layout, servers, .. } = self.status;
-        let has_room = |voter| {
-            let disk = servers.get(&voter).and_then(|server| server.disk.as_ref());
-            log == LogId::Control || disk.is_none_or(|disk| disk.space.level() == DiskLevel::Ample)
-        };
         let counts = |voter: &ServerId| {
             is_sound(*voter, seen, layout)
-                && has_room(*voter)
+                && (log == LogId::Control || servers.get(voter).is_none_or(can_keep_flushing))
                 && census.is_none_or(|census| is_current(*voter, census, servers))
         };
         for voters in halves(seen) {
@@ -153,6 +149,12 @@ impl Question<'_> {
         let changes_nothing = self.removal == Removal::Stop && after.is_some() && after == before;
         if after >= Some(self.spare) || changes_nothing { Ok(()) } else { Err(after) }
     }
+}
+
+/// One that cannot is caught up only until its memory is full. A disk that is called slow may have hung.
+fn can_keep_flushing(server: &ServerStatus) -> bool {
+    let has_room = server.disk.as_ref().is_none_or(|disk| disk.space.level() == DiskLevel::Ample);
+    has_room && server.slow != Some(Slowness::Disk)
 }
 
 fn census_of(seen: &LogStatus) -> Option<&Census> {

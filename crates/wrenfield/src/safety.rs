@@ -45,7 +45,7 @@ fn describe(objections: Vec<Objection>) -> Vec<String> {
             Objection::Unknown(log) => (Some(log), "No leader can say yet".into(), "See `wrenfield status`."),
             Objection::Voters { spare: None, log } => (
                 Some(log),
-                "Fewer than three working voters with room would be left".into(),
+                "Fewer than three voters with working disks and room would be left".into(),
                 "Bring another back first.",
             ),
             Objection::Voters { log, .. } => (Some(log), "One more failure would then stop".into(), NO_SPARE),
