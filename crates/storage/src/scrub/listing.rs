@@ -1,4 +1,5 @@
-//! Looks for files that have vanished. A scrub would take days to miss them, and a listing takes milliseconds.
+//! Looks for files that have vanished or been cut short. A scrub would take days to miss them, and a listing takes
+//! milliseconds.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use crate::{Failure, lock, replica::CHECKPOINT, shared::Shared};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_INTERVAL: Duration = Duration::from_secs(30);
-/// A few hundred times what it takes to list one.
+/// About a hundred times what it takes to look at one.
 const INTERVAL_A_PIECE: Duration = Duration::from_micros(400);
 
 pub fn keep_listing(shared: &Shared) {
@@ -53,10 +54,18 @@ fn look_for_everything(shared: &Shared) -> Result<u32, Failure> {
 
 fn look_for_pieces(folder: &Folder) -> Result<u32, Failure> {
     let (expected, found) = (folder.list(), pieces_in(folder.path())?);
-    for &(id, _) in &expected {
-        // A listing may miss a file that is being replaced.
-        if found.binary_search(&id).is_err() && !fs::exists(folder.path().join(file_name(id))) {
-            folder.note(&Error::Damaged { id, why: "its file has been deleted".into() })?;
+    for &(id, description) in &expected {
+        // A file that is being replaced may be missing from a listing, or have another length than was expected.
+        match fs::metadata(folder.path().join(file_name(id))) {
+            Err(_) if found.binary_search(&id).is_err() => {
+                folder.note(&Error::Damaged { id, why: "its file has been deleted".into() })?;
+            }
+            Ok(file) if file.len != description.bytes => {
+                if let Err(error) = folder.checked(id) {
+                    folder.note(&error)?;
+                }
+            }
+            _ => {}
         }
     }
     Ok(expected.len() as u32)

@@ -80,6 +80,27 @@ fn files_that_vanish_from_two_servers_are_rebuilt_before_a_third_is_safe_to_wipe
     assert!(group.query("lorry") == reports);
 }
 
+/// No query, and so no sampled read, ever opens parity.
+#[test]
+fn parity_that_is_cut_short_on_two_servers_is_rebuilt_before_a_third_is_safe_to_wipe() {
+    let group = Group::new();
+    let (shard, reports) = fill(&group);
+    let large = holders(&group, shard).map(|id| (id, group.segments(id, shard).into_iter().find(is_large)));
+    let (parity, part): (Vec<_>, Vec<_>) =
+        large.into_iter().partition(|(_, file)| file.as_ref().unwrap().extension().unwrap() == "parity");
+    let third = part[0].0;
+
+    for (_, file) in parity {
+        fs::File::options().write(true).open(file.unwrap()).unwrap().set_len(1000).unwrap();
+    }
+    assert_mentions(&group.run(&format!("safe-to wipe {third} --wait")), &["safe to wipe"]);
+    empty(&group, third);
+    let _restarted = group.start_server(third);
+
+    assert_eq!(ask(&group, "status --wait").0, 0);
+    assert!(group.query("lorry") == reports);
+}
+
 #[test]
 fn servers_that_start_on_damaged_history_are_not_healthy_until_it_is_repaired() {
     let group = Group::new();
