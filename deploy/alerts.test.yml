@@ -201,6 +201,32 @@ tests:
         exp_samples:
           - { labels: '{alertname="WrenfieldAcksFallen"}', value: 1 }
 
+  - name: one well server that no packet reaches, but not one that is drained, quiet, or was standing in
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *reports
+      - *acks
+      - { series: 'wrenfield_acks_total{instance="deaf"}', values: 0+1000x80 80000x80 }
+      - { series: 'wrenfield_acks_total{instance="drained"}', values: 0+1000x80 80000x80 }
+      - { series: 'wrenfield_acks_total{instance="quiet"}', values: 0+1x80 80x80 }
+      - { series: 'wrenfield_acks_total{instance="stand-in"}', values: 0x59 0+1000x20 20000x80 }
+      - { series: 'wrenfield_healthy{instance="deaf", health="healthy"}', values: 1x160 }
+      - { series: 'wrenfield_healthy{instance="drained", health="draining"}', values: _x80 0x80 }
+      - { series: 'wrenfield_healthy{instance="quiet", health="healthy"}', values: 1x160 }
+      - { series: 'wrenfield_healthy{instance="stand-in", health="healthy"}', values: 1x160 }
+    promql_expr_test:
+      - *quiet
+    alert_rule_test:
+      - alertname: WrenfieldServerSilent
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: "1 healthy servers have stopped acknowledging. Check their routes and firewalls, or `wrenfield drain` them."
+
   - name: but not a new group that has had no report yet
     interval: 15s
     input_series:

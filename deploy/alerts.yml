@@ -50,6 +50,21 @@ groups:
         annotations:
           summary: "Acks are under a twentieth of the last day's rate. Check the routes, the router and the firewall, and REFUSED in `wrenfield status`."
 
+      # One server's share is too small for that to notice. Its usual rate is a median, so that one which has stood in
+      # for another for some hours is not missed when the routes go back.
+      - record: instance:wrenfield_acks:rate2m
+        expr: rate(wrenfield_acks_total[2m])
+      - alert: WrenfieldServerSilent
+        expr: |
+          count(
+            instance:wrenfield_acks:rate2m < 0.05 * (quantile_over_time(0.5, instance:wrenfield_acks:rate2m[1d]) > 1)
+            and on (instance) wrenfield_healthy == 1
+          ) unless on () ALERTS{alertname=~"WrenfieldAcksFallen|WrenfieldNotAcknowledging"}
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} healthy servers have stopped acknowledging. Check their routes and firewalls, or `wrenfield drain` them."
+
       - alert: WrenfieldAcksSlow
         expr: 1 - sum(rate(wrenfield_ack_seconds_bucket{le="0.25"}[2m])) / sum(rate(wrenfield_ack_seconds_count[2m])) > 0.01
         for: 5m

@@ -189,3 +189,18 @@ and excused it in the check (`f530b81`). It now ignores only entries, and the ex
 
 **`root retire` claimed too much.** It said that the old root's certificates "open nothing". With a copy of the old authority, a reviewer enrolled two vehicles before the rollover, and both saved reports after the retirement.
 They were registered, as every honest vehicle is, and the group cannot tell the two apart. The command and the guides now say so, and what to do.
+
+## A second look at `healthy`
+
+Someone who had not written [the verdict](health-from-evidence.md) attacked it on real processes. Each fix has a test in `wrenfield/tests/processes` or `deploy/alerts.test.yml`.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| **`safe-to stop` agreed, and the shard stalled.** Two followers' flushes had hung, and `status` named both | Their logs were still caught up, as they are until memory is full of flushes. Ejection knew of the disks, and `safe-to` did not ask it | A voter whose disk is called slow is not counted |
+| **`safe-to wipe` agreed, and history was lost.** Parity had been cut short on two servers | The listing went by names, and sampled reads never open parity | The listing compares lengths too |
+| `recover 1 2 3` removed three of five servers for good, unasked | `remove` refuses a third, but `recover` writes its own layout | It asks |
+| `quota --bytes-per-s 1` held back every vehicle unasked, and `status` said `healthy` | Probes are under no quota | It asks below one longest report a second |
+| A firewall dropped one server's packets, and no alert covered that | Only the whole group's acks were watched | `WrenfieldServerSilent` compares each server with its own median |
+
+**Open: `safe-to` reserves nothing.** Run on all five machines at once, it told each that its disk could be wiped. The guides say to take one at a time. A cure needs a lease: the asker
+announces itself, waits for fresh evidence as it does now, and counts as gone every server that was announced before it.
