@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{ServerId, SiteId};
+use directory::{Directory, ServerId, SiteId};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -31,4 +31,15 @@ fn founders_that_return_empty_behind_a_partition_save_nothing_and_end_no_keys() 
         world.audit();
         assert_eq!(world.epochs_offered_by(ServerId(6)), epochs, "seed {seed}");
     }
+}
+
+#[test]
+fn a_directory_that_lacks_the_control_groups_last_move_loses_whatever_its_version() {
+    let mut world = World::new(1, Shape::calm(5, 1, 1));
+    world.run_until_whole(Duration::from_secs(10));
+    let [mut rightful, mut forked] = [(); 2].map(|()| Directory::clone(world.directory()));
+    rightful.layout.control.settled_at.generation += 3;
+    forked.version += 1000;
+
+    assert!(rightful.merged(&forked) == rightful && forked.merged(&rightful) == rightful);
 }

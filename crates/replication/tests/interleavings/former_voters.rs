@@ -132,6 +132,23 @@ fn its_followers_leave_it_when_they_hear_of_the_move() {
 }
 
 #[test]
+fn its_checkpoint_is_refused_by_whoever_knows_of_the_move_however_far_it_has_got() {
+    let mut bench = revived();
+    let (settled_at, rightful) = (bench.server(6).replica.position(), bench.server(6).replica.checkpoint());
+    while bench.server(3).replica.applied() <= settled_at.index {
+        bench.propose(3, "later");
+        bench.work(3, &ALL);
+    }
+    let forked = bench.server(3).replica.checkpoint();
+    assert!(bench.server(6).replica.is_of_a_fork(&forked));
+
+    bench.start(7, SavedLog::default());
+    let empty = &mut bench.server(7).replica;
+    empty.set_roster(Roster { settled_at, ..Roster::default() });
+    assert!(empty.is_of_a_fork(&forked) && !empty.is_of_a_fork(&rightful));
+}
+
+#[test]
 fn a_replica_that_has_committed_what_its_leader_lacks_falls_silent() {
     let (mut bench, mut other) = (Bench::founded(), Bench::founded());
     other.forget_leader(&[2, 3, 4]);
