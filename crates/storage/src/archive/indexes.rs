@@ -38,8 +38,13 @@ fn path_of(folder: &Folder, object: Object) -> PathBuf {
     copies_in(folder).join(object.to_string()).with_extension("index")
 }
 
-pub fn open(folder: &Folder, object: Object) -> Option<Source<'static>> {
-    history::source_at(&path_of(folder, object), object.id).ok()
+/// The part in `source`, with its indexes read from here. A power cut may have torn any number of copies, so
+/// one that will not open is passed over at once, and does not cost the lookup one of its tries.
+pub fn open<'a>(folder: &Folder, object: Object, source: Source<'a>) -> Option<Part<'a>> {
+    let copy = history::source_at(&path_of(folder, object), object.id).ok()?;
+    Part::open_with_indexes(source, copy, folder.shard(), object)
+        .inspect_err(|_| discard(folder, object))
+        .ok()
 }
 
 /// For a copy that has failed its checks. The next pass fetches it again.

@@ -97,13 +97,10 @@ impl<'a> Reader<'a> {
                 None => Ok(Err(Obstacle::Archived)),
                 Some(_) if self.damaged.contains(&object) => Ok(Err(Obstacle::Damaged(object))),
                 Some((connection, remote)) => {
-                    let source = Box::new(ObjectReader { remote, connection, object, bytes });
-                    match indexes::open(self.sources.folder, object)
-                        .filter(|_| !self.bad_copies.contains(&object))
-                    {
-                        Some(indexes) => Part::open_with_indexes(source, indexes, self.shard, object).map(Ok),
-                        None => Part::open(source, self.shard, id).map(Ok),
-                    }
+                    let source = || Box::new(ObjectReader { remote, connection, object, bytes });
+                    let is_usable = !self.bad_copies.contains(&object);
+                    let near = is_usable.then(|| indexes::open(self.sources.folder, object, source()));
+                    near.flatten().map_or_else(|| Part::open(source(), self.shard, id), Ok).map(Ok)
                 }
             };
         }

@@ -161,6 +161,15 @@ fn a_bad_copy_of_an_index_changes_no_answer_and_is_replaced() {
     assert!(copies.iter().map(|copy| fs::read(copy).unwrap()).eq(intact));
 }
 
+/// They are never synced, so a power cut soon after they were fetched leaves them all empty.
+#[test]
+fn a_lookup_succeeds_however_many_copies_are_empty() {
+    let archived = Archived::new(40);
+    archived.copies().iter().for_each(|copy| fs::write(copy, "").unwrap());
+
+    archived.requests_for(STEADY, 0..40);
+}
+
 #[test]
 fn the_copy_of_an_index_goes_when_its_object_expires() {
     let mut archived = Archived::new(5);
