@@ -428,9 +428,9 @@ impl Hosted {
             (Done::Transferred { id, outcome, .. }, _) => {
                 local.notify(self.log, Call::Transferred { id, outcome })
             }
-            (Done::Swept { damaged, intact, undeleted, .. }, Machine::Shard(shard)) => {
+            (Done::Swept { as_of, damaged, intact, undeleted, .. }, Machine::Shard(shard)) => {
                 if let Some(archiver) = &mut shard.archiver {
-                    archiver.on_swept(damaged, &intact, undeleted);
+                    archiver.on_swept(as_of, damaged, &intact, undeleted);
                 }
             }
             (Done::Sampled { object, fault, .. }, Machine::Shard(shard)) => shard.on_sampled(object, fault),

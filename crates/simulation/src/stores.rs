@@ -195,6 +195,13 @@ impl World {
         self.set_archive(Archive::new(url.into(), present.after_s));
     }
 
+    /// The names of all that is in the shards' folders of the archive, whether history or not.
+    pub fn names_in_archive(&self) -> Vec<String> {
+        let Some(url) = self.archive_url.clone() else { return Vec::new() };
+        let listed = done(self.stores.state().bucket((url, None)).objects.list(None).try_collect::<Vec<_>>());
+        listed.into_iter().map(|it| it.location.to_string()).filter(|name| name.contains("/shard-")).collect()
+    }
+
     /// How many objects the archive has, and how many have ever been written to any store.
     pub fn objects_and_uploads(&self) -> (usize, u64) {
         (self.archived().len(), self.stores.state().uploads)

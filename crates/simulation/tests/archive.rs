@@ -120,3 +120,36 @@ fn retention_empties_the_archive() {
     world.run_until(seconds(60), |world| (world.reports_in_archive() > 0).then(|| "reports are left".into()));
     world.audit();
 }
+
+/// Makes the routine sweep hours away, and lets all history expire while the store is down for `outage`.
+fn expire_everything(world: &mut World, outage: Duration) {
+    world.set_archive(Archive::new("first".into(), 86_400));
+    world.run_for(seconds(20));
+    world.inflict(Fault::Store(StoreFault::Down, outage));
+    world.retain(seconds(5));
+    world.run_until(seconds(60), |world| Some(format!("{} is left", world.names_in_archive().first()?)));
+}
+
+#[test]
+fn retention_leaves_no_receipt_of_an_upload_that_was_never_read_back() {
+    let has_receipt = |world: &World| world.names_in_archive().iter().any(|name| name.ends_with(".receipt"));
+    let mut world = archiving(21);
+    world.run_for(seconds(10));
+    while !has_receipt(&world) {
+        world.run_for(Duration::from_millis(5));
+    }
+    world.servers().into_iter().for_each(|server| world.inflict(Fault::Kill(server)));
+    world.servers().into_iter().for_each(|server| world.inflict(Fault::Restart(server, OnDisk::Kept)));
+    drain(&mut world);
+
+    expire_everything(&mut world, Duration::ZERO);
+}
+
+#[test]
+fn what_expires_while_the_store_is_down_is_deleted_soon_after_it_is_back() {
+    let mut world = archiving(22);
+    world.run_for(seconds(20));
+    drain(&mut world);
+
+    expire_everything(&mut world, seconds(20));
+}

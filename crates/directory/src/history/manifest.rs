@@ -97,6 +97,11 @@ impl Manifest {
         self.flushes
     }
 
+    /// The first flush that has not expired.
+    pub fn first_kept(&self) -> u64 {
+        self.segments.first().map_or(self.flushes, |first| first.id.first)
+    }
+
     /// The segment that holds a flush, unless that has expired or is yet to be made.
     pub fn holding(&self, flush: u64) -> Option<&Segment> {
         self.overlapping(flush..flush.saturating_add(1)).first()
@@ -109,8 +114,7 @@ impl Manifest {
 
     /// Likewise, but only if they hold them all.
     pub fn covering(&self, flushes: Range<u64>) -> Option<&[Segment]> {
-        let first_kept = self.segments.first().map_or(self.flushes, |first| first.id.first);
-        (flushes.is_empty() || first_kept <= flushes.start && flushes.end <= self.flushes)
+        (flushes.is_empty() || self.first_kept() <= flushes.start && flushes.end <= self.flushes)
             .then(|| self.overlapping(flushes))
     }
 

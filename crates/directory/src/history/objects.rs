@@ -88,7 +88,7 @@ impl Manifest {
     }
 
     pub fn has_expired(&self, object: Object) -> bool {
-        object.id.segment.last < self.segments().first().map_or(self.flushes(), |first| first.id.first)
+        object.id.segment.last < self.first_kept()
     }
 
     /// Whether other objects hold all of this one's reports, as they do when a compaction overtook its upload.

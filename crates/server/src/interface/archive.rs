@@ -46,6 +46,15 @@ pub struct Sweep {
     pub to_read: Vec<Object>,
 }
 
+/// The archive's epoch, and the first flush that had not expired. A change of either calls for a sweep.
+pub type SweptAsOf = (u64, u64);
+
+impl Sweep {
+    pub fn as_of(&self) -> SweptAsOf {
+        (self.epoch, self.manifest.first_kept())
+    }
+}
+
 /// Reads and checks the start of an object, from the store and not from any cache.
 pub struct Sample {
     pub shard: ShardId,

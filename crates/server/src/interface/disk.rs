@@ -12,7 +12,9 @@ use replication::{Checkpointed, Index, LogWrite, Proof, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use crate::{Batch, Cut, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep, Transfer, Transferred};
+use crate::{
+    Batch, Cut, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep, SweptAsOf, Transfer, Transferred,
+};
 
 /// What a starting server found on its disk. Any part may be old or missing.
 #[derive(Default)]
@@ -265,6 +267,7 @@ pub enum Done {
     /// A sweep that fails says nothing.
     Swept {
         shard: ShardId,
+        as_of: SweptAsOf,
         damaged: Vec<Object>,
         /// Those that it read whole, and found right.
         intact: Vec<Object>,

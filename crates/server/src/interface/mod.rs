@@ -11,7 +11,7 @@ mod reads;
 mod request;
 mod status;
 
-pub use archive::{ArchiveProgress, Sample, Sweep, Transfer, TransferStep, Transferred};
+pub use archive::{ArchiveProgress, Sample, Sweep, SweptAsOf, Transfer, TransferStep, Transferred};
 pub use counters::{Counters, Dropped};
 pub use disk::{
     Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Recipe, Saved, SavedDirectory,

@@ -10,7 +10,10 @@ use archive::{Error, Listed, Store};
 use directory::{Manifest, Object};
 use server::{Done, Sweep};
 
-use super::{Work, connect, spawn, transfer::RECEIPT_SUFFIX};
+use super::{
+    Work, connect, spawn,
+    transfer::{RECEIPT_SUFFIX, receipted_by},
+};
 use crate::shared::Shared;
 
 /// No transfer takes this long, so what it leaves behind is then of no use.
@@ -24,7 +27,8 @@ pub fn sweep(shared: &Arc<Shared>, sweep: Sweep) {
     });
 }
 
-fn carry_out(shared: &Shared, Sweep { shard, epoch, manifest, to_read }: &Sweep) -> Result<Done, Error> {
+fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
+    let Sweep { shard, epoch, manifest, to_read } = sweep;
     let connection = connect(shared, Some(*epoch))?;
     let (group, late) = (connection.group, SystemTime::now() - ABANDONED_AFTER);
     let orphaned_before = SystemTime::now() - shared.data_dir.tuning().orphan_grace;
@@ -54,11 +58,14 @@ fn carry_out(shared: &Shared, Sweep { shard, epoch, manifest, to_read }: &Sweep)
     // the log back, and given its flushes' numbers to other reports.
     let keeps_orphans =
         !damaged.is_empty() || shared.directory().is_none_or(|it| it.layout.write_offs.count > 0);
+    // An upload that a new leader or a compaction has overtaken is never read back, and so leaves its receipt.
+    let first_local = manifest.next_to_archive().map_or(manifest.flushes(), |next| next.id.first);
+    let is_spent = |name: &str| receipted_by(name).is_some_and(|object| object.id.segment.last < first_local);
     let is_garbage = |found: &&Listed| match Object::from_name(&found.name) {
         Some(object) if manifest.has_expired(object) => true,
         Some(object) => found.modified <= orphaned_before && !keeps_orphans && manifest.is_superseded(object),
         // Whatever else is in the folder is not ours.
-        None => found.modified < late && found.name.ends_with(RECEIPT_SUFFIX),
+        None => is_spent(&found.name) || found.modified < late && found.name.ends_with(RECEIPT_SUFFIX),
     };
     let delete = |path: String| {
         // The archive may have been paused since, to be copied.
@@ -69,7 +76,7 @@ fn carry_out(shared: &Shared, Sweep { shard, epoch, manifest, to_read }: &Sweep)
         listed.iter().filter(is_garbage).map(|found| format!("{folder}/{}", found.name)).find_map(delete);
     connection.store.delete_unfinished_uploads(&folder, late);
     let intact = to_read.iter().copied().filter(|object| !damaged.contains(object)).collect();
-    Ok(Done::Swept { shard: *shard, damaged, intact, undeleted })
+    Ok(Done::Swept { shard: *shard, as_of: sweep.as_of(), damaged, intact, undeleted })
 }
 
 /// The objects of `manifest` that are absent from its shard's folder, or of the wrong length.

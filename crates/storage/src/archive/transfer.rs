@@ -34,8 +34,7 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
     let Transfer { id, shard, object, epoch, step } = transfer;
     let connection = connect(shared, Some(epoch)).map_err(|error| error.to_string())?;
     let path = object.path(connection.group, shard);
-    let receipt =
-        |upload: u64| format!("{}/{upload:016x}{RECEIPT_SUFFIX}", Object::folder(connection.group, shard));
+    let receipt = |upload: u64| format!("{path}.{upload:016x}{RECEIPT_SUFFIX}");
     let replace = match step {
         TransferStep::Upload { replace } => replace,
         TransferStep::ReadBack { upload } => {
@@ -70,6 +69,11 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
             Err(why)
         }
     }
+}
+
+/// The object whose upload left the receipt `name`.
+pub(super) fn receipted_by(name: &str) -> Option<Object> {
+    Object::from_name(name.strip_suffix(RECEIPT_SUFFIX)?.rsplit_once('.')?.0)
 }
 
 /// A part that is not on this disk is copied or decoded as it is sent, and so needs no room here.

@@ -16,7 +16,7 @@ use wire::ShardId;
 
 use super::{Coordinator, bad_objects::BadObjects, compaction, upload::Upload};
 use crate::{
-    ArchiveProgress, Job, Outbox, Sweep, Transferred,
+    ArchiveProgress, Job, Outbox, Sweep, SweptAsOf, Transferred,
     local::Local,
     shard::{Command, Shard, State},
 };
@@ -24,7 +24,8 @@ use crate::{
 /// Sweeps are as far apart as the archive's age, within these. Each lists the shard's objects and reads one.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
-/// After one that failed or found damage, so that `status` soon shows a repair.
+/// After one that found damage, so that `status` soon shows a repair. The wait after one that has not been heard
+/// of, because it failed or the disk was busy with another, doubles up to this.
 const SWEEP_RETRY: Duration = Duration::from_secs(300);
 /// A seal and a compaction take a minute or two. Without room they never come, and it is the archive that would
 /// make room. So after as long as the archive's age, within these, segments are uploaded as they are.
@@ -48,9 +49,9 @@ pub(crate) struct Archiver {
 
 struct LastSweep {
     began: Duration,
-    /// The archive's epoch, and the first flush that had not expired. A change of either calls for a sweep.
-    as_of: (u64, Option<u64>),
-    was_clean: bool,
+    as_of: SweptAsOf,
+    /// How many in a row, up to this one, have not been heard of.
+    unanswered: u32,
 }
 
 impl Shard {
@@ -171,15 +172,17 @@ impl Archiver {
         local: &mut Local,
         out: &mut Outbox,
     ) {
-        let as_of = (archive.epoch, manifest.segments().first().map(|first| first.id.first));
+        let as_of = (archive.epoch, manifest.first_kept());
         let usual = archive.after().clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
         let is_due = self.last_sweep.as_ref().is_none_or(|last| {
-            let interval = match last.was_clean && self.bad_objects.damaged(manifest).next().is_none() {
+            let is_clean = self.undeleted.is_none() && self.bad_objects.damaged(manifest).next().is_none();
+            let interval = match last.unanswered {
                 _ if last.as_of != as_of => MIN_SWEEP_INTERVAL,
-                true => usual,
-                false => usual.min(SWEEP_RETRY),
+                0 if is_clean => usual,
+                0 => SWEEP_RETRY,
+                tries => SWEEP_RETRY.min(MIN_SWEEP_INTERVAL * (1 << tries.min(16))),
             };
-            local.now >= last.began + interval
+            local.now >= last.began + interval.min(usual)
         });
         if !is_due {
             return;
@@ -194,12 +197,21 @@ impl Archiver {
             manifest: manifest.clone(),
             to_read,
         }));
-        self.last_sweep = Some(LastSweep { began: local.now, as_of, was_clean: false });
+        let earlier = self.last_sweep.as_ref().filter(|last| last.as_of == as_of);
+        let unanswered = 1 + earlier.map_or(0, |last| last.unanswered);
+        self.last_sweep = Some(LastSweep { began: local.now, as_of, unanswered });
     }
 
-    pub fn on_swept(&mut self, damaged: Vec<Object>, intact: &[Object], undeleted: Option<String>) {
+    pub fn on_swept(
+        &mut self,
+        as_of: SweptAsOf,
+        damaged: Vec<Object>,
+        intact: &[Object],
+        undeleted: Option<String>,
+    ) {
         self.bad_objects.on_swept(damaged, intact);
-        self.last_sweep.iter_mut().for_each(|last| last.was_clean = undeleted.is_none());
+        // One that was ordered earlier knew nothing of what has expired since.
+        self.last_sweep.iter_mut().filter(|last| last.as_of == as_of).for_each(|last| last.unanswered = 0);
         self.undeleted = undeleted;
     }
 }
