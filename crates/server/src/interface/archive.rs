@@ -42,16 +42,18 @@ pub struct Sweep {
     pub shard: ShardId,
     pub epoch: u64,
     pub manifest: Arc<Manifest>,
+    /// How many changes of membership the log has applied.
+    pub generation: u32,
     /// These are read whole. The rest are only checked to be there, and of the right length.
     pub to_read: Vec<Object>,
 }
 
-/// The archive's epoch, and the first flush that had not expired. A change of either calls for a sweep.
-pub type SweptAsOf = (u64, u64);
+/// The archive's epoch, the first flush that had not expired, and the generation. Any change calls for a sweep.
+pub type SweptAsOf = (u64, u64, u32);
 
 impl Sweep {
     pub fn as_of(&self) -> SweptAsOf {
-        (self.epoch, self.manifest.first_kept())
+        (self.epoch, self.manifest.first_kept(), self.generation)
     }
 }
 

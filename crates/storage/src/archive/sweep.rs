@@ -9,6 +9,7 @@ use std::{
 use archive::{Error, Listed, Store};
 use directory::{Manifest, Object};
 use server::{Done, Sweep};
+use wire::ShardId;
 
 use super::{
     Work, connect, spawn,
@@ -28,7 +29,7 @@ pub fn sweep(shared: &Arc<Shared>, sweep: Sweep) {
 }
 
 fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
-    let Sweep { shard, epoch, manifest, to_read } = sweep;
+    let Sweep { shard, epoch, manifest, generation, to_read } = sweep;
     let connection = connect(shared, Some(*epoch))?;
     let (group, late) = (connection.group, SystemTime::now() - ABANDONED_AFTER);
     let orphaned_before = SystemTime::now() - shared.data_dir.tuning().orphan_grace;
@@ -55,9 +56,10 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
     }
 
     // An orphan may be the best that is left of a damaged object's reports. Or a write-off may have taken
-    // the log back, and given its flushes' numbers to other reports.
-    let keeps_orphans =
-        !damaged.is_empty() || shared.directory().is_none_or(|it| it.layout.write_offs.count > 0);
+    // the log back, and given its flushes' numbers to other reports. So may a fork.
+    let keeps_orphans = !is_latest(&connection.store, group, *shard, *generation)
+        || !damaged.is_empty()
+        || shared.directory().is_none_or(|it| it.layout.write_offs.count > 0);
     // An upload that a new leader or a compaction has overtaken is never read back, and so leaves its receipt.
     let first_local = manifest.next_to_archive().map_or(manifest.flushes(), |next| next.id.first);
     let is_spent = |name: &str| receipted_by(name).is_some_and(|object| object.id.segment.last < first_local);
@@ -77,6 +79,22 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
     connection.store.delete_unfinished_uploads(&folder, late);
     let intact = to_read.iter().copied().filter(|object| !damaged.contains(object)).collect();
     Ok(Done::Swept { shard: *shard, as_of: sweep.as_of(), damaged, intact, undeleted })
+}
+
+/// Records `generation` in the store, and says whether no later one is there.
+///
+/// Former voters that have been revived number their flushes as the rightful ones do, and would take those
+/// objects for orphans. They may be cut off from every server that knows better, but not from this.
+fn is_latest(store: &Store, group: u64, shard: ShardId, generation: u32) -> bool {
+    let folder = format!("group-{group:016x}/generations/{shard}");
+    let Ok(listed) = store.list(&folder) else { return false };
+    let recorded = Vec::from_iter(listed.iter().filter_map(|it| it.name.parse::<u32>().ok()));
+    let latest = recorded.iter().copied().max().unwrap_or(0);
+    // Whatever fails here is tried again at the next sweep.
+    if latest < generation && store.upload(&format!("{folder}/{generation}")).finish().is_ok() {
+        recorded.iter().for_each(|earlier| drop(store.delete(&format!("{folder}/{earlier}"))));
+    }
+    latest <= generation
 }
 
 /// The objects of `manifest` that are absent from its shard's folder, or of the wrong length.

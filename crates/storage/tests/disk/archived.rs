@@ -1,11 +1,17 @@
 //! What it costs to find a vehicle's reports in a year of archive.
 
-use std::{fs, ops::Range, path::PathBuf, time::Instant};
+use std::{
+    fs,
+    ops::Range,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use context::GroupTime;
 use directory::{Manifest, ManifestChange, Piece, PieceId, Pieces};
 use history::{Report, Writer};
-use server::{Done, Found, Kept, Lookup};
+use server::{Done, Found, Job, Kept, Lookup, Sweep};
 use tempfile::TempDir;
 use wire::{SessionId, ShardId};
 
@@ -179,4 +185,34 @@ fn the_copy_of_an_index_goes_when_its_object_expires() {
     archived.disk.show(&archived.manifest);
 
     eventually(|| (archived.copies() == copies[3..]).then_some(()));
+}
+
+#[test]
+fn a_log_that_lacks_a_move_does_not_take_the_rightful_logs_objects_for_orphans() {
+    let mut archived = Archived::new(1);
+    archived.disk.tuning.orphan_grace = Duration::ZERO;
+    archived.restart();
+    let sweep = |generation| {
+        let manifest = Arc::new(archived.manifest.clone());
+        let order =
+            || Sweep { shard: SHARD, epoch: 0, manifest: manifest.clone(), generation, to_read: Vec::new() };
+        // An order is dropped while the thread of the last one has yet to end.
+        eventually(|| {
+            archived.disk.storage().submit(Job::Sweep(order()));
+            archived
+                .disk
+                .done_soon()
+                .filter(|it| matches!(it, Done::Swept { as_of, .. } if *as_of == order().as_of()))
+        });
+    };
+    sweep(6);
+    let (mut theirs, _) = archived.manifest.objects().next().unwrap();
+    theirs.fingerprint += 1;
+    let theirs = archived.lake.path().join(theirs.path(1, SHARD));
+    fs::write(&theirs, "other reports").unwrap();
+
+    sweep(3);
+    assert!(theirs.exists());
+    sweep(9);
+    assert!(!theirs.exists());
 }

@@ -219,6 +219,13 @@ impl Disk {
         }
     }
 
+    pub fn done_soon(&self) -> Option<Done> {
+        match self.running.as_ref()?.1.recv_timeout(Duration::from_millis(200)).ok()? {
+            Event::Done(done) => Some(done),
+            Event::Failed(failure) => panic!("{failure}"),
+        }
+    }
+
     pub fn begin_write(&mut self, changes: Vec<(LogId, LogChange)>) {
         self.batches += 1;
         self.storage().write(LogBatch { number: self.batches, changes });

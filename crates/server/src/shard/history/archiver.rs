@@ -75,7 +75,7 @@ impl Shard {
             is_flush_due = self.recent.has_uncut_reports()
                 && self.recent.opened().is_some_and(is_old)
                 && archiver.flush_asked_at.replace(flushes) != Some(flushes);
-            archiver.sweep_if_due(archive, &state.manifest, local, out);
+            archiver.sweep_if_due(archive, &state.manifest, replica.position().generation, local, out);
             archiver.advance(archive, state, time, coordinator, local)
         } else {
             (archiver.upload, archiver.obstacle) = (None, None);
@@ -169,10 +169,11 @@ impl Archiver {
         &mut self,
         archive: &Archive,
         manifest: &Arc<Manifest>,
+        generation: u32,
         local: &mut Local,
         out: &mut Outbox,
     ) {
-        let as_of = (archive.epoch, manifest.first_kept());
+        let as_of = (archive.epoch, manifest.first_kept(), generation);
         let usual = archive.after().clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
         let is_due = self.last_sweep.as_ref().is_none_or(|last| {
             let is_clean = self.undeleted.is_none() && self.bad_objects.damaged(manifest).next().is_none();
@@ -195,6 +196,7 @@ impl Archiver {
             shard: self.shard,
             epoch: archive.epoch,
             manifest: manifest.clone(),
+            generation,
             to_read,
         }));
         let earlier = self.last_sweep.as_ref().filter(|last| last.as_of == as_of);
