@@ -38,6 +38,8 @@ fn run_until(world: &mut World, mut ailment: impl FnMut(&World) -> Option<&'stat
     world.run_until(seconds(1800), |world| {
         for id in world.servers() {
             assert!(!world.disk_usage(id).space.is_exhausted(), "server {id} ran out of space");
+            // A write that finds no room leaves no file behind, so the disk need never look exhausted.
+            assert_eq!(world.disk_failures(id), 0, "a write failed on server {id}");
         }
         ailment(world).map(String::from)
     });
@@ -111,11 +113,13 @@ fn a_group_that_fills_up_and_then_finds_its_oldest_parts_damaged_resumes_once_it
 
         world.set_archive(Archive::new("lake".into(), 5));
         world.is_reporting = false;
+        world.run_until_acked(seconds(120));
         // No compaction has room, so a hundred small segments go one by one.
         world.run_until(seconds(600), |world| {
             let is_empty = world.servers().into_iter().all(|id| world.pieces_on(id).is_empty());
             (!is_empty).then(|| "history is still on the disks".into())
         });
+        assert!(world.servers().into_iter().all(|id| world.disk_failures(id) == 0));
         finish(world);
     }
 }
@@ -151,7 +155,6 @@ fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
     assert_eq!(world.cuts_of(0), 1);
     let flush_bytes: u64 = world.disk_usage(world.founders_of(0)[0]).replica_bytes.values().sum();
     assert!(flush_bytes > 3 * RESERVE_BYTES, "a flush of {flush_bytes} bytes would have fitted");
-    assert_eq!(world.disk_failures(short), 0);
 
     world.inflict(Fault::ResizeDisk(short, None));
     [away, world.founders_of(0)[2]]
