@@ -204,3 +204,25 @@ Someone who had not written [the verdict](health-from-evidence.md) attacked it o
 
 **Open: `safe-to` reserves nothing.** Run on all five machines at once, it told each that its disk could be wiped. The guides say to take one at a time. A cure needs a lease: the asker
 announces itself, waits for fresh evidence as it does now, and counts as gone every server that was announced before it.
+
+## Where two mechanisms meet
+
+A reader who had written none of the code went through the guards against damaged logs together with the archive.
+
+**Revived former voters deleted the rightful log's history.** A copy from before a move is forbidden, and we had said that it costs only the reports that the
+revived voters then acknowledge. But they share the archive with the rightful ones, and number their flushes alike. On real processes they archived a flush 1 of their own, and swept
+away the rightful flush 1 as an orphan: 100 of 200 acknowledged reports were gone for good. Comparing terms would not do, since two logs can reach the same one. A sweep now records
+its log's generation in the store, and deletes no orphan if a later one is there. The same run then kept all 200. Pinned by `a_log_that_lacks_a_move_does_not_take_the_rightful_logs_objects_for_orphans`.
+
+**The archive was not always empty once everything had expired.** `history_moves_to_a_folder_...` failed twice on a loaded machine. It passed 21 times alone, and failed once in ten when
+servers were paused during uploads. What was left were the receipts of uploads that nobody had read back, which a sweep spared for an hour. A receipt is now named after its object, and goes
+once that segment is archived. There was a second way to the same failure. A sweep that failed was not tried again for five minutes, and one that found another under way was dropped and took
+the other's answer for its own. Answers now say which sweep they are for, and the wait doubles from ten seconds. Pinned by `retention_leaves_no_receipt_...` and `what_expires_while_the_store_is_down_...`.
+
+**Eight torn copies of indexes failed a lookup.** Each bad copy cost one of a lookup's eight tries, and the test had damaged five. But copies are never synced, so a power cut tears all
+the recent ones at once. One that will not open is now passed over on the spot. Pinned by `a_lookup_succeeds_however_many_copies_are_empty`.
+
+**Two parts of the second guard had no test.** With each part taken out in turn, the refusal of a fork's checkpoint and the order of directories failed nothing. Each now has one.
+
+**Left as they are, and now in [the limits](../docs/limits.md#lost-disks).** With one bit flipped in a log's last write and one in the newer copy of its record, a replica counted with one entry
+of two. And revived voters that had made two moves of their own outranked a rightful voter that had seen one, which then followed them. Each needs more than the limits allow.
