@@ -26,6 +26,9 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(3);
 const READ_CPU_EVERY: Duration = Duration::from_millis(100);
 /// A loop that has kept every call waiting this long, for that long, has no time to spare from reports.
 const LOOP_DELAY: QueueDelay = QueueDelay::new(Duration::from_millis(20), Duration::from_millis(500));
+/// Peers' frames are work that is nearly done, so they must not get less of a turn than new datagrams. This
+/// many shares of a link hold as much as a turn's datagrams can.
+const MAX_PEER_ROUNDS: usize = 20;
 
 pub enum Ended {
     Stopped,
@@ -105,8 +108,14 @@ impl<'p> Service<'p> {
     }
 
     pub fn run(mut self) -> io::Result<Ended> {
+        // When the first of the turns began that have each left input unread.
+        let mut behind_since = None;
         loop {
+            let began = behind_since.unwrap_or_else(clock::now);
             let due = self.turn()?;
+            let now = clock::now();
+            self.server.on_input_delay(now, now - began);
+            behind_since = self.is_backed_up().then_some(began);
             let has_ended = self.has_ended();
             // Whoever has the socket next must be woken by it.
             let doze_until = if has_ended { Duration::ZERO } else { self.server.takes_datagrams_at() };
@@ -233,7 +242,12 @@ impl<'p> Service<'p> {
     }
 
     fn hear_peers(&mut self) {
-        self.mesh.receive(clock::now(), |from, frame| self.frames.push((from, frame)));
+        for _ in 0..MAX_PEER_ROUNDS {
+            self.mesh.receive(clock::now(), |from, frame| self.frames.push((from, frame)));
+            if !self.mesh.is_backed_up() {
+                break;
+            }
+        }
         let now = clock::now();
         for (from, frame) in self.frames.drain(..) {
             self.server.on_frame(now, from, frame, &mut self.out);
@@ -286,8 +300,12 @@ impl<'p> Service<'p> {
             || self.stop_by.is_some_and(|limit| self.server.has_stopped() || clock::now() >= limit)
     }
 
+    fn is_backed_up(&self) -> bool {
+        self.mesh.is_backed_up() || self.process.vehicles.is_backed_up()
+    }
+
     fn next_turn(&self, due: Duration) -> NextTurn {
-        if self.mesh.is_backed_up() || self.process.vehicles.is_backed_up() {
+        if self.is_backed_up() {
             NextTurn::AtOnce
         } else if self.mesh.has_callers_waiting() {
             // Soon, but paced: strangers at the peer port must not be able to make us spin.

@@ -76,8 +76,10 @@ pub enum Reason {
     PiecesMissing,
     /// A replica holds entries that its group does not, and has fallen silent.
     Forked,
-    /// Fresh reports are being saved, but backlogs have had to wait for seconds.
+    /// Fresh reports are being saved, but backlogs or flushes have been queueing for seconds.
     BacklogsDelayed,
+    /// More comes than the server's loop can handle, and for seconds it has been asking vehicles to wait.
+    Shedding,
     DiskNearlyFull,
     DiskFillingUp,
     ArchiveHeldUp,

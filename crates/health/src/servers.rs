@@ -9,6 +9,8 @@ use crate::{Claim, Doubt, Reason, Subject, is_skewed};
 
 /// A forecast takes any burst for the usual rate, so only one this short is treated as a fact.
 const MIN_ROOM: Duration = Duration::from_secs(2 * 60);
+/// A burst is over sooner.
+const MAX_SHEDDING_MS: u64 = 3_000;
 
 /// `clock_skew_ms` is how far its wall clock is ahead of the dates that reports are given.
 pub fn judge_server(id: ServerId, server: &ServerStatus, clock_skew_ms: Option<i64>) -> Vec<Doubt> {
@@ -21,6 +23,7 @@ pub fn judge_server(id: ServerId, server: &ServerStatus, clock_skew_ms: Option<i
         (server.health == Health::Healthy, Claim::Service, Reason::OutOfService),
         (server.forked.is_empty(), Claim::Service, Reason::Forked),
         (server.slow.is_none(), Claim::Service, Reason::Slow),
+        (server.shedding_ms <= MAX_SHEDDING_MS, Claim::Service, Reason::Shedding),
         (server.serves_queries, Claim::Service, Reason::RefusesQueries),
         (server.can_use_archive, Claim::Service, Reason::CannotUseArchive),
         (!clock_skew_ms.is_some_and(is_skewed), Claim::Service, Reason::ClockWrong),

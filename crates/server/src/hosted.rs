@@ -475,6 +475,10 @@ impl Hosted {
         if let Machine::Shard(shard) = &self.machine { shard.memtables_flushing() } else { 0 }
     }
 
+    pub fn bytes_flushing(&self) -> usize {
+        if let Machine::Shard(shard) = &self.machine { shard.bytes_flushing() } else { 0 }
+    }
+
     /// The disk owes it no answer that a successor in this process could take for its own. A fetch's could
     /// do no harm, since any checkpoint is good for any replica of the log.
     fn is_at_rest(&self) -> bool {

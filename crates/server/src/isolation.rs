@@ -1,7 +1,8 @@
 //! Whether this server has lost touch with every other site, without which nothing can be saved.
 //!
 //! It is judged much sooner than whether shards answer, because no failover can be mistaken for it.
-//! Time is counted in ticks, so that a pause of this process is not taken for the others' silence.
+//! Time is counted in ticks, so that a pause of this process is not taken for the others' silence. Nor is
+//! overload, or its routes would move the load to the next server: ticks do not count while the loop is behind.
 
 use directory::{LogId, ServerId};
 use rand::seq::IteratorRandom;
@@ -45,8 +46,9 @@ impl Isolation {
     }
 
     pub fn tick(&mut self, nearby: &[ShardId], local: &mut Local) {
-        self.silent_ticks = self.silent_ticks.saturating_add(1);
-        self.unanswered_ticks = self.unanswered_ticks.saturating_add(1);
+        let passed = u32::from(!local.shedder.is_behind(local.now));
+        self.silent_ticks = self.silent_ticks.saturating_add(passed);
+        self.unanswered_ticks = self.unanswered_ticks.saturating_add(passed);
         let is_overdue = self.silent_ticks >= SILENCE.probe_from_ticks
             || self.unanswered_ticks > NO_REPLY.probe_from_ticks;
         if is_overdue {

@@ -10,6 +10,7 @@ use replication::Replica;
 use crate::{
     Counters,
     clock::{Clock, Stamp},
+    overload::Shedder,
     peers::{
         Ask, Asked, Asker, Call, Detoured, Detours, DiskLevels, Gossip, Leaders, Message, Origin, Post,
         Reply, Tell, Told,
@@ -48,6 +49,9 @@ pub(crate) struct Local {
     pub bytes_applied: u64,
     /// The cuts that all its replicas are waiting for the disk to write, as of the last turn.
     pub cuts_unwritten: usize,
+    /// The memory that those hold.
+    pub bytes_unwritten: usize,
+    pub shedder: Shedder,
     /// When a vehicle last seemed to be waiting on one of our shards' acks before it sent more.
     pub pressed_at: Option<Duration>,
     pub rng: ChaCha12Rng,

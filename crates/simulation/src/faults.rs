@@ -10,7 +10,7 @@ use vehicle::Vehicle;
 use wire::ShardId;
 
 use crate::{
-    Damage, DiskFault, SlowNet, StoreFault, World,
+    Capacity, Damage, DiskFault, SlowNet, StoreFault, World,
     agenda::Event,
     disk::Disk,
     holdings::path_of,
@@ -58,6 +58,10 @@ pub enum Fault {
     SlowCpu(ServerId, Duration),
     /// Whether the process is using all of a core.
     Busy(ServerId, bool),
+    /// `None` is unlimited.
+    Limit(ServerId, Option<Capacity>),
+    /// Every vehicle reports this many times as often as it usually does.
+    Pace(u32),
     WallClock(ServerId, i64),
     /// Moves the monotonic clock forward, and group time with it, as a broken timer or hypervisor might.
     ClockLeap(ServerId, Duration),
@@ -199,6 +203,11 @@ impl World {
             Fault::SlowSite(site, delay) => drop(self.network.site_delays.insert(site, delay)),
             Fault::SlowInbound(id, delay) => self.machine(id).inbound_delay = delay,
             Fault::SlowCpu(id, stall) => self.machine(id).cpu_stall = stall,
+            Fault::Limit(id, capacity) => {
+                self.machine(id).capacity = capacity;
+                self.machine(id).disk.state().bytes_per_s = capacity.map(|it| it.disk_bytes_per_s);
+            }
+            Fault::Pace(pace) => self.pace = pace,
             Fault::Busy(id, is_busy) => self.machine(id).is_busy = is_busy,
             Fault::WallClock(id, offset_s) => {
                 self.machine(id).wall_offset_s = offset_s;

@@ -35,7 +35,7 @@ impl World {
         if self.is_reporting {
             self.push_reports(index, 1);
         }
-        let gap = self.fleet[index].period.mul_f64(self.rng.random_range(0.5..1.5));
+        let gap = self.fleet[index].period.mul_f64(self.rng.random_range(0.5..1.5)) / self.pace;
         self.agenda.after(gap, Event::ReportDue(index));
     }
 
@@ -60,7 +60,7 @@ impl World {
             if let vehicle::Event::Acked(acked) = &event {
                 assert_eq!(acked.renumbered, None, "session {} lost its place", van.vehicle.session());
                 let dues = acked.released.clone().map(|seq| self.promises.due_at(van.vehicle.session(), seq));
-                self.waits.extend(dues.map(|due| (due, self.agenda.now - due)));
+                self.waits.extend(dues.map(|due| (index, due, self.agenda.now - due)));
             }
             if self.shape.trace.vehicle == Some(index) {
                 self.trace(format_args!("vehicle got {event:?}"));
@@ -71,8 +71,13 @@ impl World {
 
     /// The p99 wait of the acknowledged reports that fell due in each second from `since`.
     pub fn p99_by_second(&self, since: Duration) -> Vec<Duration> {
+        self.p99_by_second_of(|_| true, since)
+    }
+
+    /// The same, for the vehicles whose numbers `counts` picks.
+    pub fn p99_by_second_of(&self, counts: impl Fn(usize) -> bool, since: Duration) -> Vec<Duration> {
         let mut seconds = BTreeMap::<_, Vec<_>>::new();
-        for &(due, wait) in self.waits.iter().filter(|(due, _)| *due >= since) {
+        for &(_, due, wait) in self.waits.iter().filter(|(index, due, _)| *due >= since && counts(*index)) {
             seconds.entry((due - since).as_secs()).or_default().push(wait);
         }
         let p99 = |mut waits: Vec<Duration>| {

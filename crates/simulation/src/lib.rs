@@ -11,6 +11,7 @@
 
 mod agenda;
 mod bootstrap;
+mod capacity;
 mod daemon;
 mod disk;
 mod faults;
@@ -31,6 +32,7 @@ mod verdicts;
 mod world;
 mod written;
 
+pub use capacity::Capacity;
 pub use disk::{Calls, Damage, DiskFault, Effect};
 pub use faults::{Fault, OnDisk};
 pub use network::Traffic;

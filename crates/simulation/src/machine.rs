@@ -11,8 +11,9 @@ use server::{
 use wire::ShardId;
 
 use crate::{
-    World,
+    Capacity, World,
     agenda::{Event, ms},
+    capacity::Socket,
     daemon::{Daemon, Ended, Opened},
     disk::{Disk, Image},
     fleet,
@@ -55,6 +56,7 @@ pub(crate) struct Machine {
     /// After each turn, the process gets no CPU for this long.
     pub cpu_stall: Duration,
     pub is_busy: bool,
+    pub capacity: Option<Capacity>,
     pub wall_offset_s: i64,
     /// Two builds of the server write different files for the same reports.
     pub build: u64,
@@ -66,6 +68,7 @@ pub(crate) struct Process {
     pub server: Server,
     pub opened: Opened,
     out: Outbox,
+    socket: Socket,
     /// Added to true time, so that no two monotonic clocks agree.
     pub uptime_offset: Duration,
     /// What has arrived during a pause.
@@ -74,6 +77,7 @@ pub(crate) struct Process {
     last_turn: Duration,
     /// Input waits until then.
     stalled_until: Duration,
+    cpu_used: Duration,
 }
 
 impl Machine {
@@ -95,6 +99,7 @@ impl Machine {
             inbound_delay: Duration::ZERO,
             cpu_stall: Duration::ZERO,
             is_busy: false,
+            capacity: None,
             wall_offset_s: 0,
             build: 0,
             healthy_at: None,
@@ -132,11 +137,13 @@ impl World {
             pid,
             opened,
             out: Outbox::default(),
+            socket: Socket::default(),
             uptime_offset,
             paused: None,
             turn_at: now,
             last_turn: now,
             stalled_until: now,
+            cpu_used: Duration::ZERO,
         });
         self.agenda.at(now, Event::Turn(me));
     }
@@ -147,12 +154,15 @@ impl World {
 
     pub(crate) fn feed(&mut self, id: ServerId, input: Input) {
         let (true_now, turn) = (self.agenda.now, self.shape.turn);
-        let Some(process) = self.machines.get_mut(&id).and_then(|it| it.process.as_mut()) else { return };
+        let Some(Machine { process: Some(process), capacity, .. }) = self.machines.get_mut(&id) else {
+            return;
+        };
         if let Some(waiting) = &mut process.paused {
             return waiting.push(input);
         }
         let until = process.stalled_until;
-        if true_now < until {
+        let has_a_buffer = capacity.is_some() && matches!(input, Input::Datagram(..));
+        if true_now < until && !has_a_buffer {
             return self.agenda.at(until, Event::Input { server: id, life: self.machines[&id].life, input });
         }
         let Process { server, out, .. } = process;
@@ -160,6 +170,9 @@ impl World {
         match input {
             Input::Frame(from, frame) => server.on_frame(now, from, frame, out),
             Input::Closed(peer) => server.on_connection_closed(now, peer),
+            Input::Datagram(path, datagram) if let Some(capacity) = *capacity => {
+                process.socket.push(path, datagram, capacity, true_now);
+            }
             Input::Datagram(path, datagram) => {
                 server.on_datagram(now, path, &datagram, out);
                 fleet::delivery_of(path).into_iter().for_each(|it| self.promises.tried(it, server));
@@ -197,10 +210,21 @@ impl World {
             process.server.on_disk_usage(usage);
         }
         let wall = Duration::from_secs(FOUNDED.as_secs().saturating_add_signed(machine.wall_offset_s)) + now;
-        process.server.on_cpu_time(now + process.uptime_offset, now * u32::from(machine.is_busy));
+        process
+            .server
+            .on_cpu_time(now + process.uptime_offset, now * u32::from(machine.is_busy) + process.cpu_used);
+        process.server.on_input_delay(now + process.uptime_offset, process.socket.longest_wait(now));
+        for (path, datagram) in process.socket.read(machine.capacity) {
+            process.server.on_datagram(now + process.uptime_offset, path, &datagram, &mut process.out);
+            fleet::delivery_of(path).into_iter().for_each(|it| self.promises.tried(it, &process.server));
+        }
         let due = process.server.end_turn(now + process.uptime_offset, wall, &mut process.out)
             - process.uptime_offset;
-        (process.last_turn, process.stalled_until) = (now + machine.cpu_stall, now + machine.cpu_stall);
+        let work = process.socket.pay(process.server.counters(), machine.capacity);
+        process.cpu_used += work;
+        process.stalled_until = now + work + machine.cpu_stall;
+        process.last_turn = process.stalled_until;
+        let due = if process.socket.is_empty() { due } else { now };
         process.turn_at = due.max(process.last_turn + self.shape.turn);
         self.agenda.at(process.turn_at, Event::Turn(id));
 

@@ -25,7 +25,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use server::Request;
 
-use crate::{Fault, OnDisk, Shape, SlowNet, StoreFault, Trace, World, agenda::ms};
+use crate::{Capacity, Fault, OnDisk, Shape, SlowNet, StoreFault, Trace, World, agenda::ms};
 
 const SPELLS: usize = 2;
 const SPELL: Duration = Duration::from_secs(25);
@@ -204,6 +204,7 @@ const KINDS: &[Kind] = &[
     |spell| spell.fill_disks(),
     |spell| spell.slow_networks(),
     |spell| spell.slow_cpus(),
+    |spell| spell.overload(),
     |spell| spell.damage_history(),
     |spell| spell.damage_files(),
     |spell| spell.damage_files(),
@@ -378,6 +379,21 @@ impl<'a> Spell<'a> {
             self.world.inflict(Fault::SlowCpu(id, stall));
             self.later(lasts, Fault::SlowCpu(id, Duration::ZERO));
         }
+    }
+
+    /// The fleet sends about 20 reports a second. The queue can be cleared once the servers are quick again.
+    fn overload(&mut self) {
+        let capacity = Capacity {
+            packets_per_s: self.rng.random_range(4..40),
+            disk_bytes_per_s: self.rng.random_range(20..500) << 10,
+        };
+        let (pace, lasts) = (self.rng.random_range(1..=4), self.up_to(15_000));
+        for id in self.some_up(1..10) {
+            self.world.inflict(Fault::Limit(id, Some(capacity)));
+            self.later(lasts, Fault::Limit(id, None));
+        }
+        self.world.inflict(Fault::Pace(pace));
+        self.later(lasts / pace, Fault::Pace(1));
     }
 
     /// Sometimes on most servers. Only most of them are put right after the spell.

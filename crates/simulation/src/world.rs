@@ -134,11 +134,12 @@ pub struct World {
     pub(crate) stores: Stores,
     pub(crate) archive_url: Option<String>,
     pub(crate) fleet: Vec<Van>,
-    /// When each acknowledged report fell due, and how long it waited.
-    pub(crate) waits: Vec<(Duration, Duration)>,
+    /// Each acknowledged report's vehicle, when it fell due, and how long it waited.
+    pub(crate) waits: Vec<(usize, Duration, Duration)>,
     pub(crate) revoked: BTreeSet<usize>,
     /// Whether reports fall due by themselves.
     pub is_reporting: bool,
+    pub(crate) pace: u32,
     /// Whether queries are made, and the feed is read, outside an audit.
     pub is_reading: bool,
     pub(crate) operator: Operator,
@@ -243,6 +244,7 @@ impl World {
             waits: Vec::new(),
             revoked: BTreeSet::new(),
             is_reporting: false,
+            pace: 1,
             is_reading: true,
             series: 0,
             shape,

@@ -34,9 +34,9 @@ pub struct ShardEvidence {
     pub probe: Check,
     /// Why the next probe is being kept out of the log, if it is.
     pub probe_refusal: Option<ProbeRefusal>,
-    /// For how long there has been no room at all for a packet that carries a backlog.
+    /// For how long backlogs have been queueing, or have had no room, or flushes have been queueing.
     pub backlogs_refused_ms: u64,
-    /// For how much of that time no flush has ended to make any.
+    /// For how long backlogs have had no room or flushes have been queueing, and no flush has ended.
     pub flushes_stuck_ms: u64,
     /// A read of a random segment, by the path that queries take.
     pub local_read: Check,

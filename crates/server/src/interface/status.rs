@@ -93,6 +93,8 @@ pub struct ServerStatus {
     pub saved_series: u16,
     /// Set even while it stays in the routes because too many are out.
     pub slow: Option<Slowness>,
+    /// For how long it has been making vehicles wait because its loop is behind.
+    pub shedding_ms: u64,
     /// The logs that it is copying from peers.
     pub fetching: Vec<LogId>,
     /// Reports are dated by what most of these agree on.

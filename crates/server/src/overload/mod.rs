@@ -5,9 +5,13 @@
 mod budget;
 mod delay;
 mod queue;
+mod shedder;
 mod throttle;
+mod waitlist;
 
 pub use budget::RetryBudget;
 pub use delay::QueueDelay;
 pub use queue::Queue;
+pub(crate) use shedder::{Class, Shedder};
 pub use throttle::Throttle;
+pub(crate) use waitlist::Waitlist;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Message;
 use crate::{clock::Stamp, encoding};
 
-const VERSION: u8 = 14;
+const VERSION: u8 = 15;
 const RAFT: u8 = 0;
 const MESSAGE: u8 = 1;
 /// A catch-up is split at about this size, so that a link never has to hold one huge frame.

@@ -26,6 +26,7 @@ use wire::{Buffer, Datagram, Fingerprint, Malformed, Reply, SealedPacket, ShardI
 use crate::{
     Dropped, Outbox, ReturnPath, encoding,
     local::Local,
+    overload::Class,
     peers::{ASK_TIMEOUT, Asked, Call},
     shard::{Forwarded, Offer, Packet, Run, Verdict},
 };
@@ -116,6 +117,13 @@ impl Receiver {
         let &SealedPacket { packet_number, tag, .. } = sealed;
         let (reports, bytes) = (body.reports.len() as u8, sealed.bytes.len() as u16);
         let packet = ToAnswer { session, epoch, ack_key, packet_number, tag, reports, bytes };
+        let class = Class::of(reports.into(), bytes.into());
+        if let Err(wait) = local.shedder.admit(class, reports.into(), local.now) {
+            let (verdict, sealer) =
+                ((Verdict::overloaded(wait), Offer::default()), self.nonces.sealer.as_mut());
+            out.replies.push_any(path, answers::to_packet(&packet, verdict, sealer, local));
+            return Ok(());
+        }
         let id = self.pending.next_id();
         if let Sighting::CopyOf(original) = self.window.sight(tag, id, local.now)
             && !self.pending.get_mut(original).is_some_and(|slot| slot.only_shares_a_tag_with(&packet))

@@ -106,6 +106,8 @@ impl Server {
             bytes_applied: 0,
             pressed_at: None,
             cuts_unwritten: 0,
+            bytes_unwritten: 0,
+            shedder: Default::default(),
             rng,
         };
         let mut server = Self {
@@ -269,6 +271,11 @@ impl Server {
         self.slow.checks.used_cpu(cpu, now);
     }
 
+    /// Takes the longest that input may lately have waited to be read. Call it once a turn.
+    pub fn on_input_delay(&mut self, now: Duration, waited: Duration) {
+        self.local.shedder.observe(waited, now);
+    }
+
     /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
     /// time since 1970, by a clock that may be wrong.
     pub fn end_turn(&mut self, now: Duration, wall: Duration, out: &mut Outbox) -> Duration {
@@ -292,6 +299,7 @@ impl Server {
         }
         self.replicate(out);
         self.local.cuts_unwritten = self.hosted.values().map(Hosted::memtables_flushing).sum();
+        self.local.bytes_unwritten = self.hosted.values().map(Hosted::bytes_flushing).sum();
         self.slow.end_turn(&self.hosted, &mut self.local);
         // Verdicts for our own receiver go out in this turn.
         self.read_own_post(out);
@@ -401,6 +409,7 @@ impl Server {
             forked: forked.collect(),
             can_use_archive: self.can_use_archive,
             slow: self.slowness(),
+            shedding_ms: self.local.shedder.has_shed_for(self.local.now).as_millis() as u64,
             saved_series: self.saved_series,
             fetching: fetching.collect(),
             wall_clock,

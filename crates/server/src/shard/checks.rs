@@ -166,12 +166,12 @@ impl Shard {
     pub(super) fn evidence(&self, local: &Local) -> Option<ShardEvidence> {
         let (checks, now) = (self.checks.as_ref()?, local.now);
         let is_refused = self.archiver.as_ref()?.bad_objects.refused(&self.state.manifest).is_some();
-        let last_room = &self.leader.as_ref()?.last_room;
+        let admission = &self.leader.as_ref()?.admission;
         Some(ShardEvidence {
             probe: checks.probe.check(INTERVAL + COMMIT_TIMEOUT, now),
             probe_refusal: checks.probe_refusal,
-            backlogs_refused_ms: last_room.backlogs_refused_for(now).as_millis() as u64,
-            flushes_stuck_ms: last_room.flushes_stuck_for(now).as_millis() as u64,
+            backlogs_refused_ms: admission.backlogs_refused_for(now).as_millis() as u64,
+            flushes_stuck_ms: admission.flushes_stuck_for(now).as_millis() as u64,
             local_read: checks.local_read.check(INTERVAL + READ_TIMEOUT, now),
             archive_read: match is_refused {
                 true => Check::Failed,

@@ -27,7 +27,7 @@ use super::{
     refusals::Refusals,
     reorder::{Held, Reorder},
     retirement::Retirement,
-    room::{LastRoom, Room},
+    room::{Admission, Room},
     session::Session,
     state::State,
 };
@@ -35,6 +35,7 @@ use crate::{
     ProbeRefusal, Refusal,
     clock::{Era, Stamp},
     local::Local,
+    overload::Class,
     peers::{Asker, Call, Reply, Told},
 };
 
@@ -55,7 +56,7 @@ pub(crate) struct Leader {
     draft: Draft,
     /// The length of the draft, if it began with a probe.
     lone_probe_bytes: Option<usize>,
-    pub last_room: LastRoom,
+    pub admission: Admission,
     compression: Compression,
     /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
     is_pressed: bool,
@@ -99,7 +100,7 @@ impl Leader {
             meter: Meter::new(local.directory().quota),
             draft: Draft::after(state.time, state.calendar.offset()),
             lone_probe_bytes: None,
-            last_room: LastRoom::new(local.now),
+            admission: Admission::new(local.now),
             compression: Compression::default(),
             is_pressed: false,
             drafted: Withheld::default(),
@@ -205,7 +206,7 @@ impl Leader {
     /// In a surge, room is taken as soon as it appears. So it is looked for with each batch, and not only on a tick.
     pub fn look_for_room(&mut self, grounds: &Grounds<'_>) {
         if self.withheld_count < MOST_WITHHELD {
-            self.last_room.note(&grounds.room, self.draft.bytes(), grounds.now);
+            self.admission.note(&grounds.room, self.draft.bytes(), grounds.now);
         }
     }
 
@@ -213,7 +214,7 @@ impl Leader {
     pub fn probe(&mut self, grounds: &Grounds<'_>, local: &Local) -> Result<(), ProbeRefusal> {
         if grounds.out_of_space {
             return Err(ProbeRefusal::OutOfSpace);
-        } else if !self.last_room.admits_a_probe(grounds.now) {
+        } else if !self.admission.admits_a_probe(grounds.now) {
             return Err(ProbeRefusal::Overloaded);
         } else if grounds.epochs.offer.series != local.directory().seeds.series() {
             return Err(ProbeRefusal::NoKeys);
@@ -281,7 +282,9 @@ impl Leader {
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
             let (list, verdict) = match forwarded {
-                _ if !self.has_room(&forwarded, grounds) => (&mut refusals, Verdict::OVERLOADED),
+                _ if let Err(wait) = self.admit(asker, &forwarded, &grounds.room, local) => {
+                    (&mut refusals, Verdict::overloaded(wait))
+                }
                 Forwarded::Hello { session, public_key, by_root, .. } => {
                     (&mut verdicts, self.greet(session, public_key, by_root, grounds))
                 }
@@ -312,13 +315,31 @@ impl Leader {
         }
     }
 
-    fn has_room(&self, forwarded: &Forwarded<'_>, grounds: &Grounds<'_>) -> bool {
-        let fits_the_log = match forwarded {
+    /// Takes a packet or a hello, or says how long its vehicle should wait.
+    fn admit(
+        &mut self,
+        asker: Asker,
+        forwarded: &Forwarded<'_>,
+        room: &Room,
+        local: &mut Local,
+    ) -> Result<(), Duration> {
+        let (class, reports, fits) = match forwarded {
             // It writes nothing, and a refusal would throw away its curve work, at both ends.
-            Forwarded::Hello { .. } => true,
-            Forwarded::Packet { packet, .. } => grounds.room.fits(packet.reports, self.draft.bytes()),
+            Forwarded::Hello { .. } => (Class::Fresh, 0, true),
+            Forwarded::Packet { packet, .. } => {
+                let reports = packet.reports.count();
+                let class = Class::of(reports, packet.reports.0.len());
+                (class, reports, self.admission.fits(class, room, self.draft.bytes()))
+            }
         };
-        fits_the_log && self.withheld_count < MOST_WITHHELD
+        if !fits || self.withheld_count >= MOST_WITHHELD {
+            Err(self.admission.refuse(class, local.now))
+        } else if class == Class::Backlog && asker.origin.server != local.me {
+            // Its receiver cannot know that our loop is behind. A fresh report that has come this far is nearly done.
+            local.shedder.admit(class, reports, local.now)
+        } else {
+            Ok(())
+        }
     }
 
     /// A hello only reads, so a replayed one changes nothing.
@@ -375,6 +396,7 @@ impl Leader {
             session.position = reports.fold(session.position, wire::Position::after);
             self.is_pressed |= grounds.time <= session.heard_by();
             self.meter.charge(id, reports, grounds.now);
+            self.admission.charge(Class::of(new.into(), reports.0.len()), reports.0.len(), grounds.now);
             let via = asker.origin.server;
             self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports });
         }

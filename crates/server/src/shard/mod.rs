@@ -184,6 +184,10 @@ impl Shard {
         self.recent.weight_unwritten()
     }
 
+    pub fn bytes_flushing(&self) -> usize {
+        self.recent.bytes_unwritten()
+    }
+
     pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
         if let (Some(Found::ArchiveDamaged(object)), Some(archiver)) = (&found, &mut self.archiver) {
             archiver.bad_objects.note(*object, Some(ObjectFault::Damaged));
@@ -198,8 +202,13 @@ impl Shard {
     }
 
     fn unwritten(&self, local: &Local) -> Unwritten {
-        let queued = self.flushes.first_unwritten().map_or(0, |first| (self.recent.cuts - first) as usize);
-        Unwritten { of_shard: self.recent.cuts_unwritten(), of_server: local.cuts_unwritten, queued }
+        Unwritten {
+            of_shard: self.recent.cuts_unwritten(),
+            of_server: local.cuts_unwritten,
+            are_queued: self.flushes.are_queued(),
+            bytes: local.bytes_unwritten + self.recent.bytes_uncut(),
+            bytes_a_flush: local.directory().cut_bytes,
+        }
     }
 
     /// Takes up or lays down leadership as the replica has. Everything committed must have been applied.
@@ -330,7 +339,10 @@ impl Shard {
         };
         self.reads.drop_the_late(local.now);
         self.begin_any_compaction(replica, local);
-        if self.is_in_the_logs_way(local)
+        // Making room in the log and expiring both force a flush, and can wait for those of reports.
+        let may_force_a_flush = !self.flushes.are_queued();
+        if may_force_a_flush
+            && self.is_in_the_logs_way(local)
             && let Some((leader, grounds)) = self.preside(replica, local)
         {
             leader.command(Command::Cut, &grounds);
@@ -349,6 +361,7 @@ impl Shard {
         }
         // The calendar knows of a blackout only once the new era has committed.
         if let Some(retention) = &local.directory().retention
+            && may_force_a_flush
             && grounds.state.ledger.era == leader.ledger.era
             // A thief's retention must not reach reports that have yet to come.
             && retention.expire_before <= grounds.time

@@ -111,7 +111,7 @@ impl Recent {
 
     pub fn is_due_for_a_cut(&self, time: GroupTime, extra_eighths: u8) -> bool {
         let due_bytes = self.cut_at_bytes.saturating_add(self.cut_at_bytes / 8 * usize::from(extra_eighths));
-        self.pushed.bytes - self.last_cut().bytes >= due_bytes
+        self.bytes_uncut() >= due_bytes
             || self.opened.is_some_and(|opened| time.0 >= opened.0 + LONGEST_CUT_MS)
     }
 
@@ -124,7 +124,7 @@ impl Recent {
 
     /// Whether a cut now would be large enough to be worth a segment.
     pub fn is_worth_a_cut(&self) -> bool {
-        self.pushed.bytes - self.last_cut().bytes >= self.cut_at_bytes / 32 && self.has_uncut_reports()
+        self.bytes_uncut() >= self.cut_at_bytes / 32 && self.has_uncut_reports()
     }
 
     /// Ends a cut here, to be completed by `checkpoint`. Its entries stay here until it is released.
@@ -148,9 +148,19 @@ impl Recent {
         self.writing.len()
     }
 
-    /// The memory that those hold, in flushes of the usual size.
+    /// The memory that those hold.
+    pub fn bytes_unwritten(&self) -> usize {
+        self.last_cut().bytes - self.released.bytes
+    }
+
+    /// The memory that the entries since the last cut hold.
+    pub fn bytes_uncut(&self) -> usize {
+        self.pushed.bytes - self.last_cut().bytes
+    }
+
+    /// [`Self::bytes_unwritten`], in flushes of the usual size.
     pub fn weight_unwritten(&self) -> usize {
-        self.writing.len().max((self.last_cut().bytes - self.released.bytes) / self.cut_at_bytes.max(1))
+        self.writing.len().max(self.bytes_unwritten() / self.cut_at_bytes.max(1))
     }
 
     /// The reports of all later cuts are here.

@@ -1,104 +1,136 @@
-//! How much more a leader can take. As it fills up it refuses backlogs first, and then everything.
+//! How much more a leader can take.
+//!
+//! Fresh reports are refused only at the bounds of its memory. Backlogs come far faster than any disk flushes them,
+//! so they are admitted at a rate, which falls as half of that memory fills. It settles where the disk's own rate
+//! is, with flushes always waiting, so the disk never idles while vehicles do.
 
 use std::time::Duration;
 
-use super::Run;
+use crate::overload::{Class, Waitlist};
 
 /// Beyond this, more would only wait longer: it is over a second of the busiest shard's traffic.
-const MOST_UNCOMMITTED_BYTES: usize = 8 << 20;
-/// Packets that carry a backlog are refused sooner, so that quiet vehicles' fresh reports go first.
-const MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS: usize = MOST_UNCOMMITTED_BYTES / 4;
-/// A retry may have picked up one more report. A packet with more than that carries a backlog.
-const FRESH_REPORTS: usize = 2;
-/// A shard that has this many cuts unwritten is behind.
-const CUTS_BEHIND: usize = 2;
+const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
+const MAX_UNCOMMITTED_BYTES_FOR_BACKLOGS: usize = MAX_UNCOMMITTED_BYTES / 4;
+/// A shard that has this many flushes unwritten is behind.
+const FLUSHES_BEHIND: usize = 2;
 /// Once all of a server's replicas have this many between them, one that is behind takes nothing, which
 /// bounds memory. Short of it, a disk that turns slow for a while costs memory instead of waits.
-const MOST_CUTS_UNWRITTEN: usize = 14;
+const MAX_FLUSHES_UNWRITTEN: usize = 14;
+/// Backlogs may take what is left of their budget over this long.
+const SPEND_OVER: Duration = Duration::from_secs(1);
 
-/// The cuts that the disk has yet to write.
+/// The flushes that the disk has yet to write.
 #[derive(Clone, Copy)]
 pub(crate) struct Unwritten {
     pub of_shard: usize,
     pub of_server: usize,
-    /// Those of the shard's that wait for this disk to write their pieces. The rest wait for a seal.
-    pub queued: usize,
+    /// Whether one of the shard's waits for the disk to finish another.
+    pub are_queued: bool,
+    /// The memory that the server's hold, with that of the shard's next.
+    pub bytes: usize,
+    pub bytes_a_flush: usize,
 }
 
 impl Unwritten {
     fn is_behind(self) -> bool {
-        self.of_shard >= CUTS_BEHIND
-    }
-
-    /// Backlogs come far faster than any disk cuts them, and must leave room for fresh reports. A wait for
-    /// a seal takes round trips however fast the disk is, so it counts only as memory.
-    fn shuts_out_backlogs(self) -> bool {
-        self.queued >= CUTS_BEHIND || self.of_server >= MOST_CUTS_UNWRITTEN / 2
+        self.of_shard >= FLUSHES_BEHIND
     }
 
     pub fn is_too_many(self) -> bool {
-        self.is_behind() && self.of_server >= MOST_CUTS_UNWRITTEN
+        self.is_behind() && self.of_server >= MAX_FLUSHES_UNWRITTEN
     }
 }
 
-/// How many more bytes a leader can take, of each kind of packet.
 pub(crate) struct Room {
     /// The flushes that must end to make more: the shard's own if it is behind, or else any on the server.
     flushes_in_the_way: usize,
-    for_fresh: usize,
-    for_backlogs: usize,
+    /// How long the next entry may grow with each class of packet.
+    entry_bytes: [usize; 2],
+    memory_for_backlogs: usize,
+    /// Small flushes that hang take little memory, but `status` must tell of them before they stop the shard.
+    is_disk_behind: bool,
 }
 
 impl Room {
     pub fn with(uncommitted_bytes: usize, unwritten: Unwritten) -> Self {
-        let room = |most_bytes: usize, is_shut| {
-            if is_shut { 0 } else { most_bytes.saturating_sub(uncommitted_bytes) }
+        let room = |max_bytes: usize| {
+            if unwritten.is_too_many() { 0 } else { max_bytes.saturating_sub(uncommitted_bytes) }
         };
+        let budget = unwritten.bytes_a_flush.saturating_mul(MAX_FLUSHES_UNWRITTEN / 2);
         Self {
             flushes_in_the_way: if unwritten.is_behind() { unwritten.of_shard } else { unwritten.of_server },
-            for_fresh: room(MOST_UNCOMMITTED_BYTES, unwritten.is_too_many()),
-            for_backlogs: room(MOST_UNCOMMITTED_BYTES_FOR_BACKLOGS, unwritten.shuts_out_backlogs()),
+            entry_bytes: [MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES_FOR_BACKLOGS].map(room),
+            memory_for_backlogs: budget.saturating_sub(unwritten.bytes),
+            is_disk_behind: unwritten.are_queued || unwritten.of_server >= MAX_FLUSHES_UNWRITTEN / 2,
         }
-    }
-
-    pub fn fits(&self, reports: Run<'_>, drafted_bytes: usize) -> bool {
-        drafted_bytes < self.for_backlogs
-            || drafted_bytes < self.for_fresh && reports.count() <= FRESH_REPORTS
     }
 }
 
-/// When a leader last had room for each kind of packet. One that is merely busy has some every moment or two.
-pub(crate) struct LastRoom {
-    for_fresh: Option<Duration>,
-    for_backlogs: Duration,
+/// Shares out a leader's [`Room`], and remembers when it last had any.
+pub(crate) struct Admission {
+    /// A token bucket, in bytes, and when it was last filled. The last packet to be admitted may overdraw it.
+    backlog_credit: (f64, Duration),
+    waitlists: [Waitlist; 2],
+    had_room_for_fresh: Option<Duration>,
+    /// With a disk that was keeping up.
+    had_room_for_backlogs: Duration,
     /// When it last had that or came nearer to it, and how many flushes are in the way.
     progress: (Duration, usize),
 }
 
-impl LastRoom {
+impl Admission {
     pub fn new(now: Duration) -> Self {
-        Self { for_fresh: None, for_backlogs: now, progress: (now, 0) }
+        Self {
+            backlog_credit: (f64::MAX, now),
+            waitlists: Default::default(),
+            had_room_for_fresh: None,
+            had_room_for_backlogs: now,
+            progress: (now, 0),
+        }
     }
 
     pub fn note(&mut self, room: &Room, drafted_bytes: usize, now: Duration) {
-        if drafted_bytes < room.for_fresh {
-            self.for_fresh = Some(now);
+        let ((credit, filled_at), memory) = (self.backlog_credit, room.memory_for_backlogs as f64);
+        let earned = memory * now.saturating_sub(filled_at).div_duration_f64(SPEND_OVER);
+        self.backlog_credit = (memory.min(credit + earned), now);
+
+        if self.fits(Class::Fresh, room, drafted_bytes) {
+            self.had_room_for_fresh = Some(now);
         }
-        if drafted_bytes < room.for_backlogs {
-            self.for_backlogs = now;
+        if self.fits(Class::Backlog, room, drafted_bytes) && !room.is_disk_behind {
+            self.had_room_for_backlogs = now;
         }
         let (at, flushes) = self.progress;
-        let at = if room.flushes_in_the_way < flushes { now } else { at.max(self.for_backlogs) };
+        let at = if room.flushes_in_the_way < flushes { now } else { at.max(self.had_room_for_backlogs) };
         self.progress = (at, room.flushes_in_the_way);
+    }
+
+    pub fn fits(&self, class: Class, room: &Room, drafted_bytes: usize) -> bool {
+        drafted_bytes < room.entry_bytes[class as usize]
+            && (class == Class::Fresh || self.backlog_credit.0 > 0.0)
+    }
+
+    /// Only what is saved is charged, so that replays cannot use up the credit.
+    pub fn charge(&mut self, class: Class, bytes: usize, now: Duration) {
+        self.waitlists[class as usize].on_admitted(now);
+        if class == Class::Backlog {
+            self.backlog_credit.0 -= bytes as f64;
+        }
+    }
+
+    /// Returns how long the vehicle should wait.
+    pub fn refuse(&mut self, class: Class, now: Duration) -> Duration {
+        self.waitlists[class as usize].join(now)
     }
 
     /// A probe is one byte, so it need not win a race with the reports that it stands for.
     pub fn admits_a_probe(&self, now: Duration) -> bool {
-        self.for_fresh.is_some_and(|at| now <= at + Duration::from_millis(500))
+        self.had_room_for_fresh.is_some_and(|at| now <= at + Duration::from_millis(500))
     }
 
     pub fn backlogs_refused_for(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.for_backlogs)
+        let queued_for = self.waitlists[Class::Backlog as usize].has_stood_for(now);
+        queued_for.max(now.saturating_sub(self.had_room_for_backlogs))
     }
 
     pub fn flushes_stuck_for(&self, now: Duration) -> Duration {

@@ -94,8 +94,10 @@ pub(crate) enum Verdict {
 impl Verdict {
     /// Vehicles get this only when a failover is overdue, or when routes are about to take them elsewhere.
     pub const NO_LEADER: Self = Self::Busy { retry_ms: 150 };
-    /// Long enough for the vehicle's next report to join the retry, more often than not under load.
-    pub const OVERLOADED: Self = Self::Busy { retry_ms: 500 };
+
+    pub fn overloaded(wait: Duration) -> Self {
+        Self::Busy { retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) }
+    }
 
     pub fn over_quota(wait: Duration) -> Self {
         Self::OverQuota { retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) }

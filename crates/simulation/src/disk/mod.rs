@@ -104,6 +104,9 @@ pub(crate) struct State {
     pub longest_sync_ms: u64,
     /// Added to every sync.
     pub delay: Duration,
+    /// A sync takes as long as the bytes written since the last one need at this rate.
+    pub bytes_per_s: Option<u64>,
+    unsynced_bytes: u64,
     /// Added to every save of the directory.
     pub directory_delay: Duration,
     /// Of every read of history.
@@ -126,6 +129,8 @@ impl Disk {
             empty,
             longest_sync_ms,
             delay,
+            bytes_per_s: None,
+            unsynced_bytes: 0,
             directory_delay,
             read_delay,
             rng,

@@ -242,6 +242,7 @@ impl OpenFile for Opened {
             return Err(no_space());
         }
         state.image.tree.file_mut(self.inode)?.write(fitting, offset);
+        state.unsynced_bytes += fitting.len() as u64;
         Ok(fitting.len())
     }
 
@@ -261,7 +262,9 @@ impl OpenFile for Opened {
                 return Duration::ZERO;
             }
             let longest_ms = state.longest_sync_ms + if is_log { 0 } else { LONGEST_FILE_SYNC_MS };
-            state.delay + ms(state.rng.random_range(1..=longest_ms))
+            let bytes = std::mem::take(&mut state.unsynced_bytes);
+            let writing = state.bytes_per_s.map_or(0, |rate| bytes * 1000 / rate);
+            state.delay + ms(writing) + ms(state.rng.random_range(1..=longest_ms))
         });
         let tear = |State { image, rng, .. }: &mut State| {
             image.tree.file_mut(self.inode).into_iter().for_each(|file| file.tear(rng))

@@ -45,8 +45,8 @@ impl Overview {
                 text::servers(&self.leaders_with(reason))
             ),
             Reason::BacklogsDelayed => format!(
-                "Saving fresh reports, but making vehicles with a backlog wait: {logs}. Unless there is a surge, \
-                 look at the disk of {}.",
+                "Saving fresh reports, but behind with flushes or making vehicles with a backlog wait: {logs}. \
+                 Unless there is a surge, look at the disk of {}.",
                 text::servers(&self.leaders_with(reason))
             ),
             Reason::Forked => return self.servers.iter().filter_map(|it| self.about_a_fork(it)).collect(),
@@ -94,6 +94,10 @@ impl Overview {
             Reason::Unrouted => return Vec::from_iter(self.about_the_router()),
             Reason::ClockWrong => return self.about_clocks().collect(),
             Reason::Silent | Reason::OutOfService | Reason::Slow => return self.about_servers(),
+            Reason::Shedding => format!(
+                "Getting more packets than one core can handle, and asking vehicles to wait, backlogs first: \
+                 {servers}. Vehicles keep their reports. Unless there is a surge, add servers to that site."
+            ),
             Reason::RefusesQueries => {
                 format!(
                     "Refusing queries until peers confirm whose credentials have been revoked: {servers}."

@@ -33,6 +33,10 @@ pub(crate) struct Orders {
     pub unprotected: Unprotected,
 }
 
+/// A voter that is further behind is not waited for, and every flush is written whole. That triples the writes
+/// of all five, so it must not follow from one slow disk's queue, which it would keep from ever clearing.
+const MAX_FLUSHES_BEHIND: u64 = 8;
+
 pub(crate) struct Coordinator {
     log: LogId,
     since: Duration,
@@ -150,7 +154,7 @@ impl Coordinator {
             let mut changes = mem::take(&mut self.survey.seals);
             let is_keeping_up = |(server, _)| {
                 self.heard.contains(&server)
-                    && self.inventory(server).state.in_log.end + 1 >= manifest.flushes()
+                    && self.inventory(server).state.in_log.end + MAX_FLUSHES_BEHIND >= manifest.flushes()
             };
             let is_degraded = !target.iter().all(is_keeping_up);
             let has_waited = local.now >= self.since + INVENTORY_TIMEOUT;

@@ -51,6 +51,11 @@ impl Flushes {
         self.pending.iter().find(|flush| flush.made.is_none()).map(|flush| flush.segment.first)
     }
 
+    /// Whether a flush is waiting for the disk to finish another.
+    pub fn are_queued(&self) -> bool {
+        self.pending.iter().filter(|flush| flush.made.is_none()).count() > 1
+    }
+
     pub fn written(&mut self, checkpoint: Checkpoint, now: Duration) {
         if let Some(flush) = self.pending.iter_mut().find(|it| it.segment.flushes().end == checkpoint.cuts) {
             flush.writing =
@@ -69,8 +74,12 @@ impl Flushes {
         now: Duration,
         jobs: &mut Vec<Job>,
     ) {
+        // A spill triples a flush's writes. Behind other flushes it would free memory no sooner than the seal, and
+        // a disk that had once fallen behind would have too much work ever to catch up.
+        let is_disk_idle = self.first_unwritten().is_none();
         for place in 0..self.pending.len() {
-            let is_in_the_way = is_short_of_memory || self.pending.len() - place > MAX_AWAITING_SEAL;
+            let is_in_the_way =
+                is_disk_idle && (is_short_of_memory || self.pending.len() - place > MAX_AWAITING_SEAL);
             let is_overdue = self.pending[place]
                 .made
                 .as_ref()

@@ -1,0 +1,119 @@
+//! More work than the group can take: what the excess costs, and how soon the queue clears.
+
+use std::time::Duration;
+
+use health::{Condition, Reason};
+use server::Health;
+use wrenfield_simulation::{Capacity, Fault, Shape, World};
+
+/// They send about 650 reports a second.
+const VEHICLES: usize = 320;
+/// Of the group, in packets of one report a second.
+const CAPACITY: u64 = 1250;
+const NORMAL_WAIT: Duration = Duration::from_millis(300);
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Five servers that are half busy.
+fn half_busy() -> World {
+    let mut world = World::new(1, Shape::calm(5, 1, VEHICLES));
+    world.is_reading = false;
+    world.run_until_whole(seconds(20));
+    (0..VEHICLES).for_each(|index| world.push_reports(index, 1));
+    world.run_until_acked(seconds(5));
+    let capacity = Capacity { packets_per_s: CAPACITY as u32 / 5, disk_bytes_per_s: 4 << 20 };
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::Limit(id, Some(capacity))));
+    world.inflict(Fault::Flap);
+    world.is_reporting = true;
+    world.run_for(seconds(3));
+    world
+}
+
+fn saved_in(world: &mut World, span_s: u64) -> u64 {
+    let before = world.count(|it| it.reports_saved);
+    world.run_for(seconds(span_s));
+    (world.count(|it| it.reports_saved) - before) / span_s
+}
+
+fn offer(pace: u32) {
+    let mut world = half_busy();
+    let (began, usual) = (world.now(), saved_in(&mut world, 5));
+    world.inflict(Fault::Pace(pace));
+    let mut rates = Vec::new();
+    for _ in 0..3 {
+        rates.push(saved_in(&mut world, 5));
+        assert!(world.servers().into_iter().all(|id| world.health_of(id) == Some(Health::Healthy)));
+    }
+    let verdict = world.verdict();
+    let (mean, ended) = (rates.iter().sum::<u64>() / 3, world.now());
+    println!("offered {} a second, and saved {rates:?}", usual * u64::from(pace));
+
+    world.inflict(Fault::Pace(1));
+    let clearable_after = seconds(15 * (usual * u64::from(pace)).saturating_sub(mean) / (mean - usual));
+    let normal_from = ended + clearable_after + seconds(15);
+    world.run_for(normal_from + seconds(5) - ended);
+    world.run_until_acked(seconds(1));
+    let waits = world.p99_by_second(began);
+    println!("the last long wait began at {:?} s", waits.iter().rposition(|p99| *p99 > NORMAL_WAIT));
+
+    assert!(rates.iter().all(|rate| *rate >= CAPACITY && *rate >= mean * 4 / 5), "{rates:?}");
+    assert!(world.p99_by_second(normal_from).iter().all(|p99| *p99 <= NORMAL_WAIT), "{waits:?}");
+    assert!(verdict.doubts.iter().any(|it| it.reason == Reason::Shedding), "{verdict:?}");
+    assert_eq!(verdict.condition(), Condition::Degraded, "{verdict:?}");
+    assert_eq!(world.verdict().condition(), Condition::Healthy);
+}
+
+#[test]
+fn twice_the_capacity_costs_only_the_excess_and_status_says_so() {
+    offer(4);
+}
+
+#[test]
+fn so_does_four_times_the_capacity() {
+    offer(8);
+}
+
+#[test]
+fn other_vehicles_hardly_wait_for_a_surge_of_backlogs() {
+    let mut world = half_busy();
+    let (began, has_backlog) = (world.now(), |index: usize| index.is_multiple_of(8));
+    for index in (0..VEHICLES).filter(|index| has_backlog(*index)) {
+        world.inflict(Fault::Backlog(index, 400));
+        world.run_for(Duration::from_millis(50));
+    }
+    let cleared = world.run_until_acked(seconds(30));
+
+    // One that reports ten times a second soon fills a packet, and cannot then be told from one with a backlog.
+    let is_fast = |index: usize| index % 8 == 2;
+    let waits = world.p99_by_second_of(|index| !has_backlog(index) && !is_fast(index), began);
+    println!("cleared in {cleared:?}; others waited {waits:?}");
+    // The first windows of backlog are admitted before any queue has formed.
+    let (at_first, later) = waits.split_at(2);
+    assert!(at_first.iter().all(|p99| *p99 <= Duration::from_millis(1500)), "{waits:?}");
+    assert!(later.iter().all(|p99| *p99 <= seconds(1)), "{waits:?}");
+}
+
+/// These disks can flush a shard's usual traffic with room to spare, but not if each flush is written whole.
+#[test]
+fn disks_that_have_fallen_behind_catch_up() {
+    for seed in 0..6 {
+        let (delay_a_site, retention) = (Duration::from_millis(12), Some(seconds(3)));
+        let shape = Shape {
+            cut_bytes: 4 << 10,
+            longest_sync_ms: 60,
+            delay_a_site,
+            retention,
+            ..Shape::calm(5, 1, 11)
+        };
+        let mut world = World::new(seed, shape);
+        world.is_reporting = true;
+        world.run_until_whole(seconds(30));
+        world.inflict(Fault::Pace(2));
+        (0..11).for_each(|index| world.inflict(Fault::Offline(index, seconds(25))));
+        world.run_for(seconds(25));
+
+        world.run_until_acked(seconds(20));
+    }
+}
