@@ -200,7 +200,10 @@ Someone who had not written [the verdict](health-from-evidence.md) attacked it o
 | **`safe-to wipe` agreed, and history was lost.** Parity had been cut short on two servers | The listing went by names, and sampled reads never open parity | The listing compares lengths too |
 | `recover 1 2 3` removed three of five servers for good, unasked | `remove` refuses a third, but `recover` writes its own layout | It asks |
 | `quota --bytes-per-s 1` held back every vehicle unasked, and `status` said `healthy` | Probes are under no quota | It asks below one longest report a second |
+| With two servers down and two empty, `status` advised `write-off` or `bootstrap`, though starting the two mended all | An empty replica answered, and counted its log's retired founders as lost | Such a replica's list of voters gives way to the directory's |
 | A firewall dropped one server's packets, and no alert covered that | Only the whole group's acks were watched | `WrenfieldServerSilent` compares each server with its own median |
+
+**Adding a server by the guide paged.** It came to lead a shard, Prometheus did not know of it, and `WrenfieldNotAcknowledging` fired for a healthy group. The guide now says to list it first.
 
 **Open: `safe-to` reserves nothing.** Run on all five machines at once, it told each that its disk could be wiped. The guides say to take one at a time. A cure needs a lease: the asker
 announces itself, waits for fresh evidence as it does now, and counts as gone every server that was announced before it.

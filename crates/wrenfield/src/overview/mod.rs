@@ -275,6 +275,17 @@ impl Log {
         let Some(seen) = seen else { return log };
         let LogStatus { replica, epoch, sessions, reports, .. } = seen.clone();
         let leader = replica.leader;
+        // An empty replica knows only the log's founders, which may have retired long ago.
+        let has_left = |id: &ServerId| placement.is_some_and(|placement| !placement.holders.contains(id));
+        if replica.applied == 0 && replica.voters.iter().any(has_left) {
+            log.blank = replica.blank;
+            log.waiting_for = log.voters.clone();
+            log.blank.retain(|id| log.voters.contains(id));
+            log.waiting_for
+                .retain(|id| !status.servers.contains_key(id) && !status.layout.removed.contains(id));
+            let is_emptied = Loss::count(&log.voters, &log.blank, status) > SPARE_REPLICAS;
+            return Self { loss: log.loss.or(is_emptied.then_some(Loss::Emptied)), ..log };
+        }
         log.lagging = seen.lagging().collect();
         log.catching_up = seen.awaited_but_live().collect();
         log.blank = replica.blank.clone();
@@ -285,9 +296,12 @@ impl Log {
 }
 
 impl Loss {
+    fn count(voters: &[ServerId], blank: &[ServerId], status: &GroupStatus) -> usize {
+        voters.iter().filter(|id| blank.contains(id) || status.layout.removed.contains(id)).count()
+    }
+
     fn by_empty_disks(LogStatus { replica, .. }: &LogStatus, status: &GroupStatus) -> Option<Self> {
-        let is_lost = |id: &&ServerId| replica.blank.contains(id) || status.layout.removed.contains(id);
-        let lost = |voters: &[ServerId]| voters.iter().filter(is_lost).count();
+        let lost = |voters: &[ServerId]| Self::count(voters, &replica.blank, status);
         if replica.term == 0 && lost(&replica.voters) + replica.waiting_for.len() >= REPLICAS {
             return Some(Self::NotBegun);
         }

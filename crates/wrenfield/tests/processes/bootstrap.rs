@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs};
 use authority::Authority;
 use directory::ServerId;
 
-use crate::rig::{FOUNDERS, ManualGroup, assert_mentions};
+use crate::rig::{FOUNDERS, ManualGroup, assert_mentions, wait_until};
 
 /// Servers 6 to 10 hold everything, including one report. The founders are drained.
 fn moved() -> ManualGroup {
@@ -98,4 +98,27 @@ fn three_empty_disks_stop_a_shard_and_status_says_why() {
 
     group.wait_for_advice("the empty or damaged disks of 3, 4 and 5");
     group.assert_acknowledges_nothing("next");
+}
+
+#[test]
+fn an_empty_replica_does_not_make_status_count_founders_that_have_retired_as_lost() {
+    let mut group = ManualGroup::init();
+    group.shell.run("bootstrap");
+    for (id, retiring) in [(6, 2), (7, 3), (8, 5)] {
+        group.shell.run(&format!("add --site s{retiring} --listen {}", group.addresses(id).join(",")));
+        group.start(&[id]);
+        group.shell.run(&format!("remove {retiring}"));
+    }
+    group.shell.run("status --wait");
+    group.kill(&[2, 3, 5, 6, 7]);
+    group.restart_empty(&[1, 4]);
+    let has_heard = |id| group.api(id).directory().is_ok_and(|it| it.layout.removed.len() == 3);
+    wait_until("the directory to spread", || has_heard(1) && has_heard(4));
+    group.wait_for_advice("Waiting for servers 6 and 7");
+
+    // Any replica may answer for a log.
+    for asked in [1, 4, 8].repeat(3) {
+        let page = group.shell.run(&format!("status --server {asked}"));
+        assert!(!page.contains("write-off") && !page.contains("bootstrap"), "{page}");
+    }
 }
