@@ -62,16 +62,16 @@ class Reader(threading.Thread):
 
     def __init__(self, connection, drivers, record):
         super().__init__(daemon=True)
-        self._connection, self._drivers, self._record = connection, drivers, record
+        self.connection, self._drivers, self._record = connection, drivers, record
         self.stopping = False
 
     def run(self):
         while not self.stopping:
             driver = random.choice(self._drivers)
             if random.random() < 0.7:
-                read = self._connection.read(driver.session, max(0, driver.acknowledged - 5))
+                read = self.connection.read(driver.session, max(0, driver.acknowledged - 5))
             else:
-                read = self._connection.read(driver.session, random.randint(0, driver.acknowledged), limit=50)
+                read = self.connection.read(driver.session, random.randint(0, driver.acknowledged), limit=50)
             if read:
                 self._record.add(read)
             time.sleep(self.BETWEEN_QUERIES_S)

@@ -13,23 +13,31 @@ from os.path import commonprefix
 from group import shard_of
 from record import (
     Answered,
+    BlackedOut,
     Disks,
+    Fault,
     Fed,
     Granted,
     History,
     Made,
     Paused,
+    Queried,
     Read,
     Rekeyed,
     Revoked,
     Sent,
     Tried,
+    Verdict,
     Welcomed,
     WrittenOff,
 )
 from wire import CLOCK_BYTES, DETAILS_BYTES, Outcome, Position
 
 OLD_KEY_LIMIT_S = 10
+# From docs/health.md: how old the evidence for `healthy` may be. An archive's is older.
+EVIDENCE_AGE_S, ARCHIVE_EVIDENCE_AGE_S = 8, 35
+FAULT_TAKES_S = 2  # from being noted to being in force
+ACK_PATIENCE_S = 15  # several of a vehicle's longest waits between tries
 SHORT_ACK_BYTES, BARE_LONG_ACK_BYTES = 26, 29
 
 
@@ -185,6 +193,37 @@ class Checker:
             stated += CLOCK_BYTES if ack.clock else 0
             yield answer.size == stated <= packet.size, (f"not {stated} bytes, or too long", packet, answer)
 
+    def acks_while_healthy(self):
+        """After `healthy`, the next report of each vehicle that follows the rules is acknowledged."""
+        made, saved = defaultdict(list), defaultdict(list)
+        for event in self.record[Made]:
+            made[event.session].append(event.at)
+        for answer in self.positions_ever:
+            if answer.ack.saved_now:
+                saved[answer.session].append(answer.at)
+        for revoked in self.record[Revoked]:
+            made.pop(revoked.session, None)
+        for verdict in self.record[Verdict]:
+            if verdict.condition == "healthy" and verdict.routes_are_right:
+                for session, times in made.items():
+                    if (offered := first_from(times, verdict.at)) < inf:
+                        due = offered + ACK_PATIENCE_S
+                        acked = first_from(saved[session], offered)
+                        if self.is_binding(verdict.began, min(acked, due)):
+                            yield acked <= due, (f"session {session:016x} got no ack after", verdict)
+
+    def queries_while_healthy(self):
+        """After `healthy`, any server answers a query for any place in any session."""
+        for query in self.record[Queried]:
+            if self.is_binding(query.began, query.at):
+                yield query.answered, ("no answer after `healthy`", query)
+
+    def is_binding(self, asked, until):
+        """Whether nothing was done between the gathering of a verdict's evidence and that time."""
+        return not any(
+            fault.at < until and asked < fault.at + unseen_s(fault) for fault in self.record[Fault]
+        )
+
     def tried(self, promise):
         return (
             (event.held, ("not so:", event.what)) for event in self.record[Tried] if event.promise == promise
@@ -241,6 +280,17 @@ class Checker:
         return sorted((a for a in self.record[Answered] if a.ack.position), key=lambda answer: answer.at)
 
     @cached_property
+    def blackouts(self):
+        """When each was, and the steps that it ended."""
+        times = sorted(event.at for event in self.record[Disks] + self.record[BlackedOut])
+        return [(at, self.steps_before(at)) for at in times]
+
+    def blacked_out_at(self, ticket, epoch):
+        grant = self.grants[ticket]
+        step, shard = (grant.series, epoch.step), shard_of(grant.session)
+        return next((at for at, begun in self.blackouts if step <= begun[shard]), inf)
+
+    @cached_property
     def fenced_packets(self):
         """Each packet that was first sent after its session had moved on from its key, and when that was."""
         by_session, dead_since = defaultdict(list), {}
@@ -250,12 +300,10 @@ class Checker:
             later = (other for other in by_session[grant.session] if other.at > grant.at)
             commits = [self.committed_at.get(other.ticket, inf) for other in later]
             dead_since[grant.ticket] = min([inf, *commits])
-        blackouts = [(disks.at, self.steps_before(disks.at)) for disks in self.record[Disks]]
         fenced = []
         for packet in (copies[0] for copies in self.copies.values()):
-            step = (self.grants[packet.ticket].series, packet.epoch.step)
-            ends = (at for at, begun in blackouts if step <= begun[shard_of(packet.session)])
-            if packet.at > (since := min([dead_since[packet.ticket], *ends])):
+            since = min(dead_since[packet.ticket], self.blacked_out_at(packet.ticket, packet.epoch))
+            if packet.at > since:
                 fenced.append((packet, since))
         return fenced
 
@@ -309,12 +357,12 @@ class Checker:
 
     @cached_property
     def told_after_blackouts(self):
-        """Group time may resume behind a ticket's welcome, so a later step's periods go by the ack that named it."""
-        told, blackouts = {}, [disks.at for disks in self.record[Disks]]
+        """Group time may resume behind a welcome, so a later step's periods go by the ack that named it."""
+        told = {}
         for a in self.record[Answered]:
             grant = self.grants[a.ticket]
             is_later = a.ack.clock and a.ack.clock.epoch.step != grant.clock.epoch.step
-            if is_later and any(grant.at < at < a.at for at in blackouts):
+            if is_later and any(grant.at < at < a.at for at, _ in self.blackouts):
                 told.setdefault((a.ticket, a.ack.clock.epoch.step), a)
         return told
 
@@ -326,7 +374,7 @@ class Checker:
             for rekey, begun in self.steps_ended
             if (grant.series, epoch.step) <= begun[shard_of(grant.session)] or grant.series < rekey.series
         )
-        return min([self.period_ended_at(ticket, epoch), *rekeys])
+        return min([self.period_ended_at(ticket, epoch), self.blacked_out_at(ticket, epoch), *rekeys])
 
     def period_ended_at(self, ticket, epoch):
         grant, told = self.grants[ticket], self.told_after_blackouts.get((ticket, epoch.step))
@@ -382,6 +430,17 @@ def lacks_only_runs(reports, made, spans):
     )
 
 
+def first_from(times, moment):
+    index = bisect_left(times, moment)
+    return times[index] if index < len(times) else inf
+
+
+def unseen_s(fault):
+    """For how long `healthy` may still be said after a fault."""
+    is_of_archive = fault.kind in ("archive outage", "damaged archive")
+    return FAULT_TAKES_S + (ARCHIVE_EVIDENCE_AGE_S if is_of_archive else EVIDENCE_AGE_S)
+
+
 def accepts(ack):
     return ack.outcome in (Outcome.SAVED, Outcome.GAP)
 
@@ -412,6 +471,15 @@ PROMISES = {
     "A failing archive is named, and costs no ack": [tried("archive")],
     "Full disks and quotas only hold reports back": [tried("room")],
     "A write-off costs only what it says": [tried("write-off")],
+    "Three damaged disks stop a shard, and `status` says so": [tried("three damaged")],
+    "A hung or failing disk stops no ack or query": [tried("stuck disks")],
+    "A blackout ends tickets only if it is long": [tried("blackout")],
+    "Vehicles follow a new root, and the old one is dead": [tried("roots")],
+    "`healthy` means that reports are acknowledged": [Checker.acks_while_healthy],
+    "...and that queries are answered": [Checker.queries_while_healthy],
+    "...and that any two disks may be wiped at once": [tried("two disks")],
+    "`status` names trouble, and exits as it says": [tried("health")],
+    "What `safe-to` agrees to does no harm": [tried("safe-to")],
     "Service goes on, or comes back": [tried("service")],
 }
 

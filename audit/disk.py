@@ -8,6 +8,8 @@ import subprocess
 import time
 from contextlib import suppress
 
+from harms import written
+
 EXT4_IOC_SHUTDOWN = 0x8004587D
 NOLOGFLUSH = 2
 IMAGE_BYTES = 1 << 30  # sparse
@@ -78,12 +80,19 @@ class Disk:
     def free(self):
         self._filler.unlink(missing_ok=True)
 
-    def flip_a_bit_in_each(self, pattern, dice):
-        for path in sorted(self.data.rglob(pattern)):
-            content = bytearray(path.read_bytes() if path.is_file() else b"")
-            if used := len(content.rstrip(b"\0")):  # logs are allocated ahead
-                content[dice.randrange(used)] ^= 1 << dice.randrange(8)
-                path.write_bytes(content)
+    def harm_each(self, pattern, harm, dice):
+        paths = [path for path in sorted(self.data.rglob(pattern)) if path.is_file()]
+        if not paths:
+            raise RuntimeError(f"{self.data} has no {pattern} to damage")
+        for path in paths:
+            with suppress(FileNotFoundError):  # a running server has deleted it
+                harm(path, dice)
+        self._sync()
+
+    def end_of_log(self):
+        """The newest file of the log, and a place in the last batch that was written to it."""
+        path = max(self.data.glob("log/*.raftlog"))
+        return path, written(path) - 2
 
     def _insist_on_our_own_mount(self):
         """Halting or filling a plain folder's file system would hit the whole machine."""

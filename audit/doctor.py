@@ -1,10 +1,27 @@
 """Shows that the checker can fail: each forgery alters one event of a real record, and must be caught."""
 
 from dataclasses import replace
+from itertools import pairwise
 
-from checker import OLD_KEY_LIMIT_S, Checker
+from checker import ACK_PATIENCE_S, OLD_KEY_LIMIT_S, Checker
 from group import shard_of
-from record import Answered, Disks, Fed, Granted, History, Read, Rekeyed, Revoked, Sent, WrittenOff
+from record import (
+    Answered,
+    BlackedOut,
+    Disks,
+    Fault,
+    Fed,
+    Granted,
+    History,
+    Made,
+    Queried,
+    Read,
+    Rekeyed,
+    Revoked,
+    Sent,
+    Verdict,
+    WrittenOff,
+)
 from wire import Outcome, Position
 
 
@@ -106,6 +123,49 @@ def a_key_outlives_a_blackout(record):
     return record.replacing(disks, disks._replace(at=sent.at - 1e-6))
 
 
+def a_key_outlives_a_crash_of_all(record):
+    blackout, answer = last(record[BlackedOut]), a_saving_ack(record)
+    sent = Checker(record).copies[answer.ticket, answer.ack.answers.number][0]
+    return record.replacing(blackout, blackout._replace(at=sent.at - 1e-6))
+
+
+def a_replay_from_before_a_blackout_is_answered(record):
+    blackout, checker = last(record[BlackedOut]), Checker(record)
+    answer = last(a for a in record[Answered] if a.ack.saved_now and a.at < blackout.at - 1)
+    sent = checker.copies[answer.ticket, answer.ack.answers.number][0]
+    replay = sent._replace(at=blackout.at + OLD_KEY_LIMIT_S + 0.01, to=["elsewhere"])
+    return record.replacing(sent, sent, replay).replacing(answer, answer, answer._replace(by="elsewhere"))
+
+
+def healthy_is_said_during_a_stall(record):
+    """The longest time that a vehicle really waited, if what caused that was done long enough before."""
+    checker, session = Checker(record), a_history(record).session
+    acks = [a.at for a in checker.positions_ever if a.session == session and a.ack.saved_now]
+    _, ended = max(pairwise(acks), key=lambda pair: pair[1] - pair[0])
+    began = last(at for at in acks if at < ended)
+    offered = last(m.at for m in record[Made] if m.session == session and m.at < ended - ACK_PATIENCE_S)
+    if offered < began or not checker.is_binding(offered - 0.01, offered + ACK_PATIENCE_S):
+        raise NothingToAlter
+    verdict = last(record[Verdict])
+    return record.replacing(verdict, Verdict(offered - 0.01, offered, "healthy", True))
+
+
+def acks_stop_after_healthy(record):
+    session = a_history(record).session
+    made = last(m for m in record[Made] if m.session == session)
+    verdict = last(v for v in record[Verdict] if v.condition == "healthy" and v.at < made.at)
+    if not verdict.routes_are_right:
+        raise NothingToAlter
+    acks = [a for a in record[Answered] if a.session != session or a.at < verdict.at]
+    return record.with_only(Answered, acks).with_only(Fault, [])
+
+
+def a_query_fails_after_healthy(record):
+    checker = Checker(record)
+    query = last(q for q in record[Queried] if checker.is_binding(q.began, q.at))
+    return record.replacing(query, query._replace(answered=False))
+
+
 def a_handshake_is_forgotten(record):
     if record[WrittenOff]:
         raise NothingToAlter
@@ -175,6 +235,11 @@ FORGERIES = {
     a_rekey_returned_earlier: Checker.old_keys,
     a_fenced_off_packet_is_accepted: Checker.fencing,
     a_key_outlives_a_blackout: Checker.fencing,
+    a_key_outlives_a_crash_of_all: Checker.fencing,
+    a_replay_from_before_a_blackout_is_answered: Checker.old_keys,
+    healthy_is_said_during_a_stall: Checker.acks_while_healthy,
+    acks_stop_after_healthy: Checker.acks_while_healthy,
+    a_query_fails_after_healthy: Checker.queries_while_healthy,
     a_handshake_is_forgotten: Checker.generations_last,
     a_write_off_is_not_announced: Checker.saved,
     a_write_off_loses_what_a_survivor_had: Checker.exactly_what_was_sent,

@@ -6,7 +6,8 @@ import subprocess
 import time
 
 from group import PEERS_PORT, positions_in
-from record import Disks, Fault, Paused, Tried
+from harms import flip
+from record import BlackedOut, Disks, Fault, Paused, Tried
 
 NO_CUTS = "flush ruleset; add table ip cuts; add chain ip cuts input { type filter hook input priority 0; }"
 
@@ -58,11 +59,13 @@ class Faults:
 
     def lose_power(self, *servers):
         self._note("power loss", servers)
-        for server in servers:
+        running = [server for server in servers if server.process]
+        for server in running:
             server.freeze()
         for server in servers:
             server.disk.lose_power()
-            self._end(server)
+            if server in running:
+                self._end(server)
             server.lose_memory()
             server.disk.regain_power()
 
@@ -82,10 +85,31 @@ class Faults:
         for server in servers:
             server.disk.roll_back()
 
-    def damage(self, pattern, dice, *servers):
-        self._note("bit flips", servers)
+    def damage(self, pattern, dice, *servers, harm=flip):
+        self._note(f"damage ({harm.__name__})", servers)
         for server in servers:
-            server.disk.flip_a_bit_in_each(pattern, dice)
+            server.disk.harm_each(pattern, harm, dice)
+
+    def damage_log(self, harm, dice, server, place):
+        """At a place that `Disk.end_of_log` gave earlier."""
+        self._note(f"damage ({harm.__name__})", [server])
+        harm(place[0], dice, place[1])
+
+    def afflict(self, how, part_of_path, *servers):
+        """Until it is mended, "syncs hang", "syncs fail", "reads hang" or "reads fail"."""
+        self._note(how, servers)
+        for server in servers:
+            server.dials.set(how, part_of_path)
+
+    def mend(self):
+        for server in self._group.servers:
+            if server.dials:
+                server.dials.mend_disk()
+
+    def set_clocks(self, ahead_s, *servers):
+        self._note("step of wall clocks", servers)
+        for server in servers:
+            server.dials.set("clock", ahead_s)
 
     def fill(self, reserves_left, *servers):
         self._note("full disk", servers)
@@ -109,13 +133,17 @@ class Faults:
             return {}
         # On a copy, so that it is the server that has to recover from the disk as it lay.
         copy = shutil.copytree(server.disk.data, self._group.scratch / "inspected")
-        listing = self._group.run_once(["inspect", "--json", copy]).stdout
+        inspection = self._group.run_once(["inspect", "--json", copy])
+        with open(self._group.logs / "inspect.log", "a") as log:
+            print(f"{time.monotonic():.1f} server {server.id}: {inspection.stderr.strip()}", file=log)
         shutil.rmtree(copy)
-        return positions_in(listing)
+        return positions_in(inspection.stdout)
 
     def _end(self, server, how=signal.SIGKILL):
         self.note_if_exited(server)
         server.kill(how)
+        if not self._group.is_running("server"):
+            self._record.add(BlackedOut(time.monotonic()))
 
     def _note(self, kind, servers):
         self._record.add(Fault(time.monotonic(), kind, [server.host for server in servers]))

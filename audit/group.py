@@ -14,7 +14,10 @@ VEHICLES_PORT, PEERS_PORT, API_PORT = 7100, 7101, 7102
 # Far beyond anything that a working group needs, even on a busy machine: only a stall reaches it.
 PATIENCE_S = 90
 WORTH_MENTIONING_S = 15
-SCENARIO_FILES = ("scenarios.py", "cuts.py", "write_offs.py", "pasts.py", "history.py", "access.py")
+SCENARIO_FILES = {
+    *("scenarios.py", "cuts.py", "write_offs.py", "pasts.py", "history.py", "access.py"),
+    *("damage.py", "stuck.py", "health.py", "keys.py"),
+}
 
 
 class Stalled(Exception):
@@ -46,7 +49,7 @@ def asking(server):
 def place_in_scenario(frames):
     places = [(os.path.basename(frame.filename), frame.lineno) for frame in frames]
     lines = [f"{name}:{line}" for name, line in places if name in SCENARIO_FILES]
-    return lines[0] if lines else "a scenario's end"
+    return " > ".join(lines) if lines else "a scenario's end"
 
 
 def positions_in(listing):
@@ -85,13 +88,14 @@ class Group:
             wait_until(f"`{arguments[0]}`", succeeds)
         except Stalled:
             raise Stalled(
-                f"`wrenfield {' '.join(map(str, arguments))}` kept failing: {last.stderr}"
+                f"`wrenfield {' '.join(map(str, arguments))}` kept failing: {last.stderr or last.stdout}"
             ) from None
         return last.stdout
 
     def run_once(self, arguments, timeout_s=PATIENCE_S):
         try:
-            return subprocess.run(self._argv(arguments), capture_output=True, text=True, timeout=timeout_s)
+            streams = {"stdin": subprocess.DEVNULL, "capture_output": True, "text": True}
+            return subprocess.run(self._argv(arguments), timeout=timeout_s, **streams)
         except subprocess.TimeoutExpired as expired:
             return subprocess.CompletedProcess(arguments, -1, "", f"it did not return: {expired.stderr}")
 
@@ -105,8 +109,12 @@ class Group:
         self.servers = [other for other in self.servers if other is not server]
 
     def status(self, through=None):
-        output = self.run_once(["status", "--json", *asking(through)], 15).stdout
-        return json.loads(output) if output else None
+        return self.ask_status(through, timeout_s=15)[1]
+
+    def ask_status(self, through, timeout_s):
+        """Its exit code, and what it printed."""
+        done = self.run_once(["status", "--json", *asking(through)], timeout_s)
+        return done.returncode, json.loads(done.stdout) if done.stdout else None
 
     def leader_of(self, session, through=None):
         def leader():
@@ -143,10 +151,10 @@ class Group:
             "every copy to be repaired", lambda: self._whole() and not time.sleep(1.5) and self._whole()
         )
 
-    def spawn(self, log_name, *arguments, output=None):
+    def spawn(self, log_name, *arguments, output=None, environment=None):
         with open(self.logs / f"{log_name}.log", "a") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": output or log, "stderr": log}
-            process = subprocess.Popen(self._argv(arguments), **streams)
+            process = subprocess.Popen(self._argv(arguments), env=environment, **streams)
         self._spawned.append(process)
         return process
 

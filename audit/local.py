@@ -1,5 +1,6 @@
 """A group whose servers are processes on this machine. It needs a network namespace of its own."""
 
+import re
 import shutil
 import signal
 import subprocess
@@ -7,6 +8,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import shim
 from disk import Disk
 from group import API_PORT, PEERS_PORT, VEHICLES_PORT, Group, set_cut_bytes, wait_until
 
@@ -17,9 +19,21 @@ CUT_BYTES = 128 * 1024
 
 
 class LocalGroup(Group):
-    def __init__(self, binary, scratch, servers_by_site, period_s=3600, routed=False, can_lose_power=False):
+    def __init__(
+        self,
+        binary,
+        scratch,
+        servers_by_site,
+        period_s=3600,
+        routed=False,
+        can_lose_power=False,
+        shimmed=False,
+        replace_after_s=None,
+    ):
         super().__init__(binary, scratch / "group", scratch)
         self.can_lose_power = can_lose_power
+        self.shim = shimmed and shim.build(scratch)
+        self.replace_after_s = replace_after_s  # for each server, from its next start
         self.memory = Path(tempfile.mkdtemp(prefix="wrenfield-audit-", dir="/dev/shm"))
         self.sites = [f"s{site}" for site in range(1, len(servers_by_site) + 1)]
         self.router = ROUTER_HOST if routed else None
@@ -86,11 +100,15 @@ class Server:
         self.folder = group.dir / "servers" / str(number)
         self.disk = Disk(group.scratch / "disks" / str(number), group.can_lose_power)
         self.runtime_dir = group.memory / str(number)
+        self.dials = group.shim and shim.Dials(group.shim, group.scratch / "dials" / str(number))
         self.process = None
         self.frozen_at = None
         self._group = group
 
     def start(self):
+        if seconds := self._group.replace_after_s:
+            config = self.folder / "server.toml"
+            config.write_text(re.sub(r"(?<=replace_after_s = )\d+", str(seconds), config.read_text()))
         self.process = self._group.spawn(
             f"server-{self.id}",
             "server",
@@ -100,6 +118,7 @@ class Server:
             self.disk.data,
             "--runtime-dir",
             self.runtime_dir,
+            environment=self.dials.environment if self.dials else None,
         )
 
     def freeze(self):

@@ -99,6 +99,31 @@ class Disks(NamedTuple):
     holds: dict[str, dict[int, Position]]
 
 
+class BlackedOut(NamedTuple):
+    """No server was running."""
+
+    at: float
+
+
+class Verdict(NamedTuple):
+    """The first word of `status`."""
+
+    began: float
+    at: float
+    condition: str
+    routes_are_right: bool  # `status` cannot know if they lead to servers that have left
+
+
+class Queried(NamedTuple):
+    """A query that followed a `healthy`, and was repeated until it was answered or its time was up."""
+
+    began: float  # when `status` was asked
+    at: float
+    session: int
+    by: str
+    answered: bool
+
+
 class Rekeyed(NamedTuple):
     began: float
     at: float
@@ -155,11 +180,13 @@ class Record:
 
     def replacing(self, old, *new):
         """A copy with other events in place of one."""
+        kind = type(old)
+        return self.with_only(kind, [e for event in self[kind] for e in (new if event is old else [event])])
+
+    def with_only(self, kind, events):
+        """A copy with these as its events of one kind."""
         copy = Record()
-        copy._by_kind.update(self._by_kind)
-        copy._by_kind[type(old)] = [
-            e for event in self[type(old)] for e in (new if event is old else [event])
-        ]
+        copy._by_kind.update(self._by_kind | {kind: events})
         return copy
 
     def write(self, path):

@@ -1,4 +1,4 @@
-"""What is done to each group. Only those of write_offs.py lose more than two disks between repairs.
+"""What is done to each group. Only those that end in a write-off lose more than two disks between repairs.
 
 Each takes a function that founds a group and puts it under load, and a seeded source of choices.
 """
@@ -8,11 +8,13 @@ from time import sleep
 import attacks
 from access import credentials, replaced
 from cuts import cuts
+from damage import deleted, flipped, moving, revived, revived_former, running, three_damaged, truncated
+from health import safe_to
 from history import archive, coded, full
+from keys import PAST_THE_LIMIT_S, blackouts, roots, tickets
 from pasts import failovers, former, restarts
+from stuck import all_hung, hung, squeezed
 from write_offs import lost_coded, lost_cold, lost_fresh, lost_twice
-
-PAST_THE_LIMIT_S = 12.5  # an old key may live for 10 s: keep trying it for a while longer
 
 
 def routes(found, dice):
@@ -271,6 +273,8 @@ def hostile(found, dice):
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
+        *(flipped, truncated, deleted, running, moving, revived, revived_former, three_damaged),
+        *(hung, all_hung, squeezed, safe_to, blackouts, tickets, roots),
         *(routes, spray, rekeys, schedule, disks, damage, chaos, members, hostile),
         *(cuts, lost_twice, lost_cold, lost_fresh, lost_coded),
         *(coded, archive, full, former, restarts, failovers, credentials, replaced),

@@ -5,6 +5,7 @@ import time
 
 from api import Connection
 from faults import Faults
+from health import Watcher
 from watch import Watch
 
 
@@ -12,10 +13,18 @@ class Stage(Watch):
     def __init__(self, group, record, **fleet):
         self.faults = Faults(group, record)
         super().__init__(group, record, **fleet)
+        self._watcher = Watcher(self)
+        self._watcher.start()
+
+    def bound_backlogs(self):
+        """For long outages on purpose: a vehicle with one packet in flight would take minutes to catch up."""
+        for hauler in self.haulers:
+            hauler.MOST_HELD = 200
 
     def recover(self):
         """Ends every fault, and waits until the group may lose two more disks."""
         self.faults.heal()
+        self.faults.mend()
         self.faults.resume(*(server for server in self.group.servers if server.frozen_at))
         self.faults.start(*(server for server in self.group.servers if not server.process))
         self.group.wait_until_repaired()
@@ -44,6 +53,8 @@ class Stage(Watch):
             thread.join()
 
     def stop(self):
+        self._watcher.stopping = True
+        self._watcher.join()
         super().stop()
         for server in self.group.servers:
             self.faults.note_if_exited(server)

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 import doctor
 from checker import PROMISES, Checker, judge
-from record import Fault, Sent
+from record import Fault, Sent, Verdict
 
 EVIDENCE_SHOWN, EVIDENCE_WIDTH = 3, 900
 
@@ -36,12 +36,15 @@ def examine(name, record, own_errors):
             f"{name}: {promise}: {describe(failure)}" for failure in failures[:EVIDENCE_SHOWN]
         ]
     result.done = Counter(fault.kind for fault in record[Fault])
+    result.done.update(f"`{verdict.condition}` heard" for verdict in record[Verdict])
     result.done["packet sprayed"] = sum(len(packet.to) > 1 for packet in record[Sent])
     result.done["old key tried at 9-12 s"] = sum(9 <= age_s <= 12 for age_s, _, _ in checker.late_packets)
     result.oldest_key_accepted_s = max((age_s for age_s, _, ack in checker.late_packets if ack), default=0)
 
     if not (result.evidence or result.errors):
         result.forgeries = doctor.caught(record)
+        missed = [forgery for forgery, was_caught in result.forgeries.items() if not was_caught]
+        result.errors += [f"{name}: the checker missed {forgery}" for forgery in missed]
     return result
 
 
@@ -61,7 +64,7 @@ def report(results, whole, failures):
         state = (
             f"BROKEN x{failed[promise]}" if failed[promise] else "kept" if examined[promise] else "not tried"
         )
-        print(f"  {promise:<54}{examined[promise]:>9,} examined  {state}")
+        print(f"  {promise:<56}{examined[promise]:>9,} examined  {state}")
         if whole and not examined[promise]:
             errors.append(f"nothing tested: {promise}")
 

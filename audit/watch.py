@@ -50,6 +50,12 @@ class Watch:
         sites = self.group.sites
         return self.group.enroll(self.last_name(), "--home", home or sites[self._enrolled % len(sites)])
 
+    def reload_credentials(self):
+        self.reader_tls = tls_context(self.group.dir / "reader", self.group.dir / "reader")
+        for reader in self._readers:
+            reader.connection = Connection(reader.connection.host, self.reader_tls)
+        self._feed.start_over()
+
     def last_name(self):
         return f"van-{self._enrolled}"
 
@@ -149,7 +155,9 @@ class Watch:
             wait_until(f"session {driver.session:016x} to be read {when}", lambda d=driver: self.try_read(d))
 
     def try_read(self, driver):
-        server = random.choice([server for server in self.group.servers if server.process])
+        server = random.choice(
+            [server for server in self.group.servers if server.process and not server.frozen_at]
+        )
         if read := Connection(server.host, self.reader_tls, 20).read(driver.session):
             self.record.add(read)
         return read
