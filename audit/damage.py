@@ -63,7 +63,7 @@ def running(found, dice):
     for harm in (flip, truncate):  # which `healthy` need not know of until they are read
         faults.damage("*", dice, *dice.sample(servers, 2), harm=harm)
         stage.read_whole_sessions(f"after {harm.__name__} of every file")
-        faults.black_out_and_read_disks()
+        faults.lose_power(*servers)  # with no count of copies, since two have just been destroyed
         stage.recover()
 
 

@@ -26,7 +26,7 @@ class Watcher(threading.Thread):
         self._stage, self.stopping = stage, False
 
     def run(self):
-        stage = self._stage
+        stage, queries = self._stage, []
         while not self.stopping:
             began, server = time.monotonic(), random.choice(stage.group.servers)
             code, status = stage.group.ask_status(server, timeout_s=5)
@@ -35,11 +35,15 @@ class Watcher(threading.Thread):
                 stage.tried("health", code == EXIT_CODES[condition], f"`status` exits {code} if {condition}")
                 stage.record.add(Verdict(began, time.monotonic(), condition, not stage.group.former))
                 if condition == "healthy":
-                    self._query(began, random.choice(stage.group.servers), random.choice(stage.honest))
+                    queries.append(threading.Thread(target=self._query, args=[began], daemon=True))
+                    queries[-1].start()
             sleep(self.BETWEEN_S)
+        for query in queries:
+            query.join()
 
-    def _query(self, asked, server, driver):
+    def _query(self, asked):
         stage, read = self._stage, None
+        server, driver = random.choice(stage.group.servers), random.choice(stage.honest)
         first = random.randint(len(stage.lost_beginnings.get(driver.session, [])), driver.acknowledged + 1)
         until = time.monotonic() + self.QUERY_PATIENCE_S
         while not read and time.monotonic() < until:

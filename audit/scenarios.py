@@ -273,10 +273,11 @@ def hostile(found, dice):
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
+        # The longer ones first, for when not all are played at once.
+        *(roots, blackouts, tickets, hung, all_hung, squeezed, safe_to),
         *(flipped, truncated, deleted, running, moving, revived, revived_former, three_damaged),
-        *(hung, all_hung, squeezed, safe_to, blackouts, tickets, roots),
-        *(routes, spray, rekeys, schedule, disks, damage, chaos, members, hostile),
         *(cuts, lost_twice, lost_cold, lost_fresh, lost_coded),
         *(coded, archive, full, former, restarts, failovers, credentials, replaced),
+        *(disks, damage, chaos, schedule, rekeys, members, routes, hostile, spray),
     )
 }

@@ -4,7 +4,8 @@ The drill and its checker were written beside the servers, and could share their
 from the brief, the README, `docs/` and `--help` alone, in Python, without reading `crates/`. Its vehicle,
 [`examples/python`](../examples/python), matched the vectors and had reports saved at its first attempt.
 
-The [second audit](#the-second-audit), of protocol 2, coded history and the archive, is at the end. Everything before it describes the first.
+The [second audit](#the-second-audit) is of protocol 2, coded history and the archive. The [third](#the-third-audit) is of damage, stuck disks and health.
+Everything before those describes the first.
 
 ## Method
 
@@ -307,3 +308,62 @@ At 59d1cba that same server declared its network slow 100 ms after its restart, 
 - **`recover`,** a thief who writes to the directory, enrollers, provisioners, new certificates for servers, and shares of connections.
 - **Wrong clocks,** `export`, feed cursors across a crash, the room that coding takes, and replicas moving off a full disk.
 - **Flushes of the usual size,** and the firmware library.
+
+## The third audit
+
+The second audit passed at `40f9010`, where one flipped bit could lose acknowledged reports. It had flipped bits only on two present voters of a group
+with no past, and it used `healthy` without ever doubting it. A third auditor, who also did not read the Rust, listed [what is promised now](../audit/promises.md) and added fifteen scenarios.
+
+| Scenario | What happens |
+|---|---|
+| `flipped`, `truncated`, `deleted` | The newest reports are on three disks when all servers stop. Two of the three are harmed, in each kind of file in turn, and start before the third |
+| `running` | Files are deleted, flipped and cut short under running servers. A blackout then leaves them only what is on disk |
+| `moving` | Six blackouts in the middle of a move, with damage to two of the servers that are coming, going and staying |
+| `revived`, `revived_former` | Two founders die before every move and two are emptied. The fifth, a present or a former voter, is damaged in six ways just where the moves begin. They meet only each other |
+| `three_damaged` | The only three copies are damaged, in each way. The shards must stop, and are then written off |
+| `hung`, `all_hung` | Syncs and reads hang or fail: on a leader with another server away, and on up to five disks with all up |
+| `squeezed` | Disks fill for 3 s with a server away. Then all stay nearly full while two are damaged |
+| `blackouts`, `tickets` | Crashes and losses of power just after a rekey, with wall clocks set back to hide the gap. Blackouts of 29 hours, by the wall clocks |
+| `roots` | Two rollovers by the guide, with the root key deleted, a server away, a blackout and old disks. A thief keeps the old folder |
+| `safe_to` | Under each of seven troubles, whatever `safe-to` agrees to is done, and as many more servers fail as it allowed for |
+
+**Health is checked in every scenario.** An operator asks a random server for `status` every 1.5 s. After each `healthy`, every vehicle's next report must be acknowledged, and a query
+answered, within 15 s. Only a fault that is newer than the evidence may be excuses that. Nine scenarios also wipe two *sound* disks at the first `healthy`, and read every session while they are gone.
+
+Disks are made to hang by a preloaded library, which marks when it has struck. Freezing a real file system would be more honest, but cannot hang one folder, and
+leaves processes that cannot be killed if the audit dies. The data now lies in memory, so that 19 groups can run at once. Power is still cut on ext4 images.
+
+### Each new check can fail
+
+| Tried on | What failed |
+|---|---|
+| `40f9010`, with the clients of protocol 2, and `status --wait` replaced by polling | All eight scenarios tried. `revived` and `revived_former` lost acknowledged reports, accepted numbers twice and reused nonces. `three_damaged` did not stop. `flipped` could not read history after `healthy`. `hung`, `squeezed` and `running` stalled. `all_hung` heard `healthy` while queries went unanswered |
+| A `safe-to` that always agrees | `safe_to`, in its first round |
+| A rollover without `root retire` | `roots`: the thief's admin read reports, and its vehicle got a ticket |
+| Five more kinds of doctored record | The checks of acks and queries after `healthy`, of keys after a crash of all servers, and of replays from before a blackout |
+
+`tickets` has its own control: the old ticket must work until the clocks are put right.
+
+### Checks that changed
+
+A blackout now ends keys and not tickets, and the checker followed (45b1fc9). A second reader found that right, but it left no check that a ticket ever ends, so `tickets` was added.
+Two older holes were closed too: killing every server did not count as a blackout, and a replay from before one was not judged. No rate, limit or seed of an older scenario changed.
+
+### Findings
+
+The 22 older scenarios kept every promise at 6bd7c0b. The new ones were run in batches there, and then all 37 at db42f50, with seed 1 and a load average of 30 to 130 on 32 cores.
+
+| | Finding | How it was seen | Outcome |
+|---|---|---|---|
+| 18 | `status --wait` said `healthy` after the mark file had been deleted under two running servers. Neither could start again, so wiping two others stopped the group | `running` | Mended by db42f50 |
+| 19 | With two servers down and two empty, an empty founder's `status` counted founders that had been drained long ago as lost, and pointed to a write-off | In that same stall | Open |
+| 20 | While one server's reads of history hung and another was dead, some queries got no answer for 90 s | `hung` | Open |
+| 21 | `inspect` left out a shard, and exited 0, if the disk had its checkpoint but none of its history yet. So in a move, the audit could find only two copies of an acknowledged report | `moving`, in every run | Open |
+| 22 | Once `revoked.txt` had been copied to the servers, as the guide says, it pinned their keys. The next new certificate cut its server off for good, so a second rollover stopped at its first server | `roots` | Open |
+
+The audit was itself wrong four times.
+
+- It expected a blackout of 70 s to end every ticket. With right clocks, group time misses none of it, and nothing promises that.
+- It expected a server to start without its mark file. Refusing is safe, so stopped servers now keep that one file.
+- It counted copies on two disks that it had just destroyed.
+- Its operator waited for each query before asking for `status` again, and so missed the false `healthy` of `40f9010`.
