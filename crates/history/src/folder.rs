@@ -16,7 +16,9 @@ use host::{
 };
 use wire::ShardId;
 
-use crate::{CheckedPiece, Error, NewFile, Pace, Source, WriteError, create_folder, source::LocalFile};
+use crate::{
+    CheckedPiece, Error, NewFile, Pace, Source, WriteError, create_folder, source::LocalFile, sync_folder,
+};
 
 const PARTIAL: &str = "partial";
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -90,13 +92,27 @@ impl Folder {
     }
 
     /// Once this returns, the piece can be read and will survive a power cut. It replaces any of that id.
-    pub fn add(&self, id: PieceId, description: Description, mut file: NewFile) -> Result<(), WriteError> {
-        file.sync()?;
-        let mut on_change = locked(&self.changing);
-        file.commit(&self.path.join(file_name(id)))?;
-        locked(&self.unreadable).remove(&id);
-        locked(&self.pieces).insert(id, description);
-        on_change(vec![(id, Some(description))]);
+    pub fn add(&self, id: PieceId, description: Description, file: NewFile) -> Result<(), WriteError> {
+        self.add_all(vec![(id, description, file)])
+    }
+
+    /// Likewise for several pieces, with one sync of the folder between them.
+    pub fn add_all(&self, mut new: Vec<(PieceId, Description, NewFile)>) -> Result<(), WriteError> {
+        if new.is_empty() {
+            return Ok(());
+        }
+        new.iter_mut().try_for_each(|(.., file)| file.sync())?;
+        let (mut on_change, mut added) = (locked(&self.changing), Vec::new());
+        for (id, description, file) in new {
+            file.rename(&self.path.join(file_name(id)))?;
+            added.push((id, description));
+        }
+        sync_folder(&self.path)?;
+        for &(id, description) in &added {
+            locked(&self.unreadable).remove(&id);
+            locked(&self.pieces).insert(id, description);
+        }
+        on_change(added.into_iter().map(|(id, description)| (id, Some(description))).collect());
         Ok(())
     }
 

@@ -60,12 +60,18 @@ impl NewFile {
     }
 
     /// Once this returns, the file is at `path` and will survive a power cut.
-    pub fn commit(mut self, path: &Path) -> Result<(), WriteError> {
+    pub fn commit(self, path: &Path) -> Result<(), WriteError> {
+        self.rename(path)?;
+        sync_folder(parent(path))
+    }
+
+    /// All of a commit but the sync of the folder, which several files can share.
+    pub(crate) fn rename(mut self, path: &Path) -> Result<(), WriteError> {
         self.delete_on_drop = true;
         self.file.sync_data().map_err(WriteError::at(path))?;
         fs::rename(&self.temporary, path).map_err(WriteError::at(path))?;
         self.delete_on_drop = false;
-        sync_folder(parent(path))
+        Ok(())
     }
 
     pub fn discard(mut self) {

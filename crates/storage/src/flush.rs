@@ -69,6 +69,7 @@ pub fn write(
     let (checkpoint, parts) = encode(folder, cut, segment, needed, shared)?;
     let descriptions = parts.each_ref().map(|(_, description)| *description);
     let part = |part: Piece| Box::new(parts[part.index()].0.clone()) as Source;
+    let mut files = Vec::new();
     for piece in pieces.iter() {
         let id = PieceId { segment, piece };
         let source = match piece.is_part() {
@@ -87,8 +88,9 @@ pub fn write(
             file.append(&bytes)?;
             pace(bytes.len() as u64);
         }
-        folder.add(id, piece.description(&descriptions), file)?;
+        files.push((id, piece.description(&descriptions), file));
     }
+    folder.add_all(files)?;
     parts.into_iter().for_each(|(bytes, _)| shared.buffers.put_back(bytes));
     Ok(checkpoint)
 }

@@ -11,7 +11,7 @@ use std::{
 
 use directory::{LogId, PieceId};
 use host::sync::Mutex;
-use server::{Done, Job};
+use server::{Checkpoint, Done, Job};
 use wire::ShardId;
 
 use crate::{
@@ -100,7 +100,12 @@ impl Jobs {
         lanes.insert(lane, VecDeque::from([job]));
         let (shared, lanes) = (self.shared.clone(), self.lanes.clone());
         lock(&self.threads).spawn("job", move || {
-            work(&shared, || next_in_lane(&lanes, lane), || haste(&lanes, lane));
+            work(
+                &shared,
+                || next_in_lane(&lanes, lane),
+                || haste(&lanes, lane),
+                || superseding(&lanes, lane),
+            );
         });
     }
 }
@@ -118,6 +123,17 @@ fn haste(lanes: &Lanes, lane: Lane) -> Haste {
     }
 }
 
+/// The latest of the checkpoints that are next in `lane`. It stops at any other job, such as a flush that
+/// must be written before the log under it can go.
+fn superseding(lanes: &Lanes, lane: Lane) -> Option<Checkpoint> {
+    let lanes = lock(lanes);
+    let next = lanes[&lane].iter().map_while(|job| match job {
+        Job::SaveCheckpoint { checkpoint, .. } => Some(checkpoint),
+        _ => None,
+    });
+    next.max_by_key(|checkpoint| checkpoint.at.index).cloned()
+}
+
 fn next_in_lane(lanes: &Lanes, lane: Lane) -> Option<Job> {
     let mut lanes = lock(lanes);
     let job = lanes.get_mut(&lane)?.pop_front();
@@ -127,14 +143,24 @@ fn next_in_lane(lanes: &Lanes, lane: Lane) -> Option<Job> {
     job
 }
 
-fn work(shared: &Arc<Shared>, mut next: impl FnMut() -> Option<Job>, haste: impl Fn() -> Haste) {
+fn work(
+    shared: &Arc<Shared>,
+    mut next: impl FnMut() -> Option<Job>,
+    haste: impl Fn() -> Haste,
+    superseding: impl Fn() -> Option<Checkpoint>,
+) {
     while let Some(job) = next() {
         // The next start redoes a flush, but may need this directory's keys while no peer is there to ask.
         // Nor could a flush be made after one that failed, since it needs that one's sessions.
         if shared.is_stopped() && (shared.has_failed() || !matches!(job, Job::SaveDirectory(_))) {
             continue;
         }
-        match carry_out(shared, job, || if shared.is_stopped() { Haste::Urgent } else { haste() }) {
+        match carry_out(
+            shared,
+            job,
+            || if shared.is_stopped() { Haste::Urgent } else { haste() },
+            &superseding,
+        ) {
             Ok(Some(done)) => shared.done(done),
             Ok(None) => {}
             Err(failure) => shared.fail(failure),
@@ -142,7 +168,12 @@ fn work(shared: &Arc<Shared>, mut next: impl FnMut() -> Option<Job>, haste: impl
     }
 }
 
-fn carry_out(shared: &Arc<Shared>, job: Job, haste: impl Fn() -> Haste) -> Result<Option<Done>, Failure> {
+fn carry_out(
+    shared: &Arc<Shared>,
+    job: Job,
+    haste: impl Fn() -> Haste,
+    superseding: impl Fn() -> Option<Checkpoint>,
+) -> Result<Option<Done>, Failure> {
     Ok(match job {
         Job::Flush { shard, cut, segment, pieces } => {
             let replica = shared.open_replica(LogId::Shard(shard))?;
@@ -156,7 +187,9 @@ fn carry_out(shared: &Arc<Shared>, job: Job, haste: impl Fn() -> Haste) -> Resul
         Job::SaveCheckpoint { log, checkpoint } => {
             // It frees a memtable, so it waits for nothing but slow syncs.
             let pace = flush::pace(u64::MAX, &shared.strain, haste);
-            shared.open_replica(log)?.save_checkpoint(checkpoint.clone(), pace)?;
+            // A disk that is behind then writes one for a whole run, and the rest find their work done.
+            let later = superseding().filter(|later| later.at.index > checkpoint.at.index);
+            shared.open_replica(log)?.save_checkpoint(later.unwrap_or_else(|| checkpoint.clone()), pace)?;
             Some(Done::Checkpointed { log, checkpoint })
         }
         Job::Fetch { log, from, after } => {
