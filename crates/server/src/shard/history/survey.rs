@@ -152,7 +152,7 @@ impl Survey {
         if spare_disks != Some(FULL_PROTECTION) {
             self.unprotected.add(segment.id);
         }
-        if lacking.iter().all(|(server, _)| is_coming(server)) {
+        if lacking.iter().all(|&(server, pieces)| is_coming(&server) || copies.awaits_parts(server, pieces)) {
             return;
         }
         self.damaged += 1;
@@ -265,6 +265,12 @@ impl<'a> Copies<'a> {
             None => Pieces::PARTS.contains(*piece),
         };
         inventory.of(self.segment.id).filter(counts).map(|(piece, _)| piece).collect()
+    }
+
+    /// Whether `server` has files of these pieces, which cannot be judged until every part has been written.
+    fn awaits_parts(&self, server: ServerId, pieces: Pieces) -> bool {
+        let files = self.inventories.get(&server).into_iter().flat_map(|it| it.of(self.segment.id));
+        self.parts.is_none() && files.map(|(piece, _)| piece).collect::<Pieces>().contains(pieces)
     }
 
     fn in_files(&self) -> Pieces {
