@@ -229,3 +229,20 @@ the recent ones at once. One that will not open is now passed over on the spot. 
 
 **Left as they are, and now in [the limits](../docs/limits.md#lost-disks).** With one bit flipped in a log's last write and one in the newer copy of its record, a replica counted with one entry
 of two. And revived voters that had made two moves of their own outranked a rightful voter that had seen one, which then followed them. Each needs more than the limits allow.
+
+## Storms that never healed
+
+**A voter that fell behind on a busy shard never caught up.** Four of 11,000 storms, such as 9102335 at `4a5b066`, all with tiny flushes and slow syncs. While a voter lags, every flush
+is written whole, and that voter must write them whole too. That took eight syncs instead of four, so a disk that was half busy before the fault could no longer gain on the log. A flush's pieces now share
+one sync of their folder, and a run of waiting checkpoints is written as one. In `a_voter_catches_up_although_...`, four seeds were still behind after 80 s, and are now whole after 14 to 28 s.
+We also tried writing parity along with a whole copy, to save its repair. That took 7 to 51 s, so it was dropped. A whole copy is still three times the bytes, so a disk needs that much slack.
+
+**The storm left two builds running for good.** Seed 9104187 at `4a5b066`. Undoing an upgrade did not restart a server that was paused just then. Its parity never fitted the others' parts, so
+`status` was right to say that there was always a piece to repair. The fault now restarts it. Pinned by `a_server_that_is_paused_when_an_upgrade_is_undone_...`.
+
+**`status` said `degraded` for a moment at many flushes, with nothing wrong.** The test of the last entry found it. Parity is judged against the three parts, so until the last of those was written,
+a holder that had already written its parity counted as needing repair. It now counts as waiting. Pinned by `no_flush_of_a_sound_shard_is_said_to_need_repair`.
+
+**After an election, a server read no history for over a minute.** Seeds 9102089 and 9104953 at `4a5b066`. A new leader has heard no inventory, so its first lookups were told that most holders were silent.
+Each then searched every segment eight times, with no deadline, and eight of them held all the threads while over 200 more queued. The deadlines of `d819ab1` cured it.
+Pinned by `queries_that_meet_a_new_leader_do_not_keep_out_later_ones`.

@@ -45,7 +45,7 @@ pub enum Fault {
     /// Lasts until the disk is mended, and comes on top of any others.
     FailDisk(ServerId, DiskFault),
     MendDisk(ServerId),
-    /// Restarts the server, if it is running, as a build that encodes history in this way.
+    /// Restarts the server, if it has a process, even a paused one, as a build that encodes history in this way.
     Upgrade(ServerId, u64),
     /// Gives the space that the disk would have without the server's data. `None` is unlimited.
     ResizeDisk(ServerId, Option<DiskSpace>),
@@ -191,7 +191,7 @@ impl World {
             }
             Fault::Upgrade(id, build) => {
                 self.machine(id).build = build;
-                if self.machines[&id].running().is_some() {
+                if self.machines[&id].daemon.is_some() {
                     self.inflict(Fault::Kill(id));
                     self.start(id);
                 }

@@ -123,7 +123,7 @@ impl World {
         std::mem::take(&mut self.operator.queries)
     }
 
-    pub(crate) fn query(&mut self, session: SessionId, start: Start) {
+    pub fn query(&mut self, session: SessionId, start: Start) {
         let purpose = Purpose::Query { session, start, acked: self.promises.acked(session) };
         self.ask(Request::Reports { session, start, limit: 500 }, purpose);
     }
