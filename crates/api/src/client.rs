@@ -1,26 +1,19 @@
 //! A blocking client.
 
-use std::{
-    io, iter,
-    num::NonZeroU64,
-    sync::{Arc, Mutex},
-    thread,
-    time::{Duration, Instant},
-};
+use std::{io, iter, num::NonZeroU64, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use context::GroupTime;
 use directory::{CredentialList, Member, ServerId, Site};
 use reqwest::{Method, StatusCode, blocking::RequestBuilder, header::ACCEPT};
 use serde::de::{DeserializeOwned, Error as _};
-use server::overload::RetryBudget;
 use wire::{SessionId, ShardId};
 
 use crate::{
     Compact, Counters, Credentials, Cursor, FeedPage, Founders, FreshRekey, GroupStatus, Health, NewServer,
     Page, Problem, Progress, PublicDirectory, Recover, Refusal, Registration, Rekey, Replicas, Report,
     ReportsQuery, Retain, RevokeQuery, ServerStatus, Start, Summary, Vehicle, WriteOff,
-    any_server::AnyServer, feed,
+    any_server::AnyServer, feed, restraint::Restraint,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -34,14 +27,14 @@ pub const TIMEOUT_HEADER: &str = "wrenfield-timeout-ms";
 /// Calls one server. Clones share their open connections, and may be used from many threads at once.
 ///
 /// A read that is refused for overload is made again after the time that the refusal gives, while its timeout
-/// allows. Clones share a budget for that, of about one retry for every ten calls.
+/// allows. Clones share a budget for that, of about one retry for every ten reads. They also refuse a read
+/// themselves if they already have 200 under way at that server.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::blocking::Client,
     address: Arc<str>,
     timeout: Duration,
-    /// With the start of its clock.
-    retries: Arc<(Mutex<RetryBudget>, Instant)>,
+    restraint: Arc<Restraint>,
     is_patient: bool,
 }
 
@@ -95,12 +88,12 @@ impl Client {
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
             .expect("the settings are valid, and a thread can be started");
-        let retries = Arc::new((Mutex::default(), Instant::now()));
+        let restraint = Arc::new(Restraint::new());
         Self {
             http,
             address: address.to_string().into(),
             timeout: DEFAULT_TIMEOUT,
-            retries,
+            restraint,
             is_patient: false,
         }
     }
@@ -153,17 +146,21 @@ impl Client {
     }
 
     pub fn page(&self, session: SessionId, query: ReportsQuery) -> Result<Page, Error> {
-        self.call(self.request(Method::GET, &format!("sessions/{session}/reports")).query(&query))
+        self.read(
+            || self.request(Method::GET, &format!("sessions/{session}/reports")).query(&query),
+            from_json,
+        )
     }
 
     /// `None` if the session has never connected, nor been registered or revoked.
     pub fn summary(&self, session: SessionId) -> Result<Option<Summary>, Error> {
-        self.call(self.request(Method::GET, &format!("sessions/{session}")))
+        self.read(|| self.request(Method::GET, &format!("sessions/{session}")), from_json)
     }
 
     /// The session of the vehicle enrolled as `name`. `None` if it has never connected, nor been registered.
     pub fn find(&self, name: &str) -> Result<Option<SessionId>, Error> {
-        let found: Option<Vehicle> = self.call(self.request(Method::GET, &format!("vehicles/{name}")))?;
+        let found: Option<Vehicle> =
+            self.read(|| self.request(Method::GET, &format!("vehicles/{name}")), from_json)?;
         Ok(found.map(|vehicle| vehicle.session))
     }
 
@@ -181,8 +178,9 @@ impl Client {
 
     /// The page of a shard's feed that follows `cursor`.
     pub fn feed(&self, cursor: Cursor) -> Result<FeedPage, Error> {
-        let request = self.request(Method::GET, &format!("feed/{cursor}")).header(ACCEPT, feed::BINARY_PAGE);
-        feed::decode_binary(self.fetch(request)?).map_err(|cause| self.unreadable(cause))
+        let request =
+            || self.request(Method::GET, &format!("feed/{cursor}")).header(ACCEPT, feed::BINARY_PAGE);
+        self.read(request, feed::decode_binary)
     }
 
     /// A cursor that has reached this time is past every report acknowledged before the call.
@@ -345,28 +343,21 @@ impl Client {
     }
 
     fn fetch(&self, request: RequestBuilder) -> Result<Bytes, Error> {
-        let (began, (budget, epoch)) = (Instant::now(), &*self.retries);
-        let budget = || budget.lock().expect("no holder of the lock panics");
-        let time_left = || self.timeout.saturating_sub(began.elapsed());
-        budget().on_first_try();
-        loop {
-            // Only a request that could not be built, as for a bad address, has no copy. Sending it says why.
-            let Some(copy) = request.try_clone() else { return self.fetch_once(request, time_left()) };
-            let fetched = self.fetch_once(copy, time_left());
-            // Up to twice as long, or callers that were refused together would come back together.
-            let jitter = 1.0 + f64::from(epoch.elapsed().subsec_micros() % 1000) / 1000.0;
-            match fetched.as_ref().err().and_then(Error::retry_after).map(|wait| wait.mul_f64(jitter)) {
-                Some(wait)
-                    if wait * 2 < time_left() && (self.is_patient || budget().spend(epoch.elapsed())) =>
-                {
-                    thread::sleep(wait)
-                }
-                _ => return fetched,
-            }
-        }
+        self.fetch_within(request, self.timeout)
     }
 
-    fn fetch_once(&self, request: RequestBuilder, timeout: Duration) -> Result<Bytes, Error> {
+    /// Makes one of the calls that an overloaded group refuses.
+    fn read<T>(
+        &self,
+        request: impl Fn() -> RequestBuilder,
+        decode: impl FnOnce(Bytes) -> serde_json::Result<T>,
+    ) -> Result<T, Error> {
+        let fetch = |time_left| self.fetch_within(request(), time_left);
+        let body = self.restraint.read(&self.address, self.timeout, self.is_patient, fetch)?;
+        decode(body).map_err(|cause| self.unreadable(cause))
+    }
+
+    fn fetch_within(&self, request: RequestBuilder, timeout: Duration) -> Result<Bytes, Error> {
         let request = request.timeout(timeout).header(TIMEOUT_HEADER, timeout.as_millis().to_string());
         let address = || self.address.to_string();
         let (status, body) = request
@@ -386,6 +377,10 @@ impl Client {
         };
         Err(Error::Rejected { address: address(), status: status.as_u16(), message })
     }
+}
+
+fn from_json<T: DeserializeOwned>(body: Bytes) -> serde_json::Result<T> {
+    serde_json::from_slice(&body)
 }
 
 /// The layers above it each say only that sending failed.

@@ -12,6 +12,7 @@ mod client;
 mod counters;
 pub mod credentials;
 pub mod feed;
+mod restraint;
 mod trust;
 
 pub use bodies::{

@@ -222,6 +222,34 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
 }
 
 #[test]
+fn a_read_carries_its_callers_timeout_and_is_made_again_after_the_wait_that_a_refusal_gives() {
+    let group = TestGroup::found();
+    let served = Served::by(&group.server(1));
+    let (timeout, wait) = (Duration::from_secs(600), Refusal::OVERLOADED.retry_after().unwrap());
+    let client = Client::new(&group.reader(), served.address).with_timeout(timeout);
+    let mut timeouts = Vec::new();
+
+    let refuse_once = |call| {
+        let Call::Ask(Request::Summary { .. }, responder) = call else { panic!() };
+        timeouts.push(responder.timeout);
+        responder.answer(if timeouts.len() == 1 {
+            Err(Refusal::OVERLOADED)
+        } else {
+            Ok(Answer::Summary(None))
+        });
+    };
+    served.during(|| client.summary(SESSION), refuse_once).unwrap();
+
+    assert!(timeouts[0] > timeout / 2 && timeouts[1] <= timeout - wait, "{timeouts:?}");
+    let refuse = |call| {
+        let Call::Ask(_, responder) = call else { panic!() };
+        responder.answer(Err(Refusal::OVERLOADED));
+    };
+    let (head, _) = served.raw(&group.reader(), &format!("GET /v1/sessions/{SESSION}"), refuse);
+    assert!(head.contains("503") && head.contains("retry-after: 1"), "{head}");
+}
+
+#[test]
 fn a_refusal_reaches_the_caller_as_it_was_given() {
     let group = TestGroup::found();
     let served = Served::by(&group.server(1));

@@ -1,0 +1,49 @@
+# Reads that collapse
+
+## The problem
+
+On `reading.toml`, one planned restart made every later query fail. Since history was coded, most lookups go to another site, and each held one of
+8 threads for the round trip. The queue behind those threads held as much work as a caller waits for, and nothing had a deadline. So once it was
+full, every answer was for a caller who had gone. Reads of the archive had 32 threads and the same shape.
+
+`simulation/tests/queries.rs` shows it in seconds. On the old code, after a burst and a restart, five seconds of 200 queries a second saw 709 answers
+and 6,474 timeouts, most of them the burst's. With one holder paused, or with one dead and another's reads hung, it answered none at all.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| More threads | It moves the cliff, and every thread still needs a connection to each peer |
+| Deadlines and shedding alone | It ends the collapse, but a server still does only 8 lookups in a round trip |
+| Make the readers of parts `async` | Compaction, repair, scrubbing and export share them, and the simulation would need an executor |
+| **Send lookups as messages, and run again one that lacks bytes** | |
+
+A source that lacks a range notes it and fails with `WouldBlock`. The dispatcher fetches what was noted, and runs the lookup again. The readers
+and their checksums are unchanged. The price is repeated work, so a lookup keeps the reports that it has found and the segment that it has reached.
+It also keeps the ranges that its last run used, which is why a cache's evictions cannot keep a read of the archive from finishing.
+
+The controllers in `server/src/overload/` are known ones: a queue whose timeout shortens once it stands, a token bucket for retries, and adaptive
+throttling at the first server. We left out serving the newest first, since work in a standing queue is already under 50 ms old. There is no message
+to cancel a read, for the same reason: it would seldom arrive before the read had been done or shed.
+
+## What went wrong on the way
+
+- **The first version did not collapse, but failed 8,163 of 280,493 queries,** all in the restart, with a p99 of 1,090 ms. That was 4,000 queries a
+  second for 30 reports of 200,000 vehicles, in a development build on a busy machine. By reading, each query that was decoded from parity made
+  some 25 round trips, and they held all 512 of the driver's threads. Decoded blocks are now cached, since a holder's absence sends every
+  query to the same few parts, and the driver has 1,024 threads.
+- **The driver could collapse by itself.** Once it was 5 s behind, it sent every query with no time left. It now fails one that is a second late.
+- **A hung disk looked like an overload.** Its queue stood, so it refused, and nobody decodes round a refusal. A worker that is busy for 2 s is
+  now taken as stuck, and its server passes lookups to peers.
+- **The dearest refusal was the API's.** A caller with more than 256 reads at a server paid for a TLS handshake to be refused. The client now refuses its own.
+
+## What is left
+
+- Ranges from a peer have a window of 2 MiB, but pages have only their own limit of 256 KiB each. Many whole-history readers on a link of a few
+  Mbit/s would still delay the log's entries behind them.
+- A reader of the feed that is catching up gets 256 KiB a round trip from a holder, where one at the leader got 1 MiB.
+- The throttle is by shard and kind of read, and not by caller.
+- `status` and the metrics do not count refused reads. If the leader's own sampled reads are shed for long, its claim that history can be read
+  becomes unproven.
