@@ -208,6 +208,24 @@ Someone who had not written [the verdict](health-from-evidence.md) attacked it o
 **Open: `safe-to` reserves nothing.** Run on all five machines at once, it told each that its disk could be wiped. The guides say to take one at a time. A cure needs a lease: the asker
 announces itself, waits for fresh evidence as it does now, and counts as gone every server that was announced before it.
 
+## A stolen leader's clock
+
+**One shard's feed was stuck for good, even after the theft was cured.** A stolen server that led the shard leapt 560 years. Its peers refused that time for their clocks, but took
+its next entry, which was dated by it. Positions never fall, so every later report landed in that millisecond, and the feed gives a millisecond only once the clock has left it.
+The test of the clock's ceiling passed because its seed put no vehicle on the thief's shard; another seed showed it. A follower now takes no entry whose position is above its ceiling.
+Pinned by `no_leader_can_take_its_shard_to_a_position_that_group_time_will_not_reach`, which picks the thief by what it leads. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Let the feed go on without the clock | Retention and dates go by positions too, and would stay wrong |
+| A server stops when its own clock passes its own ceiling | The thief sets the wall clock too, and the ceiling moves with it |
+| Drop Raft's messages from frames whose time is not believed | An entry can be sent later than it was made, in a frame with a sound time |
+| Clamp the position as the entry is applied | Replicas must agree, and the ceiling depends on each one's wall clock |
+| **Followers look at each entry's position before they take it** | |
+
+With no theft it refuses nothing: the ceiling is at least 50 years past the founding whatever a wall clock says, and a cold start reaches at most 25. The cost is that a follower decompresses
+an entry twice, at [about 100 ns a report](a-smaller-log.md#compressing-an-entry-at-its-leader) each time. We did not measure that end to end. Putting the position outside the frame would save it, but changes the log's format.
+
 ## Where two mechanisms meet
 
 A reader who had written none of the code went through the guards against damaged logs together with the archive.

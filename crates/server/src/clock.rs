@@ -132,6 +132,10 @@ impl Clock {
         stamp.since_1970_ns.max(stamp.era.0) <= self.ceiling_ns
     }
 
+    pub fn is_above_ceiling(&self, time: GroupTime) -> bool {
+        time.0 > self.ceiling_ns / 1_000_000
+    }
+
     /// A peer's frame, of any age. A later era is not taken from it: the time since it was sent would go
     /// uncounted, and no shard would know to give up its keys. Its sender must be asked instead.
     pub fn hear(&mut self, stamp: Stamp) {

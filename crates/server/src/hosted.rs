@@ -132,9 +132,7 @@ impl Hosted {
         if self.takeover.ignores(from, &self.replica, local.now) {
             return;
         }
-        // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
-        let swamped = matches!(&self.machine, Machine::Shard(shard) if shard.is_swamped(local));
-        if !(swamped && message.has_entries()) {
+        if !matches!(&self.machine, Machine::Shard(shard) if shard.refuses(&message, local)) {
             self.replica.step(from, message, local.now);
         }
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use context::{GroupSecret, GroupTime, HandshakeSeed, Seeds};
-use directory::{Directory, LogPosition, Placement, Quota, Retention, ServerId, SiteId};
+use directory::{Directory, LogId, LogPosition, Placement, Quota, Retention, ServerId, SiteId};
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use wire::RootKey;
@@ -167,17 +167,34 @@ fn no_clock_can_take_group_time_to_where_a_fresh_rekey_leaves_no_room() {
         let mut world = running(1);
         world.inflict(Fault::ClockLeap(THIEF, YEAR * years));
         world.run_for(Duration::from_secs(4));
-        world.inflict(Fault::Kill(THIEF));
-
-        world.inflict(Fault::Remove(THIEF));
-        world.inflict(Fault::FreshRekey);
-        assert_serves_through_a_blackout(&mut world);
-
-        world.run_until_whole(PATIENCE);
-        let before = world.status().time.unwrap();
-        world.run_for(PATIENCE);
-        assert!(world.status().time.unwrap().since(before) >= PATIENCE, "time stands still, so no key ends");
+        assert_a_fresh_rekey_cures_the_clock_of(THIEF, &mut world);
     }
+}
+
+/// Positions never fall, so a shard that took one which no clock will reach would never finish that millisecond.
+#[test]
+fn no_leader_can_take_its_shard_to_a_position_that_group_time_will_not_reach() {
+    for years in [49, 50, 51, 560] {
+        println!("{years} years");
+        let mut world = running(1);
+        let thief = world.status_of(LogId::Shard(world.session_of(0).shard())).seen_by;
+        world.inflict(Fault::ClockLeap(thief, YEAR * years));
+        world.push_reports(0, 2);
+        world.run_for(Duration::from_secs(4));
+        assert_a_fresh_rekey_cures_the_clock_of(thief, &mut world);
+    }
+}
+
+fn assert_a_fresh_rekey_cures_the_clock_of(thief: ServerId, world: &mut World) {
+    world.inflict(Fault::Kill(thief));
+    world.inflict(Fault::Remove(thief));
+    world.inflict(Fault::FreshRekey);
+    assert_serves_through_a_blackout(world);
+
+    world.run_until_whole(PATIENCE);
+    let before = world.status().time.unwrap();
+    world.run_for(PATIENCE);
+    assert!(world.status().time.unwrap().since(before) >= PATIENCE, "time stands still, so no key ends");
 }
 
 /// Any vehicle is told the new series' signed key, and a server on an empty disk knows of no removal.

@@ -114,6 +114,11 @@ impl Message {
         !self.entries.is_empty()
     }
 
+    /// What the application proposed, in the entries that this carries.
+    pub fn proposals(&self) -> impl Iterator<Item = &Bytes> {
+        self.entries.iter().filter_map(crate::proposal_in)
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.push(VERSION);
         put(&self.header, out);

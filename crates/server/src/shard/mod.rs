@@ -35,6 +35,7 @@ pub use compression::decompress;
 use context::GroupTime;
 pub use cut::Cut;
 use directory::{LogId, Manifest, ManifestChange, Object, ObjectFault};
+use entry::Records;
 pub use entry::{LoggedReport, reports_in};
 use epochs::Epochs;
 pub(crate) use epochs::Offer;
@@ -172,8 +173,17 @@ impl Shard {
     }
 
     /// The disk is so far behind with segments that this replica should take no more entries.
-    pub fn is_swamped(&self, local: &Local) -> bool {
+    fn is_swamped(&self, local: &Local) -> bool {
         self.unwritten(local).is_too_many()
+    }
+
+    /// Whether to leave out the entries that `message` carries. Positions never fall, so one that this clock will
+    /// not follow would hold the shard in that millisecond for good, and the feed gives only those that are over.
+    pub fn refuses(&self, message: &replication::Message, local: &Local) -> bool {
+        let mut positions = message.proposals().filter_map(|it| Some(Records::of(&decompress(it)?)?.time));
+        // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
+        message.has_entries() && self.is_swamped(local)
+            || positions.any(|it| local.clock.is_above_ceiling(it))
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
