@@ -252,8 +252,9 @@ of two. And revived voters that had made two moves of their own outranked a righ
 
 **A voter that fell behind on a busy shard never caught up.** Four of 11,000 storms, such as 9102335 at `4a5b066`, all with tiny flushes and slow syncs. While a voter lags, every flush
 is written whole, and that voter must write them whole too. That took eight syncs instead of four, so a disk that was half busy before the fault could no longer gain on the log. A flush's pieces now share
-one sync of their folder, and a run of waiting checkpoints is written as one. In `a_voter_catches_up_although_...`, four seeds were still behind after 80 s, and are now whole after 14 to 28 s.
-We also tried writing parity along with a whole copy, to save its repair. That took 7 to 51 s, so it was dropped. A whole copy is still three times the bytes, so a disk needs that much slack.
+one sync of their folder, and a run of waiting checkpoints is written as one. With syncs of up to 60 ms, four seeds had still been behind after 80 s, and were then whole after 14 to 28 s.
+We also tried writing parity along with a whole copy, to save its repair. That took 7 to 51 s, so it was dropped. Fewer spills (`2f18579`) help too, but with syncs of up to 80 ms two seeds of three need both changes.
+Pinned by `a_voter_catches_up_although_...`. A whole copy is still three times the bytes, so a disk needs that much slack.
 
 **The storm left two builds running for good.** Seed 9104187 at `4a5b066`. Undoing an upgrade did not restart a server that was paused just then. Its parity never fitted the others' parts, so
 `status` was right to say that there was always a piece to repair. The fault now restarts it. Pinned by `a_server_that_is_paused_when_an_upgrade_is_undone_...`.

@@ -13,12 +13,12 @@ const fn seconds(seconds: u64) -> Duration {
 /// Vehicle 2 reports ten times a second.
 const BUSY: usize = 2;
 
-/// With disks that keep up only while a flush is a single piece, whose syncs take over half of their time.
+/// With three flushes a second, whose syncs take most of the disks' time.
 fn near_capacity(seed: u64) -> World {
     let delay_a_site = Duration::from_millis(12);
     let mut world = World::new(
         seed,
-        Shape { cut_bytes: 1300, longest_sync_ms: 60, delay_a_site, ..Shape::calm(5, 1, 3) },
+        Shape { cut_bytes: 1300, longest_sync_ms: 80, delay_a_site, ..Shape::calm(5, 1, 3) },
     );
     world.is_reading = false;
     world.run_until_whole(seconds(20));
@@ -30,7 +30,7 @@ fn near_capacity(seed: u64) -> World {
 /// While a voter is behind, every flush is written whole, and by that voter too.
 #[test]
 fn a_voter_catches_up_although_each_flush_costs_more_until_it_has() {
-    for seed in 0..2 {
+    for seed in 0..3 {
         let mut world = near_capacity(seed);
         let voter = world.founders_of(BUSY)[4];
         world.inflict(Fault::Pause(voter));
