@@ -21,8 +21,7 @@ const BACKLOG_BURST: Duration = Duration::from_millis(150);
 const FRESH_BURST: Duration = Duration::from_millis(500);
 /// For this long after shedding, a long wait is taken for more of the same overload, and not for a burst.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
-/// Each packet that is read earns one credit. One that is admitted costs this, and one more for every two reports.
-const PACKET_COST: i32 = 2;
+/// Each packet that is read earns one credit. One that is admitted costs one, and one more for each report.
 const MAX_CREDIT: i32 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,7 +84,7 @@ impl Shedder {
             if lane.credit <= 0 {
                 return Err(lane.waitlist.join(now));
             }
-            lane.credit -= PACKET_COST + reports as i32 / 2;
+            lane.credit -= 1 + reports as i32;
         }
         lane.waitlist.on_admitted(now);
         Ok(())
@@ -115,7 +114,7 @@ mod tests {
         let (mut shedder, mut admitted) = (Shedder::default(), [0; 2]);
         let at = |turn| Duration::from_millis(10 * turn);
         (1..=turns).for_each(|turn| shedder.observe(Duration::from_millis(waited_ms), at(turn)));
-        for (class, reports) in [(Class::Fresh, 4), (Class::Backlog, 16)].repeat(1000) {
+        for (class, reports) in [(Class::Fresh, 3), (Class::Backlog, 9)].repeat(1000) {
             admitted[class as usize] += usize::from(shedder.admit(class, reports, at(turns)).is_ok());
         }
         admitted
