@@ -297,6 +297,10 @@ tests:
     promql_expr_test:
       - *quiet
       - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldShardShortOfReplicas", log="0"}', value: 1 }
+      - expr: *firing
         eval_time: 72m
         exp_samples:
           - { labels: '{alertname="WrenfieldShardShortOfReplicas", log="0"}', value: 1 }

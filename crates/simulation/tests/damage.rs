@@ -162,6 +162,22 @@ fn files_of_the_log_that_were_set_aside_do_not_come_back_after_a_power_cut() {
     }
 }
 
+/// The storms take a scrub's silence to mean that the damage was purged, so they would not miss a scrub that was blind.
+#[test]
+fn a_running_server_finds_a_flipped_bit_in_its_log() {
+    let mut world = World::new(4, Shape::calm(5, 1, 1));
+    world.run_until_whole(MINUTE);
+    report(&mut world, 30);
+    let victim = world.founders_of(0)[1];
+    let (path, bytes) = world.files_on(victim).into_iter().rfind(|it| it.0.ends_with(".raftlog")).unwrap();
+
+    world.inflict(Fault::DamageFile(victim, path, Damage::Flip { offset: bytes / 2, bit: 0 }));
+    world.run_for(15 * SECOND);
+
+    assert_eq!(world.disk_failures(victim), 1);
+    assert_heals(&mut world);
+}
+
 /// Three servers that gave up their logs for it would stop their shards for good.
 #[test]
 fn a_disk_that_refuses_writes_for_a_while_costs_no_log() {

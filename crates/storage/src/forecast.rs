@@ -149,6 +149,11 @@ mod tests {
     }
 
     #[test]
+    fn growth_that_ended_over_a_day_ago_no_longer_counts() {
+        assert_eq!(forecasts(100.0, 2.5, |days| 20.0 * days.min(1.0)).last(), Some(&Forecast::NotFilling));
+    }
+
+    #[test]
     fn a_large_deletion_begins_the_record_afresh() {
         let all = forecasts(100.0, 3.5, |days| if days < 2.0 { 50.0 + days } else { days });
         assert_eq!(all[1440 * 5 / 2], Forecast::TooSoonToSay);
