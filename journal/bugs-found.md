@@ -265,3 +265,7 @@ a holder that had already written its parity counted as needing repair. It now c
 **After an election, a server read no history for over a minute.** Seeds 9102089 and 9104953 at `4a5b066`. A new leader has heard no inventory, so its first lookups were told that most holders were silent.
 Each then searched every segment eight times, with no deadline, and eight of them held all the threads while over 200 more queued. The deadlines of `d819ab1` cured it.
 Pinned by `queries_that_meet_a_new_leader_do_not_keep_out_later_ones`.
+
+**`redundancy` held while one site had three pieces of a segment.** Five of 12,000 storms at `852b626`, among them 9208098. A lost disk's piece had been rebuilt on a new
+voter, in a site where the server that the shard was leaving had yet to hand over its own. Any two disks could go, as `status` said, but not that site, which the storms
+also ask for. The claim now includes any one site.

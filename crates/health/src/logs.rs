@@ -27,7 +27,9 @@ pub fn judge_log(log: LogId, seen: Option<&LogStatus>, layout: &Layout, servers:
             Claim::Acks => takes_reports(seen, evidence()?).and_then(|()| is_reached(log, servers)),
             Claim::Reads => can_be_read(seen, evidence()?),
             Claim::Redundancy if log == LogId::Control => has_every_voter(seen, layout),
-            Claim::Redundancy => has_every_voter(seen, layout).and(can_lose_two(seen, evidence()?, servers)),
+            Claim::Redundancy => has_every_voter(seen, layout)
+                .and(can_lose_two(seen, evidence()?, servers))
+                .and(can_lose_a_site(evidence()?, layout)),
             Claim::Room => is_being_archived(seen),
             Claim::Service => is_in_service(log, seen, layout),
         }
@@ -98,6 +100,14 @@ fn can_lose_two(seen: &LogStatus, evidence: &ShardEvidence, servers: &Servers) -
     let unverified = census.heard.iter().filter(|it| !it.is_verified).map(|it| it.server);
     let slowest = unverified.max_by_key(|server| seconds_until_verified(*server, servers));
     Err(slowest.map_or(Reason::Unchecked, Reason::Unverified))
+}
+
+/// No site has more than two of a shard's voters. But during a move it may also have a server that the shard is
+/// leaving, and a repair may have put a piece of that segment there too.
+fn can_lose_a_site(evidence: &ShardEvidence, layout: &Layout) -> Shown {
+    let site_of = |server| layout.members.get(&server).map(|member| member.site);
+    let mut spreads = census_of(evidence)?.spreads.iter();
+    require(spreads.all(|spread| spread.survives_any_site(site_of)), Reason::PiecesMissing)
 }
 
 fn is_being_archived(seen: &LogStatus) -> Shown {

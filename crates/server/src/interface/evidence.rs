@@ -102,6 +102,10 @@ impl Spread {
         survives(&[]).then_some(u8::from(survives_one) + u8::from(survives_one && survives_two))
     }
 
+    pub fn survives_any_site<Site: PartialEq>(&self, site_of: impl Fn(ServerId) -> Site) -> bool {
+        self.held.iter().all(|(lost, _)| self.spare_disks(|it| site_of(it) != site_of(*lost)).is_some())
+    }
+
     /// Keeps only what `other` has too, so that this stands for both and flatters neither.
     pub(crate) fn narrow_to(&mut self, other: &Self) {
         let common = |ours: Pieces, theirs: Pieces| ours - (ours - theirs);
@@ -110,5 +114,20 @@ impl Spread {
             *pieces = common(*pieces, theirs.collect());
         }
         self.lost = common(self.lost, other.lost);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn three_pieces_in_one_site_survive_any_two_disks_but_not_that_site() {
+        let held = (1..).map(ServerId).zip(Pieces::ALL.iter().map(|piece| [piece].into_iter().collect()));
+        let spread = Spread { held: held.collect(), lost: Pieces::NONE };
+
+        assert_eq!(spread.spare_disks(|_| true), Some(2));
+        assert!(spread.survives_any_site(|server| server.0 % 3));
+        assert!(!spread.survives_any_site(|server| server.0 % 2));
     }
 }
