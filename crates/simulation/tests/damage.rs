@@ -52,7 +52,8 @@ fn cut_power_before_each(calls: Calls) {
         ));
         world.run_until_whole(MINUTE);
         for stop in [Fault::CutPower, Fault::Terminate] {
-            report(&mut world, 10);
+            // The engine rewrites nothing until the log has more than 16 files.
+            report(&mut world, 14);
             world.inflict(stop(victim));
             world.run_for(SECOND / 4);
             world.inflict(Fault::Restart(victim, OnDisk::Kept));
