@@ -269,3 +269,7 @@ Pinned by `queries_that_meet_a_new_leader_do_not_keep_out_later_ones`.
 **`redundancy` held while one site had three pieces of a segment.** Five of 12,000 storms at `852b626`, among them 9208098. A lost disk's piece had been rebuilt on a new
 voter, in a site where the server that the shard was leaving had yet to hand over its own. Any two disks could go, as `status` said, but not that site, which the storms
 also ask for. The claim now includes any one site.
+
+**`inspect` silently left out a shard that had a checkpoint and a log but no history yet.** The third audit found it with a blackout in the middle of a move: acknowledged reports seemed to be
+on two disks, because the third was a new voter's. The listing could only say "from the first report" or nothing. It now gives the `first` report that the disk holds, and warns.
+Pinned by `inspect_lists_what_is_in_the_log_of_a_shard_that_has_no_history_here`.

@@ -80,10 +80,10 @@ mod tests {
                 .unwrap()
         };
         let mut disks = pieces.map(|held| ShardOnDisk {
-            released: Vec::new(),
             pieces: held.iter().map(file).collect(),
             manifest: manifest.clone(),
             last_logged: 9,
+            ..Default::default()
         });
         change(&mut disks);
         let names = (1..=5).map(|site| format!("{site}.1").parse().unwrap());

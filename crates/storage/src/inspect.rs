@@ -43,6 +43,8 @@ pub struct ShardOnDisk {
     pub last_logged: Index,
     /// Its log has archived or written off these, which its checkpoint may not know yet.
     pub released: Vec<SegmentId>,
+    /// How many reports of each session came before its checkpoint.
+    pub checkpointed: HashMap<SessionId, u64>,
 }
 
 impl ShardOnDisk {
@@ -52,6 +54,12 @@ impl ShardOnDisk {
         self.is_covered_by(
             self.pieces.keys().map(|id| id.segment).chain(lost).chain(self.released.iter().copied()),
         )
+    }
+
+    /// The report from which the disk can be counted on. With no other disk to look at, a checkpoint is believed
+    /// only beside a share of history. A new voter has none at first, yet counts for what is in its log.
+    pub fn first_held(&self, session: SessionId) -> u64 {
+        if self.has_a_share() { 0 } else { self.checkpointed.get(&session).copied().unwrap_or(0) }
     }
 
     fn has_all_of(&self, part: Piece) -> bool {
@@ -150,6 +158,7 @@ impl Inspection {
         let has_expired = on_disk.manifest.covering(0..on_disk.manifest.flushes()).is_none();
         let is_here = Piece::PARTS.map(|part| !has_expired && !lacks_archive && on_disk.has_all_of(part));
         let listed = || checkpoint.iter().flat_map(server::positions_at);
+        on_disk.checkpointed.extend(listed().map(|(session, listed)| (session, listed.next)));
         for (session, listed) in listed().filter(|(session, _)| !is_here[Piece::of(*session).index()]) {
             let position = positions.0.entry(session).or_default();
             *position = if listed.next > position.next { listed } else { *position };

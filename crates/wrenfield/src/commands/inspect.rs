@@ -6,15 +6,19 @@ use std::{
 };
 
 use serde_json::json;
+use wire::SessionId;
 use workload::{ServerName, Workload};
 
 use crate::text::{count, number};
 
 /// List the sessions on a stopped server's disk, and how many reports of each it holds
+///
+/// A disk that lacks some of its share of a shard's history, as a new replica does for a while, holds a session's
+/// reports only from `first` on.
 #[derive(clap::Args)]
 pub struct Inspect {
     data_dir: PathBuf,
-    /// Print one JSON object a session: {shard, session, next, hash}
+    /// Print one JSON object a session: {shard, session, first, next, hash}
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -38,29 +42,40 @@ struct Evidence {
 impl Inspect {
     pub fn run(self) -> anyhow::Result<()> {
         let mut disk = storage::inspect(&self.data_dir)?;
-        // With no other disk to look at, a checkpoint is believed only beside this disk's share of history.
-        disk.sessions.retain(|(session, _)| disk.shards[&session.shard()].has_a_share());
+        for (shard, _) in disk.shards.iter().filter(|(_, on_disk)| !on_disk.has_a_share()) {
+            eprintln!(
+                "warning: some of this disk's share of shard {shard}'s history is missing, so only its log counts"
+            );
+        }
+        let first_held = |session: SessionId| disk.shards[&session.shard()].first_held(session);
         if let Some(Evidence { record, workload, server }) = self.evidence {
+            // A record says that a disk holds a session from its first report.
+            disk.sessions.retain(|(session, _)| first_held(*session) == 0);
             return drill::record_disk(&record, &Workload::read(&workload)?, server, disk.sessions);
         }
         let mut out = BufWriter::new(io::stdout().lock());
+        let mut reports = 0;
         for (session, position) in &disk.sessions {
+            let first = first_held(*session);
             let (shard, next, hash) = (session.shard(), position.next, hex::encode(position.hash));
+            reports += next - first;
             if self.json {
                 writeln!(
                     out,
                     "{}",
-                    json!({"shard": shard, "session": session.to_string(), "next": next, "hash": hash})
+                    json!({"shard": shard, "session": session.to_string(), "first": first, "next": next, "hash": hash})
                 )?;
             } else {
-                writeln!(out, "{session}  shard {shard:<3}  running hash {hash}  {}", count(next, "report"))?;
+                let held = count(next - first, "report");
+                let from = if first > 0 { format!(", from report {first} on") } else { String::new() };
+                writeln!(out, "{session}  shard {shard:<3}  running hash {hash}  {held}{from}")?;
             }
         }
         if !self.json {
             writeln!(
                 out,
                 "{} of {}, of which {} are in history segments ({})",
-                count(disk.sessions.iter().map(|(_, position)| position.next).sum::<u64>(), "report"),
+                count(reports, "report"),
                 count(disk.sessions.len(), "session"),
                 number(disk.history_reports),
                 count(disk.history_bytes, "byte"),

@@ -150,6 +150,28 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     assert_mentions(&group.run(&format!("inspect {data}")), &["3 reports of 1 session"]);
 }
 
+/// So it is with a new voter, until its share of history has been copied to it.
+#[test]
+fn inspect_lists_what_is_in_the_log_of_a_shard_that_has_no_history_here() {
+    let mut group = Group::new();
+    let mut van = group.enroll("van");
+    let (holders, session) = (holders(&group, &van), van.vehicle.session());
+    (0..2).for_each(|_| van.report(group.router()));
+    group.cut(1);
+    let has_flushed = |server: &u16| has_segment(&group, *server, &van, "0000000000-0000000000-");
+    wait_until("every replica to flush", || holders.iter().all(has_flushed));
+    van.report(group.router());
+    group.stop();
+
+    let holding_only_the_last = holders.iter().filter(|server| {
+        group.segments(**server, session.shard()).iter().for_each(|piece| fs::remove_file(piece).unwrap());
+        let listing = group.run(&format!("inspect --json wrenfield-group/servers/{server}/data"));
+        let mut rows = listing.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        rows.any(|row| row["session"] == session.to_string() && row["first"] == 2 && row["next"] == 3)
+    });
+    assert!(holding_only_the_last.count() >= 3);
+}
+
 #[test]
 fn a_fleet_is_enrolled_from_a_file_whole_or_not_at_all() {
     let group = Group::new();
