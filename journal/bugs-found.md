@@ -273,3 +273,8 @@ also ask for. The claim now includes any one site.
 **`inspect` silently left out a shard that had a checkpoint and a log but no history yet.** The third audit found it with a blackout in the middle of a move: acknowledged reports seemed to be
 on two disks, because the third was a new voter's. The listing could only say "from the first report" or nothing. It now gives the `first` report that the disk holds, and warns.
 Pinned by `inspect_lists_what_is_in_the_log_of_a_shard_that_has_no_history_here`.
+
+**A copy of `revoked.txt` cut a server off at its next certificate.** The third audit found it by replacing the root twice, as the guide says to. The file named the one key that a server had, and
+nothing updates a copy. Letting the group's signed record outrank the file would not do: an old record would bring a stolen key back, and an empty server whose peers all had later keys could
+hear the record from nobody. So a certificate now carries its record's serial, and the file says only which serials have ended, which stays true. Only the root's word for a serial counts, and the
+group's list still names one key. Pinned by `a_copy_of_the_revoked_list_keeps_earlier_keys_out_of_an_empty_server_and_lets_later_ones_in`.

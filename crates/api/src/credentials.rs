@@ -18,7 +18,7 @@ use rustls::{
     version::TLS13,
 };
 
-use crate::{Holder, Identity, Revoked};
+use crate::{Ended, Holder, Identity, Revoked};
 
 /// The certificates of the group's root and of its successor, and during a rollover of the root before.
 pub const ROOT_FILE: &str = "root.pem";
@@ -27,7 +27,8 @@ pub const ROOT_FILE: &str = "root.pem";
 pub const CERTIFICATE_FILE: &str = "cert.pem";
 /// The holder's private key.
 pub const KEY_FILE: &str = "key.pem";
-/// The holders whose certificates no longer count, one [`Identity`] a line. It may be absent.
+/// The holders whose certificates no longer count, one [`Identity`] a line, and after it which of them have
+/// [`Ended`], unless all have. It may be absent.
 ///
 /// Running servers hear of these from each other. This is for those who must know whom not to listen to
 /// before they have heard anything: an operator's commands, and a server that starts on an empty disk.
@@ -91,7 +92,7 @@ impl Credentials {
 
     /// The same, but believing no certificate of `issuer`'s.
     pub fn distrusting(mut self, issuer: Identity) -> Self {
-        self.revoked.0.insert(issuer, None);
+        self.revoked.0.insert(issuer, Ended::All);
         self
     }
 

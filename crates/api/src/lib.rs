@@ -29,7 +29,7 @@ pub use server::{
     Scrub, ServerStatus, Slowness, Start, Summary,
 };
 pub use storage::{ArchiveProbe, ProbeStep, Probed};
-pub use trust::{Holder, Revoked};
+pub use trust::{Ended, Holder, Revoked, serial_number};
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.
 pub const OPENAPI: &str = include_str!("../openapi.yaml");

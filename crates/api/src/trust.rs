@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, fs, io, path::Path};
 
-use directory::{CredentialList, Identity, VerifyingKey};
+use directory::{Credential, CredentialList, Identity, VerifyingKey};
 use rustls::pki_types::CertificateDer;
 
 use crate::{CredentialsError, credentials::REVOKED_FILE};
@@ -17,6 +17,8 @@ const COMMON_NAME_AT: usize = 2 + 2 + 5 + 2;
 pub struct Holder {
     pub identity: Identity,
     pub key: VerifyingKey,
+    /// The `serial` of the root's record of this key. A provisioner's word for it is not taken.
+    serial: Option<u32>,
     /// The root that certified it, and the provisioner through which it did, if any.
     issuers: Vec<Identity>,
 }
@@ -28,14 +30,30 @@ impl Holder {
             let key = parsed.subject_public_key_info().strip_prefix(ED25519_PREFIX)?.try_into().ok()?;
             Some((parsed.valid_dns_names().find_map(Identity::from_dns_name)?, wire::RootPublic(key)))
         };
-        let (identity, key) = read(chain.first()?)?;
+        let certificate = chain.first()?;
+        let (identity, key) = read(certificate)?;
         // OpenSSL's clients send the root too, which has no such name. A provisioner always has one.
         let provisioners = chain[1..].iter().filter_map(|issuer| Some(read(issuer)?.0));
         Some(Self {
             identity,
             key,
+            serial: root_behind(certificate).and_then(|_| serial_in(certificate)),
             issuers: provisioners.chain(chain.iter().filter_map(root_behind)).collect(),
         })
+    }
+}
+
+/// The X.509 serial number of the certificate for a name's `serial`th key. The first byte keeps its length
+/// fixed in DER, and the key makes it unique among the root's certificates (RFC 5280, section 4.1.2.2).
+pub fn serial_number(serial: u32, key: VerifyingKey) -> Vec<u8> {
+    [&[1], &serial.to_be_bytes()[..], &key.0[..8]].concat()
+}
+
+/// `None` for a server's first certificate, which has no record, and a number that is a hash of 20 bytes.
+fn serial_in(certificate: &CertificateDer<'_>) -> Option<u32> {
+    match *webpki::EndEntityCert::try_from(certificate).ok()?.serial() {
+        [1, a, b, c, d, ref key @ ..] if key.len() == 8 => Some(u32::from_be_bytes([a, b, c, d])),
+        _ => None,
     }
 }
 
@@ -47,9 +65,20 @@ fn root_behind(certificate: &CertificateDer<'_>) -> Option<Identity> {
     Identity::from_dns_name(name).filter(|issuer| matches!(issuer, Identity::Root(_)))
 }
 
-/// Names that are no longer trusted, each with the one key that still is, if there is one.
+/// Which of a name's certificates are refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ended {
+    All,
+    /// For the group's own list, which hears of the next key.
+    Except(VerifyingKey),
+    /// All but those that the root issued with this serial or a later one. It is for a file, which hears of
+    /// nothing, and so must say only what will always be true.
+    Before(u32),
+}
+
+/// The names that have certificates which no longer count.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Revoked(pub BTreeMap<Identity, Option<VerifyingKey>>);
+pub struct Revoked(pub BTreeMap<Identity, Ended>);
 
 impl Revoked {
     /// What a credentials directory's [`REVOKED_FILE`] lists.
@@ -59,12 +88,18 @@ impl Revoked {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             read => read.map_err(|problem| CredentialsError::new(file.clone(), problem))?,
         };
-        let entry = |line: &str| match line.split_once(" except ") {
-            None => Some((Identity::from_dns_name(line)?, None)),
-            Some((name, key)) => Some((
-                Identity::from_dns_name(name)?,
-                Some(wire::RootPublic(hex::FromHex::from_hex(key).ok()?)),
-            )),
+        let entry = |line: &str| {
+            let mut words = line.splitn(3, ' ');
+            let identity = Identity::from_dns_name(words.next()?)?;
+            let ended = match (words.next(), words.next()) {
+                (None, _) => Ended::All,
+                (Some("except"), Some(key)) => {
+                    Ended::Except(wire::RootPublic(hex::FromHex::from_hex(key).ok()?))
+                }
+                (Some("before"), Some(serial)) => Ended::Before(serial.parse().ok()?),
+                _ => return None,
+            };
+            Some((identity, ended))
         };
         let invalid =
             |line| CredentialsError::new(file.clone(), format!("`{line}` is not NAME.ROLE.wrenfield"));
@@ -73,23 +108,29 @@ impl Revoked {
     }
 
     pub fn refuses(&self, holder: &Holder) -> bool {
-        self.0.get(&holder.identity).is_some_and(|trusted| *trusted != Some(holder.key))
-            || holder.issuers.iter().any(|issuer| self.0.get(issuer) == Some(&None))
+        let has_ended = self.0.get(&holder.identity).is_some_and(|ended| match *ended {
+            Ended::All => true,
+            Ended::Except(key) => holder.key != key,
+            Ended::Before(first) => holder.serial.is_none_or(|serial| serial < first),
+        });
+        has_ended || holder.issuers.iter().any(|issuer| self.0.get(issuer) == Some(&Ended::All))
     }
 }
 
 impl From<&CredentialList> for Revoked {
     fn from(list: &CredentialList) -> Self {
-        Self(list.iter().map(|it| (it.holder.clone(), (!it.revoked).then_some(it.key))).collect())
+        let ended = |it: &Credential| if it.revoked { Ended::All } else { Ended::Except(it.key) };
+        Self(list.iter().map(|it| (it.holder.clone(), ended(it))).collect())
     }
 }
 
 /// The text of a [`REVOKED_FILE`].
 impl fmt::Display for Revoked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|(identity, trusted)| match trusted {
-            None => writeln!(f, "{identity}"),
-            Some(key) => writeln!(f, "{identity} except {}", hex::encode(key.0)),
+        self.0.iter().try_for_each(|(identity, ended)| match ended {
+            Ended::All => writeln!(f, "{identity}"),
+            Ended::Except(key) => writeln!(f, "{identity} except {}", hex::encode(key.0)),
+            Ended::Before(serial) => writeln!(f, "{identity} before {serial}"),
         })
     }
 }

@@ -70,19 +70,28 @@ impl Certifier {
         })
     }
 
-    /// Writes a credentials folder, with a new key, for `identity`.
-    pub fn issue(&self, identity: &Identity, folder: &Path) -> Result<VerifyingKey, Error> {
+    /// Writes a credentials folder, with a new key, for `identity`. The `serial` is that of the key's record,
+    /// if it is to have one.
+    pub fn issue(
+        &self,
+        identity: &Identity,
+        serial: Option<u32>,
+        folder: &Path,
+    ) -> Result<VerifyingKey, Error> {
         // In version 1 of PKCS #8. `rcgen` would make version 2, which OpenSSL 3.0 cannot load, and so
         // neither can curl or Python.
         let seed = Secret::random(&mut rand::rng());
         let der = Zeroizing::new([KEY_PREFIX, seed.expose()].concat());
         let key = KeyPair::from_pkcs8_der_and_sign_algo(&der[..].into(), &PKCS_ED25519)?;
+        let public = RootKey::from_seed(seed.expose()).public();
 
-        let certificate = params_for(identity)?.signed_by(&key, &self.issuer)?;
+        let mut params = params_for(identity)?;
+        params.serial_number = serial.map(|serial| api::serial_number(serial, public).into());
+        let certificate = params.signed_by(&key, &self.issuer)?;
         files::write_secret(&folder.join(KEY_FILE), &Zeroizing::new(key.serialize_pem()))?;
         files::write_public(&folder.join(CERTIFICATE_FILE), &(certificate.pem() + &self.chain_pem))?;
         files::write_public(&folder.join(ROOT_FILE), &self.root_pem)?;
-        Ok(RootKey::from_seed(seed.expose()).public())
+        Ok(public)
     }
 }
 
@@ -138,4 +147,33 @@ fn timeless(common_name: String) -> CertificateParams {
     params.not_before = date_time_ymd(1970, 1, 1);
     params.not_after = date_time_ymd(9999, 12, 31);
     params
+}
+
+#[cfg(test)]
+mod tests {
+    use api::{Credentials, Ended, Revoked};
+    use directory::ServerId;
+
+    use super::*;
+
+    #[test]
+    fn only_the_root_can_say_that_a_key_is_later_than_those_that_have_ended() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = scratch.path();
+        let signer = RootSigner::create(0, &folder.join("root.key")).unwrap();
+        let root_pem = signer.certificate().unwrap();
+        let (root, ops) = (signer.into_certifier(root_pem), Identity::Provisioner("ops".into()));
+        root.issue(&ops, Some(0), folder).unwrap();
+        let provisioner = Certifier::provisioner(folder, &ops).unwrap();
+
+        let server = Identity::Server(ServerId(4));
+        let revoked = Revoked([(server.clone(), Ended::Before(2))].into());
+        let is_refused = |certifier: &Certifier, serial| {
+            certifier.issue(&server, serial, folder).unwrap();
+            revoked.refuses(Credentials::load(folder).unwrap().holder())
+        };
+        assert!([None, Some(0), Some(1)].into_iter().all(|serial| is_refused(&root, serial)));
+        assert!(![2, 3, u32::MAX].into_iter().any(|serial| is_refused(&root, Some(serial))));
+        assert!(is_refused(&provisioner, Some(3)));
+    }
 }

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use api::Identity;
+use api::{Ended, Identity};
 use directory::{Credential, CredentialList, Signed};
 
 use crate::{
@@ -58,8 +58,8 @@ impl Authority {
         if earlier.is_some() && matches!(holder, Identity::Enroller(_) | Identity::Provisioner(_)) {
             return Err(Error::DelegateExists(holder));
         }
-        let key = self.servers.certifier.issue(&holder, folder)?;
         let serial = earlier.map_or(0, |serial| serial + 1);
+        let key = self.servers.certifier.issue(&holder, Some(serial), folder)?;
         let record = CredentialList::from(vec![self.sign(Credential {
             holder: holder.clone(),
             serial,
@@ -74,7 +74,7 @@ impl Authority {
             Identity::Server(_) => {
                 self.paths()
                     .clients()
-                    .try_for_each(|it| files::distrust(&it, [(holder.clone(), Some(key))]))?;
+                    .try_for_each(|it| files::distrust(&it, [(holder.clone(), Ended::Before(serial))]))?;
                 return Ok(record);
             }
             Identity::Enroller(_) => {
@@ -89,13 +89,15 @@ impl Authority {
         }
         let list = self.credentials()?;
         let of_servers = list.iter().filter_map(|it| match it.holder {
-            Identity::Server(_) => Some((it.holder.clone(), Some(it.key))),
-            Identity::Provisioner(_) | Identity::Root(_) if it.revoked => Some((it.holder.clone(), None)),
+            Identity::Server(_) => Some((it.holder.clone(), Ended::Before(it.serial))),
+            Identity::Provisioner(_) | Identity::Root(_) if it.revoked => {
+                Some((it.holder.clone(), Ended::All))
+            }
             _ => None,
         });
         files::distrust(
             folder,
-            of_servers.chain(self.plan().retired().map(|id| (Identity::Server(id), None))),
+            of_servers.chain(self.plan().retired().map(|id| (Identity::Server(id), Ended::All))),
         )?;
         Ok(record)
     }
@@ -104,6 +106,7 @@ impl Authority {
 impl Paths {
     /// Tells the credentials folders here to believe no server that `provisioner` has certified.
     pub fn distrust_provisioner(&self, provisioner: &Identity) -> Result<(), Error> {
-        self.credentials_folders().try_for_each(|it| files::distrust(&it, [(provisioner.clone(), None)]))
+        self.credentials_folders()
+            .try_for_each(|it| files::distrust(&it, [(provisioner.clone(), Ended::All)]))
     }
 }

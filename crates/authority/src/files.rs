@@ -10,8 +10,7 @@ use std::{
     path::Path,
 };
 
-use api::{Identity, Revoked, credentials::REVOKED_FILE};
-use directory::VerifyingKey;
+use api::{Ended, Identity, Revoked, credentials::REVOKED_FILE};
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -59,7 +58,7 @@ pub(crate) fn lock(folder: &Path) -> Result<File, Error> {
 /// Adds to what `folder` lists as revoked, and keeps any that an operator has listed.
 pub(crate) fn distrust(
     folder: &Path,
-    names: impl IntoIterator<Item = (Identity, Option<VerifyingKey>)>,
+    names: impl IntoIterator<Item = (Identity, Ended)>,
 ) -> Result<(), Error> {
     let mut revoked = Revoked::load(folder)?;
     revoked.0.extend(names);

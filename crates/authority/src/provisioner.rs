@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use api::{Credentials, Identity};
+use api::{Credentials, Ended, Identity};
 use daemon::Listen;
 use directory::{Directory, Layout, LayoutError, Member, ServerId, Site};
 
@@ -92,7 +92,7 @@ impl Provisioner {
         }
         files::distrust(
             &self.paths.server_folder(id),
-            plan.retired().map(|id| (Identity::Server(id), None)),
+            plan.retired().map(|id| (Identity::Server(id), Ended::All)),
         )?;
         self.save_plan(plan)?;
         Ok((id, member))
@@ -107,7 +107,7 @@ impl Provisioner {
         // A folder that has been moved to its machine is not made again.
         let servers = plan.in_service().map(|(id, _)| self.paths.server_folder(id)).filter(|it| it.exists());
         for folder in servers.chain(self.paths.clients()) {
-            files::distrust(&folder, plan.retired().map(|id| (Identity::Server(id), None)))?;
+            files::distrust(&folder, plan.retired().map(|id| (Identity::Server(id), Ended::All)))?;
         }
         self.save_plan(plan)
     }
@@ -135,7 +135,7 @@ impl Provisioner {
 
     pub(crate) fn write_server(&self, id: ServerId, server: &ServerPlan) -> Result<(), Error> {
         let folder = self.paths.server_folder(id);
-        self.certifier.issue(&Identity::Server(id), &folder)?;
+        self.certifier.issue(&Identity::Server(id), None, &folder)?;
         files::write_secret_json(&folder.join(FOUNDING_FILE), &self.founding)?;
 
         let config = daemon::Config {

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use api::{Identity, credentials::ROOT_FILE};
+use api::{Ended, Identity, credentials::ROOT_FILE};
 use directory::{Credential, CredentialList, Statements};
 use wire::{KeyId, SignedHandshakeKey};
 
@@ -85,7 +85,7 @@ impl Authority {
         files::write_public(&self.paths().root_certificates(), &kept)?;
         for folder in self.paths().credentials_folders() {
             files::write_public(&folder.join(ROOT_FILE), &kept)?;
-            files::distrust(&folder, self.predecessor().map(|root| (root, None)))?;
+            files::distrust(&folder, self.predecessor().map(|root| (root, Ended::All)))?;
         }
         self.note_credentials(&retirement.credentials)
     }

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, RwLock},
 };
 
-use api::{Credentials, Holder, Identity, Revoked};
+use api::{Credentials, Ended, Holder, Identity, Revoked};
 use directory::{Directory, Layout, ServerId};
 use rustls::{ClientConfig, ClientConnection, CommonState, ServerConfig, ServerConnection};
 use socket2::{Domain, Socket, Type};
@@ -43,10 +43,10 @@ impl Members {
     pub fn new(layout: &Layout, revoked: &Revoked) -> Self {
         let addresses = layout.servers().map(|(id, member)| (id, member.addresses.peers.clone())).collect();
         let mut revoked = revoked.clone();
-        revoked.0.retain(|name, key| {
+        revoked.0.retain(|name, ended| {
             matches!(
-                (name, key),
-                (Identity::Server(_), _) | (Identity::Provisioner(_) | Identity::Root(_), None)
+                (name, ended),
+                (Identity::Server(_), _) | (Identity::Provisioner(_) | Identity::Root(_), Ended::All)
             )
         });
         Self { addresses, removed: layout.removed.clone(), revoked }

@@ -133,6 +133,37 @@ fn a_servers_certificate_can_be_replaced_and_the_old_one_then_opens_nothing() {
 }
 
 #[test]
+fn a_copy_of_the_revoked_list_keeps_earlier_keys_out_of_an_empty_server_and_lets_later_ones_in() {
+    let group = Group::new();
+    let folder = |id| group.paths.server_folder(ServerId(id));
+    let stolen = ["first", "second"].map(|name| {
+        fs::create_dir(group.path(name)).unwrap();
+        for file in ["root.pem", "cert.pem", "key.pem"] {
+            fs::copy(folder(6).join(file), group.path(name).join(file)).unwrap();
+        }
+        group.run("credential issue server 6 --yes");
+        group.path(name)
+    });
+    for id in 1..=6 {
+        fs::copy(group.paths.admin().join("revoked.txt"), folder(id).join("revoked.txt")).unwrap();
+    }
+    group.run("credential issue server 6 --yes");
+    (1..=6).for_each(|id| group.kill(id));
+
+    fs::remove_dir_all(group.paths.data_dir(ServerId(1))).unwrap();
+    let _empty = group.start_server(1);
+    wait_until("it to start", || group.api(1).health().is_ok());
+    stolen.iter().for_each(|old| assert_peer_port_refuses(&group, 1, old));
+
+    let _renewed = group.start_server(6);
+    wait_until("the latest key to be let in", || {
+        group.api(1).counters().is_ok_and(|it| it.peers.messages_received > 0)
+    });
+    let _others = [2, 3, 4, 5].map(|id| group.start_server(id));
+    group.wait_until_healthy();
+}
+
+#[test]
 fn an_enroller_needs_no_root_key_and_can_be_revoked_without_harm_to_its_vehicles() {
     let group = Group::new();
     let mut theirs = group.enroll("by-root");
