@@ -119,3 +119,18 @@ def safe_to(found, dice):
             faults.wipe(target)
         expect_no_harm(stage, "safe-to", f"after `safe-to {action}` agreed, despite {trouble.__name__}")
         stage.recover()
+
+
+def advice(found, dice):
+    """An empty founder starts before most others, and must not take the founders for the voters."""
+    stage, _ = with_a_past(found, dice, can_lose_power=True)
+    faults, group = stage.faults, stage.group
+    founder, other_founder, newcomer, *_ = group.servers
+    faults.lose_power(*group.servers)
+    faults.wipe(founder, newcomer)
+    faults.start(founder, other_founder, newcomer)
+    sleep(10)
+    for server in (founder, other_founder, newcomer):
+        said = wait_until("a status", lambda s=server: group.status(s))["advice"]
+        is_sound = not any("write-off" in line for line in said)
+        stage.tried("health", is_sound, f"server {server.id} advises no write-off of two disks: {said}")

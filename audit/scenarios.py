@@ -9,7 +9,7 @@ import attacks
 from access import credentials, replaced
 from cuts import cuts
 from damage import deleted, flipped, moving, revived, revived_former, running, three_damaged, truncated
-from health import safe_to
+from health import advice, safe_to
 from history import archive, coded, full
 from keys import PAST_THE_LIMIT_S, blackouts, roots, tickets
 from pasts import failovers, former, restarts
@@ -278,6 +278,6 @@ SCENARIOS = {
         *(flipped, truncated, deleted, running, moving, revived, revived_former, three_damaged),
         *(cuts, lost_twice, lost_cold, lost_fresh, lost_coded),
         *(coded, archive, full, former, restarts, failovers, credentials, replaced),
-        *(disks, damage, chaos, schedule, rekeys, members, routes, hostile, spray),
+        *(disks, damage, chaos, schedule, rekeys, members, routes, hostile, spray, advice),
     )
 }

@@ -312,7 +312,7 @@ At 59d1cba that same server declared its network slow 100 ms after its restart, 
 ## The third audit
 
 The second audit passed at `40f9010`, where one flipped bit could lose acknowledged reports. It had flipped bits only on two present voters of a group
-with no past, and it used `healthy` without ever doubting it. A third auditor, who also did not read the Rust, listed [what is promised now](../audit/promises.md) and added fifteen scenarios.
+with no past, and it used `healthy` without ever doubting it. A third auditor, who also did not read the Rust, listed [what is promised now](../audit/promises.md) and added sixteen scenarios.
 
 | Scenario | What happens |
 |---|---|
@@ -326,6 +326,7 @@ with no past, and it used `healthy` without ever doubting it. A third auditor, w
 | `blackouts`, `tickets` | Crashes and losses of power just after a rekey, with wall clocks set back to hide the gap. Blackouts of 29 hours, by the wall clocks |
 | `roots` | Two rollovers by the guide, with the root key deleted, a server away, a blackout and old disks. A thief keeps the old folder |
 | `safe_to` | Under each of seven troubles, whatever `safe-to` agrees to is done, and as many more servers fail as it allowed for |
+| `advice` | An empty founder starts before most others, and must not advise a write-off |
 
 **Health is checked in every scenario.** An operator asks a random server for `status` every 1.5 s. After each `healthy`, every vehicle's next report must be acknowledged, and a query
 answered, within 15 s. Only a fault that is newer than the evidence may be excuses that. Nine scenarios also wipe two *sound* disks at the first `healthy`, and read every session while they are gone.
@@ -351,12 +352,12 @@ Two older holes were closed too: killing every server did not count as a blackou
 
 ### Findings
 
-The 22 older scenarios kept every promise at 6bd7c0b. The new ones were run in batches there, and then all 37 at db42f50, with seed 1 and a load average of 30 to 130 on 32 cores.
+The 22 older scenarios kept every promise at 6bd7c0b. The new ones were run in batches there, and then all but `advice` at db42f50, with seed 1 and a load average of 30 to 130 on 32 cores.
 
 | | Finding | How it was seen | Outcome |
 |---|---|---|---|
-| 18 | `status --wait` said `healthy` after the mark file had been deleted under two running servers. Neither could start again, so wiping two others stopped the group | `running` | Mended by db42f50 |
-| 19 | With two servers down and two empty, an empty founder's `status` counted founders that had been drained long ago as lost, and pointed to a write-off | In that same stall | Open |
+| 18 | `status --wait` said `healthy` after the mark file had been deleted under two running servers. Neither could start again, so wiping two others stopped the group | `running` | Fixed in a8cc014 |
+| 19 | With two servers down and two empty, an empty founder's `status` counted founders that had been drained long ago as lost, and pointed to a write-off | In that same stall. `advice` was written for it, and fails at 6bd7c0b | Fixed in 7e1a279 |
 | 20 | While one server's reads of history hung and another was dead, some queries got no answer for 90 s | `hung` | Open |
 | 21 | `inspect` left out a shard, and exited 0, if the disk had its checkpoint but none of its history yet. So in a move, the audit could find only two copies of an acknowledged report | `moving`, in every run | Open |
 | 22 | Once `revoked.txt` had been copied to the servers, as the guide says, it pinned their keys. The next new certificate cut its server off for good, so a second rollover stopped at its first server | `roots` | Open |
