@@ -39,6 +39,28 @@ to cancel a read, for the same reason: it would seldom arrive before the read ha
   now taken as stuck, and its server passes lookups to peers.
 - **The dearest refusal was the API's.** A caller with more than 256 reads at a server paid for a TLS handshake to be refused. The client now refuses its own.
 
+## Measurements
+
+One run each, of development builds on a tmpfs, on 32 cores that other work was also using. The workloads are scaled down: 100,000 vehicles with reports of 900 to
+1,024 bytes, for 70 s with the restart at 45 s, or for 50 s. The distances and the rates of queries are unchanged.
+
+| | Queries failed | Answers a second | Queries' p50 / p99 | Reports' p99 in calm |
+|---|---|---|---|---|
+| `reading`, at `40f9010` | 97,098 of 281,152, and nearly all from 5 s after the restart | | 726 / 5,001 ms | 94 ms |
+| `reading` | 0 of 281,152 | 4,000 | 81 / 191 ms | 125 ms |
+| `reading-tenfold` | 82% | 7,200 | 258 / 1,664 ms | 1,203 ms |
+| `reading-archive` | 82% | 7,200 | 292 / 1,990 ms | 807 ms |
+
+Every answer was right in all of them, and no overload ended in a collapse. In the last two, answers in each 10 s ranged from 31,000 to 117,000 and from 36,000 to 155,000, so
+we have not shown that 90% of the best rate is kept. Most failures were refusals, and the rest were queries that the driver never sent.
+
+**The aim that ten times the queries raise the reports' p99 by at most a fifth was missed by far.** The machine was nearly out of CPU, and the driver's
+10,000 threads shared it, so these runs cannot say how much of that is the servers' doing. Two suspects are theirs. Each read wakes three loops, which shed
+only once calls have waited 20 ms for half a second. And the driver uses an admin's credentials, whose API thread has the loop's own priority.
+
+Four more runs of `reading` met a machine with a load of 60 to 213, and failed 20% to 89% of their queries, with reports seconds late too. Nearly
+all of those were never sent.
+
 ## What is left
 
 - Ranges from a peer have a window of 2 MiB, but pages have only their own limit of 256 KiB each. Many whole-history readers on a link of a few
