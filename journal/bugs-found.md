@@ -264,7 +264,11 @@ a holder that had already written its parity counted as needing repair. It now c
 
 **After an election, a server read no history for over a minute.** Seeds 9102089 and 9104953 at `4a5b066`. A new leader has heard no inventory, so its first lookups were told that most holders were silent.
 Each then searched every segment eight times, with no deadline, and eight of them held all the threads while over 200 more queued. The deadlines of `d819ab1` cured it.
-Pinned by `queries_that_meet_a_new_leader_do_not_keep_out_later_ones`.
+Pinned by `queries_that_meet_a_new_leader_do_not_keep_out_later_ones`. In 9000407 at `92a87a2`, a shard that never caught up had the same queue, 39 s long.
+
+**Three pieces were ordered every second for ever, and their holder had them all along.** Seed 9201525 at `852b626`. The server started while calls under `shards/` were failing, and a folder whose
+`stat` failed was taken for absent. The replica began without its checkpoint or its list of pieces. Once the disk worked the folder was opened, so each repair found nothing to do, and told nobody.
+Only "not found" now means absent, and any other error keeps the server out of service until it passes. Pinned by `history_counts_again_after_a_start_...`.
 
 **`redundancy` held while one site had three pieces of a segment.** Five of 12,000 storms at `852b626`, among them 9208098. A lost disk's piece had been rebuilt on a new
 voter, in a site where the server that the shard was leaving had yet to hand over its own. Any two disks could go, as `status` said, but not that site, which the storms

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use directory::LogId;
 use server::{Check, Start};
-use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+use wrenfield_simulation::{Calls, DiskFault, Effect, Fault, OnDisk, Shape, World};
 
 const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -97,4 +97,22 @@ fn queries_that_meet_a_new_leader_do_not_keep_out_later_ones() {
         let evidence = world.status_of(LogId::Shard(world.session_of(BUSY).shard())).evidence;
         assert_eq!(evidence.expect("it has a leader").local_read, Check::Passed, "seed {seed}");
     }
+}
+
+/// A folder that was taken for absent would be opened later, with pieces that the leader is never told of.
+#[test]
+fn history_counts_again_after_a_start_at_which_its_folder_could_not_be_looked_at() {
+    let mut world = World::new(1, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, 3) });
+    world.run_until_whole(seconds(10));
+    world.is_reporting = true;
+    world.run_for(seconds(5));
+    let server = world.founders_of(BUSY)[4];
+
+    world.inflict(Fault::Kill(server));
+    world.inflict(Fault::FailDisk(server, DiskFault::of(Calls::Reads, "shards/", Effect::Fail(13))));
+    world.inflict(Fault::Restart(server, OnDisk::Kept));
+    world.inflict(Fault::MendDisk(server));
+    world.is_reporting = false;
+
+    world.run_until_whole(seconds(30));
 }

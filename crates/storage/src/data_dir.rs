@@ -2,7 +2,7 @@
 
 use std::{
     fs::TryLockError,
-    io::Write,
+    io::{ErrorKind, Write},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -214,5 +214,14 @@ pub fn replica_folders(data_dir: &Path) -> Result<Vec<LogId>, Failure> {
     let shards = list(&data_dir.join("shards"))?.into_iter();
     let shards =
         shards.filter_map(|folder| Some(LogId::Shard(ShardId(folder.file_name()?.to_str()?.parse().ok()?))));
-    Ok(shards.chain([LogId::Control]).filter(|log| fs::is_dir(replica_folder(data_dir, *log))).collect())
+    let mut logs = Vec::new();
+    for log in shards.chain([LogId::Control]) {
+        // One that cannot be looked at is not absent: its replica would start without what the folder holds.
+        let folder = replica_folder(data_dir, log);
+        match fs::metadata(&folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            found => logs.extend(found.map_err(Failure::reading(&folder))?.is_dir.then_some(log)),
+        }
+    }
+    Ok(logs)
 }
