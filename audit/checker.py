@@ -18,6 +18,7 @@ from record import (
     Fault,
     Fed,
     Granted,
+    Held,
     History,
     Made,
     Paused,
@@ -60,9 +61,13 @@ class Checker:
                 if answer.at < disks.at:
                     last_acked[answer.session] = max(last_acked[answer.session], answer.ack.position)
             for session, acked in last_acked.items():
-                held = {host: holds.get(session, Position()) for host, holds in disks.holds.items()}
+                held = {host: holds.get(session, Held()) for host, holds in disks.holds.items()}
                 # A disk that is ahead may end in reports that never committed, so its hash says nothing.
-                copies = [host for host, p in held.items() if p == acked or p.next > acked.next]
+                copies = [
+                    host
+                    for host, (end, first) in held.items()
+                    if (end == acked or end.next > acked.next) and first < max(acked.next, 1)
+                ]
                 enough = len(copies) >= 3 and len({disks.sites[host] for host in copies}) >= 2
                 yield enough, (f"session {session} was acknowledged at {acked}, but the disks held", held)
 

@@ -12,6 +12,7 @@ from record import (
     Fault,
     Fed,
     Granted,
+    Held,
     History,
     Made,
     Queried,
@@ -67,7 +68,7 @@ def a_report_is_stored_twice(record):
 def only_two_disks_are_current(record):
     disks = last(record[Disks])
     session = a_history(record).session
-    behind = {session: Position(Checker(record).acknowledged[session].before(disks.at) - 1)}
+    behind = {session: Held(Position(Checker(record).acknowledged[session].before(disks.at) - 1))}
     holds = {host: held | behind if n >= 2 else held for n, (host, held) in enumerate(disks.holds.items())}
     return record.replacing(disks, disks._replace(holds=holds))
 

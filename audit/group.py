@@ -7,6 +7,7 @@ import time
 import traceback
 
 from handshake import Credentials
+from record import Held
 from wire import Position
 
 VEHICLES_PORT, PEERS_PORT, API_PORT = 7100, 7101, 7102
@@ -55,7 +56,10 @@ def place_in_scenario(frames):
 def positions_in(listing):
     """Reads what `wrenfield inspect --json` printed."""
     rows = map(json.loads, listing.splitlines())
-    return {int(row["session"], 16): Position(row["next"], bytes.fromhex(row["hash"])) for row in rows}
+    return {
+        int(row["session"], 16): Held(Position(row["next"], bytes.fromhex(row["hash"])), row.get("first", 0))
+        for row in rows
+    }
 
 
 def set_cut_bytes(directory, cut_bytes):

@@ -91,12 +91,19 @@ class Fed(NamedTuple):
     reports: list[tuple[int, bytes]]
 
 
+class Held(NamedTuple):
+    """A run of one session's reports on one disk."""
+
+    end: Position = Position()
+    first: int = 0
+
+
 class Disks(NamedTuple):
     """What every disk held after all lost power at once."""
 
     at: float
     sites: dict[str, int]
-    holds: dict[str, dict[int, Position]]
+    holds: dict[str, dict[int, Held]]
 
 
 class BlackedOut(NamedTuple):
