@@ -73,6 +73,15 @@ def only_two_disks_are_current(record):
     return record.replacing(disks, disks._replace(holds=holds))
 
 
+def only_two_disks_reach_back_to_a_report(record):
+    disks = last(record[Disks])
+    session = a_history(record).session
+    acked = Checker(record).acknowledged[session].before(disks.at)
+    later = {session: Held(Position(acked + 1), first=acked)}
+    holds = {host: held | later if n >= 2 else held for n, (host, held) in enumerate(disks.holds.items())}
+    return record.replacing(disks, disks._replace(holds=holds))
+
+
 def all_copies_are_in_one_site(record):
     disks = last(record[Disks])
     return record.replacing(disks, disks._replace(sites=dict.fromkeys(disks.sites, 1)))
@@ -229,6 +238,7 @@ FORGERIES = {
     a_report_is_altered: Checker.saved,
     a_report_is_stored_twice: Checker.exactly_what_was_sent,
     only_two_disks_are_current: Checker.three_disks,
+    only_two_disks_reach_back_to_a_report: Checker.three_disks,
     all_copies_are_in_one_site: Checker.three_disks,
     a_replay_is_accepted: Checker.at_most_once,
     a_nonce_recurs: Checker.nonces,
