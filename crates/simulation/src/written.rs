@@ -32,7 +32,7 @@ pub(crate) struct Written {
     pub deleted_files: Vec<Inode>,
 }
 
-fn apply(logs: &mut BTreeMap<LogId, SavedLog>, changes: &Changes) {
+fn apply(logs: &mut BTreeMap<LogId, SavedLog>, changes: &[(LogId, Option<LogWrite>)]) {
     for (log, write) in changes {
         match write {
             Some(write) => logs.entry(*log).or_default().apply(write),
@@ -66,8 +66,9 @@ impl Written {
 
     pub fn note_synced(&mut self, number: u64) {
         while let Some((_, changes)) = self.unreported.pop_front_if(|(batch, _)| *batch <= number) {
-            apply(&mut self.logs, &changes);
-            for (log, write) in &changes {
+            // One at a time, since a batch may write to a log and then discard it.
+            for change @ (log, write) in &changes {
+                apply(&mut self.logs, std::slice::from_ref(change));
                 let Some(write) = write else {
                     self.leaving.remove(log);
                     continue;
