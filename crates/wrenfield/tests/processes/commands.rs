@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::rig::{Group, assert_mentions, is_running, signal, wait_until};
+use crate::rig::{Group, assert_mentions, signal, wait_until, watch};
 
 #[test]
 fn what_send_was_given_over_several_runs_is_what_query_prints() {
@@ -111,17 +111,18 @@ fn however_up_ends_it_leaves_no_process_behind() {
     let mut group = Group::new();
     for ending in [Signal::INT, Signal::TERM] {
         let pids = group.all_pids();
-        assert_eq!(pids.iter().filter(|&&pid| is_running(pid)).count(), 7);
+        let processes = Vec::from_iter(pids.iter().copied().map(watch));
+        assert_eq!(processes.iter().filter(|is_running| is_running()).count(), 7);
         // Even one that cannot hear a polite request.
         signal(pids[0], Signal::STOP);
 
         signal(group.up.pid(), ending);
         group.up.succeeds();
-        assert!(!pids.iter().any(|&pid| is_running(pid)), "{ending:?}");
+        assert!(!processes.iter().any(|is_running| is_running()), "{ending:?}");
         group.resume("--vehicles 0");
     }
 
-    let pids = group.all_pids();
+    let processes = Vec::from_iter(group.all_pids().into_iter().map(watch));
     signal(group.up.pid(), Signal::KILL);
-    wait_until("the kernel to end them", || !pids.iter().any(|&pid| is_running(pid)));
+    wait_until("the kernel to end them", || !processes.iter().any(|is_running| is_running()));
 }

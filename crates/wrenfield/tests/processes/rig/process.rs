@@ -187,3 +187,13 @@ pub fn is_running(pid: u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/status"))
         .is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
 }
+
+/// Tells whether this very process is still running. On a busy machine its pid may be another's within seconds.
+pub fn watch(pid: u32) -> impl Fn() -> bool {
+    let start_time = move || {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        Some(stat.rsplit_once(')')?.1.split_whitespace().nth(19)?.to_owned())
+    };
+    let started = start_time();
+    move || is_running(pid) && start_time() == started
+}
