@@ -282,3 +282,8 @@ Pinned by `inspect_lists_what_is_in_the_log_of_a_shard_that_has_no_history_here`
 nothing updates a copy. Letting the group's signed record outrank the file would not do: an old record would bring a stolen key back, and an empty server whose peers all had later keys could
 hear the record from nobody. So a certificate now carries its record's serial, and the file says only which serials have ended, which stays true. Only the root's word for a serial counts, and the
 group's list still names one key. Pinned by `a_copy_of_the_revoked_list_keeps_earlier_keys_out_of_an_empty_server_and_lets_later_ones_in`.
+
+**`compact` never returned in a busy group with an archive.** Seeds 9317447, 9312667 and 9313937 at `5fa4c06`. A shard called the command done when everything before the manifest's `compact_before`
+was compacted, but the archiver moves that mark too, whenever more history is due. So each shard was done only between the archiver's compactions, and the command needs all of them to say so within
+one request of 4 s. The leader now keeps, for each command, the mark as it first found it. That is in memory, so no format changes: a new leader may wait for more than was asked, but never for less.
+Pinned by `a_command_to_compact_does_not_wait_for_compactions_that_the_archiver_asks_for_later`.

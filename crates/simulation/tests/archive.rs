@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use directory::{Archive, ServerId};
+use directory::{Archive, DiskSpace, ServerId};
+use server::Request;
 use wrenfield_simulation::{Fault, OnDisk, Shape, StoreFault, World};
 
 const VEHICLES: usize = 8;
@@ -152,4 +153,30 @@ fn what_expires_while_the_store_is_down_is_deleted_soon_after_it_is_back() {
     drain(&mut world);
 
     expire_everything(&mut world, seconds(20));
+}
+
+/// The command is repeated until all shards say together that it is done, so none may go back on its word.
+#[test]
+fn a_command_to_compact_does_not_wait_for_compactions_that_the_archiver_asks_for_later() {
+    let mut world = World::new(23, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, VEHICLES) });
+    world.run_until_whole(seconds(10));
+    world.set_archive(Archive::new("first".into(), 3));
+    world.is_reporting = true;
+    world.run_for(seconds(5));
+    let compact = |world: &mut World| {
+        world.command(Request::Compact { id: 1 });
+        let ailment = |world: &mut World| (!world.has_done_all_commands()).then(|| "it is unfinished".into());
+        world.run_until(seconds(30), ailment);
+    };
+    compact(&mut world);
+    drain(&mut world);
+
+    // Later flushes can be neither compacted nor uploaded.
+    let space = DiskSpace { total_bytes: 1 << 30, free_bytes: 280 << 20 };
+    world.inflict(Fault::ResizeDisk(ServerId(1), Some(space)));
+    world.inflict(Fault::Store(StoreFault::Down, seconds(60)));
+    world.is_reporting = true;
+    world.run_for(seconds(10));
+
+    compact(&mut world);
 }

@@ -1,6 +1,10 @@
 //! The leader's part: it gathers inventories, hands out tasks, and proposes changes to the manifest.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use directory::{
     Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, Seal, Segment, SegmentId, ServerId,
@@ -54,6 +58,9 @@ pub(crate) struct Coordinator {
     changes_in_flight: usize,
     /// The voters that the log was last found to have settled on, and how long it was then.
     settled: Option<([ServerId; REPLICAS], Index)>,
+    /// For each operator's command to compact, the first flush that it does not wait for. The manifest's own
+    /// mark will not do, since the archiver moves that on for as long as reports come.
+    compaction_ends: BTreeMap<u64, u64>,
 }
 
 impl Coordinator {
@@ -70,6 +77,7 @@ impl Coordinator {
             is_survey_stale: true,
             changes_in_flight: 0,
             settled: None,
+            compaction_ends: BTreeMap::new(),
         }
     }
 
@@ -266,10 +274,15 @@ impl Coordinator {
         self.settled = None;
     }
 
-    /// Whether the flushes that an operator asked to have compacted are in their long-term form, and
-    /// the target's servers have deleted every other copy of them.
-    pub fn has_compacted(&self, manifest: &Manifest) -> bool {
-        let before = manifest.compact_before;
+    /// Whether `command` is among those `begun`, the flushes that it asked to have compacted are in their
+    /// long-term form, and the target's servers have deleted every other copy of them.
+    pub fn has_compacted(&mut self, command: u64, begun: &VecDeque<u64>, manifest: &Manifest) -> bool {
+        self.compaction_ends.retain(|id, _| begun.contains(id));
+        if !begun.contains(&command) {
+            return false;
+        }
+        // The mark only rises, so a new leader may wait for more than was asked, but never for less.
+        let before = *self.compaction_ends.entry(command).or_insert(manifest.compact_before);
         let is_tidy = |server: ServerId| {
             let inventory = self.inventory(server);
             let is_garbage = |(id, _): &(_, _)| !manifest.keeps(server, *id);

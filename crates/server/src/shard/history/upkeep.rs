@@ -79,8 +79,8 @@ impl Shard {
         if !leader.ledger.compactions.contains(&id) {
             leader.command(Command::Compact { id }, &grounds);
         }
-        let has_begun = self.state.ledger.compactions.contains(&id);
-        (has_begun && self.coordinator.as_ref()?.has_compacted(&self.state.manifest)).then_some(Reply::Done)
+        let (begun, manifest) = (&self.state.ledger.compactions, &self.state.manifest);
+        self.coordinator.as_mut()?.has_compacted(id, begun, manifest).then_some(Reply::Done)
     }
 
     /// The answer to an operator's call to give up unreadable history, once there is none left.
