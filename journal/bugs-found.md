@@ -269,6 +269,11 @@ Pinned by `queries_that_meet_a_new_leader_do_not_keep_out_later_ones`. In 900040
 **Three pieces were ordered every second for ever, and their holder had them all along.** Seed 9201525 at `852b626`. The server started while calls under `shards/` were failing, and a folder whose
 `stat` failed was taken for absent. The replica began without its checkpoint or its list of pieces. Once the disk worked the folder was opened, so each repair found nothing to do, and told nobody.
 Only "not found" now means absent, and any other error keeps the server out of service until it passes. Pinned by `history_counts_again_after_a_start_...`.
+Seeds 9317966 and 9318685 at `5fa4c06` had the same cause, and pass with that fix alone.
+
+**The feed was called stuck while it gave eight pages a second.** Seed 9312413 at `5fa4c06`. The audit allows 60 s for every reader to have all that was acknowledged, but the storm went on sending readers
+back to the start at random. One was sent back five times, never more than 15 s apart, which was too soon for the storm's tiny pages. None of its requests was refused. The check was at fault: a reader that an audit is waiting for
+now keeps its place, and the limit is unchanged. Pinned by `the_audit_lets_a_reader_finish_a_long_feed`.
 
 **`redundancy` held while one site had three pieces of a segment.** Five of 12,000 storms at `852b626`, among them 9208098. A lost disk's piece had been rebuilt on a new
 voter, in a site where the server that the shard was leaving had yet to hand over its own. Any two disks could go, as `status` said, but not that site, which the storms

@@ -20,6 +20,8 @@ pub(crate) struct Reader {
     pages_read: u64,
     naps_until: Duration,
     last_refusal: Option<Refusal>,
+    /// An audit is waiting for it, and would take a reader that kept starting again for a feed that is stuck.
+    is_awaited: bool,
 }
 
 /// What a request for a page must be checked against.
@@ -32,12 +34,16 @@ pub(crate) struct Asked {
 impl Reader {
     pub fn new(shard: ShardId) -> Self {
         let cursor = Cursor::new(shard, GroupTime(0));
-        let (next, began_late, pages_read, naps_until, last_refusal) = Default::default();
-        Self { cursor, next, began_late, pages_read, naps_until, last_refusal }
+        let (next, began_late, pages_read, naps_until, last_refusal, is_awaited) = Default::default();
+        Self { cursor, next, began_late, pages_read, naps_until, last_refusal, is_awaited }
     }
 
     fn start_again(&mut self) {
-        *self = Self { pages_read: self.pages_read + 1, ..Self::new(self.cursor.shard) };
+        *self = Self {
+            pages_read: self.pages_read + 1,
+            is_awaited: self.is_awaited,
+            ..Self::new(self.cursor.shard)
+        };
     }
 }
 
@@ -46,6 +52,7 @@ impl World {
     pub(crate) fn stir_readers(&mut self) {
         let index = self.rng.random_range(0..self.readers.len());
         match self.rng.random_range(0..60) {
+            0 if self.readers[index].is_awaited => {}
             0 => self.readers[index].start_again(),
             1..4 => self.readers[index].naps_until = self.agenda.now + ms(self.rng.random_range(0..20_000)),
             _ => self.read_feed(index),
@@ -122,7 +129,9 @@ impl World {
                     read(session) < acked
                         && !world.promises.may_have_expired(*session, acked - 1, world.now())
                 };
-                acked.iter().any(is_owed)
+                let is_awaited = acked.iter().any(is_owed);
+                world.readers[index].is_awaited = is_awaited;
+                is_awaited
             });
             for &index in unfinished.keys() {
                 world.readers[index].naps_until = Duration::ZERO;

@@ -88,3 +88,19 @@ fn a_burst_of_queries_for_the_archive_leaves_none_either() {
     let after = query(&mut world, 400, 5);
     assert!(after.answered > 1900 && after.refused + after.timed_out == 0, "{after:?}");
 }
+
+/// A lone reader is sent back to the start every six seconds or so, and this feed takes far longer to read.
+#[test]
+fn the_audit_lets_a_reader_finish_a_long_feed() {
+    let (cut_bytes, delay_a_site) = (32 << 10, Duration::from_millis(20));
+    let mut world = World::new(1, Shape { cut_bytes, delay_a_site, ..Shape::calm(5, 1, 1) });
+    world.run_until_whole(60 * SECOND);
+    world.is_reading = false;
+    for _ in 0..200 {
+        world.push_reports(0, 100);
+        world.run_until_acked(60 * SECOND);
+    }
+    world.is_reading = true;
+
+    world.audit();
+}
