@@ -51,7 +51,7 @@ One run each, of development builds on a tmpfs, on 32 cores that other work was 
 | `reading-tenfold` | 82% | 7,200 | 258 / 1,664 ms | 1,203 ms |
 | `reading-archive` | 82% | 7,200 | 292 / 1,990 ms | 807 ms |
 
-Every answer was right in all of them, and no overload ended in a collapse. In the last two, answers in each 10 s ranged from 31,000 to 117,000 and from 36,000 to 155,000, so
+Every answer was right in all of them, and the answers never stopped. In the last two, answers in each 10 s ranged from 31,000 to 117,000 and from 36,000 to 155,000, so
 we have not shown that 90% of the best rate is kept. Most failures were refusals, and the rest were queries that the driver never sent.
 
 **The aim that ten times the queries raise the reports' p99 by at most a fifth was missed by far.** The machine was nearly out of CPU, and the driver's
@@ -60,6 +60,18 @@ only once calls have waited 20 ms for half a second. And the driver uses an admi
 
 Four more runs of `reading` met a machine with a load of 60 to 213, and failed 20% to 89% of their queries, with reports seconds late too. Nearly
 all of those were never sent.
+
+Then at full size, again one run each of a development build:
+
+| | Queries failed | Answers a second | Queries' p50 / p99 | Reports' p99 in calm | The driver's lag, p99 |
+|---|---|---|---|---|---|
+| `reading` | 0 of 400,337 | 4,000 | 68 / 138 ms | 77 ms | 3 ms |
+| `reading-tenfold` | 88% | 4,900 | 1,079 / 3,238 ms | 59 s | 6.4 s |
+| `reading-archive` | 95% | 1,900 | 1,099 / 5,079 ms | 58 s | 5.7 s |
+
+So `reading` meets its aims, and **the other two meet neither of theirs.** They took the machine's load from 21 to over 240, and the driver itself ran seconds late.
+They need a release build, a driver that does not take a thread for each query, and a machine of its own for that driver. Until then it is not shown
+that an excess of reads leaves reports alone.
 
 ## What is left
 
