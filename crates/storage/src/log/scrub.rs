@@ -41,7 +41,7 @@ impl Log {
             for (path, prefix) in files {
                 let expected = Prefix { checksum: prefix.checksum.filter(|_| should_read), ..prefix };
                 // The engine may have deleted or reused the file meanwhile, but it never takes a name twice.
-                if is_damaged(&path, expected, &mut pace) && lock(synced).of(&path) > 0 {
+                if is_damaged(&path, expected, &mut pace) && lock(synced).expects(&path) {
                     self.record(|synced: &mut SyncedLengths| synced.distrust(&path))?;
                     return Err(Failure::Log(format!("{} is damaged or missing", path.display())));
                 }

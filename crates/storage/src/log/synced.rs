@@ -72,6 +72,11 @@ impl SyncedLengths {
         self.record.files.get(name_of(file)).map_or(0, |prefix| prefix.bytes)
     }
 
+    /// Whether the next start would miss `file`. It would, even if nothing in it has been synced yet.
+    pub fn expects(&self, file: &Path) -> bool {
+        self.record.files.contains_key(name_of(file))
+    }
+
     pub fn prefixes(&self) -> Vec<(PathBuf, Prefix)> {
         self.record.files.iter().map(|(name, prefix)| (self.folder.join(name), *prefix)).collect()
     }
