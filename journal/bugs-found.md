@@ -292,3 +292,11 @@ group's list still names one key. Pinned by `a_copy_of_the_revoked_list_keeps_ea
 was compacted, but the archiver moves that mark too, whenever more history is due. So each shard was done only between the archiver's compactions, and the command needs all of them to say so within
 one request of 4 s. The leader now keeps, for each command, the mark as it first found it. That is in memory, so no format changes: a new leader may wait for more than was asked, but never for less.
 Pinned by `a_command_to_compact_does_not_wait_for_compactions_that_the_archiver_asks_for_later`.
+
+**Needless copies vouched for their own deletion.** Seed 9306226 at `5fa4c06`. A segment had lost one piece to damage, but unfinished moves had left three of the other four on two
+disks each, so it could still lose any two. The leader therefore called it protected, which let a server delete one of those very copies. That left one disk to spare, just as
+`status` said two. Only the pieces that the manifest keeps now count towards deleting any others. Pinned by `needless_copies_do_not_vouch_for_their_own_deletion`.
+
+**A deleted file of the log went unnoticed if nothing in it had been synced.** Seed 9307696 at `5fa4c06`. A new log's `rewrite` file is recorded with a length of zero, and the scrubber
+took zero to mean that the engine had let the file go. But the next start would have missed it, and set aside every later file. So `status` counted on a log that would not have survived a restart.
+The scrubber now asks whether the file is in the record. Pinned by `the_loss_of_a_log_file_is_noticed_even_if_nothing_in_it_was_synced`.

@@ -43,8 +43,8 @@ pub(super) struct Survey {
     pub spreads: Vec<Spread>,
 }
 
-/// The flushes that the inventories to hand do not show to survive the loss of any two disks, in runs.
-/// For a leader that has heard from few servers, that is all of them.
+/// The flushes that the inventories to hand do not show to survive the loss of any two disks without their needless
+/// copies, in runs. For a leader that has heard from few servers, that is all of them.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Unprotected(Vec<Range<u64>>);
 
@@ -148,15 +148,14 @@ impl Survey {
         if lacking.is_empty() {
             return self.seals.extend(copies.seal(wanted, manifest));
         }
-        let spare_disks = copies.spare_disks(|_| true);
-        if spare_disks != Some(FULL_PROTECTION) {
+        if copies.kept_spread(manifest).spare_disks(|_| true) != Some(FULL_PROTECTION) {
             self.unprotected.add(segment.id);
         }
         if lacking.iter().all(|&(server, pieces)| is_coming(&server) || copies.awaits_parts(server, pieces)) {
             return;
         }
         self.damaged += 1;
-        let Some(spare_disks) = spare_disks else {
+        let Some(spare_disks) = copies.spare_disks(|_| true) else {
             // An inventory says nothing of a flush that its server had yet to apply, and may have in its log.
             let may_have_it = |(&server, inventory): (&ServerId, &&Inventory)| {
                 (server == leader || is_in_target(server)) && inventory.state.in_log.end <= segment.id.last
@@ -299,6 +298,17 @@ impl<'a> Copies<'a> {
         self.spread().spare_disks(count)
     }
 
+    /// What would be left once every needless copy had been deleted. Those copies cannot vouch for their own
+    /// deletion. Nor can a log, which is dropped as soon as the segment is sealed.
+    fn kept_spread(&self, manifest: &Manifest) -> Spread {
+        let Segment { id: segment, seal: Some(_), lost, .. } = *self.segment else { return self.spread() };
+        let held = self.inventories.iter().map(|(&server, inventory)| {
+            let is_kept = |&piece: &Piece| manifest.keeps(server, PieceId { segment, piece });
+            (server, self.files_of(inventory).iter().filter(is_kept).collect())
+        });
+        Spread { held: held.collect(), lost }
+    }
+
     fn spread(&self) -> Spread {
         let SegmentId { first, last, .. } = self.segment.id;
         let on_disk = |inventory: &Inventory| {
@@ -397,6 +407,26 @@ mod tests {
         assert_eq!(deleted_inputs(&held[..1]), [0; 0], "a new leader has heard only from itself");
         held[1] = with(&compacted[1..], Piece::PARTS[1]);
         assert_eq!(deleted_inputs(&held), [2, 3], "the repair of one may need the room of another's");
+    }
+
+    /// Four different pieces survive any two disks if three of them are there twice, but not once those are deleted.
+    #[test]
+    fn needless_copies_do_not_vouch_for_their_own_deletion() {
+        let (mut manifest, holders) = coded();
+        let segment = manifest.flush(Milestone { term: 1, index: 1 });
+        manifest.apply(ManifestChange::Seal(segment, Seal { parts: SEALED, holders }));
+        let with = |piece| {
+            let state = ReplicaState { in_log: 1..1, first_unwritten: 1, ..ReplicaState::default() };
+            inventory(state, [PieceId { segment, piece }])
+        };
+        let pieces = Vec::from_iter(Pieces::ALL.iter().map(with));
+        let needless = (6..).map(ServerId).zip(&pieces[2..]);
+        let inventories = SERVERS.into_iter().zip(&pieces).skip(1).chain(needless).collect();
+
+        let survey = Survey::of(&manifest, &inventories, SERVERS[1], &SERVERS);
+
+        assert_eq!(survey.least_spare, Some(FULL_PROTECTION));
+        assert!(survey.unprotected.overlaps(segment));
     }
 
     #[test]
