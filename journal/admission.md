@@ -78,7 +78,8 @@ Others' p99 was over 1 s for 15 s before, and for 3 s in the draft. The two seco
 ## What is left
 
 - A vehicle that reports ten times a second fills a packet soon after one refusal, and then queues with the backlogs. In the simulated surge, counting those, others' worst second was
-  2.7 to 4.3 s. The test leaves them out. Ranking sessions by their recent use would tell them apart.
+  2.7 to 4.3 s while this was being built. As it stands, it is over 11 s on one seed of four, and at most 1.1 s at the start of the other three. The test leaves them out.
+  Ranking sessions by their recent use would tell them apart.
 - A leader sees its own server's memory, and not its followers'.
 - A router's probes share the vehicles' socket. On a machine that was very short of CPU, the router found a shedding server silent for 1.2 s, and moved its vehicles, though
   the server never called itself unhealthy.
