@@ -300,3 +300,8 @@ disks each, so it could still lose any two. The leader therefore called it prote
 **A deleted file of the log went unnoticed if nothing in it had been synced.** Seed 9307696 at `5fa4c06`. A new log's `rewrite` file is recorded with a length of zero, and the scrubber
 took zero to mean that the engine had let the file go. But the next start would have missed it, and set aside every later file. So `status` counted on a log that would not have survived a restart.
 The scrubber now asks whether the file is in the record. Pinned by `the_loss_of_a_log_file_is_noticed_even_if_nothing_in_it_was_synced`.
+
+**`status` blamed the archive for an outage that had ended.** Seed 9404527 at `0ae4660`. A leader forgot a failed upload only when another succeeded, or when nothing was due. Here history was
+due after 4 s and expired after 10 s, so in a busy shard something was always due, and retention took it while the archiver was still waiting for a compaction. No upload was tried again, and
+"the store is down" stood for a minute after it came back. A failure is now also forgotten once the reports that it held up are no longer due.
+Pinned by `a_failed_upload_is_reported_only_while_its_reports_are_still_due`.

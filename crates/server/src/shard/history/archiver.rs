@@ -9,7 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use context::GroupTime;
-use directory::{Archive, Manifest, ManifestChange, Object, Segment};
+use directory::{Archive, Manifest, ManifestChange, Object, Segment, SegmentId};
 use rand::seq::IteratorRandom;
 use replication::Replica;
 use wire::ShardId;
@@ -37,7 +37,8 @@ const MAX_DAMAGED_SHOWN: usize = 16;
 pub(crate) struct Archiver {
     shard: ShardId,
     upload: Option<Upload>,
-    obstacle: Option<String>,
+    /// The last segment whose upload failed, and why.
+    obstacle: Option<(SegmentId, String)>,
     /// Why the last sweep left objects that it should have deleted.
     undeleted: Option<String>,
     /// How many flushes the shard had when we last asked for one.
@@ -102,10 +103,7 @@ impl Shard {
             epoch: manifest.archive_epoch,
             bytes: manifest.objects().map(|(_, bytes)| bytes).sum(),
             behind_s: behind().unwrap_or_default().as_secs(),
-            obstacle: self
-                .archiver
-                .as_ref()
-                .and_then(|archiver| archiver.obstacle.clone().or(archiver.undeleted.clone())),
+            obstacle: self.archiver.as_ref().and_then(Archiver::obstacle),
             damaged: damaged
                 .take(MAX_DAMAGED_SHOWN)
                 .map(|object| object.path(directory.group, self.id))
@@ -145,8 +143,7 @@ impl Archiver {
         let ready =
             due.filter(|_| may_go).and_then(|it| Some((it, coordinator.seal_to_archive(it, manifest)?)));
         let Some((segment, seal)) = ready else {
-            self.upload = None;
-            self.obstacle.take_if(|_| due.is_none());
+            self.wait_for(due.map(|it| it.id));
             // One object for all that the shard has flushed so far, instead of one for each flush.
             return due
                 .filter(|it| it.id.last >= manifest.compact_before)
@@ -160,9 +157,22 @@ impl Archiver {
     }
 
     pub fn on_transferred(&mut self, id: u64, outcome: Transferred, now: Duration) {
-        if let Some(why) = self.upload.as_mut().and_then(|upload| upload.on_outcome(id, outcome, now)) {
-            self.obstacle = Some(why);
+        if let Some(upload) = &mut self.upload
+            && let Some(why) = upload.on_outcome(id, outcome, now)
+        {
+            self.obstacle = Some((upload.segment(), why));
         }
+    }
+
+    /// Nothing can be uploaded yet. A failure stands only while the reports that it held up are still `due`:
+    /// if retention takes each segment before its turn, no later upload will come to clear it.
+    fn wait_for(&mut self, due: Option<SegmentId>) {
+        self.upload = None;
+        self.obstacle.take_if(|(failed, _)| due.is_none_or(|due| due.first > failed.last));
+    }
+
+    fn obstacle(&self) -> Option<String> {
+        self.obstacle.as_ref().map(|(_, why)| why).or(self.undeleted.as_ref()).cloned()
     }
 
     fn sweep_if_due(
@@ -221,4 +231,28 @@ impl Archiver {
 /// When its newest report will be old enough.
 fn due_at(segment: &Segment, archive: &Archive, state: &State) -> GroupTime {
     state.timeline.end_of(segment.id.last) + archive.after()
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::Milestone;
+
+    use super::*;
+
+    #[test]
+    fn a_failed_upload_is_reported_only_while_its_reports_are_still_due() {
+        let mut manifest = Manifest::default();
+        let [failed, next] = [1, 2].map(|index| manifest.flush(Milestone { term: 1, index }));
+        let mut archiver = Archiver::new(ShardId(0), &manifest);
+        archiver.obstacle = Some((failed, "the store is down".into()));
+
+        let compacted = SegmentId { first: failed.first, ..next };
+        for due in [failed, compacted] {
+            archiver.wait_for(Some(due));
+            assert!(archiver.obstacle().is_some());
+        }
+        // It has expired, and the next segment is waiting for a compaction.
+        archiver.wait_for(Some(next));
+        assert_eq!(archiver.obstacle(), None);
+    }
 }

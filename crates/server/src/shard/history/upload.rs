@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use directory::{Holders, ManifestChange, PARTS, Piece, Segment, ServerId};
+use directory::{Holders, ManifestChange, PARTS, Piece, Segment, SegmentId, ServerId};
 use rand::{Rng, seq::IteratorRandom};
 use wire::ShardId;
 
@@ -61,6 +61,10 @@ impl Upload {
             None => PartUpload { stage: Stage::Verified { checksum: 0 }, ..PartUpload::default() },
         };
         Self { shard, segment, epoch, parts: Piece::PARTS.map(begin) }
+    }
+
+    pub fn segment(&self) -> SegmentId {
+        self.segment.id
     }
 
     pub fn is_of(&self, segment: &Segment, epoch: u64) -> bool {
