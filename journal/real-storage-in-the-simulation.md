@@ -59,3 +59,17 @@ The work found [eight other bugs](bugs-found.md#storage-in-the-simulation).
 - **Compaction never finished where syncs took 60 ms.** That was the real code, giving way to the log for five minutes. The simulation's copy had never known of that rule.
 - **Three scripted tests had passed by the luck of their seeds,** and failed when only the random numbers moved. One counted answers to queries as log traffic. One showed
   [a real fault](bugs-found.md#storage-in-the-simulation) in the detection of slow servers, and one a gap in what a thief's clock can do, which is listed there too.
+
+## What thousands of seeds found
+
+Each run used new seeds. [Bugs found](bugs-found.md) has the causes.
+
+| At | Seeds | Failed | Mostly |
+|---|---|---|---|
+| `92a87a2` | 3,000 | 23 | Slow draining, and a write error that was taken for damage |
+| `e75c7ca` | 8,000 | 44 | The check of copies itself, and queries that failed just after `healthy` |
+| `852b626` | 12,000 | 10 | Three pieces in one site, and voters that never caught up |
+| `5fa4c06` | 20,000 | 10 | Six causes, four of them in the servers |
+| `0ae4660` | 20,020 | 2 | |
+
+A few hundred seeds were clean at several of those commits. Most of what the later runs found shows once in some thousands.
