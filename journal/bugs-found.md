@@ -305,3 +305,7 @@ The scrubber now asks whether the file is in the record. Pinned by `the_loss_of_
 due after 4 s and expired after 10 s, so in a busy shard something was always due, and retention took it while the archiver was still waiting for a compaction. No upload was tried again, and
 "the store is down" stood for a minute after it came back. A failure is now also forgotten once the reports that it held up are no longer due.
 Pinned by `a_failed_upload_is_reported_only_while_its_reports_are_still_due`.
+
+**A bad sector in a log file with nothing synced went unnoticed, and two shards stopped for good.** Seed 9400812 at `0ae4660`, which failed as "still holds 11 reports". The scrubber read only what had been synced, so
+none of the `rewrite` file's header, and for 25 s `status` said that any two disks could go. The storm took two, and restarted the damaged server, which could not read that header and set its whole log aside.
+Three blank voters of five can elect nobody. The scrubber now reads the header's sector even if it was never synced. Pinned by `a_bad_sector_in_a_log_file_is_noticed_even_if_nothing_in_it_was_synced`.

@@ -238,6 +238,21 @@ fn the_loss_of_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
     assert_heals(&mut world);
 }
 
+/// A start forgives such a file a torn header, but not one that cannot be read.
+#[test]
+fn a_bad_sector_in_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
+    let mut world = World::new(9, Shape::calm(5, 1, 1));
+    world.run_until_whole(MINUTE);
+    let victim = world.founders_of(0)[1];
+    let (path, _) = world.files_on(victim).into_iter().find(|(path, _)| path.ends_with(".rewrite")).unwrap();
+
+    world.inflict(Fault::DamageFile(victim, path, Damage::BadSector { offset: 24, errno: libc::EIO }));
+    world.run_for(MINUTE);
+
+    assert_eq!(world.disk_failures(victim), 1);
+    assert_heals(&mut world);
+}
+
 #[test]
 fn history_is_durable_in_a_folder_that_a_killed_process_had_just_made() {
     let mut world = small_files(5);
