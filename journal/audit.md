@@ -341,7 +341,7 @@ leaves processes that cannot be killed if the audit dies. The data now lies in m
 | `40f9010`, with the clients of protocol 2, and `status --wait` replaced by polling | All eight scenarios tried. `revived` and `revived_former` lost acknowledged reports, accepted numbers twice and reused nonces. `three_damaged` did not stop. `flipped` could not read history after `healthy`. `hung`, `squeezed` and `running` stalled. `all_hung` heard `healthy` while queries went unanswered |
 | A `safe-to` that always agrees | `safe_to`, in its first round |
 | A rollover without `root retire` | `roots`: the thief's admin read reports, and its vehicle got a ticket |
-| Five more kinds of doctored record | The checks of acks and queries after `healthy`, of keys after a crash of all servers, and of replays from before a blackout |
+| Six more kinds of doctored record | The checks of acks and queries after `healthy`, of keys after a crash of all servers, of replays from before a blackout, and of copies on a new voter |
 
 `tickets` has its own control: the old ticket must work until the clocks are put right.
 
@@ -358,9 +358,9 @@ The 22 older scenarios kept every promise at 6bd7c0b. The new ones were run in b
 |---|---|---|---|
 | 18 | `status --wait` said `healthy` after the mark file had been deleted under two running servers. Neither could start again, so wiping two others stopped the group | `running` | Fixed in a8cc014 |
 | 19 | With two servers down and two empty, an empty founder's `status` counted founders that had been drained long ago as lost, and pointed to a write-off | In that same stall. `advice` was written for it, and fails at 6bd7c0b | Fixed in 7e1a279 |
-| 20 | While one server's reads of history hung and another was dead, some queries got no answer for 90 s | `hung` | Open |
-| 21 | `inspect` left out a shard, and exited 0, if the disk had its checkpoint but none of its history yet. So in a move, the audit could find only two copies of an acknowledged report | `moving`, in every run | Open |
-| 22 | Once `revoked.txt` had been copied to the servers, as the guide says, it pinned their keys. The next new certificate cut its server off for good, so a second rollover stopped at its first server | `roots` | Open |
+| 20 | While one server's reads of history hung and another was dead, some queries got no answer for 90 s | `hung` | Gone by d86f60b, after reads were rewritten |
+| 21 | `inspect` left out a shard, and exited 0, if the disk had its checkpoint but none of its history yet. So in a move, the audit could find only two copies of an acknowledged report | `moving`, in every run | Fixed in 36102ac. The copies were there |
+| 22 | Once `revoked.txt` had been copied to the servers, as the guide says, it pinned their keys. The next new certificate cut its server off for good, so a second rollover stopped at its first server | `roots` | Fixed in fd90856 |
 
 The audit was itself wrong four times.
 
@@ -368,3 +368,31 @@ The audit was itself wrong four times.
 - It expected a server to start without its mark file. Refusing is safe, so stopped servers now keep that one file.
 - It counted copies on two disks that it had just destroyed.
 - Its operator waited for each query before asking for `status` again, and so missed the false `healthy` of `40f9010`.
+
+### On the final code
+
+These are all the whole runs of the 38 scenarios, each with seed 1: `audit/run target/debug/wrenfield --at-once 19`. Each took about five minutes.
+
+| Commit | Outcome | Doctored records caught |
+|---|---|---|
+| ddca8c0 | Every promise kept | 26 of 26 kinds |
+| fa9157c | Every promise kept | 26 of 26 kinds |
+
+Thirteen of the new scenarios also kept every promise with seed 2 at 6f2af83, with `roots` stepping round finding 22, and four with seed 3 at ddca8c0. These figures are from the last whole run.
+
+| | |
+|---|---|
+| Faults | 202 kills, 92 losses of power, 62 cuts, 104 wipes, 47 rollbacks, 76 acts of damage, 12 hung or failing disks, 8 full ones and 6 write-offs; one fault may hit several servers |
+| Acked positions on the final history | 855,777 |
+| Counts of copies after a blackout | 895 |
+| Acceptances, and sprays | 551,815 and 92,395 |
+| Distinct nonces | 1,228,785 |
+| Packets refused under old keys; the oldest accepted | 158,713; 7.0 s |
+| Queries | 80,633 |
+| Times that `status` said `healthy`; acks and queries held to it | 987; 4,026 and 435 |
+| Pairs of disks wiped at the first `healthy` | 42 |
+
+With two of five servers dead, a vehicle sometimes waited up to 23 s for two acks. We traced three waits of about 10 s, and in each most of its packets had gone to the dead servers, as the audit's routes
+never leave them. The longer ones were not traced.
+
+[What is not checked](../audit/promises.md#not-checked) is listed with the promises. Syncs to memory are quick, so these runs say nothing of slow disks, and none was made on separate machines.
