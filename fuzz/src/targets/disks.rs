@@ -198,7 +198,7 @@ fn postcard(value: &impl Serialize) -> Vec<u8> {
 
 /// Puts storage's version and checksum around `value`.
 fn seal(value: &[u8]) -> Vec<u8> {
-    let checked = [&5u32.to_le_bytes(), value].concat();
+    let checked = [&7u32.to_le_bytes(), value].concat();
     [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()
 }
 
