@@ -309,3 +309,8 @@ Pinned by `a_failed_upload_is_reported_only_while_its_reports_are_still_due`.
 **A bad sector in a log file with nothing synced went unnoticed, and two shards stopped for good.** Seed 9400812 at `0ae4660`, which failed as "still holds 11 reports". The scrubber read only what had been synced, so
 none of the `rewrite` file's header, and for 25 s `status` said that any two disks could go. The storm took two, and restarted the damaged server, which could not read that header and set its whole log aside.
 Three blank voters of five can elect nobody. The scrubber now reads the header's sector even if it was never synced. Pinned by `a_bad_sector_in_a_log_file_is_noticed_even_if_nothing_in_it_was_synced`.
+
+**A server stayed out of service for about 15 s after its disk was mended.** Seed 9514411 at `fa9157c`, which failed as "still holds 20 reports". While it is out, a server asks its peers what has expired, and it tried
+its disk again only after asking about every shard. Each dead peer cost a timeout for each shard, 2 s to connect or 10 s on an open connection. Two other servers had been lost, and four shards were unavailable until it came back.
+It now also tries the disk between peers, every 3 s at most. It still waits out the request for one checkpoint, which may go to each holder in turn.
+Pinned by `a_server_whose_disk_is_mended_does_not_first_wait_for_a_dead_peer_in_every_shard`.

@@ -287,3 +287,26 @@ fn a_copy_whose_sync_has_failed_is_not_resumed() {
         assert_heals(&mut world);
     }
 }
+
+/// While it is out, a server asks its peers what has expired, and each dead one costs a timeout for each shard.
+#[test]
+fn a_server_whose_disk_is_mended_does_not_first_wait_for_a_dead_peer_in_every_shard() {
+    const VEHICLES: usize = 20;
+    let mut world = World::new(1, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, VEHICLES) });
+    world.run_until_whole(MINUTE);
+    for _ in 0..30 {
+        (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 8));
+        world.run_for(SECOND / 20);
+    }
+    world.run_until_acked(MINUTE);
+    let [_, victim, dead, ..] = world.founders_of(0);
+    world.inflict(Fault::CutPower(dead));
+    world.inflict(Fault::FailDisk(victim, DiskFault::of(Calls::Syncs, ".tmp", Effect::Fail(libc::EIO))));
+    world.is_reporting = true;
+    world.run_until(MINUTE, |world| (world.disk_failures(victim) == 0).then(|| "no sync has failed".into()));
+    world.run_for(4 * SECOND);
+
+    world.inflict(Fault::MendDisk(victim));
+
+    world.run_until(5 * SECOND, |world| world.health_of(victim).is_none().then(|| "it is still out".into()));
+}

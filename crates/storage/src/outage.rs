@@ -5,6 +5,7 @@
 //! false, and if that failure has destroyed something, the proof is how the next start finds out.
 
 use std::{
+    ops::ControlFlow,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -13,7 +14,10 @@ use std::{
 };
 
 use directory::{Directory, PieceId};
-use host::thread::{self, JoinHandle};
+use host::{
+    thread::{self, JoinHandle},
+    time::Instant,
+};
 use server::{SavedDirectory, manifest_at};
 
 use crate::{
@@ -45,8 +49,10 @@ impl Outage {
                 if gives_up.load(Ordering::Relaxed) || data_dir.has_room() {
                     return;
                 }
-                if let Err(failure) = delete_expired(&data_dir, &dial_in) {
-                    tracing::debug!("no room can be made: {failure}");
+                match delete_expired(&data_dir, &dial_in) {
+                    Ok(ControlFlow::Break(())) => return,
+                    Ok(ControlFlow::Continue(())) => {}
+                    Err(failure) => tracing::debug!("no room can be made: {failure}"),
                 }
             }
         });
@@ -67,9 +73,16 @@ impl Drop for Outage {
 
 /// A server without room applies no entries, so retention would never reach it. But what a peer's checkpoint
 /// shows to have expired or been archived has committed, and to delete that needs no room at all.
-fn delete_expired(data_dir: &DataDir, dial_in: impl Fn(&Directory) -> Dial) -> Result<(), Failure> {
+///
+/// Each dead peer costs a timeout for each shard, and meanwhile the group may need our vote. So this goes on
+/// trying the disk, and breaks off once that works.
+fn delete_expired(
+    data_dir: &DataDir,
+    dial_in: impl Fn(&Directory) -> Dial,
+) -> Result<ControlFlow<()>, Failure> {
+    let mut tried_at = Instant::now();
     let Some(SavedDirectory { directory, .. }) = sealed::peek(&data_dir.directory_file()) else {
-        return Ok(());
+        return Ok(ControlFlow::Continue(()));
     };
     let shared = Shared::new(data_dir.clone(), Limits::new(1 << 20), dial_in(&directory), Box::new(drop));
     shared.set_directory(directory);
@@ -79,6 +92,12 @@ fn delete_expired(data_dir: &DataDir, dial_in: impl Fn(&Directory) -> Dial) -> R
         let mut latest = replica.checkpoint();
         // Any one of them may be out of date, for the same reason as we are.
         for peer in shared.peers_of(log) {
+            if tried_at.elapsed() >= RETRY_INTERVAL {
+                if data_dir.has_room() {
+                    return Ok(ControlFlow::Break(()));
+                }
+                tried_at = Instant::now();
+            }
             let after = latest.as_ref().map_or(0, |checkpoint| checkpoint.at.index);
             let Some(later) = fetch(&shared, &replica, peer, after) else { break };
             latest = Some(later);
@@ -92,5 +111,5 @@ fn delete_expired(data_dir: &DataDir, dial_in: impl Fn(&Directory) -> Dial) -> R
             folder.delete(id)?;
         }
     }
-    Ok(())
+    Ok(ControlFlow::Continue(()))
 }
