@@ -314,3 +314,8 @@ Three blank voters of five can elect nobody. The scrubber now reads the header's
 its disk again only after asking about every shard. Each dead peer cost a timeout for each shard, 2 s to connect or 10 s on an open connection. Two other servers had been lost, and four shards were unavailable until it came back.
 It now also tries the disk between peers, every 3 s at most. It still waits out the request for one checkpoint, which may go to each holder in turn.
 Pinned by `a_server_whose_disk_is_mended_does_not_first_wait_for_a_dead_peer_in_every_shard`.
+
+**A simulated disk stayed slow after the storm had ended.** Seed 9500601 at `fa9157c`, which failed as "still holds 10 reports". The simulation fixed a sync's length when it began, so 500 kB begun under a limit of
+25 kB a second took 19.5 s, though the limit was lifted after five. It followed a blackout, when a quorum is all five voters, so every log of that server waited for it, and no server had the time until it ended. The storm was at fault: the
+15 s allowed for recovery ran during a fault. A sync now reads the rate again each second, and the 15 s are unchanged. That one stalled disk can hold up a group after a blackout is still true, and is the price of that quorum.
+Pinned by `a_sync_speeds_up_when_the_limit_on_its_disk_is_lifted`.

@@ -117,3 +117,19 @@ fn disks_that_have_fallen_behind_catch_up() {
         world.run_until_acked(seconds(20));
     }
 }
+
+/// A storm's limits end before it calls the weather calm, so they must not live on in a sync that began under them.
+#[test]
+fn a_sync_speeds_up_when_the_limit_on_its_disk_is_lifted() {
+    let mut world = World::new(1, Shape::calm(5, 1, 1));
+    world.run_until_whole(Duration::from_secs(60));
+    let crawl = Capacity { packets_per_s: 1000, disk_bytes_per_s: 1 };
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::Limit(id, Some(crawl))));
+    world.push_reports(0, 10);
+    world.run_for(Duration::from_secs(2));
+    assert!(world.p99_by_second(world.now() - Duration::from_secs(2)).is_empty(), "the limit must bite");
+
+    world.servers().into_iter().for_each(|id| world.inflict(Fault::Limit(id, None)));
+
+    world.run_until_acked(Duration::from_secs(10));
+}

@@ -149,6 +149,13 @@ impl Disk {
 }
 
 impl State {
+    /// Takes from `bytes` what can be written in a second, and returns how long that takes.
+    fn write_for_a_second(&self, bytes: &mut u64) -> Duration {
+        let written = self.bytes_per_s.map_or(*bytes, |rate| rate.min(*bytes));
+        *bytes -= written;
+        Duration::from_millis(self.bytes_per_s.map_or(0, |rate| written * 1000 / rate))
+    }
+
     pub fn space(&self) -> DiskSpace {
         self.empty.map_or(UNLIMITED, |empty| empty.after(self.image.tree.used_bytes()))
     }

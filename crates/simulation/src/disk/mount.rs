@@ -257,15 +257,23 @@ impl OpenFile for Opened {
 
     fn sync_data(&self) -> io::Result<()> {
         let is_log = self.path.starts_with("log");
+        let mut bytes = 0;
         self.mounted.take_time(|state| {
             if state.image.tree.file(self.inode).is_some_and(|file| file.is_clean()) {
                 return Duration::ZERO;
             }
             let longest_ms = state.longest_sync_ms + if is_log { 0 } else { LONGEST_FILE_SYNC_MS };
-            let bytes = std::mem::take(&mut state.unsynced_bytes);
-            let writing = state.bytes_per_s.map_or(0, |rate| bytes * 1000 / rate);
-            state.delay + ms(writing) + ms(state.rng.random_range(1..=longest_ms))
+            bytes = std::mem::take(&mut state.unsynced_bytes);
+            state.delay + state.write_for_a_second(&mut bytes) + ms(state.rng.random_range(1..=longest_ms))
         });
+        // The rate is read again each second, or a long sync would stay slow after its limit was lifted.
+        while bytes > 0 {
+            let left = std::mem::take(&mut bytes);
+            self.mounted.take_time(|state| {
+                bytes = left;
+                state.write_for_a_second(&mut bytes)
+            });
+        }
         let tear = |State { image, rng, .. }: &mut State| {
             image.tree.file_mut(self.inode).into_iter().for_each(|file| file.tear(rng))
         };
