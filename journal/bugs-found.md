@@ -319,3 +319,8 @@ Pinned by `a_server_whose_disk_is_mended_does_not_first_wait_for_a_dead_peer_in_
 25 kB a second took 19.5 s, though the limit was lifted after five. It followed a blackout, when a quorum is all five voters, so every log of that server waited for it, and no server had the time until it ended. The storm was at fault: the
 15 s allowed for recovery ran during a fault. A sync now reads the rate again each second, and the 15 s are unchanged. That one stalled disk can hold up a group after a blackout is still true, and is the price of that quorum.
 Pinned by `a_sync_speeds_up_when_the_limit_on_its_disk_is_lifted`.
+
+**A flipped bit in a header that was never synced went unnoticed, and left three blank voters.** Seed 9518982 at `fa9157c`, which failed as "server 3 is CutOff". The engine does not sync the header of its first `rewrite` file, so
+the scrubber had no checksum for it, and `status` said that any two disks could go. A clean stop then synced the header, so the next start insisted on it and set the whole log aside, just as two other servers came back
+from backups. This was the third bug to come of that one unsynced header, so it is now synced as it is written, and scrubbed like everything else. The tests of the other two therefore now damage a header that has been synced.
+Pinned by `a_flipped_bit_in_the_header_of_an_empty_log_file_is_noticed_while_the_server_runs`.

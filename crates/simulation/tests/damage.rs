@@ -253,6 +253,21 @@ fn a_bad_sector_in_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
     assert_heals(&mut world);
 }
 
+/// A clean stop syncs that header, and the next start would then set the whole log aside.
+#[test]
+fn a_flipped_bit_in_the_header_of_an_empty_log_file_is_noticed_while_the_server_runs() {
+    let mut world = World::new(9, Shape::calm(5, 1, 1));
+    world.run_until_whole(MINUTE);
+    let victim = world.founders_of(0)[1];
+    let (path, _) = world.files_on(victim).into_iter().find(|(path, _)| path.ends_with(".rewrite")).unwrap();
+
+    world.inflict(Fault::DamageFile(victim, path, Damage::Flip { offset: 27, bit: 3 }));
+    world.run_for(MINUTE);
+
+    assert_eq!(world.disk_failures(victim), 1);
+    assert_heals(&mut world);
+}
+
 #[test]
 fn history_is_durable_in_a_folder_that_a_killed_process_had_just_made() {
     let mut world = small_files(5);

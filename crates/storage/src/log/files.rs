@@ -262,8 +262,8 @@ impl Write for Cursor {
         let known = *lock(written);
         let mut prefix = known.unwrap_or(Prefix::EMPTY);
         if known.is_none() {
-            // What came before was synced as the file was opened. This may never be: the engine does not sync
-            // the header of its first `rewrite` file, which recovery must then not record as durable.
+            // What came before was synced as the file was opened. Recovery must not record this as durable
+            // until it has been synced too.
             files.record(|synced| {
                 prefix = synced.prefix(path, self.offset);
                 synced.set(path, prefix)
@@ -275,6 +275,11 @@ impl Write for Cursor {
             Some(direct) => direct.write_at(bytes, self.offset, file),
             None => file.write_all_at(bytes, self.offset),
         });
+        // The engine leaves the header of a queue's first file unsynced, perhaps until it closes. The scrubber would
+        // have no checksum for it meanwhile, yet the start after that would insist on it.
+        if self.offset == 0 && files.synced.as_ref().is_some_and(|synced| !lock(synced).is_recovered()) {
+            self.file.sync()?;
+        }
         self.offset += bytes.len() as u64;
         self.last_write_bytes = bytes.len();
         Ok(bytes.len())
