@@ -377,19 +377,20 @@ These are all the whole runs of the 38 scenarios, each with seed 1: `audit/run t
 |---|---|---|
 | ddca8c0 | Every promise kept | 26 of 26 kinds |
 | fa9157c | Every promise kept | 26 of 26 kinds |
+| 6b427a2, the final code | Every promise kept | 26 of 26 kinds |
 
 Thirteen of the new scenarios also kept every promise with seed 2 at 6f2af83, with `roots` stepping round finding 22, and four with seed 3 at ddca8c0. These figures are from the last whole run.
 
 | | |
 |---|---|
 | Faults | 202 kills, 92 losses of power, 62 cuts, 104 wipes, 47 rollbacks, 76 acts of damage, 12 hung or failing disks, 8 full ones and 6 write-offs; one fault may hit several servers |
-| Acked positions on the final history | 855,777 |
+| Acked positions on the final history | 854,025 |
 | Counts of copies after a blackout | 895 |
-| Acceptances, and sprays | 551,815 and 92,395 |
-| Distinct nonces | 1,228,785 |
-| Packets refused under old keys; the oldest accepted | 158,713; 7.0 s |
-| Queries | 80,633 |
-| Times that `status` said `healthy`; acks and queries held to it | 987; 4,026 and 435 |
+| Acceptances, and sprays | 550,683 and 92,339 |
+| Distinct nonces | 1,226,791 |
+| Packets refused under old keys; the oldest accepted | 163,385; 7.0 s |
+| Queries | 80,275 |
+| Times that `status` said `healthy`; acks and queries held to it | 999; 3,880 and 429 |
 | Pairs of disks wiped at the first `healthy` | 42 |
 
 With two of five servers dead, a vehicle sometimes waited up to 23 s for two acks. We traced three waits of about 10 s, and in each most of its packets had gone to the dead servers, as the audit's routes
