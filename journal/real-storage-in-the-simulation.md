@@ -70,6 +70,8 @@ Each run used new seeds. [Bugs found](bugs-found.md) has the causes.
 | `e75c7ca` | 8,000 | 44 | The check of copies itself, and queries that failed just after `healthy` |
 | `852b626` | 12,000 | 10 | Three pieces in one site, and voters that never caught up |
 | `5fa4c06` | 20,000 | 10 | Six causes, four of them in the servers |
-| `0ae4660` | 20,020 | 2 | |
+| `0ae4660` | 20,020 | 2 | A stale complaint about the archive, and damage to a log's header that no scrub read |
+| `fa9157c` | 20,000 | 3 | That header again, a slow return after a failed disk, and the storm's own disk |
+| `6b427a2` | 20,000 | 0 | |
 
-A few hundred seeds were clean at several of those commits. Most of what the later runs found shows once in some thousands.
+A few hundred seeds were clean at several of those commits. Most of what the later runs found shows once in some thousands, so one clean run does not show that nothing is left.
