@@ -1,6 +1,6 @@
 # The audit
 
-The drill and its checker were written beside the servers, and could share their blind spots. So [`audit/`](../audit) was written
+The drill and its checker were written beside the servers, and could share their blind spots. So [`testing/audit/`](../testing/audit) was written
 from the brief, the README, `docs/` and `--help` alone, in Python, without reading `crates/`. Its vehicle,
 [`examples/python`](../examples/python), matched the vectors and had reports saved at its first attempt.
 
@@ -65,7 +65,7 @@ up to ae6c807, had kept every promise; another stalled because a race in the aud
 Eight one-core virtual machines in four sites ran cb1ffb2, and a ninth the clients. Packets were at most 1,500 bytes, and took 8 to 12 ms each
 way; 0.2% were lost and 1% reordered. Each of the storms' 40 losses of power took an unsynced file with it. Each run was made once, and kept every promise.
 
-| | [Storm](../audit/timelines/storm.txt), each datagram to any server | The same, through the router | [Write-off](../audit/timelines/write-off.txt) |
+| | [Storm](../testing/audit/timelines/storm.txt), each datagram to any server | The same, through the router | [Write-off](../testing/audit/timelines/write-off.txt) |
 |---|---|---|---|
 | Period, and size of a cut | 45 s, 256 KiB | An hour, 32 MiB | 45 s, 256 KiB |
 | Other load | | 25,000 vehicles, 5,000 reports/s | |
@@ -270,7 +270,7 @@ The audit was itself wrong five times.
 
 ### The last round
 
-Each run was of all 22 scenarios with seed 1: `audit/run target/release/wrenfield --at-once 14`. Every one kept the brief's five promises, and
+Each run was of all 22 scenarios with seed 1: `testing/audit/run target/release/wrenfield --at-once 14`. Every one kept the brief's five promises, and
 caught all 20 kinds of doctored record. The code changed between them, and is final at 39b64b9.
 
 | Commit | Outcome | Finding 17, aimed at by itself |
@@ -312,7 +312,7 @@ At 59d1cba that same server declared its network slow 100 ms after its restart, 
 ## The third audit
 
 The second audit passed at `40f9010`, where one flipped bit could lose acknowledged reports. It had flipped bits only on two present voters of a group
-with no past, and it used `healthy` without ever doubting it. A third auditor, who also did not read the Rust, listed [what is promised now](../audit/promises.md) and added sixteen scenarios.
+with no past, and it used `healthy` without ever doubting it. A third auditor, who also did not read the Rust, listed [what is promised now](../testing/audit/promises.md) and added sixteen scenarios.
 
 | Scenario | What happens |
 |---|---|
@@ -371,7 +371,7 @@ The audit was itself wrong four times.
 
 ### On the final code
 
-These are all the whole runs of the 38 scenarios, each with seed 1: `audit/run target/debug/wrenfield --at-once 19`. Each took about five minutes.
+These are all the whole runs of the 38 scenarios, each with seed 1: `testing/audit/run target/debug/wrenfield --at-once 19`. Each took about five minutes.
 
 | Commit | Outcome | Doctored records caught |
 |---|---|---|
@@ -396,4 +396,4 @@ Thirteen of the new scenarios also kept every promise with seed 2 at 6f2af83, wi
 With two of five servers dead, a vehicle sometimes waited up to 23 s for two acks. We traced three waits of about 10 s, and in each most of its packets had gone to the dead servers, as the audit's routes
 never leave them. The longer ones were not traced.
 
-[What is not checked](../audit/promises.md#not-checked) is listed with the promises. Syncs to memory are quick, so these runs say nothing of slow disks, and none was made on separate machines.
+[What is not checked](../testing/audit/promises.md#not-checked) is listed with the promises. Syncs to memory are quick, so these runs say nothing of slow disks, and none was made on separate machines.

@@ -43,4 +43,4 @@ peer that has just used one. With detours always allowed, the cut-off follower o
 A holder can now speak in another holder's name, about their common log alone. A stolen one could already claim to lead it.
 
 On real processes the broken link matters only if the leader's last entry had reached nobody else. With that made likely, `40f9010` stayed without acks in 3 runs of 6, and this change in none of 6.
-The tests are in `crates/simulation/tests/cold_starts.rs`.
+The tests are in `testing/simulation/tests/cold_starts.rs`.

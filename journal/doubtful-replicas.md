@@ -5,7 +5,7 @@ three trusted replicas or all five. Its own trial left out membership changes, c
 
 ## The simulation
 
-`crates/replication/tests/simulation` runs real replicas on eight servers through 40 s of faults: loss, copies, late messages, one-way
+`crates/core/replication/tests/simulation` runs real replicas on eight servers through 40 s of faults: loss, copies, late messages, one-way
 partitions, stalled links, pauses, 2 s syncs, power cuts, blackouts, old and empty disks (log and checkpoint also of different ages),
 moves of up to three voters, and removals of dead and of still-running servers. It checks that all apply the same entries, that a commit
 is on three disks, that a term has one leader, that no read or lease is stale, and that the group is whole 20 s after the faults end.

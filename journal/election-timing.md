@@ -1,6 +1,6 @@
 # Elections and replies: fast failover, slow disks, few messages
 
-All times are simulated, with round trips of 35 to 70 ms, from `crates/replication/tests/simulation/scenarios.rs`.
+All times are simulated, with round trips of 35 to 70 ms, from `crates/core/replication/tests/simulation/scenarios.rs`.
 
 ## Split votes
 

@@ -12,7 +12,7 @@ peers. Four waits were stacked up, and only the election itself was needed.
 
 ## Finding a dead leader
 
-Unless they say otherwise, times are simulated, from `crates/replication/tests/simulation/scenarios.rs` with round trips of 35 to 70 ms.
+Unless they say otherwise, times are simulated, from `crates/core/replication/tests/simulation/scenarios.rs` with round trips of 35 to 70 ms.
 
 | Option | Result |
 |---|---|

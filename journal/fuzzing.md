@@ -1,6 +1,6 @@
 # Fuzzing
 
-`fuzz/run` builds one libFuzzer program on stable Rust and runs each of its targets, with overflow checks and debug assertions
+`testing/fuzz/run` builds one libFuzzer program on stable Rust and runs each of its targets, with overflow checks and debug assertions
 on. Seeds are made at each run by the code that writes each format, so they do not go stale. `.ci/run` gives each target two seconds.
 
 ## What it found

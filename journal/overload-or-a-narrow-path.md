@@ -16,7 +16,7 @@ Reading the code showed a second fault. A Busy was ignored if its packet had alr
 | Forget all evidence when a short test is lost | On a link whose round trip is longer than the longest timeout every test seems lost, and the size would never be found |
 | **Ask for more evidence after any sign of overload, and try the full size again after 2 s** | Chosen. [The protocol](../docs/protocol.md#a-narrow-path) has the rules |
 
-The first four were rejected on paper. We built three ways to space the tries of the full size. The rig is that of `crates/vehicle/tests/protocol`: 200 vehicles each
+The first four were rejected on paper. We built three ways to space the tries of the full size. The rig is that of `crates/protocol/vehicle/tests/protocol`: 200 vehicles each
 report twice a second for a minute, while packets or their answers are lost at random.
 
 | | Still sending short packets 10 s after a loss of 51% | After 75% | On a path that is narrow, with a round trip of 2.5 s |

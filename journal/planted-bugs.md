@@ -2,7 +2,7 @@
 
 Six bugs were planted in one throwaway build of the real server, chosen by an environment variable, and each was run once through
 `wrenfield drill workloads/trap.toml` (5 servers, 35 s). With none chosen, the same build passed with evidence for all 12 checks.
-Each bug made its first run exit 1. `crates/check/tests/histories/planted_bugs.rs` keeps a history of each.
+Each bug made its first run exit 1. `testing/lab/check/tests/histories/planted_bugs.rs` keeps a history of each.
 
 | Bug | How it was planted | Checks that failed (failures) | One piece of evidence |
 |---|---|---|---|

@@ -6,7 +6,7 @@ Real processes show a few hundred faults an hour, and never the same run twice. 
 
 ## What we built
 
-`crates/simulation` drives the same `Server` and `Vehicle` that the daemon and the client drive, with real cryptography. A seed draws a group of 5 to 10
+`testing/simulation` drives the same `Server` and `Vehicle` that the daemon and the client drive, with real cryptography. A seed draws a group of 5 to 10
 servers, and two 25 s spells of overlapping faults: kills, power cuts that lose unsynced writes, graceful stops, old and empty disks, blackouts, pauses,
 partitions (one-way, partial, or stalling like TCP), slow disks, stepped clocks, adds, retirements, removals of dead and of running servers, forced and fresh
 rekeys, revocations, reboots and sprays. Each spell draws from only a few kinds, so that rare combinations come up. Cuts can be as small as 16 kB, so replicas

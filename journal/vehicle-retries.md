@@ -4,7 +4,7 @@ A shard saves only the next report, and holds what arrives early for 100 ms. Tha
 time that the vehicle hears of a gap, all that followed it is gone, and it must go back. The first version did just that, with a
 window that doubled each round trip and halved on a loss. It passed its test at 3% loss. Measuring further showed a cliff.
 
-The rig is that of `crates/vehicle/tests/protocol`: the real vehicle and context, a virtual clock, and a round trip of 100 to 140 ms.
+The rig is that of `crates/protocol/vehicle/tests/protocol`: the real vehicle and context, a virtual clock, and a round trip of 100 to 140 ms.
 Cells give the time to upload 5,000 reports (the middle of 6 seeds), and bytes sent over bytes of reports.
 
 | Reports, loss each way, held 200 ms | Go back, 64 in flight | Never shrink on a gap | Twins, 64 | **Twins, 96** | Twins, 128 |

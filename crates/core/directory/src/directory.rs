@@ -1,0 +1,116 @@
+//! Everything that the control group decides, as one value that servers copy from each other.
+
+use std::cmp::Ordering;
+
+use keys::{GroupTime, Schedule, Seeds};
+use serde::{Deserialize, Serialize};
+use wire::{Issuer, RootPublic, SignedHandshakeKey};
+
+use crate::{
+    Archive, Layout, Quota, RedundancySetting, Retention, Roots, Statements, validity::VERSION_BITS,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Directory {
+    /// [`Directory::FORMAT`]. It comes first, so that any reader can find it.
+    pub format: u32,
+    /// Random, to tell this group's disks from another's.
+    pub group: u64,
+    /// The first root, and the one that it named to follow it. [`Directory::roots`] has the later ones too.
+    pub root: RootPublic,
+    pub successor: RootPublic,
+    /// 0 in the founding file. The control group makes later ones, and a recovery does.
+    pub version: u64,
+    pub layout: Layout,
+    pub schedule: Schedule,
+    pub seeds: Seeds,
+    pub signed: Statements,
+    /// A shard cuts a segment after about this much log. It never changes, since all of a shard's
+    /// replicas must cut at the same entries.
+    pub cut_bytes: usize,
+    /// `None` keeps every report for ever.
+    pub retention: Option<Retention>,
+    pub quota: Quota,
+    pub redundancy: RedundancySetting,
+    /// `None` keeps all history on the servers' own disks.
+    pub archive: Option<Archive>,
+}
+
+impl Directory {
+    pub const FORMAT: u32 = 10;
+    /// A server holds about this much in memory for each of its replicas.
+    pub const USUAL_CUT_BYTES: usize = 32 << 20;
+
+    /// A time that the group has surely reached, since it has erased seeds or expired reports up to it.
+    pub fn time_reached(&self) -> Option<GroupTime> {
+        let first_kept = self.seeds.first().filter(|seed| *seed > 0);
+        let by_seeds = first_kept.map(|seed| self.schedule.seed_starts(seed));
+        by_seeds.max(self.retention.and_then(Retention::time_reached))
+    }
+
+    pub fn roots(&self) -> Roots {
+        Roots::new(self.root, self.successor, &self.signed.rollovers)
+    }
+
+    /// Whether `issuer` is a root whose word alone is enough for a vehicle: one that has not been retired.
+    pub fn takes_the_word_of(&self, issuer: Issuer) -> bool {
+        self.roots().so_far().any(|(number, root)| root.issuer() == issuer && !self.signed.is_retired(number))
+    }
+
+    /// The series of the seeds or, just after a fresh rekey, the one that they are about to move to.
+    pub fn latest_series(&self) -> u16 {
+        self.signed.series()
+    }
+
+    /// The handshake key of that series.
+    pub fn latest_key(&self) -> &SignedHandshakeKey {
+        self.signed.series.as_ref().unwrap_or(self.seeds.handshake_key())
+    }
+
+    /// What is known from this one and a valid `other`: the later version, and all that spreads without a
+    /// quorum. Of an earlier series only what is signed counts, since a thief may have written the rest.
+    #[must_use]
+    pub fn merged(&self, other: &Directory) -> Directory {
+        let mut merged = self.clone();
+        merged.learn_without_quorum(other);
+        if other.recency() > self.recency() && other.latest_series() >= self.latest_series() {
+            let Directory { signed, layout: Layout { removed, write_offs, .. }, .. } = merged;
+            let layout = Layout { removed, write_offs, ..other.layout.clone() };
+            merged = Directory { signed, layout, ..other.clone() };
+            merged.keep_to_the_key_in_use();
+        }
+        merged
+    }
+
+    /// Orders directories. Former voters of the control group that had elected a leader could make any number of
+    /// versions, but theirs would still lack the control group's last move.
+    fn recency(&self) -> (u64, u32, u64) {
+        (self.version >> VERSION_BITS, self.layout.control.settled_at.generation, self.version)
+    }
+
+    /// Takes on what the root has signed in a valid `other`, and its removals.
+    pub fn learn_without_quorum(&mut self, other: &Directory) {
+        // An earlier root may be in a thief's hands.
+        if other.signed.root_number() < self.signed.root_number() {
+            return;
+        }
+        match other.signed.recovered_in().cmp(&self.signed.recovered_in()) {
+            Ordering::Greater => self.layout.removed.clone_from(&other.layout.removed),
+            Ordering::Equal if other.latest_series() >= self.latest_series() => {
+                self.layout.removed.extend(&other.layout.removed);
+            }
+            _ => {}
+        }
+        self.signed.merge(&other.signed);
+        self.layout.write_offs = self.signed.write_offs();
+        self.layout.removed.extend(&self.layout.write_offs.servers);
+        self.keep_to_the_key_in_use();
+    }
+
+    /// Shards and tickets know a series only by its number, so once it has seeds no other key may claim it.
+    fn keep_to_the_key_in_use(&mut self) {
+        if let Some(latest) = self.signed.series.as_mut().filter(|key| key.series == self.seeds.series()) {
+            *latest = *self.seeds.handshake_key();
+        }
+    }
+}

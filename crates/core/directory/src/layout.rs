@@ -1,0 +1,251 @@
+//! The sites, the servers and the placement of every log: how they begin, and how operators change them.
+
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+use crate::{LogId, MAX_PER_SITE, Member, Placement, REPLICAS, ServerId, Site, SiteId};
+
+/// What has committed is on three of a log's five replicas, so any three that are left have it.
+pub const SPARE_REPLICAS: usize = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    pub sites: BTreeMap<SiteId, Site>,
+    /// Removed servers stay listed, so that their ids are never used again.
+    pub members: BTreeMap<ServerId, Member>,
+    /// Servers that an operator has declared gone for good. The set only grows, so copies of it
+    /// merge without a quorum, which is just when a shard may be waiting to hear of one.
+    pub removed: BTreeSet<ServerId>,
+    pub write_offs: WriteOffs,
+    pub control: Placement,
+    /// Indexed by shard.
+    pub shards: Vec<Placement>,
+}
+
+/// The losses that an operator has accepted. Like removals they only grow, and merge without a quorum.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteOffs {
+    /// The removed servers without which a log goes on, even if fewer than three of its voters are left.
+    pub servers: BTreeSet<ServerId>,
+    /// How many times that set has grown. A shard numbers its grants of nonces by this, since its own
+    /// count of them may be among what was lost.
+    pub count: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum LayoutError {
+    #[error(
+        "the group would have only {usable} usable servers, counting at most {MAX_PER_SITE} a site, but keeping \
+         3 copies in 2 sites through failures takes {REPLICAS}; the smallest group is 5 servers in 3 sites, \
+         so add servers or sites"
+    )]
+    TooSmall { usable: usize },
+    #[error("there is no server {0}; `wrenfield status` lists them")]
+    UnknownServer(ServerId),
+    #[error("there is no site {0}; describe it when adding its first server")]
+    UnknownSite(SiteId),
+    #[error("server {0} already exists or once did, and ids are never reused; choose a new one")]
+    IdTaken(ServerId),
+    #[error(
+        "{log} has already lost two replicas, and removing server {server} too could lose acknowledged reports; \
+         bring it back with its disk, and wait until `wrenfield status` shows the repair done, or if that \
+         disk is gone for good see `wrenfield write-off --help`"
+    )]
+    WouldLoseData { server: ServerId, log: LogId },
+    #[error("{0} would have no replica left to go on from; bring one of its servers back")]
+    NothingLeft(LogId),
+    #[error("this group has had the most write-offs that it can count; found a new one")]
+    TooManyWriteOffs,
+}
+
+impl Layout {
+    /// A new group with one shard for each server, which that server leads.
+    pub fn found(
+        sites: BTreeMap<SiteId, Site>,
+        members: BTreeMap<ServerId, Member>,
+    ) -> Result<Self, LayoutError> {
+        let mut by_site = BTreeMap::<SiteId, Vec<ServerId>>::new();
+        for (&id, member) in &members {
+            sites.get(&member.site).ok_or(LayoutError::UnknownSite(member.site))?;
+            by_site.entry(member.site).or_default().push(id);
+        }
+        check_size(members.values())?;
+
+        // A site's k-th server shares its shards with the k-th servers of the sites around it. Each
+        // server then replicates with only a few peers, and each frame carries several shards' entries.
+        let place = |home: SiteId, column: usize| {
+            let mut nearest: Vec<_> = by_site.iter().collect();
+            nearest.sort_by_key(|(site, _)| (**site != home, sites[&home].remoteness(&sites[site])));
+            let mut voters = (0..MAX_PER_SITE).flat_map(|round| {
+                let with_room = nearest.iter().filter(move |(_, servers)| servers.len() > round);
+                with_room.map(move |(_, servers)| servers[(column + round) % servers.len()])
+            });
+            Placement::found(home, std::array::from_fn(|_| voters.next().expect("the size was checked")))
+        };
+        let columns = by_site.iter().flat_map(|(&site, servers)| (0..servers.len()).map(move |k| (site, k)));
+        let shards = columns.map(|(site, column)| place(site, column)).collect();
+        let middle = *by_site.keys().nth(by_site.len() / 2).expect("the size was checked");
+        let control = place(middle, by_site[&middle].len() - 1);
+        Ok(Self {
+            sites,
+            members,
+            removed: BTreeSet::new(),
+            write_offs: WriteOffs::default(),
+            control,
+            shards,
+        })
+    }
+
+    pub fn placement(&self, log: LogId) -> Option<&Placement> {
+        match log {
+            LogId::Control => Some(&self.control),
+            LogId::Shard(shard) => self.shards.get(usize::from(shard.0)),
+        }
+    }
+
+    pub fn placement_mut(&mut self, log: LogId) -> Option<&mut Placement> {
+        match log {
+            LogId::Control => Some(&mut self.control),
+            LogId::Shard(shard) => self.shards.get_mut(usize::from(shard.0)),
+        }
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
+    }
+
+    pub fn placements(&self) -> impl Iterator<Item = (LogId, &Placement)> {
+        let shards = self.shard_ids().map(LogId::Shard).zip(&self.shards);
+        [(LogId::Control, &self.control)].into_iter().chain(shards)
+    }
+
+    pub fn logs_held_by(&self, server: ServerId) -> impl Iterator<Item = LogId> {
+        self.placements()
+            .filter(move |(_, placement)| placement.holders.contains(&server))
+            .map(|(log, _)| log)
+    }
+
+    /// The members that have not been removed.
+    pub fn servers(&self) -> impl Iterator<Item = (ServerId, &Member)> {
+        self.members.iter().filter(|(id, _)| !self.removed.contains(id)).map(|(&id, member)| (id, member))
+    }
+
+    /// Those of them that hold a replica. A dead server that has been replaced is a member until it is removed,
+    /// but is not among these, so majorities of the group are counted from here.
+    pub fn holders(&self) -> BTreeSet<ServerId> {
+        let holders = self.placements().flat_map(|(_, placement)| &placement.holders);
+        holders.filter(|id| !self.removed.contains(id)).copied().collect()
+    }
+
+    /// The shards whose home is nearest to `site`: where a vehicle based there is best enrolled.
+    pub fn shards_near(&self, site: SiteId) -> Vec<ShardId> {
+        let remoteness = |placement: &Placement| self.remoteness(site, placement.home);
+        let least = self.shards.iter().map(remoteness).min();
+        let near =
+            self.shard_ids().zip(&self.shards).filter(|(_, placement)| Some(remoteness(placement)) == least);
+        near.map(|(shard, _)| shard).collect()
+    }
+
+    /// Whether any three of `servers` are in at least two sites.
+    pub fn is_spread(&self, servers: &[ServerId; REPLICAS]) -> bool {
+        let sites = servers.map(|id| self.members.get(&id).map(|member| member.site));
+        sites.iter().all(|site| {
+            site.is_some() && sites.iter().filter(|&other| other == site).count() <= MAX_PER_SITE
+        })
+    }
+
+    /// A site is nearer to itself than to another at the same location.
+    pub(crate) fn remoteness(&self, a: SiteId, b: SiteId) -> u64 {
+        let apart = self.sites.get(&a).zip(self.sites.get(&b)).map_or(u64::MAX, |(a, b)| a.remoteness(b));
+        apart.saturating_add(u64::from(a != b))
+    }
+
+    /// Adds a server, and with `site` the site that it is the first in. Repeating it changes nothing.
+    pub fn add(&mut self, id: ServerId, member: Member, site: Option<Site>) -> Result<(), LayoutError> {
+        // A drain may overtake a repeat, and must neither refuse it nor be undone by it.
+        let member = Member { draining: self.members.get(&id).is_some_and(|known| known.draining), ..member };
+        if self.removed.contains(&id) || self.members.get(&id).is_some_and(|known| *known != member) {
+            return Err(LayoutError::IdTaken(id));
+        }
+        if let Entry::Vacant(new) = self.sites.entry(member.site) {
+            new.insert(site.ok_or(LayoutError::UnknownSite(member.site))?);
+        }
+        self.members.insert(id, member);
+        Ok(())
+    }
+
+    pub fn drain(&mut self, id: ServerId) -> Result<(), LayoutError> {
+        let staying = self.servers().filter(|(other, member)| *other != id && !member.draining);
+        check_size(staying.map(|(_, member)| member))?;
+        self.members.get_mut(&id).ok_or(LayoutError::UnknownServer(id))?.draining = true;
+        Ok(())
+    }
+
+    /// The replicas that have left it come back only as the planner evens out the load.
+    pub fn cancel_drain(&mut self, id: ServerId) -> Result<(), LayoutError> {
+        let member = self.members.get_mut(&id).filter(|_| !self.removed.contains(&id));
+        member.ok_or(LayoutError::UnknownServer(id))?.draining = false;
+        Ok(())
+    }
+
+    /// Declares a server gone for good. Its copies count as lost, and a log can spare only two.
+    pub fn remove(&mut self, id: ServerId) -> Result<(), LayoutError> {
+        self.members.get(&id).ok_or(LayoutError::UnknownServer(id))?;
+        let at_risk = self.placements().find(|(_, placement)| {
+            placement.holders.contains(&id)
+                && placement.holders.intersection(&self.removed).count() >= SPARE_REPLICAS
+        });
+        match at_risk {
+            Some((log, _)) if !self.removed.contains(&id) => {
+                Err(LayoutError::WouldLoseData { server: id, log })
+            }
+            _ => {
+                self.removed.insert(id);
+                Ok(())
+            }
+        }
+    }
+
+    /// Removes `servers` whatever that loses, and lets their logs go on from the replicas that are left.
+    pub fn write_off(&mut self, servers: &BTreeSet<ServerId>) -> Result<(), LayoutError> {
+        if let Some(&unknown) = servers.iter().find(|id| !self.members.contains_key(id)) {
+            return Err(LayoutError::UnknownServer(unknown));
+        }
+        let removed = &self.removed | servers;
+        if let Some((log, _)) = self.placements().find(|(_, placement)| placement.holders.is_subset(&removed))
+        {
+            return Err(LayoutError::NothingLeft(log));
+        }
+        if !servers.is_subset(&self.write_offs.servers) {
+            self.write_offs.count =
+                self.write_offs.count.checked_add(1).ok_or(LayoutError::TooManyWriteOffs)?;
+            self.write_offs.servers.extend(servers);
+            self.removed = removed;
+        }
+        Ok(())
+    }
+
+    /// The removed holders of `log`, if there are more than it can spare.
+    pub fn lost_holders(&self, log: LogId) -> Option<BTreeSet<ServerId>> {
+        Some(&self.placement(log)?.holders & &self.removed).filter(|lost| lost.len() > SPARE_REPLICAS)
+    }
+
+    pub fn knows_removals_of(&self, other: &Layout) -> bool {
+        self.removed.is_superset(&other.removed)
+            && self.write_offs.servers.is_superset(&other.write_offs.servers)
+            && self.write_offs.count >= other.write_offs.count
+    }
+}
+
+fn check_size<'a>(members: impl Iterator<Item = &'a Member>) -> Result<(), LayoutError> {
+    let mut in_site = BTreeMap::<SiteId, usize>::new();
+    for member in members {
+        *in_site.entry(member.site).or_default() += 1;
+    }
+    match in_site.values().map(|&count| count.min(MAX_PER_SITE)).sum() {
+        usable @ ..REPLICAS => Err(LayoutError::TooSmall { usable }),
+        _ => Ok(()),
+    }
+}

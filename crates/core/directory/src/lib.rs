@@ -1,0 +1,40 @@
+//! Who is in the group, and which servers hold which shard.
+//!
+//! The control group decides all of this, but every server keeps its own copy and passes it to any
+//! peer that has an older one, so no report ever waits on the control group.
+
+mod archive;
+mod credentials;
+mod directory;
+mod history;
+mod identity;
+mod layout;
+mod member;
+mod placement;
+mod planner;
+mod quota;
+mod recovery;
+mod retention;
+mod roots;
+mod signed;
+mod space;
+mod validity;
+
+pub use archive::Archive;
+pub use credentials::{Credential, CredentialList, VerifyingKey};
+pub use directory::Directory;
+pub use history::{
+    Description, FLUSHES_IN_A_SEGMENT, Holders, Manifest, ManifestChange, Object, ObjectFault, PARITY,
+    PARITY_FILE, PARTS, Piece, PieceId, Pieces, Redundancy, RedundancySetting, Seal, Segment, SegmentId,
+};
+pub use identity::Identity;
+pub use layout::{Layout, LayoutError, SPARE_REPLICAS, WriteOffs};
+pub use member::{Addresses, Member, ServerId, Site, SiteId};
+pub use placement::{LogId, LogPosition, MAX_PER_SITE, Milestone, Placement, REPLICAS};
+pub use quota::Quota;
+pub use recovery::ReplicaState;
+pub use retention::Retention;
+pub use roots::Roots;
+pub use signed::{Recovery, Signed, Statement, Statements};
+pub use space::{DiskLevel, DiskSpace, DiskUsage};
+pub use validity::Invalid;

@@ -1,0 +1,247 @@
+//! Group time: what decides when a key's life is over.
+//!
+//! It runs on monotonic clocks, so stepping a wall clock does nothing to it. A starting server
+//! learns it from any peer that has it, and from then on moves up to any peer that is ahead. It can
+//! therefore run a little fast, which only shortens a key's life, but never slow and never back.
+//!
+//! Wall clocks are read only at a [`ColdStart`]: at the founding, and after a blackout. That
+//! starts a new *era*. Nobody can say for sure how long the gap was, so each shard moves to a new key,
+//! unless its leader has counted through the gap. A jump to the time of some other era starts one too: within
+//! an era, all time has been measured, which retention relies on.
+//!
+//! The *date* is kept beside it, and decides nothing about keys. It too runs on the monotonic clock,
+//! but it is set again and again to what most wall clocks say, backwards if need be.
+
+use std::{collections::VecDeque, time::Duration};
+
+use keys::{GroupTime, WallTime};
+use directory::{Directory, LogId, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::{cold_start::ColdStart, wall_clocks::Reading};
+
+/// An answer that took longer may have sat out a pause, and would set this clock behind.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// Clocks of one era differ by less than this, even just after a start.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
+/// How far ahead of our own wall clock, or the founding, anyone can put us. Time never goes back, and a
+/// stolen server could otherwise take it to where it overflows. Each series adds a day, so a fresh rekey
+/// leaves room above wherever a thief has put it. With all 65,535 that is the 23rd century, and 64 bits of
+/// nanoseconds last into the 26th.
+const MAX_YEARS_AHEAD: u32 = 50;
+/// How far past the founding wall clocks can start an era. Group time then stays well under the ceiling above
+/// when they turn out to have been wrong. In an older group blackouts add no time, which nothing relies on.
+const MAX_YEARS_FROM_WALL_CLOCKS: u32 = 25;
+/// One cold start makes a few, as leaders begin them together. Forgetting one costs a shard a step.
+const ERAS_REMEMBERED: usize = 16;
+const DAY: Duration = Duration::from_secs(86_400);
+const YEAR: Duration = Duration::from_secs(365 * 86_400);
+
+/// Named by the time at which it began, plus up to [`MAX_CLOCK_ERROR`] at random. Two eras can begin at the
+/// same group time, and a shard that took them for one would keep its keys through the gap between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Era(pub u64);
+
+/// A reading of the clock. It has nanoseconds so that rounding cannot ratchet the group forward.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub era: Era,
+    since_1970_ns: u64,
+}
+
+impl Stamp {
+    pub fn since_1970(self) -> Duration {
+        Duration::from_nanos(self.since_1970_ns)
+    }
+
+    pub fn time(self) -> GroupTime {
+        GroupTime(self.since_1970_ns / 1_000_000)
+    }
+}
+
+/// What a peer says when it is asked for the time.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum TimeAnswer {
+    /// `stamp` is read after the question came. The frame's own may date from before a pause.
+    Known {
+        stamp: Stamp,
+        date: Duration,
+    },
+    Unknown {
+        wall: Duration,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Clock {
+    /// What this process adds to the name of an era that it begins.
+    salt_ns: u64,
+    /// The era, once known.
+    era: Option<Era>,
+    /// Those that this process was in before, latest first.
+    former_eras: VecDeque<Era>,
+    /// The latest time known to have been reached, and when we knew it.
+    reached_ns: u64,
+    reached_at: Duration,
+    /// The latest time heard of this turn. It counts from the turn's end, the one moment that is
+    /// surely after it was sent.
+    heard_ns: u64,
+    /// Likewise, from sources that may belong to another era.
+    foreign_ns: u64,
+    /// Later times than this are not believed.
+    ceiling_ns: u64,
+    cold_start: ColdStart,
+    /// The date as it was last set, and when that was. It is known whenever the era is.
+    date: Option<(WallTime, Duration)>,
+}
+
+impl Clock {
+    pub fn new(random: u64) -> Self {
+        Self { salt_ns: random % MAX_CLOCK_ERROR.as_nanos() as u64, ..Self::default() }
+    }
+
+    pub fn read(&self, now: Duration) -> Option<Stamp> {
+        self.era.map(|era| Stamp { era, since_1970_ns: self.nanos(now) })
+    }
+
+    pub fn date(&self, now: Duration) -> Option<WallTime> {
+        self.date.map(|(date, set_at)| {
+            WallTime(date.0.saturating_add(now.saturating_sub(set_at).as_millis() as u64))
+        })
+    }
+
+    /// Takes the date on which most wall clocks have agreed.
+    pub fn set_date(&mut self, agreed: Reading, now: Duration) {
+        if let Some(date) = self.read(now).and_then(|stamp| agreed.date_at(stamp.time())) {
+            self.date = Some((date, now));
+        }
+    }
+
+    fn nanos(&self, now: Duration) -> u64 {
+        self.reached_ns.saturating_add(now.saturating_sub(self.reached_at).as_nanos() as u64)
+    }
+
+    pub fn set_ceiling(&mut self, directory: &Directory, wall: Duration) {
+        let base = wall.max(directory.schedule.founded.since(GroupTime(0)));
+        let ceiling =
+            base.saturating_add(DAY * (365 * MAX_YEARS_AHEAD + u32::from(directory.latest_series())));
+        self.ceiling_ns = ceiling.as_nanos().try_into().unwrap_or(u64::MAX);
+    }
+
+    fn believes(&self, stamp: Stamp) -> bool {
+        stamp.since_1970_ns.max(stamp.era.0) <= self.ceiling_ns
+    }
+
+    pub fn is_above_ceiling(&self, time: GroupTime) -> bool {
+        time.0 > self.ceiling_ns / 1_000_000
+    }
+
+    /// A peer's frame, of any age. A later era is not taken from it: the time since it was sent would go
+    /// uncounted, and no shard would know to give up its keys. Its sender must be asked instead.
+    pub fn hear(&mut self, stamp: Stamp) {
+        if !self.believes(stamp) {
+            return;
+        }
+        if self.era == Some(stamp.era) {
+            self.heard_ns = self.heard_ns.max(stamp.since_1970_ns);
+        } else if !self.is_of_later_era(stamp) {
+            self.foreign_ns = self.foreign_ns.max(stamp.since_1970_ns);
+        }
+    }
+
+    pub fn is_of_later_era(&self, stamp: Stamp) -> bool {
+        self.era.is_some_and(|era| era < stamp.era)
+    }
+
+    /// Whether this process was once in `era`. If so it has missed no time since, whatever others have.
+    pub fn has_counted_since(&self, era: Era) -> bool {
+        self.former_eras.contains(&era)
+    }
+
+    fn enter(&mut self, era: Era) {
+        self.era.replace(era).into_iter().for_each(|former| self.former_eras.push_front(former));
+        self.former_eras.truncate(ERAS_REMEMBERED);
+    }
+
+    /// A time found in a log, or in the directory.
+    pub fn recall(&mut self, time: GroupTime) {
+        self.foreign_ns = self.foreign_ns.max(time.0.saturating_mul(1_000_000));
+    }
+
+    pub fn answer(&self, wall: Duration, now: Duration) -> TimeAnswer {
+        match self.read(now).zip(self.date(now)) {
+            Some((stamp, date)) => TimeAnswer::Known { stamp, date: date.since(WallTime(0)) },
+            None => TimeAnswer::Unknown { wall },
+        }
+    }
+
+    /// A peer's answer to a question that this process sent at `asked_at`. `wall` is our own wall clock.
+    pub fn answered(
+        &mut self,
+        by: ServerId,
+        asked_at: Duration,
+        answer: TimeAnswer,
+        wall: Duration,
+        now: Duration,
+    ) {
+        let round_trip = now.saturating_sub(asked_at);
+        match answer {
+            _ if round_trip > LONGEST_ROUND_TRIP => {}
+            TimeAnswer::Known { stamp, date } if self.era < Some(stamp.era) && self.believes(stamp) => {
+                // The date has aged by anything up to the round trip. If our own clock agrees, it knows how much.
+                let date = wall.clamp(date, date.saturating_add(round_trip));
+                self.enter(stamp.era);
+                // One that we have kept is better than one that a few servers have just read from their clocks.
+                self.date.get_or_insert((WallTime::from_unix(date), now));
+                self.foreign_ns = self.foreign_ns.max(self.heard_ns).max(self.nanos(now));
+                (self.reached_ns, self.reached_at) = (stamp.since_1970_ns, now);
+                self.heard_ns = stamp.since_1970_ns;
+                self.end_turn(now);
+            }
+            TimeAnswer::Unknown { wall } if self.era.is_none() => self.cold_start.answered(by, wall, now),
+            _ => {}
+        }
+    }
+
+    pub fn end_turn(&mut self, now: Duration) {
+        if self.foreign_ns > self.ceiling_ns {
+            self.foreign_ns = 0;
+        }
+        let measured_ns = self.nanos(now).max(self.heard_ns);
+        let jump = Duration::from_nanos(self.foreign_ns.saturating_sub(measured_ns));
+        if self.era.is_some() && jump > MAX_CLOCK_ERROR {
+            self.enter(Era(self.foreign_ns.saturating_add(self.salt_ns)));
+        }
+        (self.reached_ns, self.reached_at) = (measured_ns.max(self.foreign_ns), now);
+    }
+
+    /// Starts an era if enough servers have lately said that they have no time. We lead the logs in `led`.
+    pub fn try_to_found(&mut self, directory: &Directory, led: &[LogId], now: Duration) {
+        let Some(walls) = self.cold_start.decide(&directory.layout, led, now) else { return };
+        // Before the founding, the first period would last until time got there.
+        let earliest = directory.schedule.founded.since(GroupTime(0));
+        let latest = earliest + YEAR * MAX_YEARS_FROM_WALL_CLOCKS;
+        let start = walls.cautious.unwrap_or(earliest).clamp(earliest, latest);
+        self.heard_ns = self.heard_ns.max(start.as_nanos().try_into().unwrap_or(u64::MAX));
+        self.end_turn(now);
+        self.enter(Era(self.reached_ns.saturating_add(self.salt_ns)));
+        self.date = Some((WallTime::from_unix(walls.median), now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As when wall clocks are slow at two cold starts, and an idle shard's log is the latest that is known.
+    #[test]
+    fn two_processes_that_jump_to_the_same_time_begin_different_eras() {
+        let era_after_jump = |random| {
+            let mut clock = Clock { era: Some(Era(1)), ceiling_ns: u64::MAX, ..Clock::new(random) };
+            clock.recall(GroupTime(60_000));
+            clock.end_turn(Duration::ZERO);
+            clock.era
+        };
+        assert_ne!(era_after_jump(1), era_after_jump(2));
+    }
+}

@@ -1,0 +1,330 @@
+//! What a server asks of its disk. The disk answers like any other peer: later, or never.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use keys::{GroupTime, WrappedSecret};
+use directory::{
+    Description, Directory, DiskSpace, LogId, Manifest, Object, ObjectFault, PARTS, Piece, PieceId, Pieces,
+    SegmentId, ServerId,
+};
+use replication::{Checkpointed, Index, LogWrite, Proof, SavedLog};
+use serde::{Deserialize, Serialize};
+use wire::{SessionId, ShardId};
+
+use crate::{
+    Batch, Cut, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep, SweptAsOf, Transfer, Transferred,
+};
+
+/// What a starting server found on its disk. Any part may be old or missing.
+#[derive(Default)]
+pub struct Saved {
+    pub directory: Option<SavedDirectory>,
+    pub replicas: BTreeMap<LogId, SavedReplica>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedDirectory {
+    pub directory: Arc<Directory>,
+    pub secrets: Vec<WrappedSecret>,
+}
+
+#[derive(Default)]
+pub struct SavedReplica {
+    pub checkpoint: Option<Checkpoint>,
+    pub log: SavedLog,
+    pub pieces: Vec<(PieceId, Description)>,
+    /// From the last process on this machine. It is not on the disk, and may be for another one.
+    pub proof: Option<Proof>,
+}
+
+/// What each replica last synced. It must be kept where it outlives the process but not the machine's boot.
+pub type Proofs = Vec<(LogId, Proof)>;
+
+impl Saved {
+    pub fn add_proofs(&mut self, proofs: &[(LogId, Proof)]) {
+        for (log, proof) in proofs {
+            self.replicas.entry(*log).and_modify(|replica| replica.proof = Some(*proof));
+        }
+    }
+}
+
+/// Stands in for a log up to some index. It lists a shard's history, but needs none of it to be here.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub at: Checkpointed,
+    /// Always 0 for the control group, which has no history.
+    pub cuts: u64,
+    /// The state machine, encoded, but for a shard's sessions.
+    pub state: Bytes,
+    /// A shard's sessions, in rows of one width.
+    #[serde(with = "crate::shard::snapshot_encoding")]
+    pub roll: Bytes,
+}
+
+/// One turn's changes to the write-ahead log. Batches are written in order.
+pub struct LogBatch {
+    /// Rises from 1. Reported back in [`Done::Synced`].
+    pub number: u64,
+    pub changes: Vec<(LogId, LogChange)>,
+}
+
+pub enum LogChange {
+    Write(LogWrite),
+    /// The replica has moved away: forget its entries and hard state.
+    Discard,
+}
+
+/// Slow work for the disk. `Flush`, `SaveCheckpoint` and `Discard` of one log are done in the order given.
+pub enum Job {
+    /// [Makes](Cut::make) the flush, and saves `pieces` of it.
+    Flush {
+        shard: ShardId,
+        cut: Cut,
+        segment: SegmentId,
+        pieces: Pieces,
+    },
+    /// Replaces the log's checkpoint, unless that has a higher index.
+    SaveCheckpoint {
+        log: LogId,
+        checkpoint: Checkpoint,
+    },
+    /// Gets a peer's checkpoint whose index is above `after`, trying `from` first. It saves nothing.
+    Fetch {
+        log: LogId,
+        from: ServerId,
+        after: Index,
+    },
+    /// Deletes a log's checkpoint and history, and abandons its tasks.
+    Discard {
+        log: LogId,
+    },
+    /// Says what a shard's history now consists of. It holds for every later job.
+    Manifest {
+        shard: ShardId,
+        manifest: Arc<Manifest>,
+    },
+    /// Replaces the shard's waiting tasks. Whoever wants one that fails orders it again.
+    Make {
+        shard: ShardId,
+        tasks: Vec<Task>,
+        silent: Vec<ServerId>,
+    },
+    Delete {
+        shard: ShardId,
+        pieces: Vec<PieceId>,
+    },
+    /// Reads history from whichever servers have it. `id` must be random.
+    Read {
+        id: u64,
+        read: HistoryRead,
+    },
+    /// What a peer's disk has sent.
+    Receive {
+        from: ServerId,
+        message: ReadMessage,
+    },
+    /// These three wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
+    Transfer(Transfer),
+    Sweep(Sweep),
+    Sample(Sample),
+    /// Replaces the saved directory. If several wait, only the last matters.
+    SaveDirectory(SavedDirectory),
+}
+
+/// A piece of history that a server is to make.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Task {
+    pub piece: PieceId,
+    pub recipe: Recipe,
+    /// How many more disks its segment could lose. The lowest of all a server's shards goes first.
+    pub spare_disks: u8,
+}
+
+impl Task {
+    /// Orders can be late, or from a leader that has been deposed, and a task can outlast its reason.
+    pub fn is_wanted(&self, manifest: &Manifest, by: ServerId) -> bool {
+        let listed = manifest.holding(self.piece.segment.last).filter(|it| it.id == self.piece.segment);
+        let is_current = match (listed, self.recipe) {
+            (Some(segment), Recipe::Rebuild(parts)) => segment.seal.is_none_or(|seal| seal.parts == parts),
+            _ => manifest.compacting == Some(self.piece.segment),
+        };
+        is_current && manifest.keeps(by, self.piece)
+    }
+
+    /// Whether a disk with `space` may write `bytes` more of it. A whole copy that the disk `has` can be deleted
+    /// only once its segment is sealed, so a piece for that seal must not wait for room to spare.
+    pub fn fits(
+        &self,
+        bytes: u64,
+        space: DiskSpace,
+        manifest: &Manifest,
+        has: impl Fn(PieceId) -> bool,
+    ) -> bool {
+        let listed = manifest.holding(self.piece.segment.last).filter(|it| it.id == self.piece.segment);
+        let frees_room = listed.is_some_and(|it| it.seal.is_none())
+            && Piece::PARTS.into_iter().all(|piece| has(PieceId { piece, ..self.piece }));
+        if frees_room { space.can_lend(bytes) } else { space.can_spare(bytes) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Recipe {
+    /// From the same part of the segments that its own is to replace.
+    Compact,
+    /// From other copies of a segment whose parts are these.
+    Rebuild([Description; PARTS]),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Lookup {
+    /// One session's reports, starting at `seqs.start`. Having read `most_bytes` it may stop.
+    Session { session: SessionId, seqs: Range<u64>, kept: Kept, most_bytes: usize },
+    /// Every session's reports, for the feed.
+    Scan(Scan),
+}
+
+/// The cuts that may hold a session's unexpired reports, and the position at which those start within a
+/// merged segment.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Kept {
+    pub cuts: Range<u64>,
+    pub since: GroupTime,
+}
+
+/// The reports within `positions`, which all lie in `cuts`, in order of key from `after` on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Scan {
+    pub cuts: Range<u64>,
+    pub positions: Range<GroupTime>,
+    pub after: Option<ReportKey>,
+    /// Having found this much, or having looked at very many reports, it stops.
+    pub most_bytes: usize,
+}
+
+impl Scan {
+    /// The first key that it has yet to look at.
+    pub fn first_key(&self) -> ReportKey {
+        match self.after {
+            None => (SessionId(0), 0),
+            Some((session, u64::MAX)) => (SessionId(session.0.saturating_add(1)), 0),
+            Some((session, seq)) => (session, seq + 1),
+        }
+    }
+
+    /// The part that it has got to. It stops at the end of that, since the next may be on another server.
+    pub fn part(&self, shard: ShardId) -> Piece {
+        let is_unread = |part: &Piece| *part.sessions(shard).end() >= self.first_key().0;
+        Piece::PARTS.into_iter().find(is_unread).unwrap_or(Piece::PARTS[PARTS - 1])
+    }
+
+    /// What a scan has stopped after when it has finished `part`. `None` after the last.
+    pub fn end_of(part: Piece, shard: ShardId) -> Option<ReportKey> {
+        (part.index() + 1 < PARTS).then(|| (*part.sessions(shard).end(), u64::MAX))
+    }
+}
+
+pub enum Done {
+    /// Every batch up to and including this one will survive a power cut.
+    Synced(u64),
+    /// A directory is durable, with the secrets that came with it.
+    DirectorySaved(SavedDirectory),
+    /// The flush's pieces are durable, and have been reported. Its checkpoint is made, but not saved.
+    Flushed {
+        shard: ShardId,
+        checkpoint: Checkpoint,
+    },
+    /// This checkpoint, or a later one, is durable.
+    Checkpointed {
+        log: LogId,
+        checkpoint: Checkpoint,
+    },
+    /// `None` if no peer could give one this time. The server asks again if it still needs one.
+    Fetched {
+        log: LogId,
+        checkpoint: Option<Checkpoint>,
+    },
+    /// Pieces are now durable or, with `None`, have been deleted or found damaged.
+    Pieces {
+        shard: ShardId,
+        changes: Vec<(PieceId, Option<Description>)>,
+    },
+    /// `None` if no server that could be reached had what was needed.
+    Read {
+        id: u64,
+        found: Option<Found>,
+    },
+    /// For a peer's disk.
+    Send {
+        to: ServerId,
+        message: ReadMessage,
+    },
+    Transferred {
+        shard: ShardId,
+        id: u64,
+        outcome: Transferred,
+    },
+    /// A sweep that fails says nothing.
+    Swept {
+        shard: ShardId,
+        as_of: SweptAsOf,
+        damaged: Vec<Object>,
+        /// Those that it read whole, and found right.
+        intact: Vec<Object>,
+        /// Why some garbage is still there.
+        undeleted: Option<String>,
+    },
+    Sampled {
+        shard: ShardId,
+        object: Object,
+        fault: Option<ObjectFault>,
+    },
+    /// Every piece that has not been reported gone has just been seen in its folder. The disk says this
+    /// unasked, every few seconds.
+    Listed {
+        /// While some must be read before they can be relied on, how long that will take.
+        seconds_left: Option<u64>,
+        can_use_archive: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Found {
+    /// Consecutive, from the first asked for.
+    Reports(Vec<Report>),
+    /// The first asked for has expired. `first_kept` is `None` if all in the segments have.
+    Expired { first_kept: Option<u64> },
+    /// `stopped_after` is the last key looked at, or `None` if the scan reached the end.
+    Scanned { reports: Batch, stopped_after: Option<ReportKey> },
+    /// What comes next was, or may have been, in a part that has been written off.
+    Lost { segment: SegmentId, part: Piece },
+    /// What comes next is, or may be, in the archive, which was not asked or did not answer.
+    ArchiveUnavailable,
+    /// Likewise, in this object, which is missing or fails its checksums.
+    ArchiveDamaged(Object),
+    /// It waited too long behind other reads, and was not tried.
+    Overloaded,
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::Milestone;
+
+    use super::*;
+
+    #[test]
+    fn only_a_piece_that_will_let_a_whole_copy_go_is_made_on_a_disk_that_is_low() {
+        let mut manifest = Manifest::default();
+        let segment = manifest.flush(Milestone { term: 1, index: 1 });
+        let piece = PieceId { segment, piece: Pieces::ALL.iter().last().unwrap() };
+        let task = Task { piece, recipe: Recipe::Rebuild(Default::default()), spare_disks: 2 };
+        // A reserve is 100 bytes.
+        let fits = |(free_bytes, has_whole_copy)| {
+            task.fits(10, DiskSpace { total_bytes: 2000, free_bytes }, &manifest, |_| has_whole_copy)
+        };
+        assert_eq!(
+            [(700, false), (300, false), (300, true), (200, true)].map(fits),
+            [true, false, true, false]
+        );
+    }
+}

@@ -1,0 +1,160 @@
+//! The feed's terms: where a reader has got to in one shard, and what it is given next.
+//!
+//! A report moves from the log, which is in order of time, into segments, which are in order of
+//! session and are merged differently on each replica. So a cursor names no place in either. It
+//! describes the reports already read by what never changes: each one's position, which is the group
+//! time at which it was accepted, and its key. Dates would not do, since they can step back.
+
+use std::{fmt, str::FromStr};
+
+use bytes::{Buf, BufMut, Bytes};
+use keys::{GroupTime, WallTime};
+use serde::{Deserialize, Serialize};
+use wire::{SessionId, ShardId};
+
+use crate::LoggedReport;
+
+/// What segments are sorted by: a session, and a sequence number.
+pub type ReportKey = (SessionId, u64);
+
+/// Good on any server, for as long as the reports after it are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub shard: ShardId,
+    /// Every report before this position has been read.
+    pub from: GroupTime,
+    pub(crate) partly_read: Option<PartlyRead>,
+    /// The reader has yet to begin, which it does at the first report with this date or a later one.
+    pub(crate) since: Option<WallTime>,
+}
+
+/// Of the reports from [`Cursor::from`] and before `until`, those up to `last` have been read too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartlyRead {
+    pub until: GroupTime,
+    pub last: ReportKey,
+}
+
+impl Cursor {
+    /// At the first report at position `from` or later. From 0 means from the oldest that is kept.
+    pub fn new(shard: ShardId, from: GroupTime) -> Self {
+        Self { shard, from, partly_read: None, since: None }
+    }
+
+    /// At the first report dated `date` or later. Date 0 means the oldest that is kept.
+    pub fn since(shard: ShardId, date: WallTime) -> Self {
+        Self { since: Some(date).filter(|date| date.0 > 0), ..Self::new(shard, GroupTime(0)) }
+    }
+}
+
+const CURSOR_VERSION: &str = "v1";
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{CURSOR_VERSION}-{}-{}", self.shard, self.from.0)?;
+        match self.partly_read {
+            Some(PartlyRead { until, last: (session, seq) }) => write!(f, "-{}-{session}-{seq}", until.0),
+            None => self.since.map_or(Ok(()), |date| write!(f, "-since-{}", date.0)),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this is not a cursor of version {CURSOR_VERSION}; use one that the feed gave, exactly as it was given"
+)]
+pub struct BadCursor;
+
+impl FromStr for Cursor {
+    type Err = BadCursor;
+
+    fn from_str(text: &str) -> Result<Self, BadCursor> {
+        fn field<T: FromStr>(text: &str) -> Result<T, BadCursor> {
+            text.parse().map_err(|_| BadCursor)
+        }
+        let fields: Vec<_> = text.split('-').collect();
+        let [CURSOR_VERSION, shard, from, ref rest @ ..] = fields[..] else { return Err(BadCursor) };
+        let mut cursor = Self::new(ShardId(field(shard)?), GroupTime(field(from)?));
+        match *rest {
+            [] => {}
+            ["since", date] => cursor.since = Some(WallTime(field(date)?)),
+            [until, session, seq] => {
+                let (until, last) = (GroupTime(field(until)?), (field(session)?, field(seq)?));
+                cursor.partly_read = Some(PartlyRead { until, last });
+            }
+            _ => return Err(BadCursor),
+        }
+        Ok(cursor)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FeedPage {
+    /// Each session's are in order, and follow on from earlier pages. It may be empty with more to come.
+    pub reports: Batch,
+    pub next: Cursor,
+    /// Every report acknowledged before the request lies before this position. A reader that is far
+    /// behind is not told, since a quorum must be asked first.
+    pub end: Option<GroupTime>,
+    /// The date of the point before which reports have expired. It is 0 if none has.
+    pub history_starts: WallTime,
+}
+
+/// Reports end to end, so that a page crosses the group, and leaves by HTTP, as one piece of memory.
+/// Each is its session (8 bytes), sequence number (8), date (8), length (2) and payload; little-endian.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Batch(pub Bytes);
+
+pub struct BatchedReport<'a> {
+    pub session: SessionId,
+    pub seq: u64,
+    pub received: WallTime,
+    pub payload: &'a [u8],
+}
+
+impl Batch {
+    pub fn put(report: &LoggedReport<'_>, out: &mut Vec<u8>) {
+        out.put_u64_le(report.session.0);
+        out.put_u64_le(report.seq);
+        out.put_u64_le(report.received.0);
+        out.put_u16_le(report.payload.len() as u16);
+        out.extend_from_slice(report.payload);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = BatchedReport<'_>> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let (session, seq) = (SessionId(rest.try_get_u64_le().ok()?), rest.try_get_u64_le().ok()?);
+            let (received, length) = (WallTime(rest.try_get_u64_le().ok()?), rest.try_get_u16_le().ok()?);
+            Some(BatchedReport { session, seq, received, payload: rest.split_off(..usize::from(length))? })
+        })
+    }
+}
+
+/// Leaves out the payloads, which say where vehicles were.
+impl fmt::Debug for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} reports", self.iter().count())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_cursor_keeps_its_meaning_and_anything_else_is_refused() {
+        let partly_read = Some(PartlyRead { until: GroupTime(90), last: (SessionId(0xabc), 7) });
+        let whole = Cursor::new(ShardId(3), GroupTime(50));
+        for (text, cursor) in [
+            ("v1-3-50", whole),
+            ("v1-3-0-since-70", Cursor::since(ShardId(3), WallTime(70))),
+            ("v1-3-50-90-0000000000000abc-7", Cursor { partly_read, ..whole }),
+        ] {
+            assert_eq!((text.parse().ok(), cursor.to_string()), (Some(cursor), text.into()));
+        }
+        for text in ["", "v2-3-50", "v1-3", "v1-70000-50", "v1-3-50-90", "v1-3-50-90-xyz-7"] {
+            assert!(text.parse::<Cursor>().is_err(), "{text:?}");
+        }
+    }
+}

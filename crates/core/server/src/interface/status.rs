@@ -1,0 +1,188 @@
+//! How a server and its group are doing.
+
+use std::collections::BTreeMap;
+
+use keys::{ClockOffset, GroupTime, WallTime};
+use directory::{DiskUsage, Layout, LogId, ServerId};
+use serde::{Deserialize, Serialize};
+use wire::{Epoch, SessionId, ShardId};
+
+use crate::{Scrub, ShardEvidence};
+
+/// Whether routes should lead to a server, and if not, why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Healthy,
+    /// It has yet to learn the time from its peers.
+    NoTime,
+    NoKeys,
+    /// No shard has granted it a range of nonces yet.
+    NoNonces,
+    /// It cannot reach any other site, or most of the shards around it.
+    CutOff,
+    /// It has just started or got back in touch, and verdicts would queue behind the entries that it missed.
+    CatchingUp,
+    Stopping,
+    Removed,
+    /// It works, but its peers will fall silent when it is removed, and routes should have left by then.
+    Draining,
+    /// It works, but far more slowly than the servers around it.
+    SlowNetwork,
+    SlowDisk,
+    SlowCpu,
+}
+
+/// What makes a server slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Slowness {
+    /// Its link is late, narrow or lossy.
+    Network,
+    Disk,
+    /// Its process is starved of CPU, or keeps being frozen.
+    Cpu,
+}
+
+impl From<Slowness> for Health {
+    fn from(cause: Slowness) -> Self {
+        match cause {
+            Slowness::Network => Self::SlowNetwork,
+            Slowness::Disk => Self::SlowDisk,
+            Slowness::Cpu => Self::SlowCpu,
+        }
+    }
+}
+
+/// What one server could find out within about a second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub seen_by: ServerId,
+    pub time: Option<GroupTime>,
+    /// What a report would be dated at that time.
+    pub date: Option<WallTime>,
+    /// When the last key that this server holds runs out.
+    pub keys_until: Option<GroupTime>,
+    pub layout: Layout,
+    pub archive: Option<directory::Archive>,
+    /// The server that was asked, and those that have lately checked in with the control group, if it answered.
+    pub servers: BTreeMap<ServerId, ServerStatus>,
+    /// Every log; `None` where no replica answered.
+    pub logs: Vec<(LogId, Option<LogStatus>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub health: Health,
+    /// Of the release that it runs.
+    pub version: String,
+    /// Random for each process.
+    pub run: u64,
+    /// It gives out no reports until it is sure who has been revoked.
+    pub serves_queries: bool,
+    pub scrub: Scrub,
+    /// Since its folders were last listed, if they have been.
+    pub listed_ms_ago: Option<u64>,
+    /// The shards that it has been asking for some seconds, and has had no answer from.
+    pub unreached: Vec<ShardId>,
+    /// The logs in which its replica has [forked](replication::Replica::has_forked). No leader hears from those.
+    pub forked: Vec<LogId>,
+    /// Its last request to the store was answered, or there is no archive.
+    pub can_use_archive: bool,
+    /// The latest series whose secret is on its disk.
+    pub saved_series: u16,
+    /// Set even while it stays in the routes because too many are out.
+    pub slow: Option<Slowness>,
+    /// For how long it has been making vehicles wait because its loop is behind.
+    pub shedding_ms: u64,
+    /// The logs that it is copying from peers.
+    pub fetching: Vec<LogId>,
+    /// Reports are dated by what most of these agree on.
+    pub wall_clock: WallTime,
+    /// The group time at which it was read.
+    pub time: Option<GroupTime>,
+    /// `None` until it has been measured. The free space allows for the flushes that are yet to come.
+    pub disk: Option<DiskUsage>,
+}
+
+/// A log as its leader sees it or, while it has none, as one of its replicas does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogStatus {
+    pub seen_by: ServerId,
+    pub replica: replication::Status,
+    /// The epoch that its sessions are given. `None` for the control group.
+    pub epoch: Option<Epoch>,
+    pub sessions: u64,
+    pub reports: u64,
+    /// The id of the last forced rekey that it has applied.
+    pub last_rekey: Option<u64>,
+    /// It refuses new reports, because fewer than three of its live voters have room for them.
+    pub out_of_space: bool,
+    pub archive: crate::ArchiveProgress,
+    pub history: HistoryStatus,
+    pub evidence: Option<ShardEvidence>,
+}
+
+impl GroupStatus {
+    /// How far a server's wall clock is ahead of the dates that reports are given.
+    pub fn clock_skew_ms(&self, id: ServerId) -> Option<i64> {
+        let server = self.servers.get(&id)?;
+        let date = ClockOffset::between(self.time?, self.date?).date_at(server.time?);
+        Some(server.wall_clock.ms_ahead_of(date))
+    }
+}
+
+/// How safe a shard's history is. Only a leader knows of anything to repair.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    pub segments: u64,
+    /// Those of which some server lacks its share, or cannot be heard.
+    pub segments_to_repair: u64,
+    /// The fewest further disks that any of those can lose. Full protection is 2.
+    pub spare_disks: Option<u8>,
+    /// What no server has any longer, although every holder has answered.
+    pub unreadable: Vec<Gap>,
+    /// What an operator has written off.
+    pub lost: Vec<Gap>,
+}
+
+/// All the reports of a range of sessions that were received in a span of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub first_session: SessionId,
+    pub last_session: SessionId,
+    pub from: WallTime,
+    pub until: WallTime,
+}
+
+impl std::fmt::Display for Gap {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { first_session, last_session, from, until } = self;
+        write!(
+            f,
+            "sessions {first_session} to {last_session}, from {} until {} ms since 1970",
+            from.0, until.0
+        )
+    }
+}
+
+impl LogStatus {
+    /// Whether it leads and is committing what it is given. Only the leader itself can vouch for that.
+    pub fn is_leading(&self) -> bool {
+        self.replica.leader == Some(self.seen_by)
+            && self.replica.waiting_for.is_empty()
+            && !self.replica.short
+    }
+
+    /// Those of the awaited voters that answer their leader, and have only to catch up.
+    pub fn awaited_but_live(&self) -> impl Iterator<Item = ServerId> {
+        let live = self.replica.followers.iter().filter(|it| it.live).map(|it| it.server);
+        live.chain([self.seen_by]).filter(|server| self.replica.waiting_for.contains(server))
+    }
+
+    /// The voters that are down, behind, or not yet trusted since a restart. Only a leader knows of any.
+    pub fn lagging(&self) -> impl Iterator<Item = ServerId> {
+        let behind = self.replica.followers.iter().filter(|it| !(it.live && it.trusted && it.caught_up));
+        behind.map(|it| it.server).filter(|server| self.replica.voters.contains(server))
+    }
+}

@@ -1,0 +1,190 @@
+//! Keeps this server's directory up to date, from whichever peer turns out to know more.
+//!
+//! The group secret travels beside it, and by no other way. A series' signed key is public, so it is the
+//! secret that shows a directory of a later series to come from a server that was trusted with it.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use keys::{SeriesSecret, WrappedSecret};
+use directory::{Directory, Invalid, ServerId};
+use wire::{Secret, SignedHandshakeKey};
+
+use super::{Header, Message};
+use crate::encoding;
+
+/// Many peers learn of a change at once. One copy is enough, and 480 servers make a large one.
+const ASK_EVERY: Duration = Duration::from_millis(200);
+/// Every server hears of a change from the control leader within a second. Those that it turns away
+/// in each [`ASK_EVERY`] get their copies from neighbours instead.
+const MAX_GIVEN: usize = 8;
+/// With this server they make three, so at least one is not on a disk that was rolled back.
+const PEERS_TO_MATCH: usize = 2;
+
+pub(crate) struct Gossip {
+    directory: Arc<Directory>,
+    /// Those of the seeds' series and of the latest one, which are usually the same.
+    secrets: Vec<SeriesSecret>,
+    digest: u32,
+    next_ask: Duration,
+    /// How many copies have been given, in the span that ends then.
+    given: (usize, Duration),
+    changed: bool,
+    started_empty: bool,
+    /// The first peers to have shown that they know nothing that we do not.
+    matched: BTreeSet<ServerId>,
+    /// The first version that the control group told this process was current.
+    confirmed_version: Option<u64>,
+}
+
+impl Gossip {
+    /// `saved` was checked when it was learnt, so it needs no secret.
+    pub fn new(founding: Directory, saved: Option<Directory>, secrets: Vec<SeriesSecret>) -> Self {
+        let saved = saved.filter(|saved| founding.check(saved).is_ok());
+        let mut gossip = Self {
+            started_empty: saved.as_ref().is_none_or(|saved| saved.version == 0),
+            directory: Arc::new(saved.unwrap_or(founding)),
+            secrets: Vec::new(),
+            digest: 0,
+            next_ask: Duration::ZERO,
+            given: Default::default(),
+            changed: true,
+            matched: BTreeSet::new(),
+            confirmed_version: None,
+        };
+        gossip.adopt(Directory::clone(&gossip.directory), secrets);
+        gossip
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    pub fn secret_of(&self, key: &SignedHandshakeKey) -> Option<&SeriesSecret> {
+        self.secrets.iter().find(|secret| secret.handshake_key() == key)
+    }
+
+    pub fn wrapped_secrets(&self, key: &Secret) -> Vec<WrappedSecret> {
+        self.secrets.iter().map(|secret| secret.wrap(key)).collect()
+    }
+
+    pub fn describe(&self, header: &mut Header) {
+        header.directory_version = self.directory.version;
+        header.gossip_digest = self.digest;
+    }
+
+    fn differs_from(&self, header: &Header) -> bool {
+        header.directory_version > self.directory.version || header.gossip_digest != self.digest
+    }
+
+    /// `header` came with an answer to this process. No other frame shows what its sender knows *now*: it
+    /// may have been queued for our last process, before a revocation.
+    pub fn compare_with(&mut self, peer: ServerId, header: &Header) {
+        let matches =
+            !self.differs_from(header) && (header.directory_version > 0 || self.directory.version == 0);
+        if matches && self.matched.len() < PEERS_TO_MATCH {
+            self.matched.insert(peer);
+        }
+    }
+
+    /// Whether to ask the sender of `header` for its directory.
+    pub fn should_ask(&mut self, header: &Header, now: Duration) -> bool {
+        let ask = self.differs_from(header) && now >= self.next_ask;
+        if ask {
+            self.next_ask = now + ASK_EVERY;
+        }
+        ask
+    }
+
+    pub fn confirm(&mut self, version: u64) {
+        self.confirmed_version = Some(self.confirmed_version.map_or(version, |first| first.min(version)));
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.confirmed_version.is_some_and(|version| version <= self.directory.version)
+    }
+
+    /// Whether it knows enough of who has been revoked to take commands. Its own disk or a peer's word is
+    /// enough, since some commands are what mends the control group.
+    pub fn may_take_commands(&self) -> bool {
+        !self.started_empty || !self.matched.is_empty() || self.is_confirmed()
+    }
+
+    /// Giving out reports needs two peers' word. A server that began with nothing needs the control group's,
+    /// since the peers that it met may have done so too.
+    pub fn may_serve_data(&self) -> bool {
+        self.is_confirmed() || self.matched.len() >= PEERS_TO_MATCH && !self.started_empty
+    }
+
+    /// A copy for a peer that has asked, unless too many have just had one.
+    pub fn give(&mut self, now: Duration) -> Option<Message> {
+        if now >= self.given.1 {
+            self.given = (0, now + ASK_EVERY);
+        }
+        self.given.0 += 1;
+        (self.given.0 <= MAX_GIVEN).then(|| Message::Directory(self.directory.clone(), self.secrets.clone()))
+    }
+
+    /// Takes a peer's copy.
+    pub fn hear(&mut self, other: &Directory, secrets: Vec<SeriesSecret>) -> Result<(), Invalid> {
+        // An empty server believes a removed thief until it hears better, and must not carry the thief's
+        // removals into the series that was to cure them.
+        let is_unproven = self.started_empty && !self.is_confirmed();
+        self.merge(other, secrets, is_unproven)
+    }
+
+    /// Takes the control group's word, or an operator's change to our own copy.
+    pub fn learn(&mut self, other: &Directory, secrets: Vec<SeriesSecret>) -> Result<(), Invalid> {
+        self.merge(other, secrets, false)
+    }
+
+    fn merge(
+        &mut self,
+        other: &Directory,
+        mut secrets: Vec<SeriesSecret>,
+        is_unproven: bool,
+    ) -> Result<(), Invalid> {
+        let ours = &self.directory;
+        ours.check(other)?;
+        secrets.truncate(2);
+        secrets.retain(|secret| !self.secrets.contains(secret) && secret.matches_its_key());
+        let is_later_series = other.latest_series() > ours.latest_series();
+        let mut merged = ours.merged(other);
+        let key = merged.latest_key();
+        if key != ours.latest_key() && !secrets.iter().any(|secret| secret.handshake_key() == key) {
+            return Ok(());
+        }
+        if is_later_series && is_unproven {
+            merged.layout.removed = &other.layout.removed | &merged.layout.write_offs.servers;
+        }
+        self.adopt(merged, secrets);
+        Ok(())
+    }
+
+    fn adopt(&mut self, directory: Directory, mut secrets: Vec<SeriesSecret>) {
+        secrets.extend(self.secrets.iter().cloned());
+        let wanted = [directory.seeds.handshake_key(), directory.latest_key()];
+        secrets.retain(|secret| wanted.contains(&secret.handshake_key()));
+        secrets.sort_by_key(SeriesSecret::series);
+        secrets.dedup();
+        self.changed |= secrets != self.secrets || directory != *self.directory;
+        self.digest = digest(&directory, &secrets);
+        (self.directory, self.secrets) = (Arc::new(directory), secrets);
+    }
+
+    /// The directory, if it or the secrets have changed since this was last called.
+    pub fn take_change(&mut self) -> Option<Arc<Directory>> {
+        std::mem::take(&mut self.changed).then(|| self.directory.clone())
+    }
+}
+
+/// FNV-1a over all that can be news whatever the version.
+fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
+    let held = Vec::from_iter(secrets.iter().map(SeriesSecret::series));
+    let bytes = encoding::to_bytes(&(
+        &directory.layout.removed,
+        &directory.signed,
+        held,
+        directory.layout.control.settled_at,
+    ));
+    bytes.iter().fold(0x811c_9dc5, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+}

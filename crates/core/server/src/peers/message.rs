@@ -1,0 +1,232 @@
+//! What one server can say to another, Raft aside.
+//!
+//! Nearly all of it is an [`Ask`] to the leader of some log and the [`Tell`] that answers it. A
+//! replica that does not lead passes an ask on, once, and the tell comes back the same way. So a
+//! server need not know who leads, or even be able to reach them.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use keys::SeriesSecret;
+use directory::{CredentialList, Directory, LogId, LogPosition, Member, ServerId, Site};
+use serde::{Deserialize, Serialize};
+use wire::{Fingerprint, SessionId, ShardId};
+
+use super::Detoured;
+use crate::{
+    Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
+    clock::TimeAnswer,
+    shard::{Inventory, Offer, Orders, Verdict},
+    slow::{Pulse, Suspicion},
+    wall_clocks::Reading,
+};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message {
+    Ask(Ask),
+    Tell(Tell),
+
+    WhatTime {
+        run: u64,
+        asked_at: Duration,
+    },
+    Time {
+        run: u64,
+        asked_at: Duration,
+        answer: TimeAnswer,
+    },
+    WantDirectory,
+    Directory(Arc<Directory>, Vec<SeriesSecret>),
+    /// For a member that has not checked in. All that it needs is the frame's header.
+    Hail,
+    /// From a shard's leader, which is called with the outcome.
+    Transfer(crate::Transfer),
+    /// Whom to ask about a log from now on. It is only a hint: the asks themselves will show.
+    Leader {
+        log: LogId,
+        leader: ServerId,
+        term: u64,
+    },
+    /// Asks whether we are being heard.
+    Probe,
+    ProbeReply,
+
+    Pulse(Pulse),
+    Suspicion(Suspicion),
+    /// Loads the link of a slow server that is on trial.
+    Padding(Bytes),
+
+    Detoured(Detoured),
+    /// From one disk to another.
+    Read(crate::ReadMessage),
+}
+
+/// The process that asked. A later process of the same server must not take the answer for its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub server: ServerId,
+    /// Random for each process.
+    pub run: u64,
+}
+
+/// The way back to an origin.
+#[derive(Clone, Copy)]
+pub(crate) struct Asker {
+    pub origin: Origin,
+    /// The origin's own server, or the one that passed its ask on.
+    pub through: ServerId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub log: LogId,
+    pub origin: Origin,
+    pub asked: Asked,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Asked {
+    /// One beat's [`Forwarded`](crate::shard::Forwarded) packets and hellos, end to end.
+    Verdicts(Bytes),
+    Call {
+        id: u64,
+        call: Call,
+        /// How long the caller will wait, for a read.
+        time_left: Option<Duration>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tell {
+    pub log: LogId,
+    pub origin: Origin,
+    /// Who answered, if it was a leader fit to.
+    pub leader: Option<ServerId>,
+    pub told: Told,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Told {
+    Verdicts { offer: Offer, verdicts: Vec<(u64, Verdict)> },
+    Reply { id: u64, reply: Reply },
+}
+
+/// Any call may arrive twice, or not at all.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Call {
+    Status,
+    /// Answered with [`Reply::NotAMember`] if the log needs nothing that the caller holds.
+    MayDiscard,
+
+    // To a shard.
+    Ping,
+    GrantNonces,
+    Reports {
+        session: SessionId,
+        start: Start,
+        limit: u32,
+    },
+    Summary {
+        session: SessionId,
+    },
+    /// Whether the shard has a session whose id ends in these bits. [`Reply::Done`] means no.
+    Find {
+        within_shard: u64,
+    },
+    Feed {
+        cursor: Cursor,
+        most_bytes: u32,
+    },
+    Rekey {
+        id: u64,
+    },
+    /// Answered once the shard has left all earlier series behind.
+    ReachSeries(u16),
+    /// Each shard takes the vehicles that are its own.
+    Register {
+        vehicles: Vec<(SessionId, Fingerprint)>,
+        by_admin: bool,
+    },
+    ReplaceKey {
+        session: SessionId,
+        public_key: Fingerprint,
+    },
+    Revoke {
+        session: SessionId,
+    },
+    Cut,
+    /// Answered once it is done.
+    Compact {
+        id: u64,
+    },
+    WriteOffHistory,
+    Transferred {
+        id: u64,
+        outcome: crate::Transferred,
+    },
+    Inventory(Box<Inventory>),
+
+    // To the control group.
+    CheckIn(Box<ServerStatus>),
+    Settled {
+        shard: ShardId,
+        revision: u32,
+        at: LogPosition,
+    },
+    Change(Box<Change>),
+}
+
+/// An operator's change to the directory.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Add { id: ServerId, member: Member, site: Option<Site> },
+    Drain(ServerId),
+    Remove(ServerId),
+    WriteOff(BTreeSet<ServerId>),
+    FreshRekey,
+    Credentials(CredentialList),
+    Retain { age_s: Option<u64> },
+    Quota(directory::Quota),
+    Archive(Option<directory::Archive>),
+    Redundancy(directory::Redundancy),
+    CancelDrain(ServerId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// The call has been carried out, and is committed.
+    Done,
+    Nonces {
+        grant: u32,
+    },
+    Answer(Result<Answer, Refusal>),
+    /// `servers` comes only from the control group's leader.
+    Status {
+        log: Box<LogStatus>,
+        servers: Option<Vec<(ServerId, ServerStatus)>>,
+    },
+    Orders(Box<Orders>),
+    NotAMember,
+    CheckedIn {
+        directory_version: u64,
+        /// Whether the caller may leave the routes, or stay out of them, for being slow.
+        may_leave_routes: bool,
+        /// `None` unless most wall clocks agree.
+        date: Option<Reading>,
+    },
+}
+
+impl Told {
+    /// The receiver holds on to these packets or, if this lasts, asks their vehicles to try again.
+    pub fn no_leader(ids: impl Iterator<Item = u64>) -> Self {
+        Self::Verdicts { offer: Offer::default(), verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect() }
+    }
+
+    /// How many questions it answers.
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Verdicts { verdicts, .. } => verdicts.len(),
+            Self::Reply { .. } => 1,
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Which hellos get curve work. Anyone can send one, and each costs a hundred times a packet.
+//!
+//! Under load a hello must first prove its address and port with a cookie, which stops forged sources. That
+//! leaves senders who really are where they say, so each network gets only a small share. A whole fleet may be
+//! behind one carrier's address, though, with an attacker among it. So beyond that share there are places for
+//! the network's senders that have asked for little lately, which a flood soon stops being.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    net::{IpAddr, Ipv6Addr, SocketAddr},
+    time::Duration,
+};
+
+use crate::Dropped;
+
+/// With this many being worked on, a hello must prove its address before it costs any more.
+const COOKIES_ABOVE: usize = 128;
+/// About a third of a second of one core's work. More are dropped.
+const MAX_OUT: usize = 2048;
+/// For any of a network's senders. It takes 240 networks to fill the rest.
+const MAX_PER_NETWORK: usize = 8;
+/// Those with allowance left may bring it up to this fraction of the free places, which shrinks as others come.
+const FREE_PLACES_OVER: usize = 16;
+/// Hellos for each sender: one, and two retries. One that is junk uses them all. A NAT gives a subscriber
+/// some thousands of ports at most (RFC 6888), so a flood through all of them costs under a second a minute.
+const ALLOWANCE: u8 = 3;
+const ALLOWANCE_EVERY: Duration = Duration::from_secs(60);
+/// At 64 KiB each. If more than this are beyond their shares, there are no free places to give.
+const MAX_CROWDED_NETWORKS: usize = 256;
+/// Anyone can have a /48, so the addresses within one count as one network.
+const IPV6_NETWORK_MASK: u128 = !0 << 80;
+
+#[derive(Default)]
+pub(super) struct Admission {
+    out: usize,
+    /// Only proven senders, or a forger could use up its victim's share.
+    by_network: BTreeMap<IpAddr, usize>,
+    /// How much of its allowance each sender has used, in the networks that have gone beyond their share.
+    used: BTreeMap<IpAddr, Box<[u8]>>,
+    renews_at: Duration,
+}
+
+/// A place among the hellos being worked on, and the sender whose network's share it counts against.
+#[derive(Debug, PartialEq)]
+pub(super) struct Place(Option<Sender>);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Sender {
+    network: IpAddr,
+    /// What tells a carrier's subscribers apart: the port, or in IPv6 the /64.
+    within: u16,
+}
+
+impl Admission {
+    pub fn admit(
+        &mut self,
+        from: SocketAddr,
+        now: Duration,
+        has_cookie: impl FnOnce() -> bool,
+    ) -> Result<Place, Dropped> {
+        if now >= self.renews_at {
+            (self.used, self.renews_at) = (BTreeMap::new(), now + ALLOWANCE_EVERY);
+        }
+        let place = if self.out < COOKIES_ABOVE {
+            Place(None)
+        } else if !has_cookie() {
+            return Err(Dropped::NeedsCookie);
+        } else {
+            let (sender, free) = (Sender::at(from), MAX_OUT.saturating_sub(self.out));
+            let held = self.by_network.get(&sender.network).copied().unwrap_or(0);
+            if !(held < MAX_PER_NETWORK && free > 0
+                || held < free / FREE_PLACES_OVER && self.use_allowance(sender))
+            {
+                return Err(Dropped::Busy);
+            }
+            *self.by_network.entry(sender.network).or_default() += 1;
+            Place(Some(sender))
+        };
+        self.out += 1;
+        Ok(place)
+    }
+
+    fn use_allowance(&mut self, Sender { network, within }: Sender) -> bool {
+        if self.used.len() == MAX_CROWDED_NETWORKS && !self.used.contains_key(&network) {
+            return false;
+        }
+        let used =
+            &mut self.used.entry(network).or_insert_with(|| vec![0; 1 << 16].into())[usize::from(within)];
+        (*used < ALLOWANCE).then(|| *used += 1).is_some()
+    }
+
+    /// A place may outlive the server that gave it out, if that was started afresh meanwhile.
+    pub fn release(&mut self, Place(sender): Place, was_junk: bool) {
+        self.out = self.out.saturating_sub(1);
+        let Some(Sender { network, within }) = sender else { return };
+        if let Entry::Occupied(mut held) = self.by_network.entry(network) {
+            *held.get_mut() -= 1;
+            if *held.get() == 0 {
+                held.remove();
+            }
+        }
+        if let Some(used) = self.used.get_mut(&network).filter(|_| was_junk) {
+            used[usize::from(within)] = ALLOWANCE;
+        }
+    }
+}
+
+impl Sender {
+    fn at(address: SocketAddr) -> Self {
+        match address.ip().to_canonical() {
+            IpAddr::V6(ip) => Self {
+                network: Ipv6Addr::from_bits(ip.to_bits() & IPV6_NETWORK_MASK).into(),
+                within: ip.segments()[3],
+            },
+            network => Self { network, within: address.port() },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CARRIER: [u8; 4] = [192, 0, 2, 1];
+    const NOW: Duration = Duration::ZERO;
+
+    fn flood(admission: &mut Admission, source: impl Fn(u16) -> SocketAddr, has_cookie: bool) -> Vec<Place> {
+        (0..10_000).filter_map(|nth| admission.admit(source(nth), NOW, || has_cookie).ok()).collect()
+    }
+
+    fn lets_in(admission: &mut Admission, port: u16) -> bool {
+        admission.admit((CARRIER, port).into(), NOW, || true).is_ok()
+    }
+
+    #[test]
+    fn one_network_with_valid_cookies_cannot_keep_a_vehicle_out() {
+        let taken_by = |source: fn(u16) -> [u16; 8]| {
+            let mut admission = Admission::default();
+            let taken = flood(&mut admission, |nth| (source(nth), nth).into(), true);
+            assert!(lets_in(&mut admission, 1));
+            taken.len() - COOKIES_ABOVE
+        };
+
+        assert_eq!(
+            taken_by(|nth| [0x2001, 0xdb8, 1, 0, 0, 0, 0, nth]),
+            MAX_PER_NETWORK + usize::from(ALLOWANCE)
+        );
+        assert!(taken_by(|nth| [0x2001, 0xdb8, 1, nth, 0, 0, 0, nth]) < MAX_OUT / FREE_PLACES_OVER);
+    }
+
+    #[test]
+    fn junk_from_thousands_of_ports_leaves_room_for_the_other_ports_of_that_address() {
+        let mut admission = Admission::default();
+        let _others = flood(&mut admission, |_| ([198, 51, 100, 1], 1).into(), false);
+        let junk =
+            |admission: &mut Admission| flood(admission, |nth| (CARRIER, 2048 + nth % 2048).into(), true);
+        for _ in 0..30 {
+            junk(&mut admission).into_iter().for_each(|place| admission.release(place, true));
+        }
+
+        assert_eq!(junk(&mut admission).len(), MAX_PER_NETWORK);
+        assert!((0..63).all(|port| lets_in(&mut admission, port)));
+        assert!(!lets_in(&mut admission, 2048));
+        assert!(
+            admission.admit((CARRIER, 2048).into(), ALLOWANCE_EVERY, || true).is_ok(),
+            "the port's next user"
+        );
+    }
+
+    #[test]
+    fn hellos_forged_in_a_vehicles_name_do_not_use_up_its_share() {
+        let mut admission = Admission::default();
+        assert_eq!(flood(&mut admission, |_| (CARRIER, 1).into(), false).len(), COOKIES_ABOVE);
+
+        assert!(lets_in(&mut admission, 1));
+    }
+
+    #[test]
+    fn any_number_of_sources_take_bounded_room_and_leave_nothing_behind() {
+        let mut admission = Admission::default();
+        let taken = flood(&mut admission, |nth| ([0x2001, 0xdb8, nth / 2, 0, 0, 0, 0, 0], 1).into(), true);
+        assert_eq!(taken.len(), MAX_OUT);
+
+        taken.into_iter().for_each(|place| admission.release(place, true));
+        assert_eq!((admission.out, admission.by_network.len()), (0, 0));
+    }
+}

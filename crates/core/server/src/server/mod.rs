@@ -1,0 +1,505 @@
+//! A whole server, as a state machine: inputs in, an [`Outbox`] out.
+//!
+//! It works in *turns*. The caller feeds it everything that has arrived, and then ends the turn,
+//! which makes at most one write to the log and one frame for each peer. Which turns forward and
+//! propose is decided by the [`Beat`].
+
+mod bootstrap;
+mod messages;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use keys::{GroupSecret, GroupTime, SeriesSecret, WallTime, WrappedSecret};
+use directory::{Directory, DiskUsage, LogId, ReplicaState, ServerId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use wire::Secret;
+
+use crate::{
+    Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Proofs, Request, RequestId,
+    ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, Slowness, WorkedHandshake,
+    beat::Beat,
+    clock::Clock,
+    hosted::Hosted,
+    local::Local,
+    peers::{Detours, Frame, Gossip, Leaders, Message, Post},
+    receiver::Receiver,
+    requests::Requests,
+    scrubbed::Scrubbed,
+    shard::Reads,
+    slow::SlowServers,
+    vitals::Vitals,
+};
+
+/// A stopping server goes on answering for this long, so that routes leave it before it goes.
+const LINGER: Duration = Duration::from_millis(1500);
+
+pub struct Setup {
+    pub me: ServerId,
+    /// The first series' secret, which only the founders are given. Any other comes from the disk or a peer.
+    pub secret: Option<GroupSecret>,
+    /// Wraps secrets for the disk, so it must be kept elsewhere. It is this server's alone.
+    pub disk_key: Secret,
+    /// Used until the disk or a peer supplies a later directory.
+    pub founding: Directory,
+    /// Fresh randomness. Two processes must never have the same.
+    pub seed: [u8; 32],
+    /// How long a server may stay away before its replicas are rebuilt elsewhere.
+    pub replace_after: Duration,
+}
+
+/// Every `now` is monotonic, counts through pauses, and is read after the input that it comes with.
+pub struct Server {
+    local: Local,
+    receiver: Receiver,
+    disk_key: Secret,
+    saved_series: u16,
+    hosted: BTreeMap<LogId, Hosted>,
+    requests: Requests,
+    vitals: Vitals,
+    slow: SlowServers,
+    replace_after: Duration,
+    /// The wall clock as of the last turn, and when that was.
+    wall: Option<(Duration, Duration)>,
+    disk: Option<DiskUsage>,
+    can_use_archive: bool,
+    beat: Beat,
+    /// The log write that has been begun.
+    changes: Vec<(LogId, LogChange)>,
+    last_batch: u64,
+    /// As last handed out.
+    proofs: Option<Proofs>,
+    stopping_since: Option<Duration>,
+    output: replication::Output,
+}
+
+impl Server {
+    pub fn start(setup: Setup, saved: Saved, now: Duration) -> Self {
+        let Setup { me, secret, disk_key, founding, seed, replace_after } = setup;
+        let first =
+            secret.map(|secret| SeriesSecret { handshake: founding.seeds.handshake().clone(), secret });
+        let wrapped = saved.directory.iter().flat_map(|saved| &saved.secrets);
+        let secrets = wrapped.filter_map(|secret| secret.unwrap(&disk_key)).chain(first).collect();
+        let directory = saved.directory.map(|saved| Arc::unwrap_or_clone(saved.directory));
+        let gossip = Gossip::new(founding, directory, secrets);
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let run = rng.random();
+        let (clock, leaders, post, counters) =
+            (Clock::new(run), Leaders::default(), Post::new(me), Counters::default());
+        let local = Local {
+            me,
+            run,
+            now,
+            clock,
+            gossip,
+            leaders,
+            detours: Detours::new(now),
+            disk_levels: Default::default(),
+            disk_space: None,
+            scrubbed: Default::default(),
+            post,
+            slow_peers: Default::default(),
+            hung_up: Default::default(),
+            counters,
+            reports_applied: 0,
+            bytes_applied: 0,
+            pressed_at: None,
+            cuts_unwritten: 0,
+            bytes_unwritten: 0,
+            shedder: Default::default(),
+            rng,
+        };
+        let mut server = Self {
+            receiver: Receiver::new(&local),
+            disk_key,
+            saved_series: 0,
+            local,
+            hosted: BTreeMap::new(),
+            requests: Requests::default(),
+            vitals: Vitals::new(now),
+            slow: SlowServers::new(now),
+            replace_after,
+            wall: None,
+            disk: None,
+            can_use_archive: true,
+            beat: Beat::new(now),
+            changes: Vec::new(),
+            last_batch: 0,
+            proofs: None,
+            stopping_since: None,
+            output: replication::Output::default(),
+        };
+        for (log, replica) in saved.replicas {
+            server.host(log, replica);
+        }
+        server.local.refresh_header();
+        server
+    }
+
+    pub fn on_datagram(&mut self, now: Duration, path: ReturnPath, datagram: &[u8], out: &mut Outbox) {
+        self.local.now = now;
+        self.local.counters.datagrams += 1;
+        if let Err(reason) = self.receiver.on_datagram(path, datagram, &mut self.local, out) {
+            self.local.counters.count(reason);
+        }
+    }
+
+    pub fn on_handshake(&mut self, now: Duration, worked: WorkedHandshake) {
+        self.local.now = now;
+        if let Err(reason) = self.receiver.on_handshake(worked, &self.local) {
+            self.local.counters.count(reason);
+        }
+    }
+
+    /// `time_left` is how long the caller will wait. It is answered by then, or after a few seconds if that is sooner.
+    pub fn on_request(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        request: Request,
+        time_left: Duration,
+        out: &mut Outbox,
+    ) {
+        self.local.now = now;
+        match request {
+            Request::Founders => {
+                // A call can come before the first turn has made the replicas, and none would then be founded.
+                self.follow_directory(out);
+                out.answers.push((id, self.offer_founders()));
+            }
+            Request::Bootstrap { founders } => out.answers.push((id, self.found(&founders))),
+            Request::Status => self.requests.begin_status(id, self.status(), &mut self.local, out),
+            request => self.requests.begin(id, request, time_left, &mut self.local, out),
+        }
+    }
+
+    /// `from` has been authenticated.
+    pub fn on_frame(&mut self, now: Duration, from: ServerId, frame: Bytes, out: &mut Outbox) {
+        let local = &mut self.local;
+        local.now = now;
+        let Some(frame) = Frame::decode(frame).filter(|_| !local.layout().removed.contains(&from)) else {
+            return local.counters.count(Dropped::BadFrame);
+        };
+        if let Some(stamp) = frame.header.stamp {
+            local.clock.hear(stamp);
+            if local.clock.is_of_later_era(stamp) {
+                self.vitals.ask_time([from], local);
+            }
+            self.vitals.has_time = Some(from);
+        }
+        self.vitals.isolation.on_frame(from, local);
+        local.detours.on_frame(from, now);
+        local.hung_up.remove(&from);
+        local.disk_levels.set(from, frame.header.disk_level);
+        if frame.messages.iter().any(|it| matches!(it, Message::Time { run, .. } if *run == local.run)) {
+            local.gossip.compare_with(from, &frame.header);
+        }
+        if local.gossip.should_ask(&frame.header, now) {
+            local.post.send(from, Message::WantDirectory);
+        }
+        for (log, message) in frame.raft {
+            if let Some(hosted) = self.hosted.get_mut(&log) {
+                hosted.step(from, message, local);
+            }
+        }
+        for message in frame.messages {
+            self.on_message(from, message, out);
+        }
+    }
+
+    /// `peer` has closed its last connection, as a process does when it ends. It comes after that
+    /// connection's frames, and may be a false alarm.
+    pub fn on_connection_closed(&mut self, now: Duration, peer: ServerId) {
+        let local = &mut self.local;
+        local.now = now;
+        local.hung_up.insert(peer);
+        self.hosted.values_mut().for_each(|hosted| hosted.replica.leader_lost(peer));
+        for log in local.leaders.disconnected(peer, &local.gossip.directory().layout, now) {
+            self.resend(log);
+        }
+    }
+
+    /// For when what was last sent to `log` may have gone to a server that will never answer.
+    fn resend(&mut self, log: LogId) {
+        self.receiver.resend(log, &mut self.local);
+        self.requests.resend_reads(log, &mut self.local);
+    }
+
+    pub fn on_done(&mut self, now: Duration, done: Done) {
+        self.local.now = now;
+        if let Done::Send { to, message } = done {
+            return self.local.post.send(to, Message::Read(message));
+        }
+        let log = match &done {
+            Done::Send { .. } => unreachable!("it has been sent"),
+            Done::Synced(batch) => {
+                self.slow.checks.disk.synced(*batch, now, &mut self.local.counters.latencies.sync);
+                return self.hosted.values_mut().for_each(|hosted| hosted.replica.synced(*batch));
+            }
+            Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
+            Done::Flushed { shard, .. }
+            | Done::Pieces { shard, .. }
+            | Done::Transferred { shard, .. }
+            | Done::Swept { shard, .. }
+            | Done::Sampled { shard, .. } => LogId::Shard(*shard),
+            &Done::Listed { seconds_left, can_use_archive } => {
+                self.can_use_archive = can_use_archive;
+                return self.local.scrubbed = Scrubbed { listed_at: Some(now), seconds_left };
+            }
+            Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
+                return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
+            }
+            Done::Read { id, .. } => LogId::Shard(Reads::shard_of(*id)),
+        };
+        if let Some(hosted) = self.hosted.get_mut(&log) {
+            hosted.on_done(done, &mut self.local);
+        }
+    }
+
+    /// Takes a fresh measurement of the disk. The memtables count as written, since they soon must be.
+    pub fn on_disk_usage(&mut self, mut usage: DiskUsage) {
+        self.local.disk_space = Some(usage.space);
+        usage.space = usage.space.after(self.hosted.values().map(Hosted::unflushed_bytes).sum());
+        let Local { me, disk_levels, .. } = &mut self.local;
+        disk_levels.set(*me, usage.space.level_after(disk_levels.of(*me)));
+        self.disk = Some(usage);
+    }
+
+    /// Takes a fresh reading of all the CPU time that the calling thread has used. Ten a second are enough.
+    pub fn on_cpu_time(&mut self, now: Duration, cpu: Duration) {
+        self.slow.checks.used_cpu(cpu, now);
+    }
+
+    /// Takes the longest that input may lately have waited to be read. Call it once a turn.
+    pub fn on_input_delay(&mut self, now: Duration, waited: Duration) {
+        self.local.shedder.observe(waited, now);
+    }
+
+    /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
+    /// time since 1970, by a clock that may be wrong.
+    pub fn end_turn(&mut self, now: Duration, wall: Duration, out: &mut Outbox) -> Duration {
+        self.local.now = now;
+        self.wall = Some((wall, now));
+        self.local.clock.set_ceiling(self.local.gossip.directory(), wall);
+        self.local.clock.end_turn(now);
+        self.follow_directory(out);
+        self.local.refresh_header();
+
+        let going = self.beat.forwards(self.receiver.waiting(), &self.local);
+        self.receiver.forward(going, &mut self.local);
+        self.receiver.forget_the_old(&mut self.local);
+        self.read_own_post(out);
+        if self.beat.proposes(self.has_proposal(), &self.local) {
+            self.hosted.values_mut().for_each(|hosted| hosted.propose(&mut self.local, out));
+        }
+        if self.beat.ticks(&self.local) {
+            self.tick(out);
+            self.read_own_post(out);
+        }
+        self.replicate(out);
+        self.local.cuts_unwritten = self.hosted.values().map(Hosted::memtables_flushing).sum();
+        self.local.bytes_unwritten = self.hosted.values().map(Hosted::bytes_flushing).sum();
+        self.slow.end_turn(&self.hosted, &mut self.local);
+        // Verdicts for our own receiver go out in this turn.
+        self.read_own_post(out);
+
+        self.update_proofs(out);
+
+        let Local { post, gossip, counters, .. } = &mut self.local;
+        for (to, frame) in
+            post.take_frames().filter(|(to, _)| !gossip.directory().layout.removed.contains(to))
+        {
+            counters.frames_sent += 1;
+            counters.frame_bytes_sent += frame.len() as u64;
+            out.frames.push((to, frame));
+        }
+        self.beat.plan_proposal(self.has_proposal(), &self.local);
+        let due = self.beat.next_turn(self.receiver.waiting());
+        self.slow.checks.ended_turn(due, now);
+        due
+    }
+
+    /// A datagram that arrives before this would only wait, so it need not wake anyone.
+    pub fn takes_datagrams_at(&self) -> Duration {
+        self.beat.takes_datagrams_at(self.local.now)
+    }
+
+    /// Nothing that arrives before this need wake anyone.
+    pub fn rests_until(&self) -> Duration {
+        self.beat.rests_until(self.receiver.waiting(), self.local.now)
+    }
+
+    pub fn health(&self) -> Health {
+        let health = self.vitals.health(self.receiver.nonces.sealer.is_some(), &self.local);
+        match (health, self.slowness()) {
+            _ if self.stopping_since.is_some() => Health::Stopping,
+            (Health::Healthy | Health::CutOff | Health::CatchingUp, Some(cause))
+                if self.slow.may_leave_routes =>
+            {
+                cause.into()
+            }
+            _ => health,
+        }
+    }
+
+    /// Why its neighbours find it slow, if they do. It may be in the routes all the same, if too many are out.
+    pub fn slowness(&self) -> Option<Slowness> {
+        self.slow.slowness()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.local.counters
+    }
+
+    /// `None` until it has been learnt.
+    pub fn time(&self) -> Option<GroupTime> {
+        self.local.stamp().map(|stamp| stamp.time())
+    }
+
+    /// Names the span in which group time has been measured without a break. A blackout changes it.
+    pub fn era(&self) -> Option<u64> {
+        self.local.stamp().map(|stamp| stamp.era.0)
+    }
+
+    /// What a report would be dated now. `None` until it has been learnt.
+    pub fn date(&self) -> Option<WallTime> {
+        self.local.clock.date(self.local.now)
+    }
+
+    /// The logs that are held here, as this server's replicas see them.
+    pub fn logs(&self) -> Vec<(LogId, LogStatus)> {
+        self.hosted.iter().map(|(&log, hosted)| (log, hosted.status(&self.local))).collect()
+    }
+
+    pub fn replicas(&self) -> Vec<ReplicaState> {
+        self.hosted.values().map(|hosted| hosted.state(self.local.now)).collect()
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        self.local.directory()
+    }
+
+    /// Begins a graceful stop: declares itself unhealthy, and hands over what it leads.
+    pub fn stop(&mut self) {
+        self.stopping_since.get_or_insert(self.local.now);
+    }
+
+    /// Nobody would notice if the process ended now.
+    pub fn has_stopped(&self) -> bool {
+        self.stopping_since.is_some_and(|since| self.local.now >= since + LINGER)
+            && self.hosted.values().all(|hosted| hosted.replica.leading().is_none())
+    }
+
+    /// What it tells the control group of itself.
+    pub fn status(&self) -> ServerStatus {
+        let health = self.health();
+        let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.is_fetching()).map(|(&log, _)| log);
+        let forked =
+            self.hosted.iter().filter(|(_, hosted)| hosted.replica.has_forked()).map(|(&log, _)| log);
+        let wall_clock = WallTime::from_unix(self.wall_clock().unwrap_or_default());
+        ServerStatus {
+            health,
+            version: env!("CARGO_PKG_VERSION").into(),
+            run: self.local.run,
+            serves_queries: self.local.gossip.may_serve_data(),
+            scrub: self.local.scrubbed.at(self.local.now),
+            listed_ms_ago: self.local.scrubbed.listed_at.map(|at| (self.local.now - at).as_millis() as u64),
+            unreached: self.vitals.unreached(self.local.now),
+            forked: forked.collect(),
+            can_use_archive: self.can_use_archive,
+            slow: self.slowness(),
+            shedding_ms: self.local.shedder.has_shed_for(self.local.now).as_millis() as u64,
+            saved_series: self.saved_series,
+            fetching: fetching.collect(),
+            wall_clock,
+            time: self.time(),
+            disk: self.disk.clone(),
+        }
+    }
+
+    /// `None` until the first turn has ended.
+    fn wall_clock(&self) -> Option<Duration> {
+        self.wall.map(|(wall, read_at)| wall + self.local.now.saturating_sub(read_at))
+    }
+
+    fn has_proposal(&self) -> bool {
+        self.hosted.values().any(Hosted::has_proposal)
+    }
+
+    /// Sends and writes what every replica has made ready.
+    fn replicate(&mut self, out: &mut Outbox) {
+        let number = self.last_batch + 1;
+        for (&log, hosted) in &mut self.hosted {
+            if let Some(change) = hosted.end_turn(number, &mut self.output, &mut self.local, out) {
+                self.changes.push((log, change));
+            }
+        }
+        if self.beat.writes(!self.changes.is_empty(), &self.local) {
+            self.last_batch = number;
+            self.slow.checks.disk.wrote(number, self.local.now);
+            out.log = Some(LogBatch { number, changes: std::mem::take(&mut self.changes) });
+        }
+    }
+
+    fn update_proofs(&mut self, out: &mut Outbox) {
+        let proofs = self.hosted.iter().filter_map(|(&log, hosted)| Some((log, hosted.replica.proof()?)));
+        if self.proofs.as_ref().is_none_or(|last| !proofs.clone().eq(last.iter().copied())) {
+            self.proofs = Some(proofs.collect());
+            out.proofs.clone_from(&self.proofs);
+        }
+    }
+
+    fn tick(&mut self, out: &mut Outbox) {
+        let status = self.status();
+        let local = &mut self.local;
+        if local.stamp().is_none() {
+            let led = self.hosted.iter().filter(|(_, hosted)| local.holds_lease(&hosted.replica));
+            let led = Vec::from_iter(led.map(|(&log, _)| log));
+            local.clock.try_to_found(local.gossip.directory(), &led, local.now);
+        }
+        let is_behind = self.hosted.values().any(|hosted| hosted.replica.is_catching_up());
+        self.vitals.await_answers(self.receiver.overdue_shards(local.now), local.now);
+        self.vitals.tick(status, is_behind, local);
+        self.receiver.tick(self.vitals.isolation.is_isolated(), local, out);
+        self.receiver.nonces.tick(&self.vitals.nearby, local);
+        self.requests.tick(local, out);
+        self.slow.tick(&self.hosted, local);
+        for hosted in self.hosted.values_mut() {
+            hosted.tick(self.stopping_since.is_some(), &self.slow, local, out);
+        }
+
+        if self.vitals.directory_is_current(local) {
+            for (log, _) in self.hosted.extract_if(.., |_, hosted| hosted.may_be_discarded(local)) {
+                self.changes.push((log, LogChange::Discard));
+                out.jobs.push(Job::Discard { log });
+            }
+        }
+    }
+
+    fn follow_directory(&mut self, out: &mut Outbox) {
+        let Some(directory) = self.local.gossip.take_change() else { return };
+        let secrets = self.local.gossip.wrapped_secrets(&self.disk_key);
+        out.jobs.push(Job::SaveDirectory(SavedDirectory { directory: directory.clone(), secrets }));
+        // An idle group's logs hold no recent time to come back to after a blackout.
+        directory.time_reached().into_iter().for_each(|time| self.local.clock.recall(time));
+        self.receiver.use_keys_of(&self.local);
+        self.slow.follow_layout(self.local.me, &directory.layout, self.local.now);
+        self.vitals.watch(self.local.me, &directory.layout);
+        for hosted in self.hosted.values_mut() {
+            hosted.follow_layout(&directory.layout);
+        }
+        for log in directory.layout.logs_held_by(self.local.me) {
+            self.host(log, SavedReplica::default());
+        }
+        out.directory = Some(directory);
+    }
+
+    fn host(&mut self, log: LogId, saved: SavedReplica) {
+        let directory = self.local.directory().clone();
+        if let Some(placement) = directory.layout.placement(log) {
+            let start = || Hosted::new(log, placement, saved, self.replace_after, &mut self.local);
+            self.hosted.entry(log).or_insert_with(start);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! How a shard's positions relate to dates, and to time that has really passed.
+//!
+//! A report's *position* is the group time of its entry, and never falls along the log. Its *date* is
+//! that plus an offset, which steps whenever wall clocks turn out to disagree with group time.
+
+use std::{ops::Range, time::Duration};
+
+use keys::{ClockOffset, GroupTime, WallTime};
+use directory::Retention;
+use serde::{Deserialize, Serialize};
+
+/// A healthy group has none of either kind of record. Past this the oldest two become one, in the way
+/// that makes a reader start earlier and a report expire later.
+const MAX_RECORDS: usize = 256;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Calendar {
+    /// Each offset after the first, which is 0, with the position of the first entry to have it.
+    steps: Vec<(GroupTime, ClockOffset)>,
+    /// Spans of group time that nobody measured: each leads up to the first entry of an era.
+    blackouts: Vec<Range<GroupTime>>,
+}
+
+impl Calendar {
+    /// That of the latest entry.
+    pub fn offset(&self) -> ClockOffset {
+        self.steps.last().map(|&(_, offset)| offset).unwrap_or_default()
+    }
+
+    pub fn add_entry(&mut self, position: GroupTime, offset: ClockOffset) {
+        if offset != self.offset() {
+            self.steps.push((position, offset));
+        }
+        if self.steps.len() > MAX_RECORDS {
+            let (_, second) = self.steps.remove(1);
+            self.steps[0].1 = self.steps[0].1.max(second);
+        }
+    }
+
+    pub fn add_blackout(&mut self, mut span: Range<GroupTime>) {
+        span.start = self.blackouts.last().map_or(span.start, |last| last.end.max(span.start));
+        if !span.is_empty() {
+            self.blackouts.push(span);
+        }
+        if self.blackouts.len() > MAX_RECORDS {
+            self.blackouts[0].end = self.blackouts.remove(1).end;
+        }
+    }
+
+    pub fn date_of(&self, position: GroupTime) -> WallTime {
+        self.offset_at(position).date_at(position)
+    }
+
+    pub fn offset_at(&self, position: GroupTime) -> ClockOffset {
+        let step = self.steps.iter().rfind(|(from, _)| *from <= position);
+        step.map(|&(_, offset)| offset).unwrap_or_default()
+    }
+
+    /// The first position, from `earliest` on, at which a report can be dated `date` or later.
+    pub fn first_dated(&self, date: WallTime, earliest: GroupTime) -> GroupTime {
+        let first_in = |(span, offset): (Range<GroupTime>, ClockOffset)| {
+            // A step's own millisecond may also hold entries from before it.
+            Some(offset.time_at(date).max(span.start).max(earliest)).filter(|first| *first <= span.end)
+        };
+        self.spans().find_map(first_in).expect("the last span has no end")
+    }
+
+    /// The position before which reports are old by both measures, so that no one kind of wrong clock
+    /// can hurry them. `retention` may come from an era that is ahead of our own `now`.
+    pub fn expire_before(&self, retention: &Retention, now: GroupTime) -> GroupTime {
+        let age = Duration::from_secs(retention.age_s);
+        self.measured_back(now.min(retention.expire_before + age), age)
+            .min(self.dated_before(retention.dated_before))
+    }
+
+    /// The position since which the group had run for `age` at `now`. A cold start with fast clocks looks
+    /// just like a long blackout, so blackouts age nothing.
+    fn measured_back(&self, now: GroupTime, age: Duration) -> GroupTime {
+        let past = self.blackouts.iter().rev().filter(|blackout| blackout.start < now);
+        past.fold(now - age, |position, blackout| match blackout.end.min(now) {
+            end if position < end => position - end.since(blackout.start),
+            _ => position,
+        })
+    }
+
+    /// Just after the last position that is dated before `date`. Reports before it are older still,
+    /// whatever their dates say, so those dated in the future hold nothing up.
+    fn dated_before(&self, date: WallTime) -> GroupTime {
+        let ends = self.spans().map(|(span, offset)| span.start..offset.time_at(date).min(span.end));
+        ends.filter(|old| !old.is_empty()).map(|old| old.end).max().unwrap_or_default()
+    }
+
+    /// The positions that each offset applies to, in order.
+    fn spans(&self) -> impl Iterator<Item = (Range<GroupTime>, ClockOffset)> {
+        let starts = [Default::default()].into_iter().chain(self.steps.iter().copied());
+        let ends = self.steps.iter().map(|&(from, _)| from).chain([GroupTime(u64::MAX)]);
+        starts.zip(ends).map(|((start, offset), end)| (start..end, offset))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AGE_S: u64 = 10;
+
+    fn expire_before(calendar: &Calendar, time: u64, date: u64) -> u64 {
+        let (expire_before, dated_before) = (GroupTime(time - AGE_S * 1000), WallTime(date - AGE_S * 1000));
+        calendar.expire_before(&Retention { age_s: AGE_S, expire_before, dated_before }, GroupTime(time)).0
+    }
+
+    /// The group stops at 100 s, starts at once with clocks 900 s fast, and they are mended 5 s later.
+    fn started_fast() -> Calendar {
+        let mut calendar = Calendar::default();
+        calendar.add_blackout(GroupTime(100_000)..GroupTime(1_000_000));
+        calendar.add_entry(GroupTime(1_005_000), ClockOffset(-900_000));
+        calendar
+    }
+
+    #[test]
+    fn a_start_with_fast_clocks_neither_hurries_reports_nor_keeps_later_ones_too_long() {
+        assert_eq!(expire_before(&started_fast(), 1_004_000, 1_004_000), 94_000);
+        assert_eq!(expire_before(&started_fast(), 1_016_000, 116_000), 1_006_000);
+    }
+
+    #[test]
+    fn a_leap_of_group_time_hurries_nothing() {
+        assert_eq!(expire_before(&Calendar::default(), 1_000_000, 100_000), 90_000);
+    }
+
+    #[test]
+    fn a_date_that_came_twice_is_found_at_its_first_coming() {
+        let first = |date, earliest| started_fast().first_dated(WallTime(date), GroupTime(earliest)).0;
+        assert_eq!([first(50_000, 0), first(1_002_000, 0)], [50_000, 1_002_000]);
+        assert_eq!([first(1_002_000, 1_006_000), first(1_006_000, 0)], [1_902_000, 1_906_000]);
+    }
+
+    #[test]
+    fn a_calendar_that_has_overflowed_errs_towards_starting_early() {
+        let mut calendar = Calendar::default();
+        let steps = (1..=2 * MAX_RECORDS as u64)
+            .map(|nth| (GroupTime(nth * 1000), ClockOffset(nth as i64 % 7 * 300)));
+        steps.clone().for_each(|(position, offset)| calendar.add_entry(position, offset));
+
+        assert_eq!(calendar.steps.len(), MAX_RECORDS);
+        for (position, offset) in steps {
+            assert!(calendar.first_dated(offset.date_at(position), GroupTime(0)) <= position);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Turns a stretch of a shard's log into a segment's reports and the next roll, away from the loop.
+//!
+//! Entries are sorted by session, as a segment and a roll are. So a single merge of them all writes the
+//! segment and brings every session up to date. That is the only work that a follower does on a session.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use keys::{ClockOffset, GroupTime};
+use wire::SessionId;
+
+use super::{
+    LoggedReport,
+    entry::{Record, Records},
+    roll,
+    session::Session,
+};
+use crate::{Checkpoint, prefetch::prefetch};
+
+/// The processor cannot follow hundreds of entries at once by itself. This is a few typical records.
+const PREFETCH_BYTES: usize = 384;
+
+/// A roll that may be yet to be made. A log's cuts are made in order, so each finds the last one's.
+pub(super) type LaterRoll = Arc<OnceLock<Bytes>>;
+
+#[derive(Clone)]
+pub struct Cut {
+    pub entries: Vec<Bytes>,
+    /// As it will be, but for its roll.
+    pub checkpoint: Checkpoint,
+    pub(super) before: LaterRoll,
+    pub(super) after: LaterRoll,
+}
+
+impl Cut {
+    /// A cut that waits on no other: `checkpoint` has the roll from before `entries`.
+    pub fn new(entries: Vec<Bytes>, checkpoint: Checkpoint) -> Self {
+        let before = Arc::new(checkpoint.roll.clone().into());
+        Self { entries, checkpoint, before, after: LaterRoll::default() }
+    }
+
+    /// Shows `save` every report in order of key, and returns the finished checkpoint.
+    ///
+    /// # Panics
+    /// If the log's cut before this one has not been made. A disk that fails one must make no more.
+    pub fn make<E>(&self, mut save: impl FnMut(LoggedReport<'_>) -> Result<(), E>) -> Result<Checkpoint, E> {
+        let before = self.before.get().expect("a log's cuts are made in order");
+        let mut old = roll::rows(before);
+        let mut new = Vec::with_capacity(old.len() + old.len() / 16);
+        let mut records = Merge::of(&self.entries);
+        while let Some(id) = records.next_session() {
+            let untouched = old.iter().take_while(|row| roll::id_in(row) < id).count();
+            new.extend_from_slice(old.split_off(..untouched).expect("they were counted"));
+            assert!(new.last().is_none_or(|row| roll::id_in(row) < id), "an entry is out of order");
+            let mut session = Session::default();
+            if let [row, rest @ ..] = old
+                && roll::id_in(row) == id
+            {
+                (session, old) = (roll::decode(row), rest);
+            }
+            while let Some((record, time, offset)) = records.take_if_of(id) {
+                session.apply(&record, time);
+                record.reports(time, offset).try_for_each(&mut save)?;
+            }
+            roll::encode(id, &session, new.push_mut([0; _]));
+        }
+        new.extend_from_slice(old);
+        let roll = self.after.get_or_init(|| new.into_flattened().into()).clone();
+        Ok(Checkpoint { roll, ..self.checkpoint.clone() })
+    }
+}
+
+/// The records of many entries, in order of session and then as the log has them.
+struct Merge<'a> {
+    entries: Vec<Records<'a>>,
+    heads: BinaryHeap<Head>,
+}
+
+/// An entry's next session and then the entry's place, as one number because that compares without a branch.
+type Head = Reverse<u128>;
+
+fn head(place: usize, entry: &Records<'_>) -> Option<Head> {
+    entry.next_session().map(|session| Reverse(u128::from(session.0) << 64 | place as u128))
+}
+
+impl<'a> Merge<'a> {
+    fn of(entries: &'a [Bytes]) -> Self {
+        let mut entries =
+            Vec::from_iter(entries.iter().map(|entry| Records::of(entry).expect("it was applied")));
+        entries.iter_mut().for_each(|entry| entry.commands().for_each(drop));
+        let heads = entries.iter().enumerate().filter_map(|(place, entry)| head(place, entry)).collect();
+        Self { entries, heads }
+    }
+
+    fn next_session(&self) -> Option<SessionId> {
+        self.heads.peek().map(|Reverse(head)| SessionId((head >> 64) as u64))
+    }
+
+    #[inline]
+    fn take_if_of(&mut self, session: SessionId) -> Option<(Record<'a>, GroupTime, ClockOffset)> {
+        self.next_session().filter(|next| *next == session)?;
+        let mut first = self.heads.peek_mut()?;
+        let place = first.0 as u64 as usize;
+        let entry = &mut self.entries[place];
+        let record = entry.next_committed()?;
+        prefetch(entry.rest.get(..PREFETCH_BYTES).unwrap_or(entry.rest));
+        match head(place, entry) {
+            Some(next) => *first = next,
+            None => drop(PeekMut::pop(first)),
+        }
+        Some((record, entry.time, entry.offset))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::ServerId;
+    use rand::{Rng, SeedableRng};
+    use wire::{Generation, ShardId};
+
+    use super::*;
+    use crate::shard::{Command, Index, Recent, Run, entry::Draft};
+
+    const SESSIONS: u64 = 40;
+
+    /// Followers and leaders work sessions out in different ways, and a failover goes from one to the other.
+    #[test]
+    fn a_replica_that_only_cuts_knows_all_that_a_leader_does() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        let mut recent = Recent::new(ShardId(0), usize::MAX, None);
+        let mut leader = Index::of(&recent);
+        let (mut next, mut run) = ([0; SESSIONS as usize], Vec::new());
+        let mut waiting = Vec::new();
+        for second in 1..=200 {
+            let mut draft = Draft::after(GroupTime(second * 1000 - 1), ClockOffset(0));
+            for _ in 0..rng.random_range(1..20) {
+                let session = SessionId(rng.random_range(0..SESSIONS));
+                let record = match rng.random_range(0..20) {
+                    0 => Record::Command(Command::GrantNonces),
+                    1 => Record::Revoke { session },
+                    2 => Record::Open { session, generation: Generation(second), supports: second as u16 },
+                    _ => {
+                        let (count, next) = (rng.random_range(1..4), &mut next[session.0 as usize]);
+                        *next += count;
+                        let payload = rng.random::<[u8; 9]>();
+                        let reports = Run::pack((0..count).map(|_| &payload[..]), &mut run);
+                        Record::Reports {
+                            session,
+                            first_seq: *next - count,
+                            via: ServerId(second as u16),
+                            reports,
+                        }
+                    }
+                };
+                draft.push(&record);
+            }
+            let entry = draft.finish();
+            leader.add(recent.push(entry.clone()), &entry);
+
+            if rng.random_ratio(1, 4) {
+                let (at, state, roll) = Default::default();
+                waiting.push(recent.cut(Checkpoint { at, cuts: recent.cuts + 1, state, roll }));
+            }
+            // Often several cuts are waiting for the disk.
+            for cut in waiting.extract_if(.., |_| second % 10 == 0) {
+                let mut saved = Vec::new();
+                let save = |report: LoggedReport<'_>| {
+                    saved.push(report.key());
+                    Ok::<_, ()>(())
+                };
+                cut.make(save).unwrap();
+                let mut logged = Vec::from_iter(
+                    cut.entries.iter().flat_map(|it| crate::reports_in(it).map(|it| it.key())),
+                );
+                logged.sort();
+                assert_eq!(saved, logged);
+                recent.release(cut.checkpoint.cuts);
+            }
+            let successor = Index::of(&recent);
+            (0..SESSIONS).map(SessionId).for_each(|id| assert_eq!(successor.session(id), leader.session(id)));
+        }
+        assert!(recent.cuts_written() > 20);
+    }
+}

@@ -1,0 +1,227 @@
+//! One shard's part of the feed: what comes after a cursor.
+//!
+//! A reader that keeps up is given whole milliseconds from the log. One that has fallen behind the log
+//! is given a *window*, as wide as a segment, in the segment's own order. Either way a session's reports
+//! come in order, since their times never fall and each window is finished before the next is begun.
+
+use keys::{GroupTime, WallTime};
+use directory::Manifest;
+
+use super::{calendar::Calendar, recent::Recent, reports_in, timeline::Timeline};
+use crate::{Batch, Cursor, FeedPage, Refusal, ReportKey, Scan, interface::PartlyRead};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Feed<'a> {
+    pub timeline: &'a Timeline,
+    pub manifest: &'a Manifest,
+    pub calendar: &'a Calendar,
+    pub recent: &'a Recent,
+    /// No more reports can have a position before this, by this leader or by any other.
+    pub closed_before: GroupTime,
+    /// See [`FeedPage::end`].
+    pub end: Option<GroupTime>,
+}
+
+pub(crate) enum Next {
+    Page(FeedPage),
+    /// The disk has the reports, and [`Window::page`] takes what it finds.
+    OnDisk(Window, Scan),
+    /// The window was begun on a replica that had applied or written more than this one has yet.
+    Later,
+}
+
+/// A page but for its reports.
+pub(crate) struct Window {
+    start: Cursor,
+    until: GroupTime,
+    end: Option<GroupTime>,
+    history_starts: WallTime,
+}
+
+impl Window {
+    /// `stopped_after` is `None` if these reports finish the window.
+    pub fn page(&self, reports: Batch, stopped_after: Option<ReportKey>) -> FeedPage {
+        let next = match stopped_after {
+            Some(last) => Cursor { partly_read: Some(PartlyRead { until: self.until, last }), ..self.start },
+            None => Cursor::new(self.start.shard, self.until),
+        };
+        FeedPage { reports, next, end: self.end, history_starts: self.history_starts }
+    }
+}
+
+impl Feed<'_> {
+    /// A page ends with the first report, or millisecond of reports, that takes it to `most_bytes`.
+    pub fn after(&self, mut cursor: Cursor, most_bytes: usize) -> Result<Next, Refusal> {
+        let Self { timeline, recent, .. } = *self;
+        let history_starts = self.history_starts();
+        let is_new = cursor.from == GroupTime(0) && cursor.partly_read.is_none();
+        if is_new && cursor.since.is_none_or(|date| date >= history_starts) {
+            cursor.from = timeline.starts;
+        } else if cursor.from < timeline.starts {
+            return Err(Refusal::Expired { shard: cursor.shard, history_starts });
+        }
+        if let Some(date) = cursor.since {
+            let first = self.calendar.first_dated(date, cursor.from);
+            // Until the log gets there, a step of the clocks could bring that date sooner.
+            if first >= self.closed_before {
+                let next = Cursor { from: cursor.from.max(self.closed_before).max(GroupTime(1)), ..cursor };
+                return Ok(Next::Page(FeedPage {
+                    reports: Batch::default(),
+                    next,
+                    end: self.end,
+                    history_starts,
+                }));
+            }
+            cursor = Cursor::new(cursor.shard, first);
+        }
+        let (first_cut, written) = (timeline.cut_at(cursor.from), recent.cuts_written());
+        let on_disk = |until, end_cut| {
+            let after = cursor.partly_read.map(|partly| partly.last);
+            let scan = Scan { cuts: first_cut..end_cut, positions: cursor.from..until, after, most_bytes };
+            Next::OnDisk(self.window(cursor, until), scan)
+        };
+
+        let Some(PartlyRead { until, .. }) = cursor.partly_read else {
+            // A narrower window would have to pass over the whole of the segment too.
+            let segment = self.manifest.holding(first_cut).filter(|_| first_cut < written);
+            return Ok(match segment.map(|segment| segment.id.flushes().end.min(written)) {
+                Some(end_cut) => on_disk(timeline.end_of(end_cut - 1), end_cut),
+                None => Next::Page(self.whole_milliseconds(cursor, most_bytes)),
+            });
+        };
+        let last_cut = timeline.cut_at(GroupTime(until.0.saturating_sub(1)));
+        let in_one_segment = self.manifest.overlapping(first_cut..last_cut + 1).len() <= 1;
+        if until <= cursor.from
+            || !in_one_segment && self.end.is_some()
+            || self.end.is_some_and(|end| until > end)
+        {
+            Err(Refusal::ForeignCursor)
+        } else if until > timeline.end || !in_one_segment {
+            Ok(Next::Later)
+        } else if last_cut < written {
+            Ok(on_disk(until, last_cut + 1))
+        } else if until.0 == cursor.from.0 + 1 {
+            Ok(Next::Page(self.part_of_a_millisecond(cursor, most_bytes)))
+        } else {
+            Ok(Next::Later)
+        }
+    }
+
+    fn window(&self, start: Cursor, until: GroupTime) -> Window {
+        Window { start, until, end: self.end, history_starts: self.history_starts() }
+    }
+
+    fn history_starts(&self) -> WallTime {
+        match self.timeline.starts {
+            GroupTime(0) => WallTime(0),
+            position => self.calendar.date_of(position),
+        }
+    }
+
+    fn whole_milliseconds(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
+        // Time 0 stands for the oldest report kept, so a reader left there would never be told of an expiry.
+        let mut until = self.closed_before.max(cursor.from).max(GroupTime(1));
+        let (mut reports, mut entry_bytes) = (Vec::new(), 0);
+        // The millisecond being read, and where its reports begin.
+        let mut open = (cursor.from, 0);
+        for (time, entry) in self.recent.entries_in(cursor.from..until) {
+            if time > open.0 {
+                if reports.len().max(entry_bytes) >= most_bytes {
+                    until = time;
+                    break;
+                }
+                open = (time, reports.len());
+            }
+            entry_bytes += entry.len();
+            reports_in(entry).for_each(|report| Batch::put(&report, &mut reports));
+            if reports.len() > 2 * most_bytes {
+                if open.1 == 0 {
+                    return self.part_of_a_millisecond(Cursor::new(cursor.shard, time), most_bytes);
+                }
+                reports.truncate(open.1);
+                until = time;
+                break;
+            }
+        }
+        self.window(cursor, until).page(Batch(reports.into()), None)
+    }
+
+    /// A flood of backlogs can put megabytes in one millisecond. The log's order within it will be lost
+    /// at the next cut, so it is given in a segment's order.
+    fn part_of_a_millisecond(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
+        let until = GroupTime(cursor.from.0 + 1);
+        let read = cursor.partly_read.map(|partly| partly.last);
+        let all = self.recent.entries_in(cursor.from..until).flat_map(|(_, entry)| reports_in(entry));
+        let mut unread: Vec<_> = all.filter(|report| Some(report.key()) > read).collect();
+        unread.sort_unstable_by_key(|report| report.key());
+
+        let mut reports = Vec::new();
+        let stopped_after = unread.iter().find_map(|report| {
+            Batch::put(report, &mut reports);
+            (reports.len() >= most_bytes).then(|| report.key())
+        });
+        self.window(cursor, until).page(Batch(reports.into()), stopped_after)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::ShardId;
+
+    use super::*;
+    use crate::shard::{
+        Command,
+        entry::{Draft, Record, Records},
+    };
+
+    #[test]
+    fn a_reader_that_began_on_an_empty_log_is_still_told_of_an_expiry() {
+        let (mut timeline, recent) = (Timeline::default(), &Recent::new(ShardId(0), 1 << 20, None));
+        let calendar = &Calendar::default();
+        let after = |timeline: &_, cursor| {
+            Feed {
+                timeline,
+                manifest: &Manifest::default(),
+                calendar,
+                recent,
+                closed_before: GroupTime(0),
+                end: None,
+            }
+            .after(cursor, 1)
+        };
+        let Ok(Next::Page(page)) = after(&timeline, Cursor::new(ShardId(0), GroupTime(0))) else { panic!() };
+
+        timeline.add_reports(GroupTime(5));
+        timeline.cut(GroupTime(9));
+
+        assert!(matches!(after(&timeline, page.next), Err(Refusal::Expired { .. })));
+    }
+
+    #[test]
+    fn a_new_leader_with_a_slow_clock_adds_nothing_to_a_millisecond_that_readers_have_left() {
+        let mut draft = Draft::after(GroupTime(100), Default::default());
+        draft.follow_clock(GroupTime(98), Default::default());
+        draft.push(&Record::Command(Command::Cut));
+        assert_eq!(Records::of(&draft.finish()).unwrap().time, GroupTime(101));
+    }
+
+    #[test]
+    fn a_window_beyond_the_last_report_is_refused_once_a_quorum_has_confirmed_that_it_is_the_last() {
+        let cursor: Cursor = "v1-0-50-90-0000000000000abc-7".parse().unwrap();
+        let (mut timeline, recent) = (Timeline::default(), Recent::new(cursor.shard, 1 << 20, None));
+        timeline.add_reports(GroupTime(60));
+        let calendar = &Calendar::default();
+        let manifest = &Manifest::default();
+        let feed = |end| Feed {
+            timeline: &timeline,
+            manifest,
+            calendar,
+            recent: &recent,
+            closed_before: timeline.end,
+            end,
+        };
+
+        assert!(matches!(feed(None).after(cursor, 1), Ok(Next::Later)));
+        assert!(matches!(feed(Some(timeline.end)).after(cursor, 1), Err(Refusal::ForeignCursor)));
+    }
+}

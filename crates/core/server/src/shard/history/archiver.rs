@@ -1,0 +1,258 @@
+//! The leader's part in archiving: it decides what is due, has it uploaded, and looks after what is there.
+//!
+//! ```text
+//! old enough ──▶ flushed ──▶ compacted ──▶ uploaded ──▶ read back ──▶ in the log ──▶ local pieces deleted
+//! ```
+//!
+//! Nothing waits for any of these steps. While one cannot be taken, history simply stays where it is.
+
+use std::{sync::Arc, time::Duration};
+
+use keys::GroupTime;
+use directory::{Archive, Manifest, ManifestChange, Object, Segment, SegmentId};
+use rand::seq::IteratorRandom;
+use replication::Replica;
+use wire::ShardId;
+
+use super::{Coordinator, bad_objects::BadObjects, compaction, upload::Upload};
+use crate::{
+    ArchiveProgress, Job, Outbox, Sweep, SweptAsOf, Transferred,
+    local::Local,
+    shard::{Command, Shard, State},
+};
+
+/// Sweeps are as far apart as the archive's age, within these. Each lists the shard's objects and reads one.
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// After one that found damage, so that `status` soon shows a repair. The wait after one that has not been heard
+/// of, because it failed or the disk was busy with another, doubles up to this.
+const SWEEP_RETRY: Duration = Duration::from_secs(300);
+/// A seal and a compaction take a minute or two. Without room they never come, and it is the archive that would
+/// make room. So after as long as the archive's age, within these, segments are uploaded as they are.
+const MIN_COMPACTION_WAIT: Duration = Duration::from_secs(10);
+const MAX_COMPACTION_WAIT: Duration = Duration::from_secs(600);
+/// If there are more, the store itself has gone, and their names add nothing.
+const MAX_DAMAGED_SHOWN: usize = 16;
+
+pub(crate) struct Archiver {
+    shard: ShardId,
+    upload: Option<Upload>,
+    /// The last segment whose upload failed, and why.
+    obstacle: Option<(SegmentId, String)>,
+    /// Why the last sweep left objects that it should have deleted.
+    undeleted: Option<String>,
+    /// How many flushes the shard had when we last asked for one.
+    flush_asked_at: Option<u64>,
+    compaction_wait: compaction::Wait,
+    pub bad_objects: BadObjects,
+    last_sweep: Option<LastSweep>,
+}
+
+struct LastSweep {
+    began: Duration,
+    as_of: SweptAsOf,
+    /// How many in a row, up to this one, have not been heard of.
+    unanswered: u32,
+}
+
+impl Shard {
+    /// Call on every tick.
+    pub fn archive(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        let directory = local.directory().clone();
+        let (Some(archive), Some(archiver), Some(coordinator), Some(stamp)) =
+            (&directory.archive, &mut self.archiver, &self.coordinator, local.stamp())
+        else {
+            return;
+        };
+        if !local.holds_lease(replica) || !replica.can_propose() || replica.is_short() {
+            return;
+        }
+        let (state, time) = (&self.state, stamp.time());
+        // Our directory may also be older than the last leader's.
+        let is_active = archive.epoch == state.manifest.archive_epoch && !archive.paused;
+        let mut is_flush_due = false;
+        let change = if is_active {
+            let (flushes, is_old) = (state.manifest.flushes(), |opened| opened + archive.after() <= time);
+            is_flush_due = self.recent.has_uncut_reports()
+                && self.recent.opened().is_some_and(is_old)
+                && archiver.flush_asked_at.replace(flushes) != Some(flushes);
+            archiver.sweep_if_due(archive, &state.manifest, replica.position().generation, local, out);
+            archiver.advance(archive, state, time, coordinator, local)
+        } else {
+            (archiver.upload, archiver.obstacle) = (None, None);
+            (archive.epoch > state.manifest.archive_epoch)
+                .then_some(ManifestChange::ArchiveEpoch(archive.epoch))
+        };
+        if is_flush_due && let Some((leader, grounds)) = self.preside(replica, local) {
+            leader.command(Command::Cut, &grounds);
+        }
+        self.change_manifest(replica, local, |shard, _| {
+            shard.coordinator.as_mut()?.take_if_idle(vec![change?])
+        });
+    }
+
+    pub(in crate::shard) fn archive_progress(&self, local: &Local) -> ArchiveProgress {
+        let (manifest, directory) = (&self.state.manifest, local.directory());
+        let behind = || {
+            let due = due_at(manifest.next_to_archive()?, directory.archive.as_ref()?, &self.state);
+            Some(local.stamp()?.time().since(due))
+        };
+        let damaged = self.archiver.iter().flat_map(|archiver| archiver.bad_objects.damaged(manifest));
+        let refused = self.archiver.as_ref().and_then(|archiver| archiver.bad_objects.refused(manifest));
+        ArchiveProgress {
+            epoch: manifest.archive_epoch,
+            bytes: manifest.objects().map(|(_, bytes)| bytes).sum(),
+            behind_s: behind().unwrap_or_default().as_secs(),
+            obstacle: self.archiver.as_ref().and_then(Archiver::obstacle),
+            damaged: damaged
+                .take(MAX_DAMAGED_SHOWN)
+                .map(|object| object.path(directory.group, self.id))
+                .collect(),
+            refused: refused.map(|(object, _)| object.path(directory.group, self.id)),
+        }
+    }
+}
+
+impl Archiver {
+    pub fn new(shard: ShardId, manifest: &Manifest) -> Self {
+        Self {
+            shard,
+            upload: None,
+            obstacle: None,
+            undeleted: None,
+            flush_asked_at: None,
+            compaction_wait: compaction::Wait::default(),
+            bad_objects: BadObjects::in_manifest(manifest),
+            last_sweep: None,
+        }
+    }
+
+    /// Takes the oldest local segment a step further, and returns the change to the manifest that this needs.
+    fn advance(
+        &mut self,
+        archive: &Archive,
+        state: &State,
+        time: GroupTime,
+        coordinator: &Coordinator,
+        local: &mut Local,
+    ) -> Option<ManifestChange> {
+        let manifest = &*state.manifest;
+        let due = manifest.next_to_archive().filter(|segment| due_at(segment, archive, state) <= time);
+        let max_wait = archive.after().clamp(MIN_COMPACTION_WAIT, MAX_COMPACTION_WAIT);
+        let may_go = self.compaction_wait.is_over(manifest, due, local.now, max_wait);
+        let ready =
+            due.filter(|_| may_go).and_then(|it| Some((it, coordinator.seal_to_archive(it, manifest)?)));
+        let Some((segment, seal)) = ready else {
+            self.wait_for(due.map(|it| it.id));
+            // One object for all that the shard has flushed so far, instead of one for each flush.
+            return due
+                .filter(|it| it.id.last >= manifest.compact_before)
+                .map(|_| ManifestChange::CompactBefore(manifest.flushes()));
+        };
+        let segment = &Segment { seal: Some(seal), ..*segment };
+        self.upload.take_if(|upload| !upload.is_of(segment, archive.epoch));
+        let upload = self.upload.get_or_insert_with(|| Upload::new(self.shard, *segment, archive.epoch));
+        upload.advance(seal.holders, &coordinator.silent(local.layout()), local);
+        upload.commit().inspect(|_| self.obstacle = None)
+    }
+
+    pub fn on_transferred(&mut self, id: u64, outcome: Transferred, now: Duration) {
+        if let Some(upload) = &mut self.upload
+            && let Some(why) = upload.on_outcome(id, outcome, now)
+        {
+            self.obstacle = Some((upload.segment(), why));
+        }
+    }
+
+    /// Nothing can be uploaded yet. A failure stands only while the reports that it held up are still `due`:
+    /// if retention takes each segment before its turn, no later upload will come to clear it.
+    fn wait_for(&mut self, due: Option<SegmentId>) {
+        self.upload = None;
+        self.obstacle.take_if(|(failed, _)| due.is_none_or(|due| due.first > failed.last));
+    }
+
+    fn obstacle(&self) -> Option<String> {
+        self.obstacle.as_ref().map(|(_, why)| why).or(self.undeleted.as_ref()).cloned()
+    }
+
+    fn sweep_if_due(
+        &mut self,
+        archive: &Archive,
+        manifest: &Arc<Manifest>,
+        generation: u32,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let as_of = (archive.epoch, manifest.first_kept(), generation);
+        let usual = archive.after().clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
+        let is_due = self.last_sweep.as_ref().is_none_or(|last| {
+            let is_clean = self.undeleted.is_none() && self.bad_objects.damaged(manifest).next().is_none();
+            let interval = match last.unanswered {
+                _ if last.as_of != as_of => MIN_SWEEP_INTERVAL,
+                0 if is_clean => usual,
+                0 => SWEEP_RETRY,
+                tries => SWEEP_RETRY.min(MIN_SWEEP_INTERVAL * (1 << tries.min(16))),
+            };
+            local.now >= last.began + interval.min(usual)
+        });
+        if !is_due {
+            return;
+        }
+        // Not at a failover, when many leaders are new at once, nor at every step of retention.
+        let is_routine = self.last_sweep.as_ref().is_some_and(|last| local.now >= last.began + usual);
+        let sample = is_routine.then(|| manifest.objects().choose(&mut local.rng)).flatten();
+        let to_read = self.bad_objects.damaged(manifest).chain(sample.map(|(object, _)| object)).collect();
+        out.jobs.push(Job::Sweep(Sweep {
+            shard: self.shard,
+            epoch: archive.epoch,
+            manifest: manifest.clone(),
+            generation,
+            to_read,
+        }));
+        let earlier = self.last_sweep.as_ref().filter(|last| last.as_of == as_of);
+        let unanswered = 1 + earlier.map_or(0, |last| last.unanswered);
+        self.last_sweep = Some(LastSweep { began: local.now, as_of, unanswered });
+    }
+
+    pub fn on_swept(
+        &mut self,
+        as_of: SweptAsOf,
+        damaged: Vec<Object>,
+        intact: &[Object],
+        undeleted: Option<String>,
+    ) {
+        self.bad_objects.on_swept(damaged, intact);
+        // One that was ordered earlier knew nothing of what has expired since.
+        self.last_sweep.iter_mut().filter(|last| last.as_of == as_of).for_each(|last| last.unanswered = 0);
+        self.undeleted = undeleted;
+    }
+}
+
+/// When its newest report will be old enough.
+fn due_at(segment: &Segment, archive: &Archive, state: &State) -> GroupTime {
+    state.timeline.end_of(segment.id.last) + archive.after()
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::Milestone;
+
+    use super::*;
+
+    #[test]
+    fn a_failed_upload_is_reported_only_while_its_reports_are_still_due() {
+        let mut manifest = Manifest::default();
+        let [failed, next] = [1, 2].map(|index| manifest.flush(Milestone { term: 1, index }));
+        let mut archiver = Archiver::new(ShardId(0), &manifest);
+        archiver.obstacle = Some((failed, "the store is down".into()));
+
+        let compacted = SegmentId { first: failed.first, ..next };
+        for due in [failed, compacted] {
+            archiver.wait_for(Some(due));
+            assert!(archiver.obstacle().is_some());
+        }
+        // It has expired, and the next segment is waiting for a compaction.
+        archiver.wait_for(Some(next));
+        assert_eq!(archiver.obstacle(), None);
+    }
+}

@@ -1,0 +1,518 @@
+//! The judge of a shard's packets: where "at most once" and "no gaps" are decided.
+//!
+//! A leader begins only once it has applied all that its predecessors left, and nobody else writes
+//! while its term lasts. So it knows exactly what the state will be when its own entries commit, and
+//! judges against that. A replay therefore never reaches the log.
+//!
+//! One rule makes that safe: **nothing is told to anyone until everything accepted before it has
+//! committed**, that is, until it is on three servers in two sites.
+
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    mem,
+    time::Duration,
+};
+
+use keys::{ClockOffset, GroupTime, WallTime};
+use directory::LogId;
+use replication::Replica;
+use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
+
+use super::{
+    BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
+    compression::Compression,
+    entry::{Draft, Record},
+    epochs::{Epochs, Grace},
+    meter::Meter,
+    refusals::Refusals,
+    reorder::{Held, Reorder},
+    retirement::Retirement,
+    room::{Admission, Room},
+    session::Session,
+    state::State,
+};
+use crate::{
+    ProbeRefusal, Refusal,
+    clock::{Era, Stamp},
+    local::Local,
+    overload::Class,
+    peers::{Asker, Call, Reply, Told},
+};
+
+/// Replays add no bytes to the log, so what waits for a commit needs a bound of its own.
+const MAX_WITHHELD: usize = 200_000;
+const FULL_ENTRY_BYTES: usize = 1 << 20;
+
+pub(crate) struct Leader {
+    pub term: u64,
+    /// As it will be once all that has been accepted commits.
+    pub ledger: Ledger,
+    /// Likewise, for the sessions that are about to change, each with the last draft to change it.
+    sessions: BySession<(Session, u64)>,
+    grace: Grace,
+    reorder: Reorder,
+    pub refusals: Refusals,
+    pub meter: Meter,
+    draft: Draft,
+    /// The length of the draft, if it began with a probe.
+    lone_probe_bytes: Option<usize>,
+    pub admission: Admission,
+    compression: Compression,
+    /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
+    is_pressed: bool,
+    /// What waits for the draft, and for each entry before it that has yet to commit.
+    drafted: Withheld,
+    proposed: VecDeque<(replication::Index, Withheld)>,
+    withheld_count: usize,
+}
+
+#[derive(Default)]
+struct Withheld {
+    draft: u64,
+    /// `None` if there was no entry to propose.
+    proposed_at: Option<Duration>,
+    sessions: Vec<SessionId>,
+    tells: Vec<(Asker, Told)>,
+}
+
+/// What a judgement depends on, besides the packet.
+pub(crate) struct Grounds<'a> {
+    pub state: &'a State,
+    pub index: &'a Index,
+    /// Monotonic.
+    pub now: Duration,
+    pub time: GroupTime,
+    pub date: WallTime,
+    pub epochs: Epochs,
+    pub room: Room,
+    pub out_of_space: bool,
+}
+
+impl Leader {
+    pub fn new(term: u64, state: &State, local: &Local) -> Self {
+        Self {
+            term,
+            ledger: state.ledger.clone(),
+            sessions: BySession::default(),
+            grace: Grace::default(),
+            reorder: Reorder::default(),
+            refusals: Refusals::default(),
+            meter: Meter::new(local.directory().quota),
+            draft: Draft::after(state.time, state.calendar.offset()),
+            lone_probe_bytes: None,
+            admission: Admission::new(local.now),
+            compression: Compression::default(),
+            is_pressed: false,
+            drafted: Withheld::default(),
+            proposed: VecDeque::new(),
+            withheld_count: 0,
+        }
+    }
+
+    pub fn epochs(&self, time: GroupTime, local: &Local) -> Epochs {
+        Epochs::new(&self.ledger, self.grace.steps(local.now), &local.directory().schedule, time)
+    }
+
+    /// Comes before anything is drafted. The calendar takes the span that leads up to an era's first entry for
+    /// a blackout, so that entry must be dated in the new era, and must be the first that is.
+    pub fn follow_clock(&mut self, stamp: Stamp, date: WallTime, local: &Local) {
+        let (offset_before, offset) = (self.draft.offset(), ClockOffset::between(stamp.time(), date));
+        self.draft.follow_clock(stamp.time(), offset);
+
+        let key = local.directory().seeds.handshake_key();
+        let has_begun = self.ledger.era != Era::default();
+        if has_begun && stamp.era != self.ledger.era {
+            if local.clock.has_counted_since(self.ledger.era) {
+                self.draft_command(Command::EnterEra(stamp.era));
+            } else {
+                self.end_keys(stamp, offset_before);
+            }
+        }
+        let are_too_old = self.ledger.retirement.is_some_and(|it| it.cannot_wait(offset));
+        if !has_begun || are_too_old || !self.ledger.has_reached(key) {
+            self.end_tickets(key, stamp.era);
+        }
+    }
+
+    /// Nobody knows how long a blackout lasted, so any key may be past its 10 s. Vehicles have been told of no
+    /// step beyond the present one, so one more, with no grace, ends the keys of every period.
+    fn end_keys(&mut self, stamp: Stamp, offset_before: ClockOffset) {
+        let retirement = Retirement::begin(self.ledger.retirement, offset_before, stamp.time());
+        self.grace = Grace::default();
+        self.draft_command(Command::Retire { era: stamp.era, retirement: Some(retirement) });
+    }
+
+    pub fn retire_tickets(&mut self, grounds: &Grounds<'_>) {
+        if let Some(due) = self.ledger.retirement.filter(|it| it.is_step_due(grounds.time)) {
+            self.grace.begin(grounds.now);
+            let (era, retirement) = (self.ledger.era, due.after_step(grounds.time));
+            self.command(Command::Retire { era, retirement }, grounds);
+        }
+    }
+
+    fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era) {
+        let series = Some(*key).filter(|key| !self.ledger.has_reached(key));
+        self.grace = Grace::default();
+        self.draft_command(Command::EndTickets { series, era });
+    }
+
+    /// After a write-off, skips every grant and every key that the lost entries could have got to.
+    /// It does not wait for the new series' seeds: until they come, no key is better than an old one.
+    pub fn allow_for_loss(&mut self, grounds: &Grounds<'_>, local: &Local) {
+        let count = local.layout().write_offs.count;
+        if count > self.ledger.write_offs() {
+            self.end_tickets(local.directory().latest_key(), self.ledger.era);
+            self.command(Command::WriteOff { count }, grounds);
+        }
+    }
+
+    /// Drafts what a call asks for. The reply, if there is to be one, must be withheld.
+    pub fn carry_out(&mut self, call: &Call, grounds: &Grounds<'_>, local: &Local) -> Option<Reply> {
+        match *call {
+            Call::GrantNonces => {
+                let grant = self.ledger.next_grant()?;
+                self.command(Command::GrantNonces, grounds);
+                return Some(Reply::Nonces { grant });
+            }
+            Call::Rekey { id } if self.ledger.rekeys.contains(&id) => {}
+            Call::Rekey { .. } if !self.ledger.may_rekey_in(grounds.epochs.period) => {
+                return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
+            }
+            Call::Rekey { id } => self.rekey(id, grounds, local),
+            Call::ReachSeries(series) if local.directory().seeds.series() >= series => {}
+            Call::Revoke { session } => self.revoke(session, grounds),
+            Call::ReplaceKey { session, public_key } => self.replace_key(session, public_key, grounds),
+            Call::Cut => self.command(Command::Cut, grounds),
+            _ => return None,
+        }
+        Some(Reply::Done)
+    }
+
+    fn rekey(&mut self, id: u64, grounds: &Grounds<'_>, local: &Local) {
+        self.grace.begin(local.now);
+        self.command(Command::Rekey { id, period: grounds.epochs.period }, grounds);
+    }
+
+    /// It takes [`Grounds`] because those are made only after [`Self::follow_clock`].
+    pub fn command(&mut self, command: Command, _: &Grounds<'_>) {
+        self.draft_command(command);
+    }
+
+    fn draft_command(&mut self, command: Command) {
+        self.ledger.apply(command);
+        self.draft.push(&Record::Command(command));
+    }
+
+    /// In a surge, room is taken as soon as it appears. So it is looked for with each batch, and not only on a tick.
+    pub fn look_for_room(&mut self, grounds: &Grounds<'_>) {
+        if self.withheld_count < MAX_WITHHELD {
+            self.admission.note(&grounds.room, self.draft.bytes(), grounds.now);
+        }
+    }
+
+    /// Drafts a probe if fresh reports are being accepted.
+    pub fn probe(&mut self, grounds: &Grounds<'_>, local: &Local) -> Result<(), ProbeRefusal> {
+        if grounds.out_of_space {
+            return Err(ProbeRefusal::OutOfSpace);
+        } else if !self.admission.admits_a_probe(grounds.now) {
+            return Err(ProbeRefusal::Overloaded);
+        } else if grounds.epochs.offer.series != local.directory().seeds.series() {
+            return Err(ProbeRefusal::NoKeys);
+        }
+        let is_alone = self.draft.is_empty();
+        self.command(Command::Probe, grounds);
+        self.lone_probe_bytes = is_alone.then(|| self.draft.bytes());
+        Ok(())
+    }
+
+    /// Notes all of `vehicles` or, if one is registered with another key, none. Nothing shows that a session
+    /// which connected before it was registered used this key, so for that only an admin's word will do.
+    pub fn register(
+        &mut self,
+        vehicles: &[(SessionId, Fingerprint)],
+        by_admin: bool,
+        grounds: &Grounds<'_>,
+    ) -> Reply {
+        let is_taken = |&&(id, key): &&_| self.session(id, grounds).public_key.is_some_and(|it| it != key);
+        if let Some(&(id, _)) = vehicles.iter().find(is_taken) {
+            return Reply::Answer(Err(Refusal::SessionTaken(id)));
+        }
+        for &(id, public_key) in vehicles {
+            let session = self.session(id, grounds);
+            if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
+                self.draft.push(&Record::Register { session: id, public_key });
+                self.change(id, Session { public_key: Some(public_key), ..session });
+            }
+        }
+        Reply::Done
+    }
+
+    /// A repeat changes nothing, so it neither fences off the new device nor undoes a later revocation.
+    fn replace_key(&mut self, id: SessionId, public_key: Fingerprint, grounds: &Grounds<'_>) {
+        let mut session = self.session(id, grounds);
+        if { session.public_key } != Some(public_key) {
+            self.meter.forgive(id);
+            let record = Record::ReplaceKey { session: id, public_key };
+            session.apply(&record, grounds.time);
+            self.draft.push(&record);
+            self.change(id, session);
+        }
+    }
+
+    fn revoke(&mut self, id: SessionId, grounds: &Grounds<'_>) {
+        let mut session = self.session(id, grounds);
+        if !mem::replace(&mut session.revoked, true) {
+            self.draft.push(&Record::Revoke { session: id });
+            self.change(id, session);
+        }
+    }
+
+    /// Judges one receiver's batch of packets and hellos.
+    pub fn judge(
+        &mut self,
+        asker: Asker,
+        batch: &[u8],
+        grounds: &Grounds<'_>,
+        log: LogId,
+        local: &mut Local,
+    ) {
+        self.look_for_room(grounds);
+        let batch: Vec<_> = Forwarded::all_in(batch).collect();
+        grounds.index.prefetch(batch.iter().map(Forwarded::session));
+        let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
+        for forwarded in batch {
+            let (list, verdict) = match forwarded {
+                _ if let Err(wait) = self.admit(asker, &forwarded, &grounds.room, local) => {
+                    (&mut refusals, Verdict::overloaded(wait))
+                }
+                Forwarded::Hello { session, public_key, by_root, .. } => {
+                    (&mut verdicts, self.greet(session, public_key, by_root, grounds))
+                }
+                Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, grounds) {
+                    Verdict::Gap { next } if self.reorder.hold(asker, id, packet, next, local.now) => {
+                        continue;
+                    }
+                    Verdict::Stale if grounds.epochs.offer == grounds.state.ledger.offer() => {
+                        (&mut refusals, Verdict::Stale)
+                    }
+                    verdict => (&mut verdicts, verdict),
+                },
+            };
+            list.push((forwarded.id(), verdict));
+            self.refusals.note(forwarded.session(), verdict, asker.origin.server, grounds.date);
+            self.judge_followers(forwarded.session(), verdict, grounds);
+        }
+        if mem::take(&mut self.is_pressed) {
+            local.pressed_at = Some(local.now);
+        }
+        let offer = grounds.epochs.offer;
+        if !verdicts.is_empty() {
+            self.withhold(asker, Told::Verdicts { offer, verdicts });
+        }
+        // "Not now" promises nothing, and nor does naming a step that has committed, so they need not wait.
+        if !refusals.is_empty() {
+            local.tell(log, asker, Told::Verdicts { offer, verdicts: refusals });
+        }
+    }
+
+    /// Takes a packet or a hello, or says how long its vehicle should wait.
+    fn admit(
+        &mut self,
+        asker: Asker,
+        forwarded: &Forwarded<'_>,
+        room: &Room,
+        local: &mut Local,
+    ) -> Result<(), Duration> {
+        let (class, reports, fits) = match forwarded {
+            // It writes nothing, and a refusal would throw away its curve work, at both ends.
+            Forwarded::Hello { .. } => (Class::Fresh, 0, true),
+            Forwarded::Packet { packet, .. } => {
+                let reports = packet.reports.count();
+                let class = Class::of(reports, packet.reports.0.len());
+                (class, reports, self.admission.fits(class, room, self.draft.bytes()))
+            }
+        };
+        if !fits || self.withheld_count >= MAX_WITHHELD {
+            Err(self.admission.refuse(class, local.now))
+        } else if class == Class::Backlog && asker.origin.server != local.me {
+            // Its receiver cannot know that our loop is behind. A fresh report that has come this far is nearly done.
+            local.shedder.admit(class, reports, local.now)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A hello only reads, so a replayed one changes nothing.
+    fn greet(&self, id: SessionId, public_key: Fingerprint, by_root: bool, grounds: &Grounds<'_>) -> Verdict {
+        let Session { revoked, public_key: registered, generation, position, .. } = self.session(id, grounds);
+        if revoked || registered.is_some_and(|registered| registered != public_key) {
+            return Verdict::Revoked;
+        }
+        // An enroller's word counts only once it is registered, which a revoked one cannot do. This may be
+        // an honest vehicle whose registration is still to come, so it is not told to give up.
+        if registered.is_none() && !by_root {
+            return Verdict::Superseded;
+        }
+        self.meter
+            .wait_for_ticket(id, grounds.now)
+            .map_or(Verdict::Known { generation: generation.get(), position }, Verdict::over_quota)
+    }
+
+    fn judge_packet(&mut self, asker: Asker, packet: Packet<'_>, grounds: &Grounds<'_>) -> Verdict {
+        let Packet { session: id, generation, epoch, first, supports, mut reports } = packet;
+        let mut session = self.session(id, grounds);
+        let (next, is_opening) = (session.position.next, !session.is_on(generation));
+        // A vehicle with a large quota needs many tickets, and has paid for them in reports.
+        let was_due_a_ticket = !session.has_numbers_for(MAX_REPORTS_PER_TICKET / 2);
+        if is_opening && generation.succeeds(session.generation.get()) {
+            session.open(generation, supports);
+        }
+        // An empty packet only asks for the position, so its sequence number means nothing.
+        let first = if reports.0.is_empty() { Some(next) } else { first.nearest(next) };
+        let already_saved = first.and_then(|first| next.checked_sub(first));
+        reports.by_ref().take(already_saved.unwrap_or(0) as usize).for_each(drop);
+        let new = reports.count() as u8;
+
+        if let Some(refusal) = grounds.epochs.refusal(epoch) {
+            return refusal;
+        } else if session.revoked {
+            return Verdict::Revoked;
+        } else if !session.is_on(generation) || !session.has_numbers_for(new.into()) {
+            return Verdict::Superseded;
+        } else if grounds.out_of_space && new > 0 {
+            return Verdict::DiskFull;
+        } else if let Some(wait) = self.meter.wait(id, grounds.now).filter(|_| new > 0) {
+            return Verdict::over_quota(wait);
+        }
+
+        if is_opening {
+            if !was_due_a_ticket {
+                self.meter.charge_ticket(id, grounds.now);
+            }
+            self.draft.push(&Record::Open { session: id, generation, supports });
+        }
+        let saves = already_saved.is_some() && new > 0;
+        if saves {
+            session.position = reports.fold(session.position, wire::Position::after);
+            self.is_pressed |= grounds.time <= session.heard_by();
+            self.meter.charge(id, reports, grounds.now);
+            self.admission.charge(Class::of(new.into(), reports.0.len()), reports.0.len(), grounds.now);
+            let via = asker.origin.server;
+            self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports });
+        }
+        if is_opening || saves {
+            self.change(id, session);
+        }
+        match already_saved {
+            Some(_) => Verdict::Saved { position: session.position, now: new },
+            None => Verdict::Gap { next },
+        }
+    }
+
+    /// Judges the held packets that were waiting for the one that got `verdict`.
+    fn judge_followers(&mut self, session: SessionId, verdict: Verdict, grounds: &Grounds<'_>) {
+        let Verdict::Saved { position, now: 1.. } = verdict else { return };
+        let mut next = position.next;
+        while let Some(held) = self.reorder.take_ready(session, next) {
+            if let Verdict::Saved { position, .. } = self.judge_held(&held, grounds) {
+                next = position.next;
+            }
+        }
+    }
+
+    /// Answers the held packets whose predecessors have not come.
+    pub fn judge_overdue(&mut self, grounds: &Grounds<'_>, local: &Local) {
+        while let Some(held) = self.reorder.take_overdue(local.now) {
+            self.judge_held(&held, grounds);
+        }
+    }
+
+    fn judge_held(&mut self, held: &Held, grounds: &Grounds<'_>) -> Verdict {
+        let verdict = self.judge_packet(held.asker, held.packet(), grounds);
+        self.refusals.note(held.packet().session, verdict, held.asker.origin.server, grounds.date);
+        self.withhold(
+            held.asker,
+            Told::Verdicts { offer: grounds.epochs.offer, verdicts: vec![(held.id, verdict)] },
+        );
+        verdict
+    }
+
+    fn session(&self, id: SessionId, grounds: &Grounds<'_>) -> Session {
+        let changing = self.sessions.get(&id).map(|(session, _)| *session);
+        changing.or_else(|| grounds.index.session(id)).unwrap_or_default()
+    }
+
+    fn change(&mut self, id: SessionId, session: Session) {
+        self.sessions.insert(id, (session, self.drafted.draft));
+        self.drafted.sessions.push(id);
+    }
+
+    /// Tells `asker` once all that has been accepted so far has committed.
+    pub fn withhold(&mut self, asker: Asker, told: Told) {
+        self.withheld_count += told.count();
+        self.drafted.tells.push((asker, told));
+    }
+
+    pub fn has_draft(&self) -> bool {
+        !self.draft.is_empty() || !self.drafted.tells.is_empty()
+    }
+
+    /// Whether all that it has accepted has been applied.
+    pub fn is_at_rest(&self) -> bool {
+        self.draft.is_empty() && self.proposed.is_empty()
+    }
+
+    pub fn has_full_draft(&self) -> bool {
+        self.draft.bytes() >= FULL_ENTRY_BYTES
+    }
+
+    /// Proposes the draft. If the replica cannot take it just now, it stays for the next beat.
+    pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
+        let index = if !self.draft.is_empty() {
+            let is_work = self.lone_probe_bytes != Some(self.draft.bytes());
+            let Some(index) = replica.propose(self.compression.apply(self.draft.finish())) else { return };
+            local.counters.entries_proposed += u64::from(is_work);
+            self.lone_probe_bytes = None;
+            self.draft.clear();
+            self.drafted.proposed_at = Some(local.now);
+            index
+        } else if !self.drafted.tells.is_empty() {
+            // They wait only for what is queued ahead of them.
+            0
+        } else {
+            return;
+        };
+        let next = Withheld { draft: self.drafted.draft + 1, ..Withheld::default() };
+        self.proposed.push_back((index, mem::replace(&mut self.drafted, next)));
+    }
+
+    /// Tells all that was waiting for entries up to `applied`. While our term lasts, they are ours.
+    pub fn release(&mut self, applied: replication::Index, log: LogId, local: &mut Local) {
+        while let Some((_, withheld)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
+            if let Some(proposed_at) = withheld.proposed_at {
+                local.counters.latencies.commit.record(local.now.saturating_sub(proposed_at));
+            }
+            for id in withheld.sessions {
+                if let Entry::Occupied(changing) = self.sessions.entry(id)
+                    && changing.get().1 == withheld.draft
+                {
+                    changing.remove();
+                }
+            }
+            for (asker, told) in withheld.tells {
+                self.withheld_count -= told.count();
+                local.tell(log, asker, told);
+            }
+        }
+    }
+
+    /// Our entries may or may not commit now. Either way the vehicles' retries will find out.
+    pub fn resign(self, log: LogId, local: &mut Local) {
+        let withheld = self.proposed.into_iter().map(|(_, withheld)| withheld).chain([self.drafted]);
+        for (asker, told) in withheld.flat_map(|withheld| withheld.tells) {
+            if let Told::Verdicts { verdicts, .. } = told {
+                local.tell_leaderless(log, asker, Told::no_leader(verdicts.into_iter().map(|(id, _)| id)));
+            }
+        }
+    }
+}

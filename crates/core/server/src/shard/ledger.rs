@@ -1,0 +1,201 @@
+//! What a shard remembers apart from its sessions.
+
+use std::collections::VecDeque;
+
+use keys::GroupTime;
+use directory::{ManifestChange, REPLICAS, ServerId};
+use serde::{Deserialize, Serialize};
+use wire::{MAX_STEPS_PER_TICKET, SignedHandshakeKey};
+
+use super::{Offer, retirement::Retirement};
+use crate::clock::Era;
+
+/// More than a period may have. A rekey is repeated to every shard for as long as any is down,
+/// and each repeat of one that had been forgotten would use up another step.
+const REKEYS_REMEMBERED: usize = 256;
+
+/// Far fewer than the 4,096 steps that a ticket can tell apart, so no step comes round again within a period.
+const MAX_REKEYS_A_PERIOD: u8 = 200;
+
+/// Each is repeated until it is done, so this many operators can wait for one at once.
+const COMPACTIONS_REMEMBERED: usize = 16;
+
+/// A grant's number is a count of write-offs and then this many bits: 16 million starts of a server.
+const GRANT_BITS: u32 = 24;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    /// No key of another series or step is accepted, but for the grace that only a leader's memory holds.
+    /// A series after the first is known by its signed key, which a stolen leader cannot make up.
+    series: Option<SignedHandshakeKey>,
+    pub step: u16,
+    /// By this era's time, no live key is older than it seems.
+    pub era: Era,
+    /// Under way while any ticket from an earlier era may be live.
+    pub retirement: Option<Retirement>,
+    /// The last period to have a forced rekey, and how many it had.
+    forced: (u32, u8),
+    pub rekeys: VecDeque<u64>,
+    /// How many eighths larger than usual its flushes are.
+    pub flush_extra_eighths: u8,
+    pub compactions: VecDeque<u64>,
+    /// The number of the next range of nonces to be granted.
+    grants: u32,
+    /// The placement that the shard is moving to. Because it is in the log, a new leader with an
+    /// older directory cannot move it back onto a server that has since deleted its replica.
+    pub aim: Option<Aim>,
+    /// Each cut lets go of the cuts whose reports all lie before this.
+    pub expire_before: GroupTime,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Aim {
+    pub revision: u32,
+    pub target: [ServerId; REPLICAS],
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// `id` names the operator's command that asked for it.
+    Rekey {
+        id: u64,
+        period: u32,
+    },
+    /// Moves the step beyond the reach of every ticket issued so far, and perhaps begins a series.
+    EndTickets {
+        series: Option<SignedHandshakeKey>,
+        era: Era,
+    },
+    GrantNonces,
+    Aim(Aim),
+    /// Ends the present cut with this entry.
+    Cut,
+    /// Likewise, having raised [`Ledger::expire_before`].
+    Expire {
+        before: GroupTime,
+    },
+    /// Likewise, and has every flush so far compacted. `id` names the operator's command.
+    Compact {
+        id: u64,
+    },
+    Manifest(ManifestChange),
+    /// Only the leader knows how many sessions there are, and every replica must flush at the same entry.
+    ResizeFlushes {
+        extra_eighths: u8,
+    },
+    /// The group's `count`-th write-off may have lost entries from just before this one.
+    WriteOff {
+        count: u8,
+    },
+    /// Changes nothing, and shows that a report would have been saved.
+    Probe,
+    /// From a leader that has missed no time since the last era, so that keys go on.
+    EnterEra(Era),
+    /// Takes one step after a blackout, or towards the end of the tickets from before it.
+    Retire {
+        era: Era,
+        retirement: Option<Retirement>,
+    },
+}
+
+impl Ledger {
+    pub fn offer(&self) -> Offer {
+        Offer { series: self.series.map_or(0, |key| key.series), step: self.step }
+    }
+
+    /// Whether the shard is already in the series of `key`, or in a later one that the root really did begin.
+    pub fn has_reached(&self, key: &SignedHandshakeKey) -> bool {
+        let Some(ours) = &self.series else { return key.series == 0 };
+        // A signature is checked only in the moment before this leader's directory catches up.
+        ours == key || ours.series > key.series && ours.verify_after(key).is_ok()
+    }
+
+    pub fn may_rekey_in(&self, period: u32) -> bool {
+        self.forced != (period, MAX_REKEYS_A_PERIOD)
+    }
+
+    /// The latest of the group's write-offs that this shard has had to allow for.
+    pub fn write_offs(&self) -> u8 {
+        (self.grants >> GRANT_BITS) as u8
+    }
+
+    /// `None` once the next write-off's numbers would be reached. Any other shard can grant instead.
+    pub fn next_grant(&self) -> Option<u32> {
+        (self.grants.trailing_ones() < GRANT_BITS).then_some(self.grants)
+    }
+
+    pub fn apply(&mut self, command: Command) {
+        match command {
+            Command::EndTickets { series, era } => {
+                (self.series, self.era) = (series.or(self.series), era);
+                self.step = self.step.wrapping_add(MAX_STEPS_PER_TICKET + 1);
+                self.retirement = None;
+            }
+            Command::EnterEra(era) => self.era = era,
+            Command::Retire { era, retirement } => {
+                (self.era, self.retirement) = (era, retirement);
+                self.step = self.step.wrapping_add(1);
+            }
+            Command::Rekey { id, period } => {
+                self.step = self.step.wrapping_add(1);
+                self.forced =
+                    (period, if self.forced.0 == period { self.forced.1.saturating_add(1) } else { 1 });
+                self.rekeys.push_back(id);
+                if self.rekeys.len() > REKEYS_REMEMBERED {
+                    self.rekeys.pop_front();
+                }
+            }
+            Command::GrantNonces => self.grants += 1,
+            Command::Aim(aim) => self.aim = Some(aim),
+            Command::WriteOff { count } => self.grants = u32::from(count) << GRANT_BITS,
+            Command::Cut | Command::Manifest(_) | Command::Probe => {}
+            Command::ResizeFlushes { extra_eighths } => self.flush_extra_eighths = extra_eighths.min(8),
+            Command::Compact { id } => {
+                self.compactions.push_back(id);
+                if self.compactions.len() > COMPACTIONS_REMEMBERED {
+                    self.compactions.pop_front();
+                }
+            }
+            Command::Expire { before } => self.expire_before = before,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{KeyId, PublicKey, RootKey};
+
+    use super::*;
+
+    #[test]
+    fn a_series_that_a_stolen_leader_made_up_gives_way_to_the_roots_and_a_real_later_one_does_not() {
+        let (root, thief) = (RootKey::from_seed(&[1; 32]), RootKey::from_seed(&[6; 32]));
+        let key = |signer: &RootKey, series| {
+            signer.sign_handshake_key(
+                KeyId { series, date: 0 },
+                PublicKey([2; 32]),
+                RootKey::from_seed(&[2; 32]).public(),
+            )
+        };
+        let has_reached_the_first = |series| {
+            let mut ledger = Ledger::default();
+            ledger.apply(Command::EndTickets { series: Some(series), era: Era(0) });
+            ledger.has_reached(&key(&root, 1))
+        };
+        let claims = [key(&thief, 255), key(&thief, 1), key(&root, 1), key(&root, 2)];
+        assert_eq!(claims.map(has_reached_the_first), [false, false, true, true]);
+        let of_the_next_root = [&thief, &root, &RootKey::from_seed(&[2; 32])].map(|signer| key(signer, 257));
+        assert_eq!(of_the_next_root.map(has_reached_the_first), [false, false, true]);
+    }
+
+    #[test]
+    fn grants_stop_short_of_the_numbers_that_a_write_off_would_skip_to() {
+        let mut ledger = Ledger { grants: (1 << GRANT_BITS) - 2, ..Ledger::default() };
+        let last = ledger.next_grant().unwrap();
+        ledger.apply(Command::GrantNonces);
+        assert_eq!((ledger.next_grant(), ledger.write_offs()), (None, 0));
+
+        ledger.apply(Command::WriteOff { count: 1 });
+        assert!(ledger.next_grant() > Some(last));
+    }
+}

@@ -1,0 +1,497 @@
+//! One replica of a shard: its sessions, its recent reports and, while it leads, its judgements.
+
+mod calendar;
+mod checks;
+mod compression;
+mod cut;
+mod entry;
+mod epochs;
+mod feed;
+mod history;
+mod index;
+mod leader;
+mod ledger;
+mod meter;
+mod reads;
+mod recent;
+mod refusals;
+mod reorder;
+mod retirement;
+mod roll;
+mod room;
+mod run;
+mod session;
+pub(crate) mod snapshot_encoding;
+mod state;
+mod table;
+mod timeline;
+mod verdict;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use checks::Checks;
+pub use compression::decompress;
+use keys::GroupTime;
+pub use cut::Cut;
+use directory::{LogId, Manifest, ManifestChange, Object, ObjectFault};
+use entry::Records;
+pub use entry::{LoggedReport, reports_in};
+use epochs::Epochs;
+pub(crate) use epochs::Offer;
+use feed::Feed;
+use history::{Archiver, Coordinator, Flushes, Holding};
+pub(crate) use history::{Inventory, Orders};
+pub use history::{manifest_at, released_by};
+use index::Index;
+use leader::{Grounds, Leader};
+use ledger::{Aim, Command, Ledger};
+pub(crate) use reads::Reads;
+use reads::{Query, Read, Wanted};
+use recent::Recent;
+use replication::Replica;
+pub use roll::positions_at;
+use room::{Room, Unwritten};
+pub(crate) use run::Run;
+pub(crate) use state::State;
+pub(crate) use verdict::{Forwarded, Packet, Verdict};
+use wire::{SessionId, ShardId};
+
+use crate::{
+    Checkpoint, Found, HistoryRead, LogStatus, Outbox,
+    local::Local,
+    peers::{Asked, Asker, Call, Reply, Shortage, Told},
+};
+
+/// Session ids are certified by the root, so nobody can choose them to collide.
+type BySession<T> = std::collections::HashMap<SessionId, T, foldhash::fast::FixedState>;
+
+/// How often to tell the control group that a move is complete, until the directory shows it.
+const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
+
+/// A server's replicas share one log, whose files cannot be reused while a quiet shard has entries in
+/// them. So a leader asks for a cut once its server has applied this many cuts' worth since the last.
+const CUT_AFTER_OTHERS: u64 = directory::REPLICAS as u64 + 1;
+
+pub(crate) struct Shard {
+    id: ShardId,
+    state: State,
+    recent: Recent,
+    /// Built on taking the lead, and kept until the first cut after losing it. So a replica that is
+    /// deposed because the building took too long is ready the next time.
+    index: Option<Index>,
+    leader: Option<Leader>,
+    pub reads: Reads,
+    /// As of the last tick. Only a leader has any.
+    pub shortage: Shortage,
+    pub flushes: Flushes,
+    /// It is about the disk and not the log, so it outlives this state when a checkpoint is installed.
+    pub holding: Holding,
+    /// Present along with `leader`.
+    coordinator: Option<Coordinator>,
+    pub archiver: Option<Archiver>,
+    checks: Option<Checks>,
+    /// The last that the disk was shown, and whether it was last given any tasks.
+    manifest_on_disk: Option<Arc<Manifest>>,
+    has_tasks: bool,
+    next_settled_report: Duration,
+    /// [`Local::bytes_applied`] when the last cut was made or asked for.
+    applied_at_last_cut: u64,
+}
+
+impl Shard {
+    pub fn new(id: ShardId, checkpoint: Option<&Checkpoint>, local: &mut Local) -> Self {
+        let state = checkpoint.map(State::at).unwrap_or_default();
+        local.clock.recall(state.time);
+        let recent = Recent::new(id, local.directory().cut_bytes, checkpoint);
+        Self {
+            id,
+            state,
+            recent,
+            index: None,
+            leader: None,
+            reads: Reads::new(id),
+            shortage: Shortage::default(),
+            flushes: Flushes::new(id, local.me),
+            holding: Holding::default(),
+            coordinator: None,
+            archiver: None,
+            checks: None,
+            manifest_on_disk: None,
+            has_tasks: false,
+            next_settled_report: Duration::ZERO,
+            applied_at_last_cut: local.bytes_applied,
+        }
+    }
+
+    fn log(&self) -> LogId {
+        LogId::Shard(self.id)
+    }
+
+    pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local) {
+        let reports_before = self.state.reports;
+        let (entry, effects) = self.state.apply(entry);
+        let number = self.recent.push(entry.clone());
+        if let Some(index) = &mut self.index {
+            index.add(number, &entry);
+        }
+        local.bytes_applied += entry.len() as u64;
+        local.reports_applied += self.state.reports - reports_before;
+        local.clock.recall(self.state.time);
+        let expire_before = self.state.ledger.expire_before;
+        let is_flushing = effects.flush
+            && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
+            || self.recent.is_due_for_a_cut(self.state.time, self.state.ledger.flush_extra_eighths);
+        let segment = is_flushing.then(|| self.state.flush(replica.milestone()));
+        if let Some(checks) = self.checks.as_mut().filter(|_| effects.probe) {
+            checks.probe_applied();
+        }
+        if effects.compact {
+            let manifest = Arc::make_mut(&mut self.state.manifest);
+            manifest.apply(ManifestChange::CompactBefore(manifest.flushes()));
+        }
+        if let Some(segment) = segment {
+            self.applied_at_last_cut = local.bytes_applied;
+            let (at, cuts, state) = (replica.checkpoint(), segment.flushes().end, self.state.encode());
+            self.flushes.push(self.recent.cut(Checkpoint { at, cuts, state, roll: Bytes::new() }), segment);
+        }
+        if let Some(coordinator) =
+            self.coordinator.as_mut().filter(|_| is_flushing || effects.manifest_changes > 0)
+        {
+            coordinator.applied(effects.manifest_changes);
+        }
+    }
+
+    /// Returns whether those cuts were made from the present state, not from one since replaced.
+    pub fn cut_written(&mut self, cuts: u64) -> bool {
+        let was_ours = self.recent.release(cuts);
+        match &mut self.index {
+            Some(index) if self.leader.is_some() => index.release(&self.recent),
+            _ => self.index = None,
+        }
+        was_ours
+    }
+
+    /// The disk is so far behind with segments that this replica should take no more entries.
+    fn is_swamped(&self, local: &Local) -> bool {
+        self.unwritten(local).is_too_many()
+    }
+
+    /// Whether to leave out the entries that `message` carries. Positions never fall, so one that this clock will
+    /// not follow would hold the shard in that millisecond for good, and the feed gives only those that are over.
+    pub fn refuses(&self, message: &replication::Message, local: &Local) -> bool {
+        let mut positions = message.proposals().filter_map(|it| Some(Records::of(&decompress(it)?)?.time));
+        // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
+        message.has_entries() && self.is_swamped(local)
+            || positions.any(|it| local.clock.is_above_ceiling(it))
+    }
+
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.recent.unflushed_bytes()
+    }
+
+    pub fn memtables_flushing(&self) -> usize {
+        self.recent.weight_unwritten()
+    }
+
+    pub fn bytes_flushing(&self) -> usize {
+        self.recent.bytes_unwritten()
+    }
+
+    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
+        if let (Some(Found::ArchiveDamaged(object)), Some(archiver)) = (&found, &mut self.archiver) {
+            archiver.bad_objects.note(*object, Some(ObjectFault::Damaged));
+        }
+        self.checks.iter_mut().for_each(|checks| checks.on_read(id, found.as_ref()));
+        self.reads.read_from_disk(id, found, &self.state, local);
+    }
+
+    pub fn on_sampled(&mut self, object: Object, fault: Option<ObjectFault>) {
+        self.archiver.iter_mut().for_each(|archiver| archiver.bad_objects.note(object, fault));
+        self.checks.iter_mut().for_each(|checks| checks.on_sampled(object, fault));
+    }
+
+    fn unwritten(&self, local: &Local) -> Unwritten {
+        Unwritten {
+            of_shard: self.recent.cuts_unwritten(),
+            of_server: local.cuts_unwritten,
+            are_queued: self.flushes.are_queued(),
+            bytes: local.bytes_unwritten + self.recent.bytes_uncut(),
+            bytes_a_flush: local.directory().cut_bytes,
+        }
+    }
+
+    /// Takes up or lays down leadership as the replica has. Everything committed must have been applied.
+    pub fn follow_role(&mut self, replica: &Replica, local: &mut Local) {
+        let term = replica.leading();
+        if self.leader.as_ref().map(|leader| leader.term) != term {
+            if let Some(leader) = self.leader.take() {
+                leader.resign(self.log(), local);
+            }
+            self.reads.abandon();
+            self.leader = term.map(|term| Leader::new(term, &self.state, local));
+            self.coordinator = term.map(|_| Coordinator::new(self.log(), local.now));
+            self.archiver = term.map(|_| Archiver::new(self.id, &self.state.manifest));
+            self.checks = term.map(|_| Checks::new(local.now));
+            if self.leader.is_some() {
+                self.index.get_or_insert_with(|| Index::of(&self.recent));
+            }
+        }
+    }
+
+    /// The leader and what it judges by, if this replica is fit to judge anything now.
+    fn preside(&mut self, replica: &Replica, local: &Local) -> Option<(&mut Leader, Grounds<'_>)> {
+        let room = Room::with(replica.uncommitted_bytes(), self.unwritten(local));
+        let leader = self.leader.as_mut().filter(|_| local.holds_lease(replica) && replica.can_propose())?;
+        let (stamp, date) = (local.stamp()?, local.clock.date(local.now)?);
+        leader.follow_clock(stamp, date, local);
+
+        let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
+        Some((
+            leader,
+            Grounds {
+                state: &self.state,
+                index: self.index.as_ref()?,
+                now: local.now,
+                time,
+                date,
+                epochs,
+                room,
+                out_of_space: self.shortage.refuses_reports,
+            },
+        ))
+    }
+
+    /// Gives the question back if this replica cannot answer it.
+    pub fn on_ask(
+        &mut self,
+        asker: Asker,
+        asked: Asked,
+        replica: &mut Replica,
+        local: &mut Local,
+    ) -> Result<(), Asked> {
+        let (shard, log) = (self.id, self.log());
+        // With fewer than three voters, a leader is there only to repair the shard.
+        let Some((leader, grounds)) = self.preside(replica, local).filter(|_| !replica.is_short()) else {
+            return Err(asked);
+        };
+        let (id, call, time_left) = match asked {
+            Asked::Call { id, call, time_left } => (id, call, time_left),
+            Asked::Verdicts(batch) => {
+                leader.judge(asker, &batch, &grounds, log, local);
+                if leader.has_full_draft() {
+                    leader.propose(replica, local);
+                }
+                return Ok(());
+            }
+        };
+        let wanted = match call {
+            Call::Reports { session, start, limit } => {
+                Wanted::Reports(Query { session, start, limit, kept_from: None })
+            }
+            Call::Summary { session } => Wanted::Summary(session, leader.refusals.last(session)),
+            Call::Find { within_shard } => Wanted::Presence(SessionId::new(shard, within_shard)),
+            Call::Feed { cursor, most_bytes } => Wanted::Feed { cursor, most_bytes },
+            Call::Register { mut vehicles, by_admin } => {
+                vehicles.retain(|(session, _)| session.shard() == shard);
+                let reply = leader.register(&vehicles, by_admin, &grounds);
+                leader.withhold(asker, Told::Reply { id, reply });
+                return Ok(());
+            }
+            Call::Inventory(inventory) => {
+                if let Some(coordinator) = &mut self.coordinator {
+                    coordinator.on_inventory(asker, *inventory, replica, local.now);
+                }
+                return Ok(());
+            }
+            Call::Compact { id: compaction } => {
+                self.compact(compaction, replica, local)
+                    .into_iter()
+                    .for_each(|reply| local.reply(log, asker, id, reply));
+                return Ok(());
+            }
+            Call::Transferred { id, outcome } => {
+                if let Some(archiver) = &mut self.archiver {
+                    archiver.on_transferred(id, outcome, local.now);
+                }
+                return Ok(());
+            }
+            Call::WriteOffHistory => {
+                let reply = self.write_off_history(replica, local);
+                reply.into_iter().for_each(|reply| local.reply(log, asker, id, reply));
+                return Ok(());
+            }
+            Call::Ping => {
+                local.reply(log, asker, id, Reply::Done);
+                return Ok(());
+            }
+            call => {
+                if let Some(reply) = leader.carry_out(&call, &grounds, local) {
+                    leader.withhold(asker, Told::Reply { id, reply });
+                }
+                return Ok(());
+            }
+        };
+        let deadline = local.now + time_left.unwrap_or_default().min(HistoryRead::MAX_TIME_LEFT);
+        self.reads.admit(Read { asker, call: id, wanted, deadline }, self.state.timeline.end, local);
+        // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the beat.
+        if !matches!(wanted, Wanted::Feed { .. }) {
+            self.reads.ask_to_confirm(replica);
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, replica: &Replica, local: &mut Local) {
+        let log = self.log();
+        self.shortage = match self.leader {
+            Some(_) => local.disk_levels.shortage(|| replica.status(local.now)),
+            None => Shortage::default(),
+        };
+        self.reads.drop_the_late(local.now);
+        self.begin_any_compaction(replica, local);
+        // Making room in the log and expiring both force a flush, and can wait for those of reports.
+        let may_force_a_flush = !self.flushes.are_queued();
+        if may_force_a_flush
+            && self.is_in_the_logs_way(local)
+            && let Some((leader, grounds)) = self.preside(replica, local)
+        {
+            leader.command(Command::Cut, &grounds);
+            self.applied_at_last_cut = local.bytes_applied;
+        }
+        let extra_eighths = self.recent.extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
+        let Some((leader, grounds)) = self.preside(replica, local) else { return };
+        leader.judge_overdue(&grounds, local);
+        leader.retire_tickets(&grounds);
+        if extra_eighths != leader.ledger.flush_extra_eighths {
+            leader.command(Command::ResizeFlushes { extra_eighths }, &grounds);
+        }
+        leader.meter.tick(local.directory().quota, local.now);
+        if replica.is_short() {
+            leader.allow_for_loss(&grounds, local);
+        }
+        // The calendar knows of a blackout only once the new era has committed.
+        if let Some(retention) = &local.directory().retention
+            && may_force_a_flush
+            && grounds.state.ledger.era == leader.ledger.era
+            // A thief's retention must not reach reports that have yet to come.
+            && retention.expire_before <= grounds.time
+            && let before = grounds.state.calendar.expire_before(retention, grounds.time)
+            && before > leader.ledger.expire_before
+            && grounds.state.timeline.holds_reports()
+        {
+            leader.command(Command::Expire { before }, &grounds);
+        }
+        let Some(placement) = local.layout().placement(log) else { return };
+        let (revision, target) = (placement.revision, placement.target);
+        // A control group that has lost entries to a write-off may give one revision a second target.
+        if leader
+            .ledger
+            .aim
+            .map_or(revision > 0, |aim| revision >= aim.revision && aim != Aim { revision, target })
+        {
+            assert!(
+                local.layout().is_spread(&target),
+                "{log} was aimed at servers whose majority may be in one site"
+            );
+            leader.command(Command::Aim(Aim { revision, target }), &grounds);
+        }
+    }
+
+    fn is_in_the_logs_way(&self, local: &Local) -> bool {
+        let applied_since_cut = local.bytes_applied - self.applied_at_last_cut;
+        applied_since_cut >= CUT_AFTER_OTHERS * local.directory().cut_bytes as u64
+            && self.recent.is_worth_a_cut()
+    }
+
+    /// Moves the membership towards the committed aim. Not while another aim is on its way, or a
+    /// change made for the old one could land after the new one had been reported reached.
+    pub fn steer(&mut self, replica: &mut Replica, local: &mut Local) {
+        let is_latest =
+            |aim: &Aim| self.leader.as_ref().is_some_and(|leader| leader.ledger.aim == Some(*aim));
+        let Some(Aim { revision, target }) = self.state.ledger.aim.filter(is_latest) else { return };
+        // Once the shard is whole again, no later leader could tell that it had been short.
+        if replica.is_short() && self.state.ledger.write_offs() < local.layout().write_offs.count {
+            return;
+        }
+        let looks_moving = local
+            .layout()
+            .placement(self.log())
+            .is_some_and(|placement| placement.is_moving() && placement.target == target);
+        let Some(coordinator) = &mut self.coordinator else { return };
+        if !replica.settled_on(target) {
+            coordinator.unsettle();
+            replica.steer(target);
+        } else if looks_moving
+            && coordinator.has_moved_to(target, &self.state.manifest, replica.applied())
+            && local.now >= self.next_settled_report
+        {
+            self.next_settled_report = local.now + REPORT_SETTLED_EVERY;
+            local.notify(LogId::Control, Call::Settled { shard: self.id, revision, at: replica.position() });
+        }
+    }
+
+    /// Whether `server`, which is no member, may hold history that is needed. Nobody knows who holds a segment
+    /// that is not sealed, so that counts until the last move is complete.
+    pub fn relies_on(&mut self, server: directory::ServerId, replica: &Replica) -> bool {
+        let manifest = &self.state.manifest;
+        let mut local = manifest.segments().iter().filter(|segment| segment.archived.is_none());
+        if local.all(|segment| segment.seal.is_some_and(|seal| seal.holders.of(server).is_empty())) {
+            return false;
+        }
+        let Some(Aim { target, .. }) = self.state.ledger.aim else { return false };
+        let coordinator = self.coordinator.as_mut().filter(|_| replica.settled_on(target));
+        !coordinator.is_some_and(|it| it.has_moved_to(target, manifest, replica.applied()))
+    }
+
+    /// Whether [`Self::propose`] would send anything.
+    pub fn has_proposal(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.has_draft() || self.reads.need_confirming())
+    }
+
+    /// Hands the replica all that has been accepted since the last time, as one entry.
+    pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
+        if let Some(leader) = &mut self.leader {
+            leader.propose(replica, local);
+            self.reads.ask_to_confirm(replica);
+        }
+    }
+
+    /// Gives the answers that were waiting for a commit or a confirmation.
+    pub fn release(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        let log = self.log();
+        if let Some(leader) = self.leader.as_mut().filter(|_| !replica.is_short())
+            && let Some(index) = &self.index
+        {
+            leader.release(replica.applied(), log, local);
+            let State { time, timeline, manifest, calendar, .. } = &self.state;
+            // More may yet be dated in the last entry's millisecond, unless our clock has left it
+            // with nothing on its way. A later leader starts after it.
+            let is_over = leader.is_at_rest() && local.stamp().is_some_and(|stamp| stamp.time() > *time);
+            let feed = Feed {
+                timeline,
+                manifest,
+                calendar,
+                recent: &self.recent,
+                closed_before: GroupTime(time.0 + u64::from(is_over)),
+                end: None,
+            };
+            self.reads.silent =
+                self.coordinator.as_ref().map(|it| it.silent(local.layout())).unwrap_or_default();
+            self.reads.silent.extend(&local.hung_up);
+            self.reads.serve(replica.applied(), index, &feed, local, out);
+        }
+    }
+
+    pub fn describe(&self, status: &mut LogStatus, local: &Local) {
+        let (ledger, schedule) = (&self.state.ledger, &local.directory().schedule);
+        status.epoch = local.stamp().map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
+        let as_of_last_cut = roll::rows(self.recent.roll()).len();
+        status.sessions = self.index.as_ref().map_or(as_of_last_cut, Index::sessions) as u64;
+        status.out_of_space = self.shortage.refuses_reports;
+        status.reports = self.state.reports;
+        status.archive = self.archive_progress(local);
+        status.history = self.history_status(local);
+        status.evidence = self.evidence(local);
+        status.last_rekey = ledger.rekeys.back().copied();
+    }
+}

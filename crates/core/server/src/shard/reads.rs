@@ -1,0 +1,341 @@
+//! Linearizable queries. A read is served only after a quorum has confirmed, since the read arrived,
+//! that this replica still leads; so it sees every report acknowledged before it began.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use keys::GroupTime;
+use directory::{LogId, ServerId};
+use replication::Replica;
+use wire::{SessionId, ShardId};
+
+use super::{
+    feed::{Feed, Next, Window},
+    index::Index,
+    state::State,
+};
+use crate::{
+    Answer, Batch, Cursor, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Refusal, Refused, Scan,
+    Start,
+    local::Local,
+    overload::Queue,
+    peers::{Asker, Origin, Reply},
+};
+
+/// Small enough that a page does not hold up the heartbeats behind it on a link.
+const PAGE_BYTES: usize = 256 << 10;
+const PAGE_REPORTS: u32 = 4096;
+/// A feed page that crosses no link may be larger. A reader gets one a turn, and a busy turn is long.
+const LOCAL_FEED_PAGE_BYTES: usize = 1 << 20;
+/// Bounds on memory, beyond which reads are refused. It is delay that usually refuses them, well before.
+const MAX_WAITING: usize = 4096;
+const MAX_CATCHING_UP: usize = 256;
+/// Pages from memory are copied on the loop, between reports. This much takes a millisecond or two.
+const BYTES_A_TURN: usize = 2 << 20;
+/// What a read counts for, besides its page.
+const BYTES_A_READ: usize = 2 << 10;
+/// How long a confirmed read may wait for its turn during an overload, and during a burst.
+const TARGET_DELAY: Duration = Duration::from_millis(50);
+const MAX_DELAY: Duration = Duration::from_millis(500);
+/// A feed's reader that is further behind needs no confirmation, and so need not wait for the beat.
+/// What has committed is right whoever leads.
+const FAR_BEHIND: Duration = Duration::from_millis(100);
+/// Their pages are copied on the loop, between reports.
+const MAX_CATCHING_UP_PER_TURN: usize = 2;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Read {
+    pub asker: Asker,
+    pub call: u64,
+    pub wanted: Wanted,
+    /// After this its caller has given up.
+    pub deadline: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Wanted {
+    Reports(Query),
+    Summary(SessionId, Option<Refused>),
+    Presence(SessionId),
+    Feed { cursor: Cursor, most_bytes: u32 },
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Query {
+    pub session: SessionId,
+    pub start: Start,
+    pub limit: u32,
+    /// Set once the disk has said that the reports first asked for have expired.
+    pub kept_from: Option<u64>,
+}
+
+/// What to do with the disk's answer.
+enum OnDisk {
+    /// `rest` follows the `count` reports asked of the disk.
+    Reports {
+        query: Query,
+        count: u64,
+        rest: Page,
+        first_in_memory: u64,
+    },
+    Feed(Window),
+}
+
+pub(crate) struct Reads {
+    shard: ShardId,
+    /// The holders of history that the disk should not wait for.
+    pub silent: Vec<ServerId>,
+    /// Each with the token of the confirmation that it needs.
+    waiting: VecDeque<(u64, Read)>,
+    /// Confirmed, and waiting for a turn with time to spare.
+    ready: Queue<Read>,
+    catching_up: VecDeque<Read>,
+    /// Of the pages given in this turn.
+    bytes_given: usize,
+    /// The last token that the replica was asked to confirm.
+    token: u64,
+    /// The last token confirmed, and how much of the log its reads must see.
+    confirmed: (u64, replication::Index),
+    on_disk: BTreeMap<u64, (Read, OnDisk)>,
+    /// The calls that those are for.
+    calls_on_disk: BTreeSet<(Origin, u64)>,
+}
+
+impl Reads {
+    pub fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            silent: Vec::new(),
+            waiting: VecDeque::new(),
+            ready: Queue::new(TARGET_DELAY, MAX_DELAY),
+            catching_up: VecDeque::new(),
+            bytes_given: 0,
+            token: 0,
+            confirmed: (0, 0),
+            on_disk: BTreeMap::new(),
+            calls_on_disk: BTreeSet::new(),
+        }
+    }
+
+    /// `reports_end` is just after the shard's last report.
+    pub fn admit(&mut self, read: Read, reports_end: GroupTime, local: &mut Local) {
+        match read.wanted {
+            // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
+            _ if self.calls_on_disk.contains(&(read.asker.origin, read.call)) => {}
+            _ if self.waiting.len() + self.ready.len() + self.on_disk.len() >= MAX_WAITING => {
+                self.answer(read, Err(Refusal::OVERLOADED), local)
+            }
+            Wanted::Feed { cursor, .. } if cursor.from + FAR_BEHIND < reports_end => {
+                match self.catching_up.len() < MAX_CATCHING_UP {
+                    true => self.catching_up.push_back(read),
+                    false => self.answer(read, Err(Refusal::OVERLOADED), local),
+                }
+            }
+            _ => self.push(read),
+        }
+    }
+
+    fn push(&mut self, read: Read) {
+        self.waiting.push_back((self.token + 1, read));
+    }
+
+    /// Forgets the reads that nobody awaits, so that a disk or a quorum that never answers cannot fill the queues.
+    pub fn drop_the_late(&mut self, now: Duration) {
+        self.waiting.retain(|(_, read)| now < read.deadline);
+        self.catching_up.retain(|read| now < read.deadline);
+        for (_, (read, _)) in self.on_disk.extract_if(.., |_, (read, _)| now >= read.deadline) {
+            self.calls_on_disk.remove(&(read.asker.origin, read.call));
+        }
+    }
+
+    pub fn need_confirming(&self) -> bool {
+        self.waiting.back().is_some_and(|(token, _)| *token > self.token)
+    }
+
+    /// One confirmation serves all the reads that are waiting.
+    pub fn ask_to_confirm(&mut self, replica: &mut Replica) {
+        if self.need_confirming() {
+            self.token += 1;
+            replica.confirm(self.token);
+        }
+    }
+
+    pub fn confirmed(&mut self, token: u64, index: replication::Index) {
+        self.confirmed = self.confirmed.max((token, index));
+    }
+
+    pub fn abandon(&mut self) {
+        self.waiting.clear();
+        self.ready.clear();
+        self.catching_up.clear();
+    }
+
+    pub fn serve(
+        &mut self,
+        applied: replication::Index,
+        index: &Index,
+        feed: &Feed,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let (confirmed, must_see) = self.confirmed;
+        while let Some((_, read)) =
+            self.waiting.pop_front_if(|(token, _)| *token <= confirmed && must_see <= applied)
+        {
+            self.ready.push(read, local.now);
+        }
+        while let Some(read) = self.ready.shed(local.now) {
+            self.answer(read, Err(Refusal::OVERLOADED), local);
+        }
+        self.bytes_given = 0;
+        while self.bytes_given < BYTES_A_TURN
+            && let Some(read) = self.ready.pop()
+        {
+            self.bytes_given += BYTES_A_READ;
+            self.serve_one(read, index, &Feed { end: Some(feed.timeline.end), ..*feed }, local, out);
+        }
+        for _ in 0..MAX_CATCHING_UP_PER_TURN {
+            let Some(read) = self.catching_up.pop_front() else { break };
+            self.serve_one(read, index, feed, local, out);
+        }
+    }
+
+    fn serve_one(&mut self, read: Read, index: &Index, feed: &Feed, local: &mut Local, out: &mut Outbox) {
+        match read.wanted {
+            _ if local.now >= read.deadline => {}
+            Wanted::Reports(query) => self.serve_reports(read, query, index, feed, local, out),
+            Wanted::Summary(id, last_refusal) => {
+                let summary = index.session(id).map(|session| session.summary(last_refusal, feed.calendar));
+                self.answer(read, Ok(Answer::Summary(summary)), local);
+            }
+            Wanted::Presence(id) if index.session(id).is_some_and(|session| session.is_a_vehicles()) => {
+                self.answer(read, Ok(Answer::Found(Some(id))), local)
+            }
+            Wanted::Presence(_) => local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done),
+            Wanted::Feed { cursor, most_bytes } => {
+                let is_local = read.asker.origin.server == local.me;
+                let page_bytes = if is_local { LOCAL_FEED_PAGE_BYTES } else { PAGE_BYTES };
+                match feed.after(cursor, (most_bytes as usize).clamp(1, page_bytes)) {
+                    Ok(Next::Page(page)) => self.answer(read, Ok(Answer::Feed(page)), local),
+                    Ok(Next::OnDisk(window, scan)) => {
+                        self.look_up(Lookup::Scan(scan), read, OnDisk::Feed(window), local, out)
+                    }
+                    // Either we have been deposed or the cursor is not ours, and a quorum can tell which.
+                    Ok(Next::Later) if feed.end.is_none() => self.push(read),
+                    Ok(Next::Later) => {}
+                    Err(refusal) => self.answer(read, Err(refusal), local),
+                }
+            }
+        }
+    }
+
+    fn serve_reports(
+        &mut self,
+        read: Read,
+        query: Query,
+        index: &Index,
+        &Feed { timeline, recent, .. }: &Feed,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let session = index.session(query.session).unwrap_or_default();
+        let end = session.position.next;
+        let from = match query.start {
+            Start::From(seq) => seq.min(end),
+            Start::Last(count) => end.saturating_sub(count),
+        };
+        let to = end.min(from + u64::from(query.limit.clamp(1, PAGE_REPORTS)));
+        let (reports, first_in_memory) = index.read(query.session, from..to, recent);
+        let (rest, first_in_memory) =
+            (Page { reports, end, kept_from: query.kept_from }, first_in_memory.unwrap_or(end));
+        let seqs = from..first_in_memory.min(to);
+        if seqs.is_empty() {
+            return self.answer_page(read, rest, local);
+        }
+        let on_disk = OnDisk::Reports { query, count: seqs.end - seqs.start, rest, first_in_memory };
+        // Or a parked vehicle would be looked for in every segment written since.
+        let cuts_end = recent.cuts_written().min(timeline.cut_at(session.heard_by()) + 1);
+        let kept = Kept { cuts: timeline.expired_cuts..cuts_end, since: timeline.starts };
+        let lookup = Lookup::Session { session: query.session, seqs, kept, most_bytes: PAGE_BYTES };
+        self.look_up(lookup, read, on_disk, local, out);
+    }
+
+    fn look_up(&mut self, lookup: Lookup, read: Read, on_disk: OnDisk, local: &mut Local, out: &mut Outbox) {
+        if self.calls_on_disk.insert((read.asker.origin, read.call)) {
+            let (id, time_left) = (Self::new_id(self.shard, &mut local.rng), read.deadline - local.now);
+            self.on_disk.insert(id, (read, on_disk));
+            let read = HistoryRead { shard: self.shard, lookup, silent: self.silent.clone(), time_left };
+            out.jobs.push(Job::Read { id, read });
+        }
+    }
+
+    pub fn new_id(shard: ShardId, rng: &mut impl rand::Rng) -> u64 {
+        u64::from(shard.0) << 48 | rng.random::<u64>() >> 16
+    }
+
+    /// The shard that asked for the disk read `id`.
+    pub fn shard_of(id: u64) -> ShardId {
+        ShardId((id >> 48) as u16)
+    }
+
+    /// If no server could give what was needed, the caller gets no answer and asks again.
+    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, state: &State, local: &mut Local) {
+        let Some((read, on_disk)) = self.on_disk.remove(&id) else { return };
+        self.calls_on_disk.remove(&(read.asker.origin, read.call));
+        let Some(found) = found.filter(|_| local.now < read.deadline) else { return };
+        match (on_disk, found) {
+            (OnDisk::Reports { count, rest, .. }, Found::Reports(mut reports)) if !reports.is_empty() => {
+                if reports.len() as u64 == count {
+                    reports.extend(rest.reports);
+                }
+                self.answer_page(read, Page { reports, ..rest }, local);
+            }
+            (OnDisk::Reports { query, first_in_memory, .. }, Found::Expired { first_kept }) => {
+                let first = first_kept.unwrap_or(first_in_memory);
+                let query = Query { start: Start::From(first), kept_from: Some(first), ..query };
+                self.push(Read { wanted: Wanted::Reports(query), ..read });
+            }
+            (OnDisk::Feed(window), Found::Scanned { reports, stopped_after }) => {
+                self.answer(read, Ok(Answer::Feed(window.page(reports, stopped_after))), local)
+            }
+            (_, Found::Overloaded) => self.answer(read, Err(Refusal::OVERLOADED), local),
+            (_, Found::ArchiveUnavailable) => self.answer(read, Err(Refusal::ArchiveUnavailable), local),
+            // Otherwise it has expired and been deleted since, and the caller's next try is told so.
+            (_, Found::ArchiveDamaged(object)) if state.manifest.checksum_of(object).is_some() => {
+                let object = object.path(local.directory().group, self.shard);
+                self.answer(read, Err(Refusal::ArchiveDamaged { object }), local)
+            }
+            (on_disk, Found::Lost { segment, part }) if segment.last < state.manifest.flushes() => {
+                let resume = match on_disk {
+                    OnDisk::Feed(window) => {
+                        Some(window.page(Batch::default(), Scan::end_of(part, self.shard)).next)
+                    }
+                    OnDisk::Reports { .. } => None,
+                };
+                let gap = state.gap(self.shard, part, segment.flushes());
+                self.answer(read, Err(Refusal::Lost { gap, resume: resume.map(Box::new) }), local)
+            }
+            _ => {}
+        }
+    }
+
+    fn answer_page(&mut self, read: Read, mut page: Page, local: &mut Local) {
+        let mut bytes = 0;
+        page.reports.retain(|report| {
+            bytes += report.payload.len();
+            bytes <= PAGE_BYTES
+        });
+        self.answer(read, Ok(Answer::Reports(page)), local);
+    }
+
+    fn answer(&mut self, read: Read, answer: Result<Answer, Refusal>, local: &mut Local) {
+        self.bytes_given += match &answer {
+            Ok(Answer::Reports(page)) => page.reports.iter().map(|report| report.payload.len()).sum(),
+            Ok(Answer::Feed(page)) => page.reports.0.len(),
+            _ => 0,
+        };
+        local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Answer(answer));
+    }
+}

@@ -1,0 +1,54 @@
+//! The last thing that a leader refused each session, for an operator who asks why a vehicle is silent.
+//!
+//! It is a diagnosis and not a promise: it is in one leader's memory, so a failover forgets it, and a
+//! session's entry gives way to that of any other that shares its slot.
+
+use keys::WallTime;
+use directory::ServerId;
+use wire::SessionId;
+
+use super::Verdict;
+use crate::Refused;
+
+/// About as many as a shard of the full fleet has sessions: 96 KiB, taken only at the first refusal.
+const SLOTS: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Refusals(Vec<Option<(SessionId, Refused)>>);
+
+impl Refusals {
+    /// Does nothing unless `verdict` is a refusal.
+    #[inline]
+    pub fn note(&mut self, session: SessionId, verdict: Verdict, via: ServerId, at: WallTime) {
+        let Some(why) = verdict.refusal() else { return };
+        self.0.resize(SLOTS, None);
+        self.0[slot(session)] = Some((session, Refused { why, at, via }));
+    }
+
+    pub fn last(&self, session: SessionId) -> Option<Refused> {
+        let (holder, refused) = (*self.0.get(slot(session))?)?;
+        (holder == session).then_some(refused)
+    }
+}
+
+/// The low bits of a session's id are already a hash.
+fn slot(session: SessionId) -> usize {
+    session.0 as usize % SLOTS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Dropped;
+
+    #[test]
+    fn a_session_is_never_given_the_refusal_of_another_that_shares_its_slot() {
+        let (first, second) = (SessionId(7), SessionId(7 + SLOTS as u64));
+        let mut refusals = Refusals::default();
+        refusals.note(first, Verdict::Expired, ServerId(1), WallTime(1));
+        refusals.note(second, Verdict::Revoked, ServerId(2), WallTime(2));
+
+        assert_eq!(refusals.last(first), None);
+        assert_eq!(refusals.last(second).map(|refused| refused.why), Some(Dropped::Revoked));
+    }
+}

@@ -1,0 +1,91 @@
+//! Holds a packet that overtook its predecessor for a moment, so that a busy vehicle can have
+//! several in flight. Nothing here is promised to anyone: a held packet is judged afresh when it leaves.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use wire::{Epoch, Generation, SessionId, ShortSeq};
+
+use super::{Packet, Run};
+use crate::peers::Asker;
+
+/// About the spread of delays between routes. A packet later than that is better sent again.
+const HOLD: Duration = Duration::from_millis(100);
+const MAX_PER_SESSION: usize = 64;
+/// At 1,200 bytes each, about 10 MB. When either bound is reached the packet is told of the gap at once.
+const CAPACITY: usize = 8192;
+
+pub(crate) struct Held {
+    pub asker: Asker,
+    pub id: u64,
+    session: SessionId,
+    generation: Generation,
+    epoch: Epoch,
+    first: ShortSeq,
+    supports: u16,
+    reports: Vec<u8>,
+}
+
+impl Held {
+    pub fn packet(&self) -> Packet<'_> {
+        Packet {
+            session: self.session,
+            generation: self.generation,
+            epoch: self.epoch,
+            first: self.first,
+            supports: self.supports,
+            reports: Run(&self.reports),
+        }
+    }
+}
+
+/// A session, a first sequence number, and a serial number to tell copies apart.
+type Slot = (SessionId, u64, u64);
+
+#[derive(Default)]
+pub(crate) struct Reorder {
+    held: BTreeMap<Slot, Held>,
+    /// In order of arrival. May name packets that have already left.
+    deadlines: VecDeque<(Duration, Slot)>,
+    arrivals: u64,
+}
+
+impl Reorder {
+    /// Holds a packet that starts beyond its session's `next`. Returns whether there was room.
+    pub fn hold(&mut self, asker: Asker, id: u64, packet: Packet<'_>, next: u64, now: Duration) -> bool {
+        let Packet { session, generation, epoch, first, supports, reports } = packet;
+        let Some(first_seq) = first.nearest(next) else { return false };
+        if self.deadlines.len() >= CAPACITY || self.up_to(session, u64::MAX).count() >= MAX_PER_SESSION {
+            return false;
+        }
+        self.arrivals += 1;
+        let slot = (session, first_seq, self.arrivals);
+        self.held.insert(
+            slot,
+            Held { asker, id, session, generation, epoch, first, supports, reports: reports.0.to_vec() },
+        );
+        self.deadlines.push_back((now + HOLD, slot));
+        true
+    }
+
+    /// A packet of `session` that no longer leaves a gap, now that it has reached `next`.
+    pub fn take_ready(&mut self, session: SessionId, next: u64) -> Option<Held> {
+        let slot = self.up_to(session, next).next()?;
+        self.held.remove(&slot)
+    }
+
+    pub fn take_overdue(&mut self, now: Duration) -> Option<Held> {
+        loop {
+            let (_, slot) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now)?;
+            if let Some(held) = self.held.remove(&slot) {
+                return Some(held);
+            }
+        }
+    }
+
+    fn up_to(&self, session: SessionId, first_seq: u64) -> impl Iterator<Item = Slot> {
+        self.held.range((session, 0, 0)..=(session, first_seq, u64::MAX)).map(|(slot, _)| *slot)
+    }
+}

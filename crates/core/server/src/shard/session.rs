@@ -1,0 +1,114 @@
+//! All that a shard knows about one session, and how a record changes it.
+
+use keys::GroupTime;
+use directory::ServerId;
+use wire::{Fingerprint, Generation, MAX_REPORTS_PER_TICKET, Position};
+
+use super::{calendar::Calendar, entry::Record};
+use crate::{Refused, Summary};
+
+/// This is the replay state: only the report at `position.next` can be saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+// Without padding it fits one cache line of a leader's table, together with its id and a link.
+#[repr(Rust, packed)]
+pub(crate) struct Session {
+    pub position: Position,
+    /// Of the only ticket that it accepts, and the low bits of where it stood when that was first used.
+    pub generation: PackedGeneration,
+    pub opened_at: u16,
+    /// What the vehicle declared then.
+    pub supports: u16,
+    /// The only key that may handshake, if its enrolment was registered with the group.
+    pub public_key: Option<Fingerprint>,
+    pub revoked: bool,
+    /// The server that received its last reports, or 0; and when, in seconds of group time.
+    pub via: u16,
+    pub heard_s: u32,
+}
+
+/// Its 52 bits, in seven bytes and not eight.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct PackedGeneration([u8; 7]);
+
+impl PackedGeneration {
+    pub fn new(generation: Generation) -> Self {
+        let [low @ .., _] = generation.0.to_le_bytes();
+        Self(low)
+    }
+
+    pub fn get(self) -> Generation {
+        let [a, b, c, d, e, f, g] = self.0;
+        Generation(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))
+    }
+}
+
+impl Session {
+    /// # Panics
+    /// If the record cannot follow those before it. Its leader judged it against exactly them, so
+    /// this replica's state would be wrong, and to go on would spread that.
+    #[inline]
+    pub fn apply(&mut self, record: &Record<'_>, time: GroupTime) {
+        match *record {
+            Record::Reports { session, first_seq, via, reports } => {
+                assert_eq!(
+                    first_seq,
+                    { self.position.next },
+                    "session {session} would have a gap or a repeat"
+                );
+                self.position = reports.fold(self.position, Position::after);
+                (self.via, self.heard_s) = (via.0, (time.0 / 1000) as u32);
+            }
+            Record::Open { generation, supports, .. } => self.open(generation, supports),
+            Record::Revoke { .. } => self.revoked = true,
+            Record::Register { public_key, .. } => self.public_key = Some(public_key),
+            Record::ReplaceKey { public_key, .. } => {
+                (self.public_key, self.revoked) = (Some(public_key), false);
+                self.open(self.generation.get().for_a_new_key(), 0);
+            }
+            Record::Command(_) => unreachable!("a command is about no session"),
+        }
+    }
+
+    pub fn is_on(&self, generation: Generation) -> bool {
+        generation == self.generation.get()
+    }
+
+    pub fn open(&mut self, generation: Generation, supports: u16) {
+        self.generation = PackedGeneration::new(generation);
+        (self.opened_at, self.supports) = (self.position.next as u16, supports);
+    }
+
+    /// Whether the ticket in use may save this many more. Vehicles keep to the limit themselves, but one
+    /// that did not would let a replay pass for the packet 65,536 reports later.
+    pub fn has_numbers_for(&self, reports: u64) -> bool {
+        u64::from((self.position.next as u16).wrapping_sub(self.opened_at)) + reports
+            <= MAX_REPORTS_PER_TICKET
+    }
+
+    pub fn has_connected(&self) -> bool {
+        !self.is_on(Generation::default())
+    }
+
+    /// A revocation alone does not show that a vehicle exists: one made by name goes to every shard.
+    pub fn is_a_vehicles(&self) -> bool {
+        ({ self.public_key }).is_some() || self.has_connected()
+    }
+
+    /// None of its reports was received after this.
+    pub fn heard_by(&self) -> GroupTime {
+        GroupTime(u64::from(self.heard_s) * 1000 + 999)
+    }
+
+    pub fn summary(&self, last_refusal: Option<Refused>, calendar: &Calendar) -> Summary {
+        let second = GroupTime(u64::from(self.heard_s) * 1000);
+        let heard = (calendar.offset_at(self.heard_by()).date_at(second), ServerId(self.via));
+        Summary {
+            reports: self.position.next,
+            last_heard: (self.via != 0).then_some(heard),
+            connected: self.has_connected(),
+            revoked: self.revoked,
+            supports: self.supports,
+            last_refusal,
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The part of a shard's replicated state that every replica keeps up to date: all but the sessions.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use keys::{GroupTime, WallTime};
+use directory::{Manifest, Milestone, Piece, SegmentId};
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+use super::{
+    Command, Ledger,
+    calendar::Calendar,
+    entry::{Records, dated_from},
+    timeline::Timeline,
+};
+use crate::{Checkpoint, Gap, encoding};
+
+/// It covers the roll too.
+const CHECKPOINT_VERSION: u8 = 11;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub ledger: Ledger,
+    /// The time of the latest entry.
+    pub time: GroupTime,
+    pub reports: u64,
+    pub timeline: Timeline,
+    pub manifest: Arc<Manifest>,
+    pub calendar: Calendar,
+}
+
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub flush: bool,
+    pub compact: bool,
+    pub probe: bool,
+    pub manifest_changes: usize,
+}
+
+impl State {
+    /// Returns the entry as it is to be kept, and what else it calls for.
+    pub fn apply(&mut self, entry: &Bytes) -> (Bytes, Effects) {
+        let entry = super::decompress(entry).expect("a log entry is unreadable; upgrade this server");
+        let entry = dated_from(self.time.max(self.timeline.last_cut_end()), &entry);
+        let mut header =
+            Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");
+        let (previous_time, previous_era) = (self.time, self.ledger.era);
+        self.time = header.time;
+        self.calendar.add_entry(self.time, header.offset);
+        if header.reports > 0 {
+            self.reports += u64::from(header.reports);
+            self.timeline.add_reports(self.time);
+        }
+        let mut effects = Effects::default();
+        for command in header.commands() {
+            match command {
+                Command::Cut | Command::Expire { .. } => effects.flush = true,
+                Command::Compact { .. } => (effects.flush, effects.compact) = (true, true),
+                Command::Probe => effects.probe = true,
+                Command::Manifest(change) => {
+                    Arc::make_mut(&mut self.manifest).apply(change);
+                    effects.manifest_changes += 1;
+                }
+                _ => {}
+            }
+            self.ledger.apply(command);
+        }
+        if self.ledger.era != previous_era {
+            self.calendar.add_blackout(previous_time..self.time);
+        }
+        (entry, effects)
+    }
+
+    /// Ends a flush with the entry `at`, which has just been applied, and lets go of what has expired.
+    pub fn flush(&mut self, at: Milestone) -> SegmentId {
+        self.timeline.cut(self.ledger.expire_before);
+        let manifest = Arc::make_mut(&mut self.manifest);
+        let segment = manifest.flush(at);
+        manifest.expire(self.timeline.expired_cuts);
+        segment
+    }
+
+    /// Which reports one part of these flushes holds.
+    pub fn gap(&self, shard: ShardId, part: Piece, flushes: Range<u64>) -> Gap {
+        let (first_session, last_session) = part.sessions(shard).into_inner();
+        let [from, until] = [flushes.start, flushes.end].map(|flush| match self.timeline.start_of(flush) {
+            GroupTime(0) => WallTime(0),
+            position => self.calendar.date_of(position),
+        });
+        Gap { first_session, last_session, from, until }
+    }
+
+    pub fn at(checkpoint: &Checkpoint) -> Self {
+        Self::decode(checkpoint.state.clone())
+            .expect("a checkpoint is of an unknown version; upgrade this server")
+    }
+
+    pub fn encode(&self) -> Bytes {
+        encoding::to_bytes(&(CHECKPOINT_VERSION, self))
+    }
+
+    pub fn decode(mut bytes: Bytes) -> Option<Self> {
+        let (CHECKPOINT_VERSION, state) = encoding::take::<(u8, Self)>(&mut bytes)? else { return None };
+        bytes.is_empty().then_some(state)
+    }
+}

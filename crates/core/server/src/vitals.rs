@@ -1,0 +1,150 @@
+//! A server's periodic questions to the group, and what it concludes about itself from the answers.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use directory::{Layout, LogId, ServerId};
+use wire::ShardId;
+
+use crate::{
+    Health, ServerStatus, cold_start,
+    control::CHECK_IN_EVERY,
+    isolation::Isolation,
+    local::Local,
+    peers::{Call, Message},
+};
+
+const ASK_TIME_EVERY: Duration = Duration::from_millis(200);
+/// A shard that our own traffic has not had an answer from for this long is pinged.
+const PING_EVERY: Duration = Duration::from_millis(600);
+/// Outlasts a failover, so that a dead leader does not move its neighbours' routes too.
+const UNREACHABLE_AFTER: Duration = Duration::from_millis(2500);
+/// Routes come back after this even to a server that is still behind, since it can receive all the same.
+const MAX_CATCH_UP_TICKS: u32 = 50;
+const MAX_SHARDS_WATCHED: usize = 8;
+/// By then no deposed control leader can still be vouching for a directory older than our disk.
+const SETTLE_AFTER_START: Duration = Duration::from_secs(10);
+
+pub(crate) struct Vitals {
+    started: Duration,
+    /// The shards that this site's vehicles are enrolled in.
+    pub nearby: Vec<ShardId>,
+    /// Since when each of those, or any shard that owes us a verdict, has been asked in vain.
+    awaited: BTreeMap<ShardId, Duration>,
+    pub isolation: Isolation,
+    /// For how much longer it may stay out of the routes in order to catch up.
+    catch_up_ticks: u32,
+    next_ping: Duration,
+    next_check_in: Duration,
+    was_slow: bool,
+    next_time_ask: Duration,
+    /// The last peer whose frames showed that it has the time.
+    pub has_time: Option<ServerId>,
+    /// The version that the control group last told this process was current.
+    pub current_version: Option<u64>,
+}
+
+impl Vitals {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            started: now,
+            nearby: Vec::new(),
+            awaited: BTreeMap::new(),
+            isolation: Isolation::default(),
+            catch_up_ticks: 0,
+            next_ping: now,
+            next_check_in: now,
+            was_slow: false,
+            next_time_ask: now,
+            has_time: None,
+            current_version: None,
+        }
+    }
+
+    pub fn watch(&mut self, me: ServerId, layout: &Layout) {
+        self.nearby = layout.members.get(&me).map_or_else(Vec::new, |member| layout.shards_near(member.site));
+        self.nearby.truncate(MAX_SHARDS_WATCHED);
+    }
+
+    pub fn tick(&mut self, status: ServerStatus, is_behind: bool, local: &mut Local) {
+        self.catch_up_ticks = match status.health {
+            Health::NoTime | Health::NoNonces | Health::CutOff => MAX_CATCH_UP_TICKS,
+            _ if is_behind => self.catch_up_ticks.saturating_sub(1),
+            _ => 0,
+        };
+        let now = local.now;
+        let is_due = |next: &mut Duration, every| (now >= *next).then(|| *next = now + every).is_some();
+        // The answers also show whether our list of revocations is current.
+        if local.stamp().is_none() || !local.gossip.may_serve_data() {
+            let mut peers = cold_start::servers_to_ask(local.me, local.layout());
+            peers.extend(self.has_time);
+            self.ask_time(peers, local);
+        }
+        self.isolation.tick(&self.nearby, local);
+        self.awaited.retain(|&shard, since| {
+            let log = LogId::Shard(shard);
+            local.layout().placement(log).is_some() && !local.leaders.answered_within(log, now - *since, now)
+        });
+        // Routes wait for the first answers, and after a blackout the first pings find no leaders.
+        let is_starting = status.health != Health::Healthy && now < self.started + UNREACHABLE_AFTER;
+        if is_due(&mut self.next_ping, PING_EVERY) || is_starting {
+            let is_quiet =
+                |shard: &ShardId| !local.leaders.answered_within(LogId::Shard(*shard), PING_EVERY / 2, now);
+            self.await_answers(Vec::from_iter(self.nearby.iter().copied().filter(is_quiet)), now);
+            self.awaited.keys().for_each(|&shard| local.notify(LogId::Shard(shard), Call::Ping));
+        }
+        // The first answer lets this server give out reports.
+        let every = if self.current_version.is_some() { CHECK_IN_EVERY } else { ASK_TIME_EVERY };
+        // The control group must hear of slowness at once, to keep to its cap.
+        let is_news = std::mem::replace(&mut self.was_slow, status.slow.is_some()) != self.was_slow;
+        if is_due(&mut self.next_check_in, every) || is_news {
+            local.notify(LogId::Control, Call::CheckIn(Box::new(status)));
+        }
+    }
+
+    /// They are pinged until they answer.
+    pub fn await_answers(&mut self, shards: impl IntoIterator<Item = ShardId>, now: Duration) {
+        shards.into_iter().for_each(|shard| _ = self.awaited.entry(shard).or_insert(now));
+    }
+
+    pub fn unreached(&self, now: Duration) -> Vec<ShardId> {
+        let unreached = self.awaited.iter().filter(|(_, since)| now >= **since + UNREACHABLE_AFTER);
+        unreached.map(|(shard, _)| *shard).take(MAX_SHARDS_WATCHED).collect()
+    }
+
+    /// Does nothing if the time has only just been asked for.
+    pub fn ask_time(&mut self, peers: impl IntoIterator<Item = ServerId>, local: &mut Local) {
+        if local.now >= self.next_time_ask {
+            self.next_time_ask = local.now + ASK_TIME_EVERY;
+            let (run, asked_at) = (local.run, local.now);
+            peers.into_iter().for_each(|peer| local.post.send(peer, Message::WhatTime { run, asked_at }));
+        }
+    }
+
+    pub fn health(&self, has_nonces: bool, local: &Local) -> Health {
+        let directory = local.directory();
+        let is_reachable = |shard: &&ShardId| {
+            local.leaders.answered_within(LogId::Shard(**shard), UNREACHABLE_AFTER, local.now)
+        };
+        match local.stamp() {
+            _ if directory.layout.removed.contains(&local.me) => Health::Removed,
+            None => Health::NoTime,
+            Some(stamp) if !directory.seeds.covers(&directory.schedule, stamp.time()) => Health::NoKeys,
+            _ if local.gossip.secret_of(directory.seeds.handshake_key()).is_none() => Health::NoKeys,
+            _ if !has_nonces => Health::NoNonces,
+            _ if self.isolation.is_isolated() => Health::CutOff,
+            _ if self.nearby.iter().filter(is_reachable).count() * 2 < self.nearby.len().max(1) => {
+                Health::CutOff
+            }
+            _ if self.catch_up_ticks > 0 => Health::CatchingUp,
+            _ if directory.layout.members.get(&local.me).is_some_and(|me| me.draining) => Health::Draining,
+            _ => Health::Healthy,
+        }
+    }
+
+    /// Whether our directory is known to be at least as new as any that this server has ever acted
+    /// on. An older one, off an old disk, might not list a replica that is in fact a voter.
+    pub fn directory_is_current(&self, local: &Local) -> bool {
+        local.now >= self.started + SETTLE_AFTER_START
+            && self.current_version.is_some_and(|version| version <= local.directory().version)
+    }
+}

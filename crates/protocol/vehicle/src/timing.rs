@@ -1,0 +1,104 @@
+//! How long to wait before trying again. Every wait has jitter, or a fault would line the fleet up.
+
+use core::time::Duration;
+
+use rand::Rng;
+
+const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
+/// Above an ordinary commit and a gap's hold, so that a healthy group sees no needless retries.
+const MIN_TIMEOUT: Duration = Duration::from_millis(250);
+/// Two seconds with jitter, so that acks resume soon after a failover or a heal.
+const LONGEST_WAIT: Duration = Duration::from_millis(1600);
+/// After about a minute of failures the vehicle is probably out of coverage, and retries cost money.
+const PATIENT_AFTER: u8 = 36;
+/// Eight seconds with jitter: acks must still resume within ten of a blackout's end.
+pub(crate) const PATIENT_WAIT: Duration = Duration::from_millis(6400);
+
+/// Ten minutes of silence are far more than a blackout of the group, so the vehicle is out of coverage.
+const OUT_OF_COVERAGE_AFTER: u8 = PATIENT_AFTER + 80;
+/// Five minutes with jitter, which is some 300 transmissions a day.
+const OUT_OF_COVERAGE_WAIT: Duration = Duration::from_secs(240);
+
+/// The time from a packet to its ack, smoothed as in RFC 6298. Every transmission has its own packet
+/// number, so retries give samples too.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RoundTrip {
+    /// Zero until the first sample.
+    mean_us: u32,
+    deviation_us: u32,
+}
+
+impl RoundTrip {
+    pub fn sample(&mut self, took: Duration) {
+        // One ack that sat out a failover must not slow a vehicle's retries for minutes afterwards.
+        let took_us = took.min(2 * self.timeout()).as_micros().max(1) as u32;
+        if self.mean_us == 0 {
+            *self = Self { mean_us: took_us, deviation_us: took_us / 2 };
+        } else {
+            self.deviation_us = (3 * self.deviation_us + self.mean_us.abs_diff(took_us)) / 4;
+            self.mean_us = (7 * self.mean_us + took_us) / 8;
+        }
+    }
+
+    pub fn mean(self) -> Duration {
+        Duration::from_micros(self.mean_us.into())
+    }
+
+    pub fn timeout(self) -> Duration {
+        if self.mean_us == 0 {
+            return FIRST_TIMEOUT;
+        }
+        // A steady link drives the deviation to nothing, but a commit can always take a little longer.
+        let margin = Duration::from_micros(4 * u64::from(self.deviation_us)).max(self.mean() / 4);
+        (self.mean() + margin).clamp(MIN_TIMEOUT, LONGEST_WAIT)
+    }
+}
+
+/// Counts failures in a row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Backoff(u8);
+
+impl Backoff {
+    pub const NONE: Self = Self(0);
+
+    pub fn fail(&mut self) {
+        self.0 = self.0.saturating_add(1);
+    }
+
+    pub fn add(&mut self, more: Self) {
+        self.0 = self.0.saturating_add(more.0);
+    }
+
+    /// `first`, and half as much again for each failure, up to `PATIENT_WAIT`.
+    pub fn wait(self, first: Duration, rng: &mut impl Rng) -> Duration {
+        let wait = match self.0 {
+            0 => first,
+            failures @ ..PATIENT_AFTER => {
+                (0..failures).fold(first, |wait, _| (wait * 3 / 2).min(LONGEST_WAIT))
+            }
+            _ => PATIENT_WAIT,
+        };
+        wait + up_to(wait / 4, rng)
+    }
+
+    /// The same, when nothing at all has been heard. In the end the wait grows again, by an eighth each
+    /// time, so that it never adds much more than an eighth to the outage.
+    pub fn wait_in_silence(self, first: Duration, rng: &mut impl Rng) -> Duration {
+        if self.0 <= OUT_OF_COVERAGE_AFTER {
+            return self.wait(first, rng);
+        }
+        let longer = |wait: Duration, _| (wait * 9 / 8).min(OUT_OF_COVERAGE_WAIT);
+        let wait = (OUT_OF_COVERAGE_AFTER..self.0).fold(PATIENT_WAIT, longer);
+        wait + up_to(wait / 4, rng)
+    }
+
+    /// The wait after a Busy: what the server asked for, or more if it keeps refusing.
+    pub fn wait_when_busy(self, retry_ms: u16, rng: &mut impl Rng) -> Duration {
+        let asked = Duration::from_millis(retry_ms.into());
+        (asked + up_to(asked / 2, rng)).max(self.wait(MIN_TIMEOUT / 2, rng))
+    }
+}
+
+pub(crate) fn up_to(most: Duration, rng: &mut impl Rng) -> Duration {
+    Duration::from_micros(rng.random_range(0..=most.as_micros() as u64))
+}

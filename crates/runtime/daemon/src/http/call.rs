@@ -1,0 +1,137 @@
+//! An API call's trip to the loop and back.
+
+use std::{sync::Arc, time::Duration};
+
+use api::{Holder, Identity, Replicas, Revoked};
+use keys::{GroupTime, WallTime};
+use directory::{Directory, LogId, ServerId};
+use server::{Answer, LogStatus, Refusal, Request, ServerStatus};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    time,
+};
+
+use crate::{
+    clock,
+    inbox::{self, Input},
+};
+
+/// A running server answers sooner, if only to say that a shard did not.
+const TIMEOUT: Duration = Duration::from_secs(8);
+
+pub enum Call {
+    Ask(Request, Responder<Result<Answer, Refusal>>),
+    Look(Responder<Snapshot>),
+    ProbeArchive(api::ArchiveProbe, Responder<Result<api::Probed, String>>),
+}
+
+/// What a server can say about itself without asking anyone.
+pub struct Snapshot {
+    pub status: ServerStatus,
+    pub time: Option<GroupTime>,
+    pub date: Option<WallTime>,
+    pub logs: Vec<(LogId, LogStatus)>,
+    pub replicas: Replicas,
+    pub directory: Arc<Directory>,
+    pub counters: api::Counters,
+}
+
+pub struct Responder<T> {
+    answer: oneshot::Sender<Result<T, Unavailable>>,
+    holder: Arc<Holder>,
+    /// When the call was made, by the loop's clock, and how long its caller will wait.
+    pub made_at: Duration,
+    pub timeout: Duration,
+    /// Held until the loop is done with the call, even if its caller hangs up.
+    _permit: OwnedSemaphorePermit,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unavailable {
+    #[error("these credentials have too many calls in progress here; try again, or ask another")]
+    Busy,
+    #[error("this server is starting or stopping; try again, or ask another")]
+    NotRunning,
+    #[error("this server is out of service: {0}")]
+    OutOfService(String),
+    #[error("these credentials have been revoked or replaced; `wrenfield credential issue` makes new ones")]
+    Revoked,
+}
+
+impl Call {
+    pub fn turn_away(self, failure: &str) {
+        self.refuse(Unavailable::OutOfService(failure.into()));
+    }
+
+    /// The loop asks this of every call, and so of every page of a stream, however old its connection is.
+    pub fn is_barred(&self, revoked: &Revoked, me: ServerId) -> bool {
+        match self {
+            // The records speak for themselves, and may be what lets the only admin back in.
+            Self::Ask(Request::Credentials(_), _) => false,
+            Self::Ask(_, responder) => revoked.refuses(&responder.holder),
+            Self::ProbeArchive(_, responder) => revoked.refuses(&responder.holder),
+            Self::Look(Responder { holder, .. }) => {
+                holder.identity != Identity::Server(me) && revoked.refuses(holder)
+            }
+        }
+    }
+
+    pub fn refuse(self, why: Unavailable) {
+        match self {
+            Self::Ask(_, responder) => drop(responder.answer.send(Err(why))),
+            Self::ProbeArchive(_, responder) => drop(responder.answer.send(Err(why))),
+            Self::Look(responder) => drop(responder.answer.send(Err(why))),
+        }
+    }
+}
+
+impl<T> Responder<T> {
+    /// Zero if its caller has given up or hung up.
+    pub fn time_left(&self, now: Duration) -> Duration {
+        let waited = now.saturating_sub(self.made_at);
+        if self.answer.is_closed() { Duration::ZERO } else { self.timeout.saturating_sub(waited) }
+    }
+
+    pub fn answer(self, answer: T) {
+        // The caller may have hung up.
+        self.answer.send(Ok(answer)).ok();
+    }
+
+    pub fn answer_unless_revoked(self, answer: T, revoked: &Revoked) {
+        self.answer
+            .send(if revoked.refuses(&self.holder) { Err(Unavailable::Revoked) } else { Ok(answer) })
+            .ok();
+    }
+}
+
+#[derive(Clone)]
+pub struct Caller {
+    inbox: inbox::Sender,
+    pub holder: Arc<Holder>,
+    permits: Arc<Semaphore>,
+    /// How long it will wait for each call.
+    pub timeout: Duration,
+}
+
+impl Caller {
+    /// Each call that the loop has yet to answer holds one of `permits`. With none left, it is told to try again.
+    pub fn new(inbox: inbox::Sender, holder: Holder, permits: Arc<Semaphore>) -> Self {
+        Self { inbox, holder: Arc::new(holder), permits, timeout: TIMEOUT }
+    }
+
+    pub async fn call<T>(&self, make: impl FnOnce(Responder<T>) -> Call) -> Result<T, Unavailable> {
+        let _permit = self.permits.clone().try_acquire_owned().map_err(|_| Unavailable::Busy)?;
+        let (answer, answered) = oneshot::channel();
+        self.inbox.send(Input::Call(Box::new(make(Responder {
+            answer,
+            holder: self.holder.clone(),
+            made_at: clock::now(),
+            timeout: self.timeout,
+            _permit,
+        }))));
+        match time::timeout(TIMEOUT, answered).await {
+            Ok(Ok(answer)) => answer,
+            _ => Err(Unavailable::NotRunning),
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! What lasts as long as the process: its credentials, its ports and the lock on its data directory.
+//! Within it one [`Service`] follows another, each started afresh from the disk.
+
+use std::{
+    fs, io,
+    net::{SocketAddr, TcpListener},
+    sync::Arc,
+    time::Duration,
+};
+
+use api::ProcessCounters;
+use keys::GroupSecret;
+use directory::Directory;
+use mio::{Token, Waker};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use server::Proofs;
+use socket2::SockRef;
+use storage::{DataDir, Failure, OpenError, Outage, ProofFile, Storage};
+use tracing::{error, info, warn};
+
+use crate::{
+    Config, Error, clock, http,
+    inbox::{Inbox, Input},
+    mesh::{Endpoint, copies::Dialler},
+    pacer::{NextTurn, Pacer},
+    papers::Papers,
+    service::{Ended, Service},
+    vehicles::VehicleSocket,
+};
+
+pub const INBOX: Token = Token(0);
+pub const VEHICLES: Token = Token(1);
+
+/// How soon a server that is out of service notices that its disk works.
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Room for every peer to dial at once.
+const LISTEN_BACKLOG: i32 = 1024;
+
+pub struct Process {
+    pub config: Config,
+    pub secret: Option<GroupSecret>,
+    pub disk_key: wire::Secret,
+    pub founding: Directory,
+    pub data_dir: DataDir,
+    /// The replicas' latest, for the next service of this process. The file is for the next process.
+    pub proofs: Proofs,
+    pub proof_file: Option<ProofFile>,
+    pub endpoint: Arc<Endpoint>,
+    pub peer_listener: TcpListener,
+    pub vehicles: VehicleSocket,
+    pub pacer: Pacer,
+    pub inbox: Inbox,
+    started_wall: Duration,
+    _api: http::Api,
+}
+
+impl Process {
+    pub fn start(config: Config) -> Result<Self, Error> {
+        let Config { id, listen, .. } = config;
+        let Papers { credentials, secret, disk_key, founding } = Papers::read(&config)?;
+        // Before the ports, since it says more about a server that was started twice.
+        let capacity_bytes = config.tuning.capacity_mib.map(|mib| mib.saturating_mul(1 << 20));
+        let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
+        log_data_dir(&data_dir);
+        let runtime_dir = config.runtime_dir.clone().unwrap_or_else(ProofFile::default_folder);
+        let proof_file = ProofFile::open(&runtime_dir, &config.data_dir, founding.group, id);
+
+        allow_many_files();
+        let failed = |key, address| move |cause| Error::Listen { key, address, cause };
+        let mut vehicles = VehicleSocket::bind(listen.vehicles, config.behind_router.as_ref())
+            .map_err(failed("vehicles", listen.vehicles))?;
+        let peer_listener = bind(listen.peers).map_err(failed("peers", listen.peers))?;
+        let api_listener = bind(listen.api).map_err(failed("api", listen.api))?;
+
+        let pacer = Pacer::new(Duration::from_millis(config.tuning.turn_ms))?;
+        let inbox = Inbox::new(Waker::new(pacer.registry(), INBOX)?);
+        vehicles.register(pacer.registry(), VEHICLES)?;
+        let _api = http::Api::start(api_listener, &credentials, inbox.sender())?;
+        let endpoint = Arc::new(Endpoint::new(id, &credentials, config.dial_from));
+        info!(server = %id, vehicles = %listen.vehicles, peers = %listen.peers, api = %listen.api, "listening");
+        let unusable = |why: &io::Error| {
+            warn!(folder = %runtime_dir.display(), %why, "no proof of the disk can be kept, so a restart will be doubted");
+        };
+        Ok(Self {
+            proofs: proof_file.as_ref().map(ProofFile::load).unwrap_or_default(),
+            proof_file: proof_file.inspect_err(unusable).ok(),
+            config,
+            secret,
+            disk_key,
+            founding,
+            data_dir,
+            endpoint,
+            peer_listener,
+            vehicles,
+            pacer,
+            inbox,
+            started_wall: clock::wall(),
+            _api,
+        })
+    }
+
+    pub fn run(mut self) -> Result<(), Error> {
+        let mut has_served = false;
+        loop {
+            let (failure, storage) = match Service::start(&mut self) {
+                Ok(service) => {
+                    has_served = true;
+                    match service.run()? {
+                        Ended::Stopped => break,
+                        Ended::DiskFailed(failure, storage) => (failure.to_string(), Some(*storage)),
+                    }
+                }
+                Err(Error::Storage(error)) if has_served || may_pass(&error) => (error.to_string(), None),
+                Err(error) => return Err(error),
+            };
+            error!(%failure, "out of service; this server will rejoin by itself once its disk works");
+            if self.sit_out(&failure, storage)? == AfterOutage::Exit {
+                break;
+            }
+        }
+        info!("stopped");
+        Ok(())
+    }
+
+    pub fn counters(&self) -> ProcessCounters {
+        ProcessCounters {
+            started_ms: self.started_wall.as_millis() as u64,
+            cpu_us: clock::cpu().as_micros() as u64,
+            peak_rss_bytes: peak_rss_bytes().unwrap_or(0),
+        }
+    }
+
+    /// Tells routers and callers that this server is out, until its disk is worth another try.
+    fn sit_out(&mut self, failure: &str, storage: Option<Storage>) -> io::Result<AfterOutage> {
+        let endpoint = self.endpoint.clone();
+        let outage = Outage::begin(storage, &self.data_dir, move |saved| {
+            endpoint.set_members_unless_known(saved);
+            Dialler::new(endpoint.clone()).for_storage()
+        });
+        let mut inputs = Vec::new();
+        loop {
+            // Read before the inbox is emptied, so that the next service gets none of the last one's events.
+            let is_over = outage.is_over();
+            self.vehicles.receive(false, |_, _, _| {})?;
+            self.vehicles.flush();
+            self.inbox.collect(&mut inputs);
+            for input in inputs.drain(..) {
+                match input {
+                    Input::Stop => return Ok(AfterOutage::Exit),
+                    Input::Call(call) => call.turn_away(failure),
+                    // These were for the service that has ended.
+                    Input::Storage(_) | Input::Handshakes(_) => {}
+                }
+            }
+            if is_over {
+                return Ok(AfterOutage::Retry);
+            }
+            let retry_at = clock::now() + OUTAGE_POLL_INTERVAL;
+            let next = if self.vehicles.is_backed_up() { NextTurn::AtOnce } else { NextTurn::By(retry_at) };
+            self.pacer.wait(next, Duration::ZERO, |_| self.vehicles.note_readable())?;
+        }
+    }
+}
+
+#[derive(PartialEq)]
+enum AfterOutage {
+    Retry,
+    Exit,
+}
+
+/// A disk that failed to mount, or a wrong path, looks just like a new server's. Only an operator can tell.
+fn log_data_dir(data_dir: &DataDir) {
+    let path = std::path::absolute(data_dir.path()).unwrap_or_else(|_| data_dir.path().into());
+    if data_dir.was_empty() {
+        warn!(path = %path.display(), "the data directory is empty; unless this server or its disk is new, check the path and the mount");
+    } else {
+        info!(path = %path.display(), "using the data directory");
+    }
+}
+
+/// At the first start, anything else is more likely an operator's mistake, and is best said by exiting.
+fn may_pass(error: &OpenError) -> bool {
+    matches!(error, OpenError::Failed(Failure::Full { .. } | Failure::Write { .. } | Failure::Log(_)))
+}
+
+fn peak_rss_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
+    kib.parse::<u64>().ok().map(|kib| kib << 10)
+}
+
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+    Ok(listener)
+}
+
+/// The usual soft limit of 1,024 is less than a large group's connections alone.
+pub fn allow_many_files() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+}

@@ -1,0 +1,134 @@
+//! Keeps a copy of the indexes of every archived part beside each replica, so that a search asks the store nothing.
+//!
+//! A vehicle's ten reports may lie in any ten of a year's 3,650 segments. With these copies, a lookup makes one
+//! request for each row group that holds a report it wants.
+//!
+//! They are only a cache. They are never synced, a failure to write one harms nothing, and every byte is checked
+//! as it is used, against the fingerprint in the manifest. Without one, a lookup reads the object's own indexes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    error::Error,
+    path::PathBuf,
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use directory::{DiskLevel, Manifest, Object};
+use segments::{Folder, Part, ReadAt, Source};
+use host::{fs, thread, time::Instant};
+
+use super::{Connection, connect};
+use crate::{lock, replica::Replica, shared::Shared};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Between passes over a shard whose list of objects has not changed.
+const PASS_INTERVAL: Duration = Duration::from_secs(60);
+/// At 30 ms a request and two requests a part, these fetch a year of one shard in a minute and a half.
+const FETCHES_AT_ONCE: usize = 8;
+/// A pass ends after this many, so that a store that refuses old objects is not asked for all of them.
+const MAX_FAILURES: usize = 16;
+
+fn copies_in(folder: &Folder) -> PathBuf {
+    folder.path().join("indexes")
+}
+
+fn path_of(folder: &Folder, object: Object) -> PathBuf {
+    copies_in(folder).join(object.to_string()).with_extension("index")
+}
+
+/// The part in `source`, with its indexes read from here. A power cut may have torn any number of copies, so
+/// one that will not open is passed over at once, and does not cost the lookup one of its tries.
+pub fn open<'a>(folder: &Folder, object: Object, source: Source<'a>) -> Option<Part<'a>> {
+    let copy = segments::source_at(&path_of(folder, object), object.id).ok()?;
+    Part::open_with_indexes(source, copy, folder.shard(), object)
+        .inspect_err(|_| discard(folder, object))
+        .ok()
+}
+
+/// For a copy that has failed its checks. The next pass fetches it again.
+pub fn discard(folder: &Folder, object: Object) {
+    let _ = fs::remove_file(path_of(folder, object));
+}
+
+pub fn keep_fetching(shared: &Shared) {
+    let mut last_passes = BTreeMap::new();
+    while shared.rest(None, POLL_INTERVAL) {
+        last_passes.retain(|log, _| shared.replica(*log).is_some());
+        for replica in shared.replicas() {
+            let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else { continue };
+            let Some(manifest) = shared.manifest(folder.shard()) else { continue };
+            let ends =
+                [manifest.archived().first(), manifest.archived().last()].map(|end| end.map(|it| it.id));
+            let is_fresh = |(as_of, at): &(_, Instant)| *as_of == ends && at.elapsed() < PASS_INTERVAL;
+            if !last_passes.get(&replica.log).is_some_and(is_fresh)
+                && pass(shared, &replica, folder, &manifest).is_some()
+            {
+                last_passes.insert(replica.log, (ends, Instant::now()));
+            }
+        }
+    }
+}
+
+/// Deletes the copies that are not wanted, and fetches those that are missing, newest first. `None` if the
+/// store cannot be tried just now.
+fn pass(shared: &Shared, replica: &Replica, folder: &Folder, manifest: &Manifest) -> Option<()> {
+    let is_short_of_room = shared.data_dir.space().is_ok_and(|space| space.level() > DiskLevel::Ample);
+    let mut unwanted = BTreeSet::from_iter(fs::read_dir(copies_in(folder)).unwrap_or_default());
+    let wanted = manifest.objects().filter(|_| !is_short_of_room);
+    let missing = Vec::from_iter(wanted.filter(|(object, _)| !unwanted.remove(&path_of(folder, *object))));
+    unwanted.iter().for_each(|path| drop(fs::remove_file(path)));
+    if missing.is_empty() {
+        return Some(());
+    }
+    let connection = connect(shared, None).ok().filter(|it| lock(&it.failure).is_none())?;
+    let (taken, failures) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    thread::map_in_parallel([(); FETCHES_AT_ONCE], |()| {
+        while !shared.is_stopped()
+            && !replica.is_retired()
+            && failures.load(Ordering::Relaxed) < MAX_FAILURES
+            && let Some(&(object, bytes)) = missing.iter().nth_back(taken.fetch_add(1, Ordering::Relaxed))
+        {
+            let path = object.path(connection.group, folder.shard());
+            if let Err(error) = fetch(shared, folder, Remote { connection: &connection, object, path, bytes })
+            {
+                tracing::debug!("shard {}: cannot copy the indexes of {object}: {error}", folder.shard());
+                failures.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+    });
+    Some(())
+}
+
+fn fetch(shared: &Shared, folder: &Folder, remote: Remote<'_>) -> Result<(), Box<dyn Error>> {
+    let object = remote.object;
+    let copy = Part::open(Box::new(remote), folder.shard(), object.id)?.copy_indexes()?;
+    if !shared.data_dir.has_room_for(copy.len() as u64) {
+        return Err(segments::Error::NoRoom(copy.len() as u64).into());
+    }
+    let path = path_of(folder, object);
+    let temporary = path.with_extension("tmp");
+    fs::create_dir_all(copies_in(folder))?;
+    fs::write(&temporary, copy)?;
+    Ok(fs::rename(temporary, path)?)
+}
+
+/// An object that is read without the readers' cache, and whose failures say nothing about the store's health.
+struct Remote<'a> {
+    connection: &'a Connection,
+    object: Object,
+    path: String,
+    bytes: u64,
+}
+
+impl ReadAt for Remote<'_> {
+    fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, segments::Error> {
+        let read = self.connection.store.read(&self.path, offset..offset + len as u64);
+        read.ok().filter(|bytes| bytes.len() == len).ok_or(segments::Error::Unavailable(self.object.id))
+    }
+}

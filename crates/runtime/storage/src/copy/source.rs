@@ -1,0 +1,74 @@
+//! The answering end.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use directory::{Description, LogId, PieceId};
+use segments::ReadAt;
+use wire::ShardId;
+
+use super::{CopyError, MAX_RANGE_BYTES, Reply, Request, Stream, receive, send};
+use crate::shared::Shared;
+
+/// Serves peers for as long as the [`Storage`](crate::Storage) that made it is open.
+#[derive(Clone)]
+pub struct CopySource(Weak<Shared>);
+
+impl CopySource {
+    pub(crate) fn new(shared: &Arc<Shared>) -> Self {
+        Self(Arc::downgrade(shared))
+    }
+
+    /// Answers one peer, blocking until it hangs up or falls silent.
+    pub fn serve(&self, mut stream: impl Stream) {
+        let mut answer_one = || {
+            let request = receive(&mut stream)?;
+            let Some(shared) = self.0.upgrade().filter(|shared| !shared.is_stopped()) else {
+                return Ok(false);
+            };
+            let reply = answer(&shared, request).unwrap_or(Reply::Nothing);
+            drop(shared);
+            send(&mut stream, &reply).map(|()| true)
+        };
+        loop {
+            match answer_one() {
+                Ok(true) => {}
+                // If it mattered, the peer tries again and says why.
+                Ok(false) | Err(CopyError::Network(_)) => return,
+                Err(error) => return tracing::warn!("a peer's request for a copy is refused: {error}"),
+            }
+        }
+    }
+}
+
+fn answer(shared: &Shared, request: Request) -> Option<Reply> {
+    match request {
+        Request::Checkpoint { log, after } => {
+            shared.replica(log)?.checkpoint().filter(|it| it.at.index > after).map(Reply::Checkpoint)
+        }
+        Request::Range { shard, id, offset, len } => {
+            let len = MAX_RANGE_BYTES.min(len as usize);
+            let left = shared.description(shard, id)?.bytes.saturating_sub(offset);
+            shared.copy_limits.outgoing.spend(left.min(len as u64));
+            read_range(shared, shard, id, offset, len).map(|(file, bytes)| Reply::Range(file, bytes))
+        }
+    }
+}
+
+/// As much of a range of a piece as there is, checked.
+pub fn read_range(
+    shared: &Shared,
+    shard: ShardId,
+    id: PieceId,
+    offset: u64,
+    len: usize,
+) -> Option<(Description, Bytes)> {
+    let replica = shared.replica(LogId::Shard(shard))?;
+    let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
+    let read = folder.checked(id).and_then(|piece| {
+        let offset = offset.min(piece.bytes());
+        let bytes = piece.read_at(offset, len.min(MAX_RANGE_BYTES).min((piece.bytes() - offset) as usize))?;
+        Ok((piece.description(), bytes))
+    });
+    read.map_err(|error| shared.put_up_with(folder, error)).ok()
+}

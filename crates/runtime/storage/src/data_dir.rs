@@ -1,0 +1,227 @@
+//! The data directory: whose it is, where things go in it, and whether it has room.
+
+use std::{
+    fs::TryLockError,
+    io::{ErrorKind, Write},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use directory::{DiskSpace, LogId, ServerId};
+use segments::{NewFile, create_folder, sync_folder};
+use host::fs::{self, File};
+use wire::ShardId;
+
+use crate::{Failure, OpenError, Tuning, list};
+
+const FORMAT: u32 = 2;
+const MARK_PREFIX: &str = "wrenfield-v";
+
+/// A data directory that this process has locked. The lock ends with the last clone.
+#[derive(Clone)]
+pub struct DataDir {
+    path: PathBuf,
+    /// The empty file whose name says whose it is.
+    mark: PathBuf,
+    server: ServerId,
+    was_empty: bool,
+    /// The most that it may hold, if that is less than its filesystem.
+    capacity_bytes: Option<u64>,
+    tuning: Tuning,
+    /// As last counted.
+    used_bytes: Arc<AtomicU64>,
+    _lock: Arc<File>,
+}
+
+impl DataDir {
+    /// Creates the directory if need be, and refuses one that is in use or is another server's.
+    pub fn lock(path: &Path, group: u64, server: ServerId) -> Result<Self, OpenError> {
+        create_folder(path)?;
+        let lock = lock_folder(path, |folder| folder.try_lock())?;
+        // The owner is in a file's name, where a damaged block cannot make it look like a stranger.
+        let expected = format!("group-{group:016x}.server-{}", server.0);
+        let mark = path.join(format!("{MARK_PREFIX}{FORMAT}.{expected}"));
+        let was_empty = !fs::exists(log_folder(path));
+        match owner(path)? {
+            Some(found) if found == expected => {}
+            Some(found) => return Err(OpenError::NotOurs { path: path.to_owned(), found, expected }),
+            None if !was_empty => return Err(OpenError::NotADataDir(path.to_owned())),
+            None => NewFile::create(path)?.commit(&mark)?,
+        }
+        Ok(Self {
+            path: path.to_owned(),
+            mark,
+            server,
+            was_empty,
+            capacity_bytes: None,
+            tuning: Tuning::default(),
+            used_bytes: Arc::default(),
+            _lock: Arc::new(lock),
+        })
+    }
+
+    /// Treats the disk as if it held at most `capacity_bytes`, and nothing but this directory.
+    #[must_use]
+    pub fn with_capacity(self, capacity_bytes: Option<u64>) -> Self {
+        Self { capacity_bytes, ..self }
+    }
+
+    #[must_use]
+    pub fn with_tuning(self, tuning: Tuning) -> Self {
+        Self { tuning, ..self }
+    }
+
+    pub(crate) fn tuning(&self) -> Tuning {
+        self.tuning
+    }
+
+    /// Whether a server that left on a [`Failure`] may come back: the disk takes a synced write, and
+    /// has enough space that the server will not leave again at once.
+    pub fn has_room(&self) -> bool {
+        let probe = self.path.join("probe");
+        let write = || -> Result<(), Failure> {
+            let mut file = NewFile::create(&self.path)?;
+            file.write_all(&[0; 4096]).map_err(Failure::writing(&probe))?;
+            file.commit(&probe)?;
+            fs::remove_file(&probe).map_err(Failure::writing(&probe))
+        };
+        self.count_used_bytes();
+        self.space().is_ok_and(DiskSpace::allows_restart) && write().is_ok()
+    }
+
+    /// Whether work that can wait, such as a compaction or a copy, may write `bytes`.
+    pub(crate) fn has_room_for(&self, bytes: u64) -> bool {
+        self.space().is_ok_and(|space| space.can_spare(bytes))
+    }
+
+    pub(crate) fn check_room(&self) -> Result<DiskSpace, Failure> {
+        let space = self.space()?;
+        if space.is_exhausted() { Err(Failure::Full { path: self.path.clone() }) } else { Ok(space) }
+    }
+
+    pub(crate) fn space(&self) -> Result<DiskSpace, Failure> {
+        let disk = fs::space(&self.path).map_err(Failure::reading(&self.path))?;
+        let capacity_bytes = self.capacity_bytes.unwrap_or(u64::MAX);
+        Ok(DiskSpace {
+            total_bytes: capacity_bytes.min(disk.total_bytes),
+            free_bytes: capacity_bytes.saturating_sub(self.used_bytes()).min(disk.free_bytes),
+        })
+    }
+
+    /// Without the file that names its owner, the next start would refuse this directory. If the log has gone too,
+    /// the disk may have been unmounted, and what lies beneath it is not ours.
+    pub(crate) fn restore_mark(&self) -> Result<(), Failure> {
+        if owner(&self.path)?.is_none() && fs::exists(log_folder(&self.path)) {
+            tracing::error!(file = %self.mark.display(), "this file has been deleted, and is made again");
+            NewFile::create(&self.path)?.commit(&self.mark)?;
+        }
+        Ok(())
+    }
+
+    /// A process may have been killed between making a shard's folder and syncing its name. A power cut would
+    /// then take all that the next one saves there.
+    pub(crate) fn sync_replica_folders(&self) -> Result<(), Failure> {
+        let shards = self.path.join("shards");
+        if fs::is_dir(&shards) { Ok(sync_folder(&shards)?) } else { Ok(()) }
+    }
+
+    pub(crate) fn has_capacity(&self) -> bool {
+        self.capacity_bytes.is_some()
+    }
+
+    pub(crate) fn used_bytes(&self) -> u64 {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn count_used_bytes(&self) {
+        self.used_bytes.store(bytes_under(&self.path), Ordering::Relaxed);
+    }
+
+    pub(crate) fn count_log_bytes(&self) -> u64 {
+        bytes_under(&log_folder(&self.path))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Whether it had no log when it was locked.
+    pub fn was_empty(&self) -> bool {
+        self.was_empty
+    }
+
+    pub(crate) fn server(&self) -> ServerId {
+        self.server
+    }
+
+    pub(crate) fn directory_file(&self) -> PathBuf {
+        self.path.join("directory")
+    }
+}
+
+/// Files come and go meanwhile, and one that cannot be read counts for nothing.
+fn bytes_under(folder: &Path) -> u64 {
+    let bytes = |path: PathBuf| match fs::metadata(&path) {
+        Ok(metadata) if metadata.is_dir => bytes_under(&path),
+        metadata => metadata.map_or(0, |metadata| metadata.allocated_bytes),
+    };
+    fs::read_dir(folder).into_iter().flatten().map(bytes).sum()
+}
+
+/// Keeps servers out of any server's data directory for as long as the result lives.
+pub fn lock_for_reading(path: &Path) -> Result<File, OpenError> {
+    let lock = lock_folder(path, |folder| folder.try_lock_shared())?;
+    owner(path)?.map(|_| lock).ok_or_else(|| OpenError::NotADataDir(path.to_owned()))
+}
+
+fn lock_folder(path: &Path, try_lock: fn(&File) -> Result<(), TryLockError>) -> Result<File, OpenError> {
+    let folder = File::open(path).map_err(Failure::reading(path))?;
+    match try_lock(&folder) {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => Err(OpenError::InUse(path.to_owned())),
+        Err(TryLockError::Error(source)) => Err(Failure::reading(path)(source).into()),
+    }
+}
+
+fn owner(path: &Path) -> Result<Option<String>, Failure> {
+    let mark = list(path)?.into_iter().find_map(|file| {
+        let (version, owner) = file.file_name()?.to_str()?.strip_prefix(MARK_PREFIX)?.split_once('.')?;
+        Some((version.parse().ok()?, owner.to_owned()))
+    });
+    match mark {
+        Some((FORMAT, owner)) => Ok(Some(owner)),
+        Some((version, _)) => Err(Failure::UnknownFormat { path: path.to_owned(), version }),
+        None => Ok(None),
+    }
+}
+
+pub fn log_folder(data_dir: &Path) -> PathBuf {
+    data_dir.join("log")
+}
+
+pub fn replica_folder(data_dir: &Path, log: LogId) -> PathBuf {
+    match log {
+        LogId::Control => data_dir.join("control"),
+        LogId::Shard(shard) => data_dir.join("shards").join(shard.to_string()),
+    }
+}
+
+/// The logs that have a folder here.
+pub fn replica_folders(data_dir: &Path) -> Result<Vec<LogId>, Failure> {
+    let shards = list(&data_dir.join("shards"))?.into_iter();
+    let shards =
+        shards.filter_map(|folder| Some(LogId::Shard(ShardId(folder.file_name()?.to_str()?.parse().ok()?))));
+    let mut logs = Vec::new();
+    for log in shards.chain([LogId::Control]) {
+        // One that cannot be looked at is not absent: its replica would start without what the folder holds.
+        let folder = replica_folder(data_dir, log);
+        match fs::metadata(&folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            found => logs.extend(found.map_err(Failure::reading(&folder))?.is_dir.then_some(log)),
+        }
+    }
+    Ok(logs)
+}

@@ -1,0 +1,234 @@
+//! Everything that a server keeps on disk, and the threads that keep it.
+//!
+//! ```text
+//! wrenfield-v2.group-….server-7   an empty file, whose name says whose folder this is
+//! directory                       the group's directory, as last heard
+//! scrubbed                        how far the scrubber has got, and whether the server stopped cleanly
+//! log/                            the write-ahead log, shared by all replicas
+//! log/synced.0, log/synced.1      how much of each of its files has been synced
+//! control/checkpoint
+//! shards/12/checkpoint
+//! shards/12/*.parquet             this server's pieces of that shard's history
+//! shards/12/indexes/              copies of the indexes of its archived parts
+//! ```
+//!
+//! [`Storage`] takes the server's log batches and jobs and answers with [`Event`]s. It deals with
+//! damage itself: a bad file is set aside as `*.damaged`, and what it held comes back from peers, as
+//! it would after a restart on an old disk. A disk that will not write is a [`Failure`].
+
+mod archive;
+mod cache;
+mod copy;
+mod data_dir;
+mod error;
+mod fetch;
+mod flush;
+mod forecast;
+mod inspect;
+mod jobs;
+mod log;
+mod outage;
+mod proof_file;
+mod reads;
+mod recheck;
+mod replica;
+mod scrub;
+mod sealed;
+mod shared;
+mod sources;
+mod space;
+mod status;
+mod strain;
+mod tasks;
+mod throttle;
+mod tuning;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+pub use self::archive::{ArchiveInspection, ArchiveListing, ArchiveProbe, ArchiveStatus, ProbeStep, Probed};
+use ::archive::Store;
+pub use copy::{CopySource, Dial, Stream};
+pub use data_dir::DataDir;
+use directory::{Directory, DiskUsage};
+pub use error::{Failure, OpenError};
+use segments::NewFile;
+use host::{
+    fs,
+    sync::{Mutex, MutexGuard},
+    thread::{self, JoinHandle},
+};
+pub use inspect::{Inspection, ShardOnDisk, checkpoint_in, inspect, inspect_after};
+pub use outage::Outage;
+pub use proof_file::ProofFile;
+use server::{Done, Job, LogBatch, Saved, SavedReplica};
+pub use space::DiskStatus;
+pub use status::{CopyProgress, ReplicaStatus, Status};
+pub use tuning::Tuning;
+
+use crate::{
+    jobs::Jobs,
+    log::{Log, LogWriter},
+    shared::Shared,
+    tasks::Crew,
+};
+
+pub enum Event {
+    Done(Done),
+    /// The last event. Give the [`Storage`] to an [`Outage`], and open another once that is over.
+    Failed(Failure),
+}
+
+/// A server's disk. No method waits for it. Dropping this finishes the log's writes, abandons other
+/// work and joins every thread. It cannot wake one that is blocked on a [`Stream`], so close those first.
+pub struct Storage {
+    shared: Arc<Shared>,
+    log: LogWriter,
+    jobs: Jobs,
+    _upkeep: Threads,
+}
+
+impl Storage {
+    /// Recovers what the disk holds. `copy_bytes_per_s` limits all copies together, in each direction,
+    /// and must be well above the rate at which this server's shards grow. `notify` is called on any thread, and must not block.
+    pub fn open(
+        data_dir: &DataDir,
+        copy_bytes_per_s: u64,
+        dial: Dial,
+        notify: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<(Self, Saved), OpenError> {
+        NewFile::sweep(data_dir.path())?;
+        data_dir.count_used_bytes();
+        let space = data_dir.check_room()?;
+        let shared =
+            Shared::new(data_dir.clone(), copy::Limits::new(copy_bytes_per_s), dial, Box::new(notify));
+        // The first turn may begin a flush, and must know whether that fits.
+        lock(&shared.measured).usage = Some(DiskUsage { space, ..DiskUsage::default() });
+        let mut saved = Saved { directory: sealed::load(&data_dir.directory_file())?, ..Saved::default() };
+        data_dir.sync_replica_folders()?;
+        for id in data_dir::replica_folders(data_dir.path())? {
+            let replica = shared.open_replica(id)?;
+            let (checkpoint, pieces) =
+                (replica.checkpoint(), replica.folder.iter().flat_map(|it| it.list()).collect());
+            saved.replicas.insert(id, SavedReplica { checkpoint, pieces, ..Default::default() });
+        }
+        let log = Log::recover(
+            &data_dir::log_folder(data_dir.path()),
+            data_dir.tuning(),
+            space.total_bytes,
+            &mut saved.replicas,
+        )?;
+        let storage = Self {
+            log: LogWriter::start(log, &shared),
+            jobs: Jobs::start(&shared),
+            _upkeep: start_upkeep(&shared),
+            shared,
+        };
+        Ok((storage, saved))
+    }
+
+    pub fn write(&self, batch: LogBatch) {
+        self.log.write(batch);
+    }
+
+    pub fn submit(&self, job: Job) {
+        self.jobs.submit(job);
+    }
+
+    /// Says who holds each log, and so whom to copy from.
+    pub fn set_directory(&self, directory: Arc<Directory>) {
+        self.shared.set_directory(directory);
+    }
+
+    /// Says how to reach the store at a URL. Call it before the first directory is set.
+    pub fn open_archives_with(
+        &self,
+        open: impl Fn(&str) -> Result<Store, ::archive::Error> + Send + 'static,
+    ) {
+        *lock(&self.shared.archive.opener) = Some(Box::new(open));
+    }
+
+    /// `answer` is called on another thread, or is dropped if this server is too busy.
+    pub fn probe_archive(
+        &self,
+        probe: ArchiveProbe,
+        answer: impl FnOnce(Result<Probed, String>) + Send + 'static,
+    ) {
+        archive::probe(&self.shared, probe, answer);
+    }
+
+    pub fn copy_source(&self) -> CopySource {
+        CopySource::new(&self.shared)
+    }
+
+    /// The latest measurement of the disk, unless it has been taken already.
+    pub fn take_disk_usage(&self) -> Option<DiskUsage> {
+        lock(&self.shared.measured).usage.take()
+    }
+
+    pub fn status(&self) -> Status {
+        Status::of(&self.shared)
+    }
+}
+
+fn start_upkeep(shared: &Arc<Shared>) -> Threads {
+    let repair = |shared: &Shared| tasks::keep_working(shared, Crew::Repair);
+    let mut threads = Threads::default();
+    for (name, keep_up) in [
+        // One can write while the other waits for a peer.
+        ("repair", repair as fn(&Shared)),
+        ("repair", repair),
+        ("compact", |shared| tasks::keep_working(shared, Crew::Compaction)),
+        ("scrub", scrub::keep_scrubbing),
+        ("list", scrub::keep_listing),
+        ("recheck", recheck::keep_rechecking),
+        ("archive", archive::keep_checking),
+        ("indexes", archive::indexes::keep_fetching),
+        ("space", space::keep_measuring),
+    ] {
+        let shared = shared.clone();
+        threads.spawn(name, move || keep_up(&shared));
+    }
+    threads
+}
+
+impl Drop for Storage {
+    fn drop(&mut self) {
+        self.shared.stop();
+        self.shared.archive.close();
+    }
+}
+
+/// Threads that are joined on drop.
+#[derive(Default)]
+struct Threads(Vec<JoinHandle>);
+
+impl Threads {
+    fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) {
+        self.0.retain(|thread| !thread.is_finished());
+        self.0.push(thread::spawn(name, work));
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(JoinHandle::join);
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock()
+}
+
+/// The paths in `folder`, sorted. A folder that does not exist is empty.
+fn list(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
+    let mut paths = match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        paths => paths.map_err(Failure::reading(folder))?,
+    };
+    paths.sort();
+    Ok(paths)
+}

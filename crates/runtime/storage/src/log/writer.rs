@@ -1,0 +1,86 @@
+//! The threads that write the log, trim it and scrub it.
+
+use std::sync::Arc;
+
+use host::sync::mpsc;
+use server::{Done, LogBatch, LogChange};
+
+use super::{Log, add_change, synced::SyncedLengths};
+use crate::{Failure, Threads, shared::Shared};
+
+/// Batches that piled up behind a slow sync are merged into writes of about this size at most.
+const MAX_WRITE_BYTES: usize = 8 << 20;
+
+pub struct LogWriter {
+    /// Replication bounds this queue, since it limits how many entries may wait for the disk. It is
+    /// dropped before `_threads`, which is what ends them.
+    batches: mpsc::Sender<LogBatch>,
+    _threads: Threads,
+}
+
+impl LogWriter {
+    pub fn start(log: Log, shared: &Arc<Shared>) -> Self {
+        let (batches, waiting) = mpsc::channel();
+        let (purge, purges) = mpsc::sync_channel(1);
+        let mut threads = Threads::default();
+        let writer = (Arc::new(log), shared.clone());
+        let (log, shared) = writer.clone();
+        threads.spawn("purge", move || {
+            purges.iter().try_for_each(|()| log.purge()).unwrap_or_else(|failure| shared.fail(failure));
+        });
+        let (log, shared) = writer.clone();
+        threads.spawn("log-scrub", move || log.keep_scrubbing(&shared).unwrap_or_else(|it| shared.fail(it)));
+        let (log, shared) = writer;
+        threads.spawn("log", move || {
+            keep_writing(&log, &shared, &waiting, &purge).unwrap_or_else(|failure| shared.fail(failure));
+        });
+        Self { batches, _threads: threads }
+    }
+
+    pub fn write(&self, batch: LogBatch) {
+        // The thread ends early only on a failure, which it has reported.
+        let _ = self.batches.send(batch);
+    }
+}
+
+fn keep_writing(
+    log: &Log,
+    shared: &Shared,
+    waiting: &mpsc::Receiver<LogBatch>,
+    purge: &mpsc::SyncSender<()>,
+) -> Result<(), Failure> {
+    let file_bytes = shared.data_dir.tuning().log_file_bytes;
+    let mut merged = raft_engine::LogBatch::default();
+    // As if a file had just filled, or a server that restarts often would never purge.
+    let mut bytes_since_purge = file_bytes;
+    while let Ok(first) = waiting.recv() {
+        let (mut number, mut frees_entries, mut is_critical) = (first.number, false, false);
+        for batch in [first].into_iter().chain(waiting.try_iter()) {
+            number = batch.number;
+            frees_entries |= batch
+                .changes
+                .iter()
+                .any(|(_, change)| !matches!(change, LogChange::Write(write) if write.discard.is_none()));
+            is_critical |=
+                batch.changes.iter().any(|(_, it)| matches!(it, LogChange::Write(it) if it.is_critical));
+            batch.changes.iter().try_for_each(|(id, change)| add_change(&mut merged, *id, change))?;
+            if merged.approximate_size() >= MAX_WRITE_BYTES {
+                break;
+            }
+        }
+        bytes_since_purge += shared.strain.time_write(|| log.write(&mut merged))? as u64;
+        if is_critical {
+            log.record(SyncedLengths::save_both)?;
+        }
+        shared.done(Done::Synced(number));
+
+        // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
+        // volume, not by time, makes that mean the same at any load, and lets an idle server sleep.
+        // But a disk that is short of space may see no more volume until some is freed.
+        if bytes_since_purge >= file_bytes || frees_entries && !shared.data_dir.has_room_for(0) {
+            bytes_since_purge = 0;
+            let _ = purge.try_send(());
+        }
+    }
+    Ok(())
+}

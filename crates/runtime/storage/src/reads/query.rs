@@ -1,0 +1,185 @@
+//! One lookup under way, and all that it keeps from one run to the next.
+
+use std::{sync::Arc, time::Duration};
+
+use directory::{LogId, Object, PieceId, ServerId};
+use segments::Error;
+use host::time::Instant;
+use server::{CallId, Found, HistoryRead, Lookup};
+use wire::ShardId;
+
+use super::{
+    reader::{Gathered, Reader, scope},
+    remote::{Remote, Want},
+};
+use crate::{
+    archive::{self, Connection, indexes},
+    cache::Cache,
+    lock,
+    shared::Shared,
+    sources::Sources,
+};
+
+/// A page that has taken this long, as one from distant servers or the archive may, is given as far as it goes.
+const PAGE_TIMEOUT: Duration = Duration::from_millis(700);
+/// A file may turn out damaged, or be compacted away, and each try after that finds another.
+const MAX_TRIES: usize = 8;
+
+pub struct Query {
+    /// The leader's, which is random.
+    pub id: u64,
+    /// The peer that passed it on. Without one it is this server's own.
+    pub asker: Option<(ServerId, CallId)>,
+    pub shard: ShardId,
+    pub lookup: Lookup,
+    pub silent: Vec<ServerId>,
+    pub deadline: Instant,
+    /// The holders that have been passed the lookup, and could not do it.
+    pub tried: Vec<ServerId>,
+    /// The archive is read only once the servers' disks are known not to have what comes first.
+    pub is_in_archive: bool,
+    pub connection: Option<Arc<Connection>>,
+    /// Whether it holds one of the dispatcher's slots for queries that fetch.
+    pub has_slot: bool,
+    pub remote: Remote,
+    pub gathered: Gathered,
+    page_due: Instant,
+    failed_tries: usize,
+    /// The objects that an earlier try found damaged.
+    damaged: Vec<Object>,
+    /// Those whose indexes on this disk it found damaged.
+    bad_copies: Vec<Object>,
+}
+
+pub enum Outcome {
+    /// `None` if no server that could be reached had what was needed.
+    Finished(Option<Found>),
+    Lacks(Vec<Want>),
+}
+
+impl Query {
+    pub fn new(id: u64, asker: Option<(ServerId, CallId)>, read: HistoryRead, came: Instant) -> Box<Self> {
+        let HistoryRead { shard, lookup, silent, time_left } = read;
+        let time_left = time_left.min(HistoryRead::MAX_TIME_LEFT);
+        Box::new(Self {
+            id,
+            asker,
+            shard,
+            lookup,
+            silent,
+            deadline: came + time_left,
+            tried: Vec::new(),
+            is_in_archive: false,
+            connection: None,
+            has_slot: false,
+            remote: Remote::default(),
+            gathered: Gathered::default(),
+            page_due: came + PAGE_TIMEOUT.min(time_left / 2),
+            failed_tries: 0,
+            damaged: Vec::new(),
+            bad_copies: Vec::new(),
+        })
+    }
+
+    /// A peer to pass the lookup to. `None` if the newest part that it may need is here or archived.
+    pub fn next_holder(&self, shared: &Shared) -> Option<ServerId> {
+        let log = LogId::Shard(self.shard);
+        let (replica, manifest) = (shared.replica(log)?, shared.manifest(self.shard)?);
+        let (piece, flushes) = scope(&self.lookup, self.shard);
+        let (folder, segment) = (replica.folder.as_ref()?, manifest.overlapping(flushes).last()?);
+        if folder.description(PieceId { segment: segment.id, piece }).is_some() || segment.archived.is_some()
+        {
+            return None;
+        }
+        let holders = segment.seal.map(|seal| seal.holders).or(manifest.target)?;
+        self.untried_peers(shared).find(|peer| holders.of(*peer).contains(piece))
+    }
+
+    pub fn untried_peers(&self, shared: &Shared) -> impl Iterator<Item = ServerId> {
+        let peers = shared.peers_of(LogId::Shard(self.shard)).into_iter();
+        peers.filter(|peer| !self.silent.contains(peer) && !self.tried.contains(peer))
+    }
+
+    /// Whether a holder's page is the one asked for, with no gap.
+    pub fn is_answered_by(&self, found: &Found) -> bool {
+        let (Lookup::Session { seqs, .. }, Found::Reports(reports)) = (&self.lookup, found) else {
+            return true;
+        };
+        reports.iter().map(|report| report.seq).eq(seqs.clone().take(reports.len()))
+    }
+
+    pub fn turn_to_archive(&mut self) {
+        (self.is_in_archive, self.gathered, self.failed_tries) = (true, Gathered::default(), 0);
+    }
+
+    /// Goes as far as it can without a network.
+    pub fn run(&mut self, shared: &Shared) -> Outcome {
+        if self.is_in_archive {
+            self.connection = archive::connect(shared, None).ok();
+        }
+        while self.failed_tries < MAX_TRIES {
+            match self.try_once(shared) {
+                Some(outcome) => return outcome,
+                None => self.failed_tries += 1,
+            }
+        }
+        Outcome::Finished(self.gathered.take().or(self.damaged.first().copied().map(Found::ArchiveDamaged)))
+    }
+
+    /// `None` if it is worth another try.
+    fn try_once(&mut self, shared: &Shared) -> Option<Outcome> {
+        let (shard, archive) = (self.shard, self.connection.as_deref());
+        let (replica, manifest) = (shared.replica(LogId::Shard(shard))?, shared.manifest(shard)?);
+        let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
+        let (piece, flushes) = scope(&self.lookup, shard);
+        let reader = Reader {
+            sources: &Sources::through(shared, folder, &self.silent, &self.remote),
+            decoded: &shared.decoded,
+            shard,
+            segments: manifest.covering(flushes)?,
+            piece,
+            archive: archive.map(|connection| (connection, &self.remote)),
+            damaged: &self.damaged,
+            bad_copies: &self.bad_copies,
+            page_due: self.page_due,
+        };
+        let found = match &self.lookup {
+            Lookup::Session { session, seqs, kept, most_bytes } => {
+                reader.session(*session, seqs.clone(), kept.since, *most_bytes, &mut self.gathered)
+            }
+            Lookup::Scan(scan) => {
+                reader.scan(scan, shared.data_dir.tuning().reports_a_scan, &mut self.gathered).map(Some)
+            }
+        };
+        let object_of = |id: PieceId| Some(manifest.holding(id.segment.last)?.object(id.piece)?.0);
+        match found {
+            Ok(found) => return found.map(|found| Outcome::Finished(Some(found))),
+            Err(Error::WouldBlock) => {
+                let page = (Instant::now() >= self.page_due).then(|| self.gathered.take()).flatten();
+                let finished = page.map(|page| Outcome::Finished(Some(page)));
+                return Some(finished.unwrap_or_else(|| Outcome::Lacks(self.remote.end_run())));
+            }
+            Err(Error::Unavailable(id)) if manifest.is_archived(id.segment) => {
+                return Some(Outcome::Finished(self.gathered.take().or(Some(Found::ArchiveUnavailable))));
+            }
+            // Every peer has said what it has, so the next try asks none of them again.
+            Err(Error::Unavailable(_)) => {}
+            Err(Error::Damaged { id, why }) if manifest.is_archived(id.segment) => {
+                let object = object_of(id)?;
+                tracing::debug!("shard {shard}: {object} in the archive is damaged: {why}");
+                archive?.forget(object);
+                self.damaged.push(object);
+            }
+            Err(Error::Unreadable { id, .. }) if manifest.is_archived(id.segment) => {
+                indexes::discard(folder, object_of(id)?);
+                self.bad_copies.push(object_of(id)?);
+            }
+            Err(error) => {
+                self.remote.forget_all();
+                *lock(&shared.decoded) = Cache::default();
+                shared.put_up_with(folder, error);
+            }
+        }
+        None
+    }
+}

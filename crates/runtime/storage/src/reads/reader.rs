@@ -1,0 +1,271 @@
+//! Finds a lookup's reports in the segments that may hold them.
+//!
+//! Any read may fail with [`Error::WouldBlock`]. What has been [`Gathered`] by then is right, and the next run goes
+//! on from there.
+
+use std::{
+    mem,
+    ops::{ControlFlow, Range},
+};
+
+use bytes::Bytes;
+use keys::{GroupTime, WallTime};
+use directory::{Object, Piece, PieceId, Seal, Segment};
+use segments::{Error, Key, Part, Whereabouts, interleave};
+use host::{sync::Mutex, time::Instant};
+use server::{Batch, Found, LoggedReport, Lookup, Report, Scan};
+use wire::{SessionId, ShardId};
+
+use super::{
+    decoded::Decoded,
+    remote::{ObjectReader, Remote},
+};
+use crate::{
+    archive::{Connection, indexes},
+    cache::Cache,
+    sources::Sources,
+};
+
+/// The part that a lookup reads, and the flushes that it may need that part of.
+pub fn scope(lookup: &Lookup, shard: ShardId) -> (Piece, Range<u64>) {
+    match lookup {
+        Lookup::Session { session, kept, .. } => (Piece::of(*session), kept.cuts.clone()),
+        Lookup::Scan(scan) => (scan.part(shard), scan.cuts.clone()),
+    }
+}
+
+pub struct Reader<'a> {
+    pub sources: &'a Sources<'a>,
+    pub decoded: &'a Mutex<Cache>,
+    pub shard: ShardId,
+    pub segments: &'a [Segment],
+    pub piece: Piece,
+    pub archive: Option<(&'a Connection, &'a Remote)>,
+    /// The objects that an earlier try found damaged.
+    pub damaged: &'a [Object],
+    /// Those whose indexes on this disk it found damaged.
+    pub bad_copies: &'a [Object],
+    pub page_due: Instant,
+}
+
+/// The start of a page.
+#[derive(Default)]
+pub struct Gathered {
+    /// One session's, with the bytes of their payloads.
+    reports: Vec<Report>,
+    bytes: usize,
+    /// No earlier flush has any more of them.
+    resume_at: Option<u64>,
+
+    /// A scan's, with how many it has looked at and the last of those.
+    batch: Vec<u8>,
+    scanned: usize,
+    scanned_last: Option<Key>,
+}
+
+impl Gathered {
+    /// The page as far as it goes, if that is any distance.
+    pub fn take(&mut self) -> Option<Found> {
+        match self.scanned_last.take() {
+            None if self.reports.is_empty() => None,
+            None => Some(Found::Reports(mem::take(self).reports)),
+            stopped_after => {
+                Some(Found::Scanned { reports: Batch(mem::take(self).batch.into()), stopped_after })
+            }
+        }
+    }
+}
+
+/// Why a segment that might have mattered was passed over.
+enum Obstacle {
+    Lost(Found),
+    Unavailable(PieceId),
+    Archived,
+    Damaged(Object),
+}
+
+impl<'a> Reader<'a> {
+    /// A missing segment need not fail a query, whose reports may all be in others.
+    fn open(&self, place: usize) -> Result<Result<Part<'a>, Obstacle>, Error> {
+        let segment = &self.segments[place];
+        if segment.lost.contains(self.piece) {
+            return Ok(Err(Obstacle::Lost(Found::Lost { segment: segment.id, part: self.piece })));
+        }
+        let id = PieceId { segment: segment.id, piece: self.piece };
+        if let Some((object, bytes)) = segment.archived.and(segment.object(self.piece)) {
+            return match self.archive {
+                None => Ok(Err(Obstacle::Archived)),
+                Some(_) if self.damaged.contains(&object) => Ok(Err(Obstacle::Damaged(object))),
+                Some((connection, remote)) => {
+                    let source = || Box::new(ObjectReader { remote, connection, object, bytes });
+                    let is_usable = !self.bad_copies.contains(&object);
+                    let near = is_usable.then(|| indexes::open(self.sources.folder, object, source()));
+                    near.flatten().map_or_else(|| Part::open(source(), self.shard, id), Ok).map(Ok)
+                }
+            };
+        }
+        let opened = match segment.seal.filter(|_| self.sources.folder.description(id).is_none()) {
+            Some(Seal { parts, .. }) => {
+                let source = Decoded { sources: self.sources, cache: self.decoded, segment, id, parts };
+                Part::open(Box::new(source), self.shard, id)
+            }
+            None => self.sources.open_part(segment, id),
+        };
+        match opened {
+            Err(Error::Unavailable(id)) => Ok(Err(Obstacle::Unavailable(id))),
+            opened => opened.map(Ok),
+        }
+    }
+
+    /// The place of the segment that holds `key`, if any that can be read does. It gallops back from the
+    /// newest and then bisects, so a session's latest reports cost one look, and its oldest only a few more
+    /// however long the history is. Otherwise it gives the place after the session's last earlier report.
+    fn search(&self, key: Key) -> Result<usize, Error> {
+        // The archive is read only once the local segments have been searched.
+        let is_searched = |segment: &Segment| self.archive.is_none() || segment.archived.is_some();
+        let (mut start, mut end, mut stride, mut after_earlier) =
+            (0, self.segments.partition_point(is_searched), 1, 0);
+        // The first two looks are at neighbours, since a session's latest reports often straddle them.
+        let mut next_stride: usize = 1;
+        'search: while start < end {
+            let probe = end.saturating_sub(stride).max(start.midpoint(end));
+            stride = next_stride;
+            next_stride = next_stride.saturating_mul(2);
+            for place in (start..=probe).rev() {
+                let Ok(part) = self.open(place)? else { continue };
+                match part.whereabouts(key)? {
+                    Whereabouts::Here => return Ok(place),
+                    Whereabouts::Earlier => {
+                        end = place;
+                        continue 'search;
+                    }
+                    Whereabouts::Later => {
+                        after_earlier = place + 1;
+                        break;
+                    }
+                    Whereabouts::Unknown => {}
+                }
+            }
+            start = probe + 1;
+        }
+        Ok(after_earlier)
+    }
+
+    /// Consecutive reports from the first of `seqs`, or why there are none. Those before `since` have
+    /// expired, though their segment stays until all of it has.
+    pub fn session(
+        &self,
+        session: SessionId,
+        seqs: Range<u64>,
+        since: GroupTime,
+        most_bytes: usize,
+        gathered: &mut Gathered,
+    ) -> Result<Option<Found>, Error> {
+        let Gathered { reports, bytes, resume_at, .. } = gathered;
+        let (mut obstacle, mut stopped_at) = (None, None);
+        let first = match *resume_at {
+            Some(flush) => self.segments.partition_point(|segment| segment.id.last < flush),
+            None => self.search((session, seqs.start))?,
+        };
+        for place in first..self.segments.len() {
+            // The next run must meet any obstacle again, or it could take a gap for an expiry.
+            if obstacle.is_none() {
+                *resume_at = Some(self.segments[place].id.first);
+            }
+            // What is on servers' disks is read much faster by their holders, for the next page.
+            if self.archive.is_some() && self.segments[place].archived.is_none() && !reports.is_empty() {
+                break;
+            }
+            let part = match self.open(place)? {
+                Ok(part) => part,
+                Err(Obstacle::Archived) => {
+                    obstacle = Some(Obstacle::Archived);
+                    continue;
+                }
+                Err(why) => {
+                    obstacle.get_or_insert(why);
+                    continue;
+                }
+            };
+            let from = (session, seqs.start + reports.len() as u64);
+            let Some(held) = part.seqs_of(session)?.filter(|held| held.end > from.1) else { continue };
+            let visited = interleave(&[part], from, |report| {
+                let next = seqs.start + reports.len() as u64;
+                // To look past the session's last report here could cost a request for the next row group.
+                let go_on = match report.seq + 1 < held.end {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(None),
+                };
+                if report.session != session {
+                    return Ok(ControlFlow::Break(None));
+                } else if report.position_ms < since.0 {
+                    return Ok(go_on);
+                } else if report.seq == next {
+                    *bytes += report.payload.len();
+                    let LoggedReport { seq, position, received, payload, .. } = as_logged(report);
+                    // Copied, or each report would keep its whole page in memory.
+                    reports.push(Report {
+                        seq,
+                        position,
+                        received,
+                        payload: Bytes::copy_from_slice(payload),
+                    });
+                    if next + 1 < seqs.end && *bytes < most_bytes {
+                        return Ok(go_on);
+                    }
+                }
+                Ok(ControlFlow::Break(Some(report.seq)))
+            });
+            stopped_at = visited?.break_value().flatten();
+            if stopped_at.is_some() || !reports.is_empty() && Instant::now() >= self.page_due {
+                break;
+            }
+        }
+        match obstacle {
+            _ if !reports.is_empty() => Ok(gathered.take()),
+            Some(obstacle) => obstacle.into_outcome().map(Some),
+            None => Ok((since.0 > 0).then_some(Found::Expired { first_kept: stopped_at })),
+        }
+    }
+
+    pub fn scan(&self, scan: &Scan, max_scanned: usize, gathered: &mut Gathered) -> Result<Found, Error> {
+        let mut parts = Vec::new();
+        for place in 0..self.segments.len() {
+            match self.open(place)? {
+                Ok(part) => parts.push(part),
+                Err(obstacle) => return obstacle.into_outcome(),
+            }
+        }
+        let Gathered { batch, scanned, scanned_last, .. } = gathered;
+        let from = Scan { after: scanned_last.or(scan.after), ..scan.clone() }.first_key();
+        let visited = interleave(&parts, from, |report| {
+            let report = as_logged(report);
+            if scan.positions.contains(&report.position) {
+                Batch::put(&report, batch);
+            }
+            (*scanned, *scanned_last) = (*scanned + 1, Some(report.key()));
+            Ok(match batch.len() >= scan.most_bytes || *scanned == max_scanned {
+                true => ControlFlow::Break(report.key()),
+                false => ControlFlow::Continue(()),
+            })
+        });
+        let stopped_after = visited?.break_value().or(Scan::end_of(self.piece, self.shard));
+        Ok(Found::Scanned { reports: Batch(mem::take(batch).into()), stopped_after })
+    }
+}
+
+impl Obstacle {
+    fn into_outcome(self) -> Result<Found, Error> {
+        match self {
+            Self::Lost(found) => Ok(found),
+            Self::Archived => Ok(Found::ArchiveUnavailable),
+            Self::Damaged(object) => Ok(Found::ArchiveDamaged(object)),
+            Self::Unavailable(id) => Err(Error::Unavailable(id)),
+        }
+    }
+}
+
+fn as_logged(report: segments::Report<&[u8]>) -> LoggedReport<'_> {
+    let segments::Report { session, seq, position_ms, received_ms, payload } = report;
+    LoggedReport { session, seq, position: GroupTime(position_ms), received: WallTime(received_ms), payload }
+}

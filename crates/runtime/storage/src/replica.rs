@@ -1,0 +1,114 @@
+//! One replica's folder: its checkpoint and, if it is a shard's, its history.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering},
+};
+
+use directory::LogId;
+use segments::{Folder, NewFile, OnChange, create_folder, sync_folder};
+use host::{
+    fs,
+    sync::{Mutex, RwLock, RwLockReadGuard},
+};
+use server::Checkpoint;
+
+use crate::{Failure, data_dir::replica_folder, lock, sealed};
+
+pub const CHECKPOINT: &str = "checkpoint";
+
+pub struct Replica {
+    pub log: LogId,
+    pub folder: Option<Folder>,
+    /// How many are under way.
+    pub fetches: AtomicUsize,
+    path: PathBuf,
+    /// The durable checkpoint. Peers are served from this copy, and a damaged file is rewritten from it.
+    checkpoint: Mutex<Option<Checkpoint>>,
+    /// Held while the checkpoint's file is written or checked, which is too slow to do under `checkpoint`.
+    saving: Mutex<()>,
+    retired: AtomicBool,
+    users: RwLock,
+}
+
+impl Replica {
+    /// Opens or creates the folder.
+    pub fn open(data_dir: &Path, log: LogId, on_change: OnChange) -> Result<Self, Failure> {
+        let path = replica_folder(data_dir, log);
+        let folder = match log {
+            LogId::Shard(shard) => Some(Folder::open(&path, shard, on_change)?),
+            LogId::Control => {
+                create_folder(&path)?;
+                NewFile::sweep(&path)?;
+                None
+            }
+        };
+        Ok(Self {
+            log,
+            folder,
+            fetches: AtomicUsize::new(0),
+            checkpoint: Mutex::new(sealed::load(&path.join(CHECKPOINT))?),
+            saving: Mutex::default(),
+            path,
+            retired: AtomicBool::new(false),
+            users: RwLock::default(),
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        lock(&self.checkpoint).clone()
+    }
+
+    /// Does nothing if a later one is saved, as after a fetch that the server has yet to install.
+    pub fn save_checkpoint(&self, checkpoint: Checkpoint, pace: impl FnMut(u64)) -> Result<(), Failure> {
+        let _saving = lock(&self.saving);
+        if self.checkpoint().is_none_or(|saved| saved.at.index < checkpoint.at.index) {
+            sealed::save(&self.path.join(CHECKPOINT), &checkpoint, pace)?;
+            *lock(&self.checkpoint) = Some(checkpoint);
+        }
+        Ok(())
+    }
+
+    /// Rewrites the checkpoint's file if it is damaged or gone.
+    pub fn scrub_checkpoint(&self) -> Result<(), Failure> {
+        let _saving = lock(&self.saving);
+        let path = self.path.join(CHECKPOINT);
+        match self.checkpoint() {
+            Some(checkpoint) if sealed::load::<Checkpoint>(&path)?.is_none() => {
+                sealed::save(&path, &checkpoint, drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Keeps the folder from being deleted, unless it is about to be. Flushes and checkpoints need not
+    /// call this, since its deletion waits behind them.
+    pub fn hold(&self) -> Option<RwLockReadGuard<'_>> {
+        self.users.try_read().filter(|_| !self.is_retired())
+    }
+
+    /// Tells long work on this replica to give up.
+    pub fn retire(&self) {
+        self.retired.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.retired.load(Ordering::Relaxed)
+    }
+
+    pub fn delete(&self) -> Result<(), Failure> {
+        self.retire();
+        let _alone = self.users.write();
+        // The checkpoint goes first: if a crash left it behind, the replica would start from it without its log.
+        let path = self.path.join(CHECKPOINT);
+        if fs::exists(&path) {
+            fs::remove_file(&path).map_err(Failure::writing(&path))?;
+            sync_folder(&self.path)?;
+        }
+        fs::remove_dir_all(&self.path).map_err(Failure::writing(&self.path))
+    }
+}

@@ -1,0 +1,149 @@
+//! A value under a version and a checksum: the form of checkpoints, of the directory file, and of
+//! the copy protocol's messages.
+//!
+//! ```text
+//! version 4 | the value, in postcard | XXH3 of both 8
+//! ```
+
+use std::{
+    io::{self, BufWriter, ErrorKind, Write},
+    path::Path,
+};
+
+use segments::{NewFile, sync_folder};
+use host::fs;
+use postcard::ser_flavors::Flavor;
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::{Failure, error::is_unreadable};
+
+const VERSION: u32 = 7;
+const PIECE_BYTES: usize = 512 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unreadable {
+    #[error("it fails its checksum")]
+    Damaged,
+    #[error("it is in format {0}, and this wrenfield knows only format {VERSION}; upgrade the older one")]
+    Version(u32),
+}
+
+pub fn seal(value: &impl Serialize) -> Vec<u8> {
+    seal_after(Vec::new(), value)
+}
+
+pub fn seal_after(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    seal_in_pieces(value, |piece| bytes.write_all(piece)).expect("a vector never fills");
+    bytes
+}
+
+/// A checkpoint is megabytes, which this hands to `put` from where they lie.
+fn seal_in_pieces(value: &impl Serialize, put: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    let mut pieces = Pieces { put, checksum: Xxh3::new(), outcome: Ok(()) };
+    pieces.add(&VERSION.to_le_bytes());
+    postcard::serialize_with_flavor(value, pieces).expect("our types all serialize")
+}
+
+struct Pieces<P> {
+    put: P,
+    checksum: Xxh3,
+    /// Kept for the end, since postcard would not pass on why a write failed.
+    outcome: io::Result<()>,
+}
+
+impl<P: FnMut(&[u8]) -> io::Result<()>> Pieces<P> {
+    fn add(&mut self, bytes: &[u8]) {
+        if self.outcome.is_ok() {
+            self.outcome = bytes.chunks(PIECE_BYTES).try_for_each(|piece| {
+                self.checksum.update(piece);
+                (self.put)(piece)
+            });
+        }
+    }
+}
+
+impl<P: FnMut(&[u8]) -> io::Result<()>> Flavor for Pieces<P> {
+    type Output = io::Result<()>;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.add(bytes);
+        Ok(())
+    }
+
+    fn finalize(mut self) -> postcard::Result<Self::Output> {
+        self.add(&self.checksum.digest().to_le_bytes());
+        Ok(self.outcome)
+    }
+}
+
+pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    let (checked, checksum) = bytes.split_last_chunk().ok_or(Unreadable::Damaged)?;
+    if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
+        return Err(Unreadable::Damaged);
+    }
+    let (version, value) = checked.split_first_chunk().ok_or(Unreadable::Damaged)?;
+    match u32::from_le_bytes(*version) {
+        VERSION => postcard::from_bytes(value).map_err(|_| Unreadable::Damaged),
+        unknown => Err(Unreadable::Version(unknown)),
+    }
+}
+
+/// Replaces the file at `path`, atomically and durably. `pace` is told each piece's length, and may sleep.
+pub fn save(path: &Path, value: &impl Serialize, mut pace: impl FnMut(u64)) -> Result<(), Failure> {
+    let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?;
+    let mut buffered = BufWriter::new(&mut file);
+    let put = |piece: &[u8]| buffered.write_all(piece).map(|()| pace(piece.len() as u64));
+    seal_in_pieces(value, put).and_then(|()| buffered.flush()).map_err(Failure::writing(path))?;
+    drop(buffered);
+    Ok(file.commit(path)?)
+}
+
+/// `None` if there is no such file, or if it was damaged and has now been set aside.
+pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
+    let why = match fs::read(path).map(|bytes| unseal(&bytes)) {
+        Ok(Ok(value)) => return Ok(Some(value)),
+        Ok(Err(Unreadable::Version(version))) => {
+            return Err(Failure::UnknownFormat { path: path.to_owned(), version });
+        }
+        Ok(Err(damaged)) => damaged.to_string(),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Err(error) if is_unreadable(&error) => error.to_string(),
+        Err(error) => return Err(Failure::reading(path)(error)),
+    };
+    set_aside(path, &why)?;
+    Ok(None)
+}
+
+/// Like [`load`], but it changes nothing, and takes a damaged file for none.
+pub fn peek<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    unseal(&fs::read(path).ok()?).ok()
+}
+
+/// Keeps a damaged file for whoever investigates, under a name that nothing here reads.
+pub fn set_aside(path: &Path, why: &str) -> Result<(), Failure> {
+    let aside = path.with_added_extension("damaged");
+    tracing::error!(file = %aside.display(), "a damaged file is set aside ({why}); what it held will be replaced");
+    fs::rename(path, &aside).map_err(Failure::writing(path))?;
+    // A file of the log that a power cut brought back would follow entries that have since been written anew.
+    Ok(sync_folder(path.parent().expect("every file is in the data directory"))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_a_later_format_is_refused_and_not_set_aside_as_damaged() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let checked = [&99u32.to_le_bytes()[..], b"anything"].concat();
+        fs::write(&file, [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()).unwrap();
+
+        assert!(matches!(load::<u8>(file.path()), Err(Failure::UnknownFormat { version: 99, .. })));
+        assert!(file.path().exists());
+    }
+}

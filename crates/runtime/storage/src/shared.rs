@@ -1,0 +1,211 @@
+//! What the storage threads have in common.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use directory::{Description, Directory, LogId, Manifest, PieceId, ServerId};
+use segments::Folder;
+use host::sync::{Condvar, Mutex};
+use server::Done;
+use wire::ShardId;
+
+use crate::{
+    DataDir, Dial, Event, Failure,
+    archive::ArchiveClient,
+    cache::Cache,
+    copy::{Limits, Peers},
+    flush::Buffers,
+    lock,
+    replica::Replica,
+    scrub,
+    space::Measured,
+    strain::Strain,
+    tasks::Tasks,
+};
+
+pub struct Shared {
+    pub data_dir: DataDir,
+    pub strain: Strain,
+    pub peers: Peers,
+    pub buffers: Buffers,
+    pub archive: ArchiveClient,
+    /// Of parts that queries have read from peers.
+    pub decoded: Mutex<Cache>,
+    pub tasks: Mutex<Tasks>,
+    pub copy_limits: Limits,
+    pub measured: Mutex<Measured>,
+    pub scrub: Mutex<scrub::Progress>,
+    /// Taken away by the first failure, so that nothing is reported as done after it.
+    notify: Mutex<Option<Notify>>,
+    replicas: Mutex<BTreeMap<LogId, Arc<Replica>>>,
+    /// Held while a replica's folder is opened, which is too slow to do under `replicas`.
+    opening: Mutex<()>,
+    manifests: Mutex<BTreeMap<ShardId, Arc<Manifest>>>,
+    directory: Mutex<Option<Arc<Directory>>>,
+    stopped: AtomicBool,
+    /// Counts the happenings that may have made work for the threads that do tasks.
+    changes: Mutex<u64>,
+    changed: Condvar,
+}
+
+type Notify = Box<dyn Fn(Event) + Send + Sync>;
+
+impl Shared {
+    pub fn new(data_dir: DataDir, copy_limits: Limits, dial: Dial, notify: Notify) -> Arc<Self> {
+        Arc::new(Self {
+            data_dir,
+            strain: Strain::default(),
+            peers: Peers::new(dial),
+            archive: ArchiveClient::default(),
+            buffers: Buffers::default(),
+            decoded: Mutex::default(),
+            tasks: Mutex::default(),
+            copy_limits,
+            measured: Mutex::default(),
+            scrub: Mutex::default(),
+            notify: Mutex::new(Some(notify)),
+            replicas: Mutex::default(),
+            opening: Mutex::default(),
+            manifests: Mutex::default(),
+            directory: Mutex::default(),
+            stopped: AtomicBool::new(false),
+            changes: Mutex::new(0),
+            changed: Condvar::default(),
+        })
+    }
+
+    pub fn done(&self, done: Done) {
+        if let Some(notify) = &*lock(&self.notify) {
+            notify(Event::Done(done));
+        }
+    }
+
+    pub fn fail(&self, failure: Failure) {
+        if let Some(notify) = lock(&self.notify).take() {
+            notify(Event::Failed(failure));
+        }
+        self.stop();
+    }
+
+    /// Deals with an error from work on history that can be left undone for now.
+    pub fn put_up_with(&self, folder: &Folder, error: segments::Error) {
+        match error {
+            segments::Error::Write(error) => self.fail(error.into()),
+            segments::Error::Damaged { .. } | segments::Error::Unreadable { .. } => {
+                folder.note(&error).map_or_else(|error| self.fail(error.into()), drop)
+            }
+            segments::Error::Stopped => {}
+            segments::Error::Unavailable(_) => tracing::debug!("shard {}: {error}", folder.shard()),
+            _ => tracing::warn!("shard {}: {error}", folder.shard()),
+        }
+    }
+
+    pub fn stop(&self) {
+        self.stopped.store(true, Ordering::Relaxed);
+        self.wake_upkeep();
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.load(Ordering::Relaxed)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        lock(&self.notify).is_none()
+    }
+
+    pub fn wake_upkeep(&self) {
+        *lock(&self.changes) += 1;
+        self.changed.notify_all();
+    }
+
+    /// Waits at most `timeout` for a change after the one last `seen`, or without one for the stop.
+    /// Returns whether to carry on.
+    pub fn rest(&self, seen: Option<&mut u64>, timeout: Duration) -> bool {
+        let is_quiet =
+            |changes: &mut u64| !self.is_stopped() && seen.as_ref().is_none_or(|seen| *seen == changes);
+        let changes = self.changed.wait_timeout_while(lock(&self.changes), timeout, is_quiet);
+        if let Some(seen) = seen {
+            *seen = *changes;
+        }
+        !self.is_stopped()
+    }
+
+    pub fn replica(&self, log: LogId) -> Option<Arc<Replica>> {
+        lock(&self.replicas).get(&log).cloned()
+    }
+
+    pub fn replicas(&self) -> Vec<Arc<Replica>> {
+        lock(&self.replicas).values().cloned().collect()
+    }
+
+    /// Creates its folder if there is none.
+    pub fn open_replica(self: &Arc<Self>, log: LogId) -> Result<Arc<Replica>, Failure> {
+        if let Some(replica) = self.replica(log) {
+            return Ok(replica);
+        }
+        let (_opening, shared) = (lock(&self.opening), Arc::downgrade(self));
+        let on_change = move |changes| {
+            if let (Some(shared), LogId::Shard(shard)) = (shared.upgrade(), log) {
+                shared.done(Done::Pieces { shard, changes });
+            }
+        };
+        let opened = || Replica::open(self.data_dir.path(), log, Box::new(on_change)).map(Arc::new);
+        let replica = self.replica(log).map_or_else(opened, Ok)?;
+        lock(&self.replicas).insert(log, replica.clone());
+        Ok(replica)
+    }
+
+    pub fn delete_replica(&self, log: LogId) -> Result<(), Failure> {
+        let Some(replica) = self.replica(log) else { return Ok(()) };
+        replica.delete()?;
+        lock(&self.replicas).remove(&log);
+        // In case the replica has been made anew, and has been told of a piece that was finished late.
+        if let (LogId::Shard(shard), Some(folder)) = (log, &replica.folder) {
+            let changes = Vec::from_iter(folder.list().into_iter().map(|(id, _)| (id, None)));
+            self.done(Done::Pieces { shard, changes });
+        }
+        Ok(())
+    }
+
+    /// Of a piece that is on this disk.
+    pub fn description(&self, shard: ShardId, id: PieceId) -> Option<Description> {
+        self.replica(LogId::Shard(shard))?.folder.as_ref()?.description(id)
+    }
+
+    pub fn manifest(&self, shard: ShardId) -> Option<Arc<Manifest>> {
+        lock(&self.manifests).get(&shard).cloned()
+    }
+
+    pub fn manifests(&self) -> BTreeMap<ShardId, Arc<Manifest>> {
+        lock(&self.manifests).clone()
+    }
+
+    pub fn set_manifest(&self, shard: ShardId, manifest: Option<Arc<Manifest>>) {
+        match manifest {
+            Some(manifest) => lock(&self.manifests).insert(shard, manifest),
+            None => lock(&self.manifests).remove(&shard),
+        };
+    }
+
+    pub fn directory(&self) -> Option<Arc<Directory>> {
+        lock(&self.directory).clone()
+    }
+
+    pub fn set_directory(&self, directory: Arc<Directory>) {
+        *lock(&self.directory) = Some(directory);
+    }
+
+    /// The other servers that may hold `log`.
+    pub fn peers_of(&self, log: LogId) -> Vec<ServerId> {
+        let Some(directory) = self.directory() else { return Vec::new() };
+        let holders = directory.layout.placement(log).into_iter().flat_map(|placement| &placement.holders);
+        let is_peer = |id: &ServerId| *id != self.data_dir.server() && !directory.layout.removed.contains(id);
+        holders.copied().filter(is_peer).collect()
+    }
+}

@@ -1,0 +1,203 @@
+//! Finds the bytes of a piece of history: on this disk, or on a peer's, or by decoding three other pieces.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use bytes::Bytes;
+use directory::{Description, LogId, PARTS, PieceId, Pieces, Segment, ServerId};
+use segments::{Error, Folder, Part, ReadAhead, ReadAt, Source};
+use host::sync::Mutex;
+use wire::ShardId;
+
+use crate::{
+    copy::{MAX_RANGE_BYTES, Reply, Request},
+    lock,
+    shared::Shared,
+};
+
+/// A way to read the pieces that peers have.
+pub trait PeerFiles: Sync {
+    /// `None` if the peer does not have the piece, or does not answer.
+    fn describe(&self, peer: ServerId, id: PieceId) -> Result<Option<Description>, Error>;
+
+    /// At most [`MAX_RANGE_BYTES`], which must be of that very `file`.
+    fn read(&self, peer: ServerId, id: PieceId, file: Description, range: Range<u64>)
+    -> Result<Bytes, Error>;
+
+    /// Whether each call takes a round trip.
+    fn waits(&self) -> bool;
+}
+
+/// Serves one run of a lookup, or one task.
+pub struct Sources<'a> {
+    pub folder: &'a Folder,
+    peers: Vec<ServerId>,
+    files: Box<dyn PeerFiles + 'a>,
+}
+
+impl<'a> Sources<'a> {
+    /// For background work, which waits for peers.
+    pub fn new(shared: &'a Shared, folder: &'a Folder, silent: &[ServerId]) -> Self {
+        let copying = Copying { shared, shard: folder.shard(), failed: Mutex::default() };
+        Self::through(shared, folder, silent, copying)
+    }
+
+    pub fn through(
+        shared: &Shared,
+        folder: &'a Folder,
+        silent: &[ServerId],
+        files: impl PeerFiles + 'a,
+    ) -> Self {
+        let mut peers = shared.peers_of(LogId::Shard(folder.shard()));
+        peers.retain(|peer| !silent.contains(peer));
+        Self { folder, peers, files: Box::new(files) }
+    }
+
+    /// One part of a segment, from wherever it can be had.
+    pub fn open_part(&self, segment: &Segment, id: PieceId) -> Result<Part<'_>, Error> {
+        let source = match self.folder.source(id) {
+            Err(Error::Unavailable(_)) => {
+                ReadAhead::of(self.piece(segment, id, segment.seal.map(|seal| seal.parts))?)
+            }
+            // Any file of a part has the right reports, even if it is not the one that was sealed.
+            local => local?,
+        };
+        Part::open(source, self.folder.shard(), id)
+    }
+
+    /// The bytes of a piece. With `parts`, they are those that the piece has when the parts are those.
+    pub fn piece(
+        &self,
+        segment: &Segment,
+        id: PieceId,
+        parts: Option<[Description; PARTS]>,
+    ) -> Result<Source<'_>, Error> {
+        match (self.copy_of(segment, id, parts.map(|parts| id.piece.description(&parts))), parts) {
+            (Err(Error::Unavailable(_)), Some(parts)) => self.derive(segment, id, &parts),
+            (copy, _) => copy,
+        }
+    }
+
+    /// It prefers the pieces that are here, and then parts, which need no decoding.
+    fn derive(
+        &self,
+        segment: &Segment,
+        id: PieceId,
+        parts: &[Description; PARTS],
+    ) -> Result<Source<'_>, Error> {
+        let mut others =
+            Vec::from_iter((Pieces::ALL - id.piece.into()).iter().map(|piece| PieceId { piece, ..id }));
+        others.sort_by_key(|other| self.folder.description(*other).is_none());
+        let mut known = Vec::new();
+        for other in others {
+            let file = match segment.lost.contains(other.piece) {
+                true => Ok(Box::new(Bytes::new()) as Source),
+                false => self.copy_of(segment, other, Some(other.piece.description(parts))),
+            };
+            match file {
+                Err(Error::Unavailable(_)) => continue,
+                file => known.push((other.piece, file?)),
+            }
+            known = match known.try_into() {
+                Ok(known) => {
+                    return Ok(segments::derive(self.folder.shard(), id, parts, known, self.files.waits()));
+                }
+                Err(too_few) => too_few,
+            };
+        }
+        Err(Error::Unavailable(id))
+    }
+
+    /// A file of the piece, as some server has it.
+    fn copy_of(
+        &self,
+        segment: &Segment,
+        id: PieceId,
+        expected: Option<Description>,
+    ) -> Result<Source<'_>, Error> {
+        let is_expected = |description| expected.is_none_or(|expected| expected == description);
+        if self.folder.description(id).is_some_and(is_expected) {
+            return Ok(Box::new(self.folder.checked(id)?));
+        }
+        let mut peers = self.peers.clone();
+        peers.sort_by_key(|peer| !segment.seal.is_some_and(|seal| seal.holders.of(*peer).contains(id.piece)));
+        for peer in peers {
+            if let Some(description) = self.files.describe(peer, id)?.filter(|it| is_expected(*it)) {
+                return Ok(Box::new(AtPeer { files: &*self.files, peer, id, description }));
+            }
+        }
+        Err(Error::Unavailable(id))
+    }
+}
+
+/// Reads over connections of its own, within the limit on copies.
+struct Copying<'a> {
+    shared: &'a Shared,
+    shard: ShardId,
+    /// They are not asked again, so that each costs one timeout at most.
+    failed: Mutex<BTreeSet<ServerId>>,
+}
+
+impl Copying<'_> {
+    fn ask(&self, peer: ServerId, id: PieceId, range: Range<u64>) -> Option<(Description, Bytes)> {
+        let (shard, len) = (self.shard, range.end - range.start);
+        if lock(&self.failed).contains(&peer) || self.shared.is_stopped() {
+            return None;
+        }
+        self.shared.copy_limits.incoming.spend(len);
+        match self.shared.peers.ask(peer, &Request::Range { shard, id, offset: range.start, len: len as u32 })
+        {
+            Ok(Reply::Range(description, bytes)) if bytes.len() as u64 == len => Some((description, bytes)),
+            Ok(_) => None,
+            Err(error) => {
+                tracing::debug!("cannot read the history of shard {shard} from server {peer}: {error}");
+                lock(&self.failed).insert(peer);
+                None
+            }
+        }
+    }
+}
+
+impl PeerFiles for Copying<'_> {
+    fn describe(&self, peer: ServerId, id: PieceId) -> Result<Option<Description>, Error> {
+        Ok(self.ask(peer, id, 0..0).map(|(description, _)| description))
+    }
+
+    fn read(
+        &self,
+        peer: ServerId,
+        id: PieceId,
+        file: Description,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        let read = self.ask(peer, id, range).filter(|(description, _)| *description == file);
+        read.map(|(_, bytes)| bytes).ok_or(Error::Unavailable(id))
+    }
+
+    fn waits(&self) -> bool {
+        true
+    }
+}
+
+struct AtPeer<'a> {
+    files: &'a dyn PeerFiles,
+    peer: ServerId,
+    id: PieceId,
+    description: Description,
+}
+
+impl ReadAt for AtPeer<'_> {
+    fn bytes(&self) -> u64 {
+        self.description.bytes
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        let mut ranges = (0..len).step_by(MAX_RANGE_BYTES).map(|start| {
+            let range = offset + start as u64..offset + len.min(start + MAX_RANGE_BYTES) as u64;
+            self.files.read(self.peer, self.id, self.description, range)
+        });
+        match len {
+            1..=MAX_RANGE_BYTES => ranges.next().expect("there is one"),
+            _ => Ok(ranges.collect::<Result<Vec<_>, _>>()?.concat().into()),
+        }
+    }
+}

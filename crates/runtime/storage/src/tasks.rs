@@ -1,0 +1,206 @@
+//! Makes the pieces of history that shards' leaders order, most urgent first.
+//!
+//! A task that fails is simply dropped. Its leader sees that the piece is still lacking, and orders it again.
+
+use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow, time::Duration};
+
+use directory::{Description, LogId, Manifest, PARTS, PieceId, Pieces, Segment, ServerId};
+use segments::{Error, FIRST_KEY, Folder, Pace, Writer, interleave};
+use host::thread;
+use server::{Recipe, Task};
+use wire::ShardId;
+
+use crate::{CopyProgress, lock, shared::Shared, sources::Sources, throttle::Throttle};
+
+/// The pace when one compaction is due. It rises with the backlog, so that compaction keeps up with any
+/// load while taking no more of the disk than that load needs.
+const COMPACTION_BYTES_PER_S: u64 = 32 << 20;
+const MAX_COMPACTION_BYTES_PER_S: u64 = 128 << 20;
+const GIVE_WAY_STEP: Duration = Duration::from_millis(200);
+
+/// A compaction takes minutes, which a repair must not wait for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Crew {
+    Repair,
+    Compaction,
+}
+
+#[derive(Default)]
+pub struct Tasks {
+    /// Each shard's, most urgent first, and the servers not to ask.
+    waiting: BTreeMap<ShardId, (Vec<Task>, Vec<ServerId>)>,
+    running: BTreeMap<(ShardId, PieceId), Option<CopyProgress>>,
+}
+
+impl Crew {
+    fn of(task: &Task) -> Self {
+        if task.spare_disks == u8::MAX { Self::Compaction } else { Self::Repair }
+    }
+}
+
+impl Tasks {
+    pub fn replace(&mut self, shard: ShardId, mut tasks: Vec<Task>, silent: Vec<ServerId>) {
+        tasks.retain(|task| !self.running.contains_key(&(shard, task.piece)));
+        self.waiting.insert(shard, (tasks, silent));
+    }
+
+    /// How many of a shard's are waiting or running.
+    pub fn count(&self, shard: ShardId) -> usize {
+        let running = self.running.keys().filter(|(of, _)| *of == shard).count();
+        running + self.waiting.get(&shard).map_or(0, |(tasks, _)| tasks.len())
+    }
+
+    /// Of the oldest piece of a shard that is being copied.
+    pub fn progress(&self, shard: ShardId) -> Option<CopyProgress> {
+        self.running.iter().filter(|((of, _), _)| *of == shard).find_map(|(_, progress)| *progress)
+    }
+
+    fn waiting_for(&self, crew: Crew) -> impl Iterator<Item = (ShardId, usize, &Task)> {
+        let all = self
+            .waiting
+            .iter()
+            .flat_map(|(shard, (tasks, _))| (0..).zip(tasks).map(|(at, it)| (*shard, at, it)));
+        all.filter(move |(.., task)| Crew::of(task) == crew)
+    }
+
+    fn begin(&mut self, crew: Crew) -> Option<(ShardId, Task, Vec<ServerId>)> {
+        let (shard, place, _) =
+            self.waiting_for(crew).min_by_key(|(_, place, task)| (task.spare_disks, *place))?;
+        let (tasks, silent) = self.waiting.get_mut(&shard)?;
+        let task = tasks.remove(place);
+        self.running.insert((shard, task.piece), None);
+        Some((shard, task, silent.clone()))
+    }
+}
+
+pub fn keep_working(shared: &Shared, crew: Crew) {
+    let mut seen = 0;
+    while !shared.is_stopped() {
+        let next = lock(&shared.tasks).begin(crew);
+        match next {
+            Some((shard, task, silent)) => {
+                carry_out(shared, shard, task, &silent);
+                lock(&shared.tasks).running.remove(&(shard, task.piece));
+            }
+            None => drop(shared.rest(Some(&mut seen), Duration::MAX)),
+        }
+    }
+}
+
+fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -> Option<()> {
+    let (replica, manifest) = (shared.replica(LogId::Shard(shard))?, shared.manifest(shard)?);
+    let (_held, folder, id) = (replica.hold()?, replica.folder.as_ref()?, task.piece);
+    let backlog = 1 + lock(&shared.tasks).waiting_for(Crew::Compaction).count() as u64;
+    let throttle = Throttle::new(MAX_COMPACTION_BYTES_PER_S.min(COMPACTION_BYTES_PER_S * backlog));
+    let mut patience = shared.data_dir.tuning().give_way_for;
+    let mut pace = |bytes| loop {
+        let is_wanted =
+            shared.manifest(shard).is_some_and(|it| task.is_wanted(&it, shared.data_dir.server()));
+        if shared.is_stopped() || replica.is_retired() || !is_wanted {
+            return Err(Error::Stopped);
+        } else if Crew::of(&task) == Crew::Repair || bytes == 0 {
+            return Ok(());
+        } else if !shared.strain.stops_merges() || patience.is_zero() {
+            throttle.spend(bytes);
+            return Ok(());
+        }
+        thread::sleep(GIVE_WAY_STEP);
+        patience = patience.saturating_sub(GIVE_WAY_STEP);
+    };
+    let sources = Sources::new(shared, folder, silent);
+    let job = Work { shared, folder, sources, manifest: &manifest, task };
+    let made = match (task.recipe, folder.description(id)) {
+        (Recipe::Compact, None) => job.compact(&mut pace),
+        (Recipe::Rebuild(parts), held) if held != Some(id.piece.description(&parts)) => {
+            job.rebuild(parts, &mut pace)
+        }
+        // The order crossed with the news that it was done.
+        _ => Ok(()),
+    };
+    made.map_err(|error| shared.put_up_with(folder, error)).ok()
+}
+
+struct Work<'a> {
+    shared: &'a Shared,
+    folder: &'a Folder,
+    sources: Sources<'a>,
+    manifest: &'a Manifest,
+    task: Task,
+}
+
+impl Work<'_> {
+    fn compact(&self, pace: Pace<'_>) -> Result<(), Error> {
+        let piece = self.task.piece.piece;
+        let inputs = self.manifest.inputs_of(self.task.piece.segment).ok_or(Error::Stopped)?.iter();
+        let inputs = inputs.map(|input| self.sources.open_part(input, PieceId { segment: input.id, piece }));
+        let inputs = inputs.collect::<Result<Vec<_>, _>>()?;
+        let mut left_bytes = inputs.iter().map(|input| input.description().bytes).sum();
+        self.check_room(left_bytes)?;
+        let mut writer = Writer::create(self.folder.path())?
+            .with_row_group_rows(self.shared.data_dir.tuning().row_group_rows);
+        let ControlFlow::Continue(()) = interleave(&inputs, FIRST_KEY, |report| {
+            let written = writer.push(report)?;
+            if written > 0 {
+                left_bytes = left_bytes.saturating_sub(written);
+                pace(written).and_then(|()| self.check_room(left_bytes))?;
+            }
+            Ok(ControlFlow::<Infallible>::Continue(()))
+        })?;
+        let (file, description) = writer.finish_file(self.folder.shard(), self.task.piece)?;
+        Ok(self.folder.add(self.task.piece, description, file)?)
+    }
+
+    fn rebuild(&self, parts: [Description; PARTS], pace: Pace<'_>) -> Result<(), Error> {
+        let (id, description) = (self.task.piece, self.task.piece.piece.description(&parts));
+        let listed = self.manifest.holding(id.segment.last).filter(|segment| segment.id == id.segment);
+        let being_compacted =
+            Segment { id: id.segment, last_index: 0, seal: None, lost: Pieces::NONE, archived: None };
+        let source = self.sources.piece(listed.unwrap_or(&being_compacted), id, Some(parts))?;
+        let (mut file, arrived_bytes) = self.folder.begin_copy(id, description)?;
+        let range_bytes = self.shared.copy_limits.range_bytes;
+        for offset in (arrived_bytes..description.bytes).step_by(range_bytes) {
+            let left_bytes = description.bytes - offset;
+            // Other tasks, and new reports, take room meanwhile.
+            if let Err(no_room) = self.check_room(left_bytes) {
+                file.discard();
+                return Err(no_room);
+            }
+            let bytes = source.read_at(offset, range_bytes.min(left_bytes as usize))?;
+            file.append(&bytes)?;
+            let progress =
+                CopyProgress { bytes: description.bytes, bytes_received: offset + bytes.len() as u64 };
+            lock(&self.shared.tasks).running.insert((self.folder.shard(), id), Some(progress));
+            pace(bytes.len() as u64)?;
+        }
+        // Checking is not throttled, since it reads what has just been written.
+        self.folder.finish_copy(id, description, file, &mut |_| pace(0))
+    }
+
+    fn check_room(&self, bytes: u64) -> Result<(), Error> {
+        let fits =
+            |space| self.task.fits(bytes, space, self.manifest, |id| self.folder.description(id).is_some());
+        if self.shared.data_dir.space().is_ok_and(fits) { Ok(()) } else { Err(Error::NoRoom(bytes)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{Piece, SegmentId};
+
+    use super::*;
+
+    #[test]
+    fn the_least_protected_history_of_all_a_servers_shards_is_repaired_first() {
+        let task = |first, spare_disks| Task {
+            piece: PieceId { segment: SegmentId { first, last: first, term: 1 }, piece: Piece::PARTS[0] },
+            recipe: Recipe::Rebuild(Default::default()),
+            spare_disks,
+        };
+        let mut tasks = Tasks::default();
+        tasks.replace(ShardId(0), vec![task(1, 1), task(2, 2), task(3, u8::MAX)], Vec::new());
+        tasks.replace(ShardId(1), vec![task(4, 0), task(5, 1)], Vec::new());
+
+        let order = std::iter::from_fn(|| tasks.begin(Crew::Repair)).map(|(_, it, _)| it.piece.segment.first);
+        assert_eq!(Vec::from_iter(order), [4, 1, 5, 2]);
+    }
+}

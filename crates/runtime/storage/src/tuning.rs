@@ -1,0 +1,44 @@
+//! Sizes and intervals that no operator sets. The simulation shrinks them, so that in a minute a few
+//! kilobytes meet all that a server's gigabytes meet in a day.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// Part of the disk format: recovery takes an older file of the log that is shorter than this to be damaged.
+    pub log_file_bytes: u64,
+    /// With more than one, the order in which the log's files are read is left to chance.
+    pub recovery_threads: usize,
+    /// The rest between two readings of the whole log.
+    pub log_scrub_interval: Duration,
+    /// Changing this changes the bytes of history's files, as another build might.
+    pub row_group_rows: usize,
+    /// A scan may want few of a segment's reports, so it stops once it has passed over this many.
+    pub reports_a_scan: usize,
+    /// The manifest alone makes deleting an orphan from the archive safe. This is slack for an outside reader
+    /// that has just listed it, and for our own mistakes, so it does not matter if a clock is wrong.
+    pub orphan_grace: Duration,
+    /// Work that protects nothing gives way to the log for this long, and then goes on. Otherwise a disk that
+    /// is always slow would never compact, and its queries would have ever more segments to look in.
+    pub give_way_for: Duration,
+    /// Soon, since a start is the likeliest time for a disk to have changed.
+    pub first_scrub_after: Duration,
+    pub rest_between_scrubs: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            log_file_bytes: 16 << 20,
+            recovery_threads: 4,
+            log_scrub_interval: Duration::from_secs(600),
+            row_group_rows: segments::ROW_GROUP_ROWS,
+            // About 10 ms of work.
+            reports_a_scan: 100_000,
+            orphan_grace: Duration::from_secs(3600),
+            give_way_for: Duration::from_secs(300),
+            first_scrub_after: Duration::from_secs(30),
+            rest_between_scrubs: Duration::from_secs(6 * 3600),
+        }
+    }
+}

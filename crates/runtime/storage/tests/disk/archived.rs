@@ -1,0 +1,218 @@
+//! What it costs to find a vehicle's reports in a year of archive.
+
+use std::{
+    fs,
+    ops::Range,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use keys::GroupTime;
+use directory::{Manifest, ManifestChange, Piece, PieceId, Pieces};
+use segments::{Report, Writer};
+use server::{Done, Found, Job, Kept, Lookup, Sweep};
+use tempfile::TempDir;
+use wire::{SessionId, ShardId};
+
+use crate::group::{Disk, eventually, flip, manifest, part};
+
+/// A shard of the full fleet makes ten a day.
+const SEGMENTS_IN_A_YEAR: u64 = 3650;
+const SHARD: ShardId = ShardId(0);
+/// A row group's, so that `BULK` ends on the last row of one.
+const BULK_REPORTS: u64 = 8 * 513;
+
+const BULK: SessionId = SessionId(1);
+const STEADY: SessionId = SessionId(2);
+const LATE: SessionId = SessionId(3);
+const RARE: SessionId = SessionId(4);
+const LAID_UP: SessionId = SessionId(5);
+const SESSIONS: [SessionId; 5] = [BULK, STEADY, LATE, RARE, LAID_UP];
+
+fn reports_in(segment: u64, session: SessionId) -> u64 {
+    match session {
+        BULK => BULK_REPORTS * u64::from(segment % 1000 == 7),
+        STEADY => 1,
+        LATE => (segment >= SEGMENTS_IN_A_YEAR - 10).into(),
+        RARE => (segment % 300 == 7).into(),
+        _ => 3 * u64::from(!(2..SEGMENTS_IN_A_YEAR - 3).contains(&segment)),
+    }
+}
+
+struct Archived {
+    disk: Disk,
+    manifest: Manifest,
+    lake: TempDir,
+    /// How many reports each of `SESSIONS` has.
+    ends: [u64; 5],
+}
+
+impl Archived {
+    fn new(segments: u64) -> Self {
+        let (disk, lake, mut manifest, mut ends) =
+            (Disk::alone(), TempDir::new().unwrap(), manifest(segments), [0; 5]);
+        disk.flush(0..1);
+        for segment in 0..segments {
+            let mut writer = Writer::new(Vec::new(), lake.path()).unwrap();
+            for (session, end) in SESSIONS.into_iter().zip(&mut ends) {
+                for seq in *end..*end + reports_in(segment, session) {
+                    let payload = &crate::group::payload(seq)[..200];
+                    writer
+                        .push(Report { session, seq, position_ms: segment, received_ms: 0, payload })
+                        .unwrap();
+                    *end += 1;
+                }
+            }
+            let PieceId { segment: id, piece } = part(segment, segment);
+            let (file, description) = writer.finish(SHARD, part(segment, segment)).unwrap();
+            manifest.apply(ManifestChange::Lose(id, Pieces::PARTS - piece.into()));
+            manifest.apply(ManifestChange::Archived {
+                id,
+                epoch: 0,
+                parts: [description; 3],
+                checksums: [0; 3],
+            });
+            let (object, _) = manifest.holding(segment).unwrap().object(piece).unwrap();
+            let path = lake.path().join(object.path(1, SHARD));
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, file).unwrap();
+        }
+        let mut archived = Self { disk, manifest, lake, ends };
+        archived.restart();
+        archived.wait_for_copies();
+        archived
+    }
+
+    /// It forgets what it has read.
+    fn restart(&mut self) {
+        self.disk.restart();
+        self.disk.use_archive(self.lake.path());
+        self.disk.show(&self.manifest);
+    }
+
+    fn copies(&self) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.disk.path("shards/0/indexes")).into_iter().flatten();
+        let mut copies = Vec::from_iter(
+            files.map(|it| it.unwrap().path()).filter(|it| it.extension().unwrap() == "index"),
+        );
+        copies.sort();
+        copies
+    }
+
+    fn wait_for_copies(&self) {
+        eventually(|| (self.copies().len() == self.manifest.objects().count()).then_some(()));
+    }
+
+    /// Reads `seqs` a page at a time, checks them, and says how many requests that took.
+    fn requests_for(&self, session: SessionId, mut seqs: Range<u64>) -> u64 {
+        let requests = || self.disk.storage().status().archive.traffic.requests;
+        let before = requests();
+        while !seqs.is_empty() {
+            let kept = Kept { cuts: 0..self.manifest.flushes(), since: GroupTime(0) };
+            let lookup = Lookup::Session { session, seqs: seqs.clone(), kept, most_bytes: usize::MAX };
+            self.disk.storage().submit(crate::group::read_job(lookup));
+            let Done::Read { found: Some(Found::Reports(reports)), .. } = self.disk.done() else {
+                panic!("reports {seqs:?} of session {session} were not found")
+            };
+            for report in reports {
+                assert_eq!(Some(report.seq), seqs.next());
+                assert!(report.payload == crate::group::payload(report.seq)[..200]);
+            }
+        }
+        requests() - before
+    }
+}
+
+#[test]
+fn any_ten_reports_of_any_vehicle_take_one_request_for_each_row_group_that_they_are_in() {
+    let mut year = Archived::new(SEGMENTS_IN_A_YEAR);
+    assert!(SESSIONS.iter().all(|session| Piece::of(*session) == part(0, 0).piece));
+    let middle = |session: SessionId| year.ends[session.0 as usize - 1] / 2;
+    for (session, first, row_groups) in [
+        (STEADY, 0, 10),
+        (STEADY, middle(STEADY), 10),
+        (LATE, 0, 10),
+        (RARE, 0, 10),
+        (RARE, 3, 10),
+        (LAID_UP, 1, 4),
+        (BULK, 0, 1),
+        (BULK, BULK_REPORTS - 5, 2),
+    ] {
+        year.restart();
+        // A server that starts asks once whether the store is there.
+        eventually(|| (year.disk.storage().status().archive.traffic.requests > 0).then_some(()));
+        let (began, requests) = (Instant::now(), year.requests_for(session, first..first + 10));
+        println!("session {session} from {first}: {requests} requests in {:.0?}", began.elapsed());
+        assert_eq!(requests, row_groups, "session {session} from {first}");
+    }
+}
+
+#[test]
+fn a_bad_copy_of_an_index_changes_no_answer_and_is_replaced() {
+    let mut archived = Archived::new(12);
+    let copies = archived.copies();
+    let intact = Vec::from_iter(copies.iter().map(|copy| fs::read(copy).unwrap()));
+    flip(&copies[1], 20);
+    flip(&copies[3], 163);
+    flip(&copies[4], intact[4].len() as u64 - 1);
+    fs::write(&copies[5], "").unwrap();
+    fs::write(&copies[6], &intact[7]).unwrap();
+    fs::remove_file(&copies[8]).unwrap();
+
+    archived.requests_for(STEADY, 0..12);
+
+    archived.restart();
+    archived.wait_for_copies();
+    assert!(copies.iter().map(|copy| fs::read(copy).unwrap()).eq(intact));
+}
+
+/// They are never synced, so a power cut soon after they were fetched leaves them all empty.
+#[test]
+fn a_lookup_succeeds_however_many_copies_are_empty() {
+    let archived = Archived::new(40);
+    archived.copies().iter().for_each(|copy| fs::write(copy, "").unwrap());
+
+    archived.requests_for(STEADY, 0..40);
+}
+
+#[test]
+fn the_copy_of_an_index_goes_when_its_object_expires() {
+    let mut archived = Archived::new(5);
+    let copies = archived.copies();
+
+    archived.manifest.expire(3);
+    archived.disk.show(&archived.manifest);
+
+    eventually(|| (archived.copies() == copies[3..]).then_some(()));
+}
+
+#[test]
+fn a_log_that_lacks_a_move_does_not_take_the_rightful_logs_objects_for_orphans() {
+    let mut archived = Archived::new(1);
+    archived.disk.tuning.orphan_grace = Duration::ZERO;
+    archived.restart();
+    let sweep = |generation| {
+        let manifest = Arc::new(archived.manifest.clone());
+        let order =
+            || Sweep { shard: SHARD, epoch: 0, manifest: manifest.clone(), generation, to_read: Vec::new() };
+        // An order is dropped while the thread of the last one has yet to end.
+        eventually(|| {
+            archived.disk.storage().submit(Job::Sweep(order()));
+            archived
+                .disk
+                .done_soon()
+                .filter(|it| matches!(it, Done::Swept { as_of, .. } if *as_of == order().as_of()))
+        });
+    };
+    sweep(6);
+    let (mut theirs, _) = archived.manifest.objects().next().unwrap();
+    theirs.fingerprint += 1;
+    let theirs = archived.lake.path().join(theirs.path(1, SHARD));
+    fs::write(&theirs, "other reports").unwrap();
+
+    sweep(3);
+    assert!(theirs.exists());
+    sweep(9);
+    assert!(!theirs.exists());
+}

@@ -1,0 +1,282 @@
+//! The JSON of requests and answers, where it is not simply the server's own type.
+
+use std::{collections::BTreeSet, num::NonZeroU64};
+
+use bytes::Bytes;
+use keys::{Schedule, SeriesSecret, WallTime};
+use directory::{
+    Archive, Directory, Layout, LogId, Member, Quota, Recovery, Redundancy, ReplicaState, Retention,
+    ServerId, Signed, Site, Statements, WriteOffs,
+};
+use serde::{Deserialize, Serialize};
+use server::{Incarnation, Refusal, Start};
+use wire::{PublicKey, RootPublic, SessionId, SignedHandshakeKey};
+
+/// The replicas of one server that are to begin their logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founders {
+    pub incarnations: Vec<Incarnation>,
+}
+
+/// The query string of a call for reports. With neither `from` nor `last`, it starts at the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportsQuery {
+    /// Start at this sequence number.
+    pub from: Option<u64>,
+    /// Start this many before the end.
+    pub last: Option<u64>,
+    /// Stop before this sequence number.
+    pub until: Option<u64>,
+    /// The most reports in all. A page also ends at about 256 KiB.
+    pub limit: Option<u32>,
+}
+
+impl ReportsQuery {
+    /// `None` if it names two starts.
+    pub fn start(self) -> Option<Start> {
+        match (self.from, self.last) {
+            (from, None) => Some(Start::From(from.unwrap_or(0))),
+            (None, Some(last)) => Some(Start::Last(last)),
+            (Some(_), Some(_)) => None,
+        }
+    }
+}
+
+impl From<Start> for ReportsQuery {
+    fn from(start: Start) -> Self {
+        match start {
+            Start::From(from) => Self { from: Some(from), ..Self::default() },
+            Start::Last(last) => Self { last: Some(last), ..Self::default() },
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// In sequence order, with no gaps.
+    pub reports: Vec<Report>,
+    /// How many reports the session had saved. There is another page if this one stops short of it.
+    pub end: u64,
+    /// Where the session's history now starts, if the reports first asked for have expired.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub seq: u64,
+    #[serde(rename = "received_ms")]
+    pub received: WallTime,
+    #[serde(with = "as_base64")]
+    pub payload: Bytes,
+}
+
+impl From<server::Page> for Page {
+    fn from(page: server::Page) -> Self {
+        let convert = |server::Report { seq, received, payload, .. }| Report { seq, received, payload };
+        Self {
+            reports: page.reports.into_iter().map(convert).collect(),
+            end: page.end,
+            kept_from: page.kept_from,
+        }
+    }
+}
+
+/// What a vehicle's name stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vehicle {
+    #[serde(with = "as_text")]
+    pub session: SessionId,
+}
+
+/// What the group is told of an enrolment. None of it is secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Registration {
+    pub name: String,
+    #[serde(with = "as_text")]
+    pub session: SessionId,
+    pub public_key: PublicKey,
+}
+
+impl Registration {
+    /// With the longest names, this many make a body of under 1 MiB.
+    pub const MAX_IN_A_CALL: usize = 4096;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RevokeQuery {
+    /// Revoke the session even if the group knows of no vehicle that has it.
+    pub unregistered: bool,
+}
+
+/// A [`Directory`] without its key seeds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublicDirectory {
+    pub group: u64,
+    /// The one in force.
+    pub root: RootPublic,
+    pub version: u64,
+    pub layout: Layout,
+    pub schedule: Schedule,
+    /// Each fresh rekey and each write-off raises it.
+    pub series: u16,
+    /// Of that series.
+    pub handshake_key: SignedHandshakeKey,
+    pub signed: Statements,
+    pub retention: Option<Retention>,
+    pub quota: Quota,
+    pub archive: Option<Archive>,
+    pub redundancy: Redundancy,
+}
+
+impl From<&Directory> for PublicDirectory {
+    fn from(directory: &Directory) -> Self {
+        Self {
+            group: directory.group,
+            root: directory.roots().current(),
+            version: directory.version,
+            layout: directory.layout.clone(),
+            schedule: directory.schedule,
+            series: directory.seeds.series(),
+            handshake_key: *directory.seeds.handshake_key(),
+            signed: directory.signed.clone(),
+            retention: directory.retention,
+            quota: directory.quota,
+            archive: directory.archive.clone(),
+            redundancy: directory.redundancy.scheme,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Compact {
+    /// Chosen by the caller, at random. Calls with the same id are one compaction.
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rekey {
+    /// Chosen by the caller, at random. Calls with the same id are one rekey.
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retain {
+    /// `None` keeps reports for ever.
+    pub age_s: Option<NonZeroU64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WriteOff {
+    /// All that there have been, this one included.
+    pub write_offs: Signed<WriteOffs>,
+    pub secret: SeriesSecret,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FreshRekey {
+    pub secret: SeriesSecret,
+    /// Servers that must not be given it, in case the one that is called has not heard of their removal.
+    pub removed: BTreeSet<ServerId>,
+    /// What else the root has to say as the series begins: that it has taken over, or retires the one before.
+    #[serde(default)]
+    pub signed: Statements,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recover {
+    pub secret: SeriesSecret,
+    pub recovery: Signed<Recovery>,
+    pub layout: Layout,
+}
+
+/// What one server holds, whatever its directory says that it should.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replicas {
+    pub server: ServerId,
+    pub replicas: Vec<ReplicaState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewServer {
+    pub member: Member,
+    /// Describes the member's site, if it is a new one.
+    pub site: Option<Site>,
+}
+
+/// How far a command has got. Every command is safe to repeat until it is done.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[must_use]
+pub struct Progress {
+    /// The logs that have yet to carry it out.
+    pub waiting_for: Vec<LogId>,
+}
+
+impl Progress {
+    pub fn is_done(&self) -> bool {
+        self.waiting_for.is_empty()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// What went wrong and what to do, for people.
+    pub error: String,
+    /// The same for programs, if it was the group that refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<Refusal>,
+}
+
+/// For what goes into URLs, or has too many bits for JavaScript's numbers.
+pub(crate) mod as_text {
+    use std::{fmt::Display, str::FromStr};
+
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(value: &impl Display, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(value)
+    }
+
+    pub fn deserialize<'de, T: FromStr<Err: Display>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+        String::deserialize(from)?.parse().map_err(D::Error::custom)
+    }
+}
+
+pub(crate) mod as_base64 {
+    use base64::{Engine, display::Base64Display, engine::general_purpose::STANDARD};
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&Base64Display::new(bytes, &STANDARD))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        STANDARD.decode(String::deserialize(deserializer)?).map(Bytes::from).map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_report_keeps_the_json_that_readers_rely_on() {
+        let json = r#"{"seq":3,"received_ms":1800000000000,"payload":"/wBoaQ=="}"#;
+        let report =
+            Report { seq: 3, received: WallTime(1_800_000_000_000), payload: b"\xff\0hi"[..].into() };
+        assert_eq!(serde_json::to_string(&report).unwrap(), json);
+        assert_eq!(serde_json::from_str::<Report>(json).unwrap(), report);
+    }
+}

@@ -1,0 +1,400 @@
+//! A blocking client.
+
+use std::{io, iter, num::NonZeroU64, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use keys::GroupTime;
+use directory::{CredentialList, Member, ServerId, Site};
+use reqwest::{Method, StatusCode, blocking::RequestBuilder, header::ACCEPT};
+use serde::de::{DeserializeOwned, Error as _};
+use wire::{SessionId, ShardId};
+
+use crate::{
+    Compact, Counters, Credentials, Cursor, FeedPage, Founders, FreshRekey, GroupStatus, Health, NewServer,
+    Page, Problem, Progress, PublicDirectory, Recover, Refusal, Registration, Rekey, Replicas, Report,
+    ReportsQuery, Retain, RevokeQuery, ServerStatus, Start, Summary, Vehicle, WriteOff,
+    any_server::AnyServer, feed, restraint::Restraint,
+};
+
+/// Longer than a server takes to give up on a shard, so that its reason is heard.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Shorter than a server's, so that no call races the server's closing of its connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How many milliseconds the caller will wait. The group drops a read that it cannot answer by then.
+pub const TIMEOUT_HEADER: &str = "wrenfield-timeout-ms";
+
+/// Calls one server. Clones share their open connections, and may be used from many threads at once.
+///
+/// A read that is refused for overload is made again after the time that the refusal gives, while its timeout
+/// allows. Clones share a budget for that, of about one retry for every ten reads. They also refuse a read
+/// themselves if they already have 200 under way at that server.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::blocking::Client,
+    address: Arc<str>,
+    timeout: Duration,
+    restraint: Arc<Restraint>,
+    is_patient: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "no answer from {address}: {cause}; check that it is running, and of the same group as these credentials"
+    )]
+    Unreachable { address: String, cause: String },
+    #[error(
+        "the server at {address} is running, but its certificate has been revoked or replaced; if it has been given \
+         a new one, see that it has restarted, and that your revoked.txt is the latest"
+    )]
+    Distrusted { address: String },
+    /// The group understood, and said no.
+    #[error(transparent)]
+    Refused(Refusal),
+    #[error("{address} answered {status}: {message}")]
+    Rejected { address: String, status: u16, message: String },
+    #[error("cannot read the answer from {address}: {cause}; is it running another version?")]
+    Unreadable { address: String, cause: serde_json::Error },
+}
+
+impl Error {
+    /// How long to wait before asking any server again, if the group is overloaded.
+    pub fn retry_after(&self) -> Option<Duration> {
+        let Self::Refused(refusal) = self else { return None };
+        refusal.retry_after()
+    }
+
+    /// Whether the same call may work later, or at another server.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Unreachable { .. } | Self::Distrusted { .. } => true,
+            Self::Refused(refusal) => refusal.is_transient(),
+            Self::Rejected { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
+            Self::Unreadable { .. } => false,
+        }
+    }
+}
+
+impl Client {
+    /// `address` is a server's API address, as `host:port`. Nothing is dialled until the first call.
+    pub fn new(credentials: &Credentials, address: impl ToString) -> Self {
+        let mut tls = credentials.dialling();
+        let (verifier, revoked) = (credentials.server_verifier(), credentials.revoked().clone());
+        tls.dangerous().set_certificate_verifier(Arc::new(AnyServer { verifier, revoked }));
+        let http = reqwest::blocking::Client::builder()
+            .use_preconfigured_tls(tls)
+            .no_proxy()
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build()
+            .expect("the settings are valid, and a thread can be started");
+        let restraint = Arc::new(Restraint::new());
+        Self {
+            http,
+            address: address.to_string().into(),
+            timeout: DEFAULT_TIMEOUT,
+            restraint,
+            is_patient: false,
+        }
+    }
+
+    /// A client for another server, which costs next to nothing.
+    #[must_use]
+    pub fn at(&self, address: impl ToString) -> Self {
+        Self { address: address.to_string().into(), ..self.clone() }
+    }
+
+    /// Limits each call and its retries, from dialling to the answer's last byte.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Waits out refusals for overload until the timeout, with no budget. This is for a caller that makes a fixed
+    /// number of calls at a time, such as an export, whose load can only fall while it waits.
+    #[must_use]
+    pub fn patient(&self) -> Self {
+        Self { is_patient: true, ..self.clone() }
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// A session's reports from `start` on, including all that were acknowledged before the call.
+    pub fn reports(&self, session: SessionId, start: Start) -> Result<Vec<Report>, Error> {
+        let mut reports = Vec::new();
+        for page in self.pages(session, start) {
+            reports.extend(page?.reports);
+        }
+        Ok(reports)
+    }
+
+    /// The same a page at a time. It stops at the end that the first page gave, or it could chase a
+    /// busy vehicle for ever.
+    pub fn pages(&self, session: SessionId, start: Start) -> impl Iterator<Item = Result<Page, Error>> {
+        let (mut next, mut first_end) = (Some(start), None);
+        iter::from_fn(move || {
+            let page = self.page(session, next.take()?.into());
+            if let Ok(page) = &page {
+                let end = *first_end.get_or_insert(page.end);
+                let after = page.reports.last().and_then(|report| report.seq.checked_add(1));
+                next = after.filter(|&after| after < end).map(Start::From);
+            }
+            Some(page)
+        })
+    }
+
+    pub fn page(&self, session: SessionId, query: ReportsQuery) -> Result<Page, Error> {
+        self.read(
+            || self.request(Method::GET, &format!("sessions/{session}/reports")).query(&query),
+            from_json,
+        )
+    }
+
+    /// `None` if the session has never connected, nor been registered or revoked.
+    pub fn summary(&self, session: SessionId) -> Result<Option<Summary>, Error> {
+        self.read(|| self.request(Method::GET, &format!("sessions/{session}")), from_json)
+    }
+
+    /// The session of the vehicle enrolled as `name`. `None` if it has never connected, nor been registered.
+    pub fn find(&self, name: &str) -> Result<Option<SessionId>, Error> {
+        let found: Option<Vehicle> =
+            self.read(|| self.request(Method::GET, &format!("vehicles/{name}")), from_json)?;
+        Ok(found.map(|vehicle| vehicle.session))
+    }
+
+    /// The session of the vehicle that has `word` as its session id or its name. A name may be 16 hex digits
+    /// too, so the form of `word` settles nothing.
+    pub fn look_up(&self, word: &str) -> Result<Option<SessionId>, Error> {
+        let Ok(session) = word.parse() else { return self.find(word) };
+        match self.summary(session) {
+            Ok(Some(_)) => Ok(Some(session)),
+            Ok(None) | Err(Error::Refused(Refusal::NoSuchShard(_))) => self.find(word),
+            // The shard that it would name as an id may be down while the vehicle's own is not.
+            Err(error) => self.find(word)?.map(Some).ok_or(error),
+        }
+    }
+
+    /// The page of a shard's feed that follows `cursor`.
+    pub fn feed(&self, cursor: Cursor) -> Result<FeedPage, Error> {
+        let request =
+            || self.request(Method::GET, &format!("feed/{cursor}")).header(ACCEPT, feed::BINARY_PAGE);
+        self.read(request, feed::decode_binary)
+    }
+
+    /// A cursor that has reached this time is past every report acknowledged before the call.
+    pub fn feed_end(&self, shard: ShardId) -> Result<GroupTime, Error> {
+        let page = self.feed(Cursor::new(shard, GroupTime(u64::MAX)))?;
+        page.end.ok_or_else(|| self.unreadable(serde_json::Error::missing_field("end_ms")))
+    }
+
+    pub fn status(&self) -> Result<GroupStatus, Error> {
+        self.call(self.request(Method::GET, "status"))
+    }
+
+    /// This server's copy, which needs no quorum and may lag.
+    pub fn directory(&self) -> Result<PublicDirectory, Error> {
+        self.call(self.request(Method::GET, "directory"))
+    }
+
+    /// What this server says of itself. It fails as [`Self::health`] does.
+    pub fn server_status(&self) -> Result<ServerStatus, Error> {
+        self.call(self.request(Method::GET, "server"))
+    }
+
+    pub fn counters(&self) -> Result<Counters, Error> {
+        self.call(self.request(Method::GET, "counters"))
+    }
+
+    /// A server that is still reading its disk, or whose disk has failed, gives an error that says so.
+    pub fn health(&self) -> Result<Health, Error> {
+        self.call(self.request(Method::GET, "health"))
+    }
+
+    /// This server's own replicas. It refuses if it has any sign that the group has run.
+    pub fn founders(&self) -> Result<Founders, Error> {
+        self.call(self.request(Method::GET, "bootstrap"))
+    }
+
+    /// Lets them begin their logs. Only `wrenfield bootstrap` keeps the record that makes this safe.
+    pub fn bootstrap(&self, founders: &Founders) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "bootstrap").json(founders))
+    }
+
+    /// Moves every shard to a new key. Choose `id` at random, and repeat with the same until done.
+    pub fn rekey(&self, id: u64) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "rekey").json(&Rekey { id }))
+    }
+
+    /// Replaces the group secret and every seed with those of a later series.
+    pub fn rekey_fresh(&self, rekey: &FreshRekey) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "rekey/fresh").json(rekey))
+    }
+
+    /// Likewise, and replaces this server's layout.
+    pub fn recover(&self, recover: &Recover) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "recover").json(recover))
+    }
+
+    pub fn replicas(&self) -> Result<Replicas, Error> {
+        self.call(self.request(Method::GET, "replicas"))
+    }
+
+    /// Any answer means that this server obeys them. The wait is for the control group, which new servers ask.
+    pub fn publish(&self, credentials: &CredentialList) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "credentials").json(credentials))
+    }
+
+    /// Tells the group of up to [`Registration::MAX_IN_A_CALL`] enrolments.
+    pub fn register(&self, vehicles: &[Registration]) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "vehicles").json(vehicles))
+    }
+
+    /// Lets only `public` open a session from now on, and ends every ticket that it has.
+    pub fn replace_key(&self, session: SessionId, public: wire::PublicKey) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, &format!("sessions/{session}/key")).json(&public))
+    }
+
+    /// A session that the group does not know is refused.
+    pub fn revoke(&self, session: SessionId) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, &format!("sessions/{session}/revoke")))
+    }
+
+    /// Revokes a session whether the group knows it or not.
+    pub fn revoke_unregistered(&self, session: SessionId) -> Result<Progress, Error> {
+        let request = self.request(Method::POST, &format!("sessions/{session}/revoke"));
+        self.call(request.query(&RevokeQuery { unregistered: true }))
+    }
+
+    /// Moves all reports saved so far from the log into segments.
+    pub fn cut(&self) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "cut"))
+    }
+
+    /// Puts all reports saved so far in their long-term form. Repeat it with the same `id` until it is done.
+    pub fn compact(&self, id: u64) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "compact").json(&Compact { id }))
+    }
+
+    pub fn set_redundancy(&self, scheme: directory::Redundancy) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "redundancy").json(&scheme))
+    }
+
+    /// Gives up the history that no server has any longer.
+    pub fn write_off_history(&self) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "write-off/history"))
+    }
+
+    /// Lets reports go once they are this old, or with `None` keeps them for ever.
+    pub fn retain(&self, age_s: Option<NonZeroU64>) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "retention").json(&Retain { age_s }))
+    }
+
+    /// Sets how much each vehicle may save.
+    pub fn set_archive(&self, archive: Option<&directory::Archive>) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "archive").json(&archive))
+    }
+
+    /// Has this server try a store that is not yet the archive, or is.
+    pub fn probe_archive(&self, probe: &crate::ArchiveProbe) -> Result<crate::Probed, Error> {
+        self.call(self.request(Method::POST, "archive/probe").json(probe))
+    }
+
+    pub fn set_quota(&self, quota: directory::Quota) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "quota").json(&quota))
+    }
+
+    /// `site` describes the member's site, if it is a new one.
+    pub fn add(&self, id: ServerId, member: Member, site: Option<Site>) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, &format!("servers/{id}")).json(&NewServer { member, site }))
+    }
+
+    /// Moves a server's replicas elsewhere.
+    pub fn drain(&self, id: ServerId) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, &format!("servers/{id}/drain")))
+    }
+
+    pub fn cancel_drain(&self, id: ServerId) -> Result<Progress, Error> {
+        self.call(self.request(Method::DELETE, &format!("servers/{id}/drain")))
+    }
+
+    /// Declares a server gone for good. It takes effect without a quorum; the wait is for repair.
+    pub fn remove(&self, id: ServerId) -> Result<Progress, Error> {
+        self.call(self.request(Method::DELETE, &format!("servers/{id}")))
+    }
+
+    /// Removes servers even if only they had some acknowledged reports. They must have stopped, and every
+    /// other server must be running and in touch. The secret must be of a series that they cannot have known.
+    pub fn write_off(&self, write_off: &WriteOff) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "write-off").json(write_off))
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("https://{}/v1/{path}", self.address))
+    }
+
+    fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        serde_json::from_slice(&self.fetch(request)?).map_err(|cause| self.unreadable(cause))
+    }
+
+    fn unreadable(&self, cause: serde_json::Error) -> Error {
+        Error::Unreadable { address: self.address.to_string(), cause }
+    }
+
+    fn fetch(&self, request: RequestBuilder) -> Result<Bytes, Error> {
+        self.fetch_within(request, self.timeout)
+    }
+
+    /// Makes one of the calls that an overloaded group refuses.
+    fn read<T>(
+        &self,
+        request: impl Fn() -> RequestBuilder,
+        decode: impl FnOnce(Bytes) -> serde_json::Result<T>,
+    ) -> Result<T, Error> {
+        let fetch = |time_left| self.fetch_within(request(), time_left);
+        let body = self.restraint.read(&self.address, self.timeout, self.is_patient, fetch)?;
+        decode(body).map_err(|cause| self.unreadable(cause))
+    }
+
+    fn fetch_within(&self, request: RequestBuilder, timeout: Duration) -> Result<Bytes, Error> {
+        let request = request.timeout(timeout).header(TIMEOUT_HEADER, timeout.as_millis().to_string());
+        let address = || self.address.to_string();
+        let (status, body) = request
+            .send()
+            .and_then(|response| Ok((response.status(), response.bytes()?)))
+            .map_err(|error| match root_cause(&error) {
+            cause if is_revocation(cause) => Error::Distrusted { address: address() },
+            cause => Error::Unreachable { address: address(), cause: cause.to_string() },
+        })?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let message = match serde_json::from_slice(&body) {
+            Ok(Problem { refusal: Some(refusal), .. }) => return Err(Error::Refused(refusal)),
+            Ok(Problem { error, .. }) => error,
+            Err(_) => String::from_utf8_lossy(&body).into(),
+        };
+        Err(Error::Rejected { address: address(), status: status.as_u16(), message })
+    }
+}
+
+fn from_json<T: DeserializeOwned>(body: Bytes) -> serde_json::Result<T> {
+    serde_json::from_slice(&body)
+}
+
+/// The layers above it each say only that sending failed.
+fn root_cause<'e>(mut error: &'e (dyn std::error::Error + 'static)) -> &'e (dyn std::error::Error + 'static) {
+    // An I/O error's `source` skips the error that it wraps.
+    let wrapped = |error: &'e (dyn std::error::Error + 'static)| {
+        Some(error.downcast_ref::<io::Error>()?.get_ref()? as _)
+    };
+    while let Some(source) = wrapped(error).or_else(|| error.source()) {
+        error = source;
+    }
+    error
+}
+
+fn is_revocation(error: &(dyn std::error::Error + 'static)) -> bool {
+    error.downcast_ref() == Some(&rustls::Error::InvalidCertificate(rustls::CertificateError::Revoked))
+}

@@ -1,0 +1,121 @@
+//! The feed's bodies. A page comes as JSON or, for a reader that must keep up with a fleet, as binary.
+
+use bytes::Bytes;
+use keys::{GroupTime, WallTime};
+use serde::{Deserialize, Serialize};
+use server::{Batch, BatchedReport, Cursor, FeedPage};
+use wire::SessionId;
+
+use crate::bodies::{as_base64, as_text};
+
+/// A page in this form is its [`FeedPosition`] as one line of JSON, and then a [`Batch`].
+pub const BINARY_PAGE: &str = "application/vnd.wrenfield.feed.v1";
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CursorsQuery {
+    /// Start with the first report with this date or a later one, rather than with the oldest that are kept.
+    pub since_ms: Option<WallTime>,
+}
+
+/// One for each shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cursors {
+    pub cursors: Vec<CursorText>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CursorText(#[serde(with = "as_text")] pub Cursor);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FeedQuery {
+    /// Ask for a smaller page than the usual 256 KiB, or 1 MiB from the shard's leader.
+    pub page_bytes: Option<u32>,
+}
+
+/// A [`FeedPage`] but for its reports.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FeedPosition {
+    next: CursorText,
+    /// Positions, for readers that do not look inside cursors.
+    read_until_ms: GroupTime,
+    end_ms: Option<GroupTime>,
+    history_starts_ms: WallTime,
+}
+
+/// A report among those of other sessions.
+#[derive(Serialize)]
+pub struct FeedReport<'a> {
+    #[serde(with = "as_text")]
+    session: SessionId,
+    seq: u64,
+    received_ms: WallTime,
+    #[serde(with = "as_base64")]
+    payload: &'a [u8],
+}
+
+#[derive(Serialize)]
+pub struct JsonFeedPage<'a> {
+    #[serde(flatten)]
+    position: FeedPosition,
+    reports: Vec<FeedReport<'a>>,
+}
+
+impl From<&FeedPage> for FeedPosition {
+    fn from(page: &FeedPage) -> Self {
+        Self {
+            next: CursorText(page.next),
+            read_until_ms: page.next.from,
+            end_ms: page.end,
+            history_starts_ms: page.history_starts,
+        }
+    }
+}
+
+impl<'a> From<BatchedReport<'a>> for FeedReport<'a> {
+    fn from(BatchedReport { session, seq, received, payload }: BatchedReport<'a>) -> Self {
+        Self { session, seq, received_ms: received, payload }
+    }
+}
+
+impl<'a> From<&'a FeedPage> for JsonFeedPage<'a> {
+    fn from(page: &'a FeedPage) -> Self {
+        Self { position: page.into(), reports: page.reports.iter().map(FeedReport::from).collect() }
+    }
+}
+
+pub fn encode_binary(page: &FeedPage) -> Vec<u8> {
+    let position = serde_json::to_vec(&FeedPosition::from(page)).expect("every field has a JSON form");
+    [&position[..], b"\n", &page.reports.0].concat()
+}
+
+pub(crate) fn decode_binary(body: Bytes) -> serde_json::Result<FeedPage> {
+    let line_bytes = body.iter().position(|byte| *byte == b'\n').map_or(body.len(), |at| at + 1);
+    let FeedPosition { next, end_ms, history_starts_ms, .. } = serde_json::from_slice(&body[..line_bytes])?;
+    let reports = Batch(body.slice(line_bytes..));
+    Ok(FeedPage { reports, next: next.0, end: end_ms, history_starts: history_starts_ms })
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn a_page_keeps_both_the_forms_that_readers_rely_on() {
+        let position = r#"{"next":"v1-3-8","read_until_ms":8,"end_ms":9,"history_starts_ms":0"#;
+        let report = b"\xbc\x0a\0\0\0\0\x03\0\x05\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0\x02\0hi";
+        let binary = [position.as_bytes(), b"}\n", report].concat();
+
+        let page = decode_binary(binary.clone().into()).unwrap();
+
+        assert_eq!((page.next, encode_binary(&page)), (Cursor::new(ShardId(3), GroupTime(8)), binary));
+        assert_eq!(
+            serde_json::to_string(&JsonFeedPage::from(&page)).unwrap(),
+            position.to_owned()
+                + r#","reports":[{"session":"0003000000000abc","seq":5,"received_ms":7,"payload":"aGk="}]}"#
+        );
+    }
+}

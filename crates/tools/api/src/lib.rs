@@ -1,0 +1,35 @@
+//! The HTTPS API: who may call it, what it speaks, and a client.
+//!
+//! Any server answers for the whole group. Callers show a certificate from the group's root, and
+//! the role in its [`Identity`] says what they may do.
+//!
+//! [`OPENAPI`] describes every call.
+//! A call that fails gives a [`Problem`]. Status 503 means that it is worth trying again.
+
+mod any_server;
+mod bodies;
+mod client;
+mod counters;
+pub mod credentials;
+pub mod feed;
+mod restraint;
+mod trust;
+
+pub use bodies::{
+    Compact, Founders, FreshRekey, NewServer, Page, Problem, Progress, PublicDirectory, Recover,
+    Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, Vehicle, WriteOff,
+};
+pub use client::{Client, Error, TIMEOUT_HEADER};
+pub use keys::{GroupTime, WallTime};
+pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};
+pub use credentials::{Credentials, CredentialsError};
+pub use directory::Identity;
+pub use server::{
+    BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health, HistoryStatus, LogStatus, Refusal,
+    Scrub, ServerStatus, Slowness, Start, Summary,
+};
+pub use storage::{ArchiveProbe, ProbeStep, Probed};
+pub use trust::{Ended, Holder, Revoked, serial_number};
+
+/// The API's description, which every server gives at `/v1/openapi.yaml`.
+pub const OPENAPI: &str = include_str!("../openapi.yaml");

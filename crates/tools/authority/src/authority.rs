@@ -1,0 +1,255 @@
+//! The holder of the root key: founding a group, and changing who belongs to it.
+
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    path::PathBuf,
+    time::SystemTime,
+};
+
+use api::{Identity, Registration, credentials::GROUP_SECRET_FILE};
+use keys::{GroupTime, Schedule, Seeds, SeriesSecret};
+use directory::{Directory, Layout, LayoutError, Roots, Signed, SiteId, Statement, Statements};
+use rand::Rng;
+use wire::{Credentials, KeyId, PublicKey, Secret, SignedHandshakeKey};
+use zeroize::Zeroizing;
+
+use crate::{
+    Applicant, Batch, Bootstrap, Enroller, Error, Name, Paths, Plan, Provisioner, files, ledger::Ledger,
+    root::Root,
+};
+
+pub struct Authority {
+    pub(crate) root: Root,
+    /// A key from each root after the first.
+    pub(crate) rollovers: Vec<SignedHandshakeKey>,
+    pub(crate) servers: Provisioner,
+    /// What simulated vehicles' keys are derived from. It outlasts a rollover, as they must.
+    simulation_secret: Secret,
+    handshake_key: SignedHandshakeKey,
+}
+
+impl Authority {
+    /// Makes a root key and its successor, and writes into `dir` all that the planned group needs to start.
+    pub fn found(dir: impl Into<PathBuf>, plan: &Plan) -> Result<Self, Error> {
+        let paths = Paths::new(dir);
+        plan.check()?;
+        let sites = plan.numbered_sites().map(|(id, site)| (id, site.clone())).collect();
+        let layout = Layout::found(sites, plan.members()?)?;
+
+        fs::create_dir_all(paths.dir()).map_err(Error::io("create", paths.dir()))?;
+        match fs::create_dir(paths.authority()) {
+            Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {
+                return Err(Error::io("create", &paths.authority())(cause));
+            }
+            Ok(()) if !paths.founding_file().exists() => {}
+            _ => return Err(Error::AlreadyFounded(paths.dir().into())),
+        }
+        let (root, successor) =
+            (Root::create(0, &paths.root_key())?, Root::create(1, &paths.successor_key(1))?);
+        files::write_public(&paths.root_certificates(), &(root.certificate()? + &successor.certificate()?))?;
+        files::write_secret_json(&paths.rollovers(), &Vec::<SignedHandshakeKey>::new())?;
+        files::write_secret_json(&paths.simulation_secret(), &Secret::random(&mut rand::rng()))?;
+        let first_series = root.series_secret(KeyId { series: 0, date: today() }, successor.public());
+        let founding = first_directory(&first_series, layout, plan.rekey_period_s);
+        let handshake_key = *founding.seeds.handshake_key();
+        let mut authority = Self::new(paths.clone(), founding, plan.clone(), handshake_key)?;
+
+        authority.issue(Identity::Admin("operator".into()), &paths.admin())?;
+        authority.issue(Identity::Reader("analyst".into()), &paths.reader())?;
+        authority.servers.founding.signed.credentials = authority.credentials()?;
+        let secret = Zeroizing::new(hex::encode(first_series.secret.0.expose()) + "\n");
+        for (id, server) in plan.in_service() {
+            authority.servers.write_server(id, server)?;
+            files::write_secret(&paths.server_folder(id).join(GROUP_SECRET_FILE), &secret)?;
+        }
+        authority.servers.save_plan(plan.clone())?;
+        authority.adopt_handshake_key(handshake_key)?;
+        authority.record_bootstrap(&Bootstrap::NotBegun)?;
+        files::write_secret_json(&authority.paths().last_series(), &handshake_key.id())?;
+        files::write_secret_json(&authority.paths().founding_file(), &authority.servers.founding)?;
+        Ok(authority)
+    }
+
+    pub fn open(dir: impl Into<PathBuf>) -> Result<Self, Error> {
+        let paths = Paths::new(dir);
+        let founding = paths.read_founding_file()?;
+        if !paths.authority().exists() {
+            return Err(Error::Offline(paths.authority()));
+        }
+        let (plan, handshake_key) = (paths.read_plan()?, files::read_json(&paths.handshake_key())?);
+        Self::new(paths, founding, plan, handshake_key)
+    }
+
+    fn new(
+        paths: Paths,
+        founding: Directory,
+        plan: Plan,
+        handshake_key: SignedHandshakeKey,
+    ) -> Result<Self, Error> {
+        let (folder, rollovers) = (paths.authority(), files::read_json::<Vec<_>>(&paths.rollovers())?);
+        let load = || Root::load(rollovers.len() as u8, &paths.root_key());
+        let (root, certifier) = (load()?, load()?.into_certifier(&folder)?);
+        if root.public() != founding.roots().as_of(&rollovers).current() {
+            return Err(Error::NotTheRoot(paths.root_key()));
+        }
+        let simulation_secret = files::read_json(&paths.simulation_secret())?;
+        let servers = Provisioner { paths, folder, certifier, founding, plan };
+        Ok(Self { root, rollovers, servers, simulation_secret, handshake_key })
+    }
+
+    pub fn paths(&self) -> &Paths {
+        &self.servers.paths
+    }
+
+    /// Version 0.
+    pub fn directory(&self) -> &Directory {
+        &self.servers.founding
+    }
+
+    pub fn roots(&self) -> Roots {
+        self.directory().roots().as_of(&self.rollovers)
+    }
+
+    /// How many rollovers there have been.
+    pub fn root_number(&self) -> u8 {
+        self.root.number
+    }
+
+    /// As it stands now, with the servers added and retired since the founding.
+    pub fn plan(&self) -> &Plan {
+        &self.servers.plan
+    }
+
+    /// The newest that the group is known to use.
+    pub fn handshake_key(&self) -> &SignedHandshakeKey {
+        &self.handshake_key
+    }
+
+    pub fn servers(&mut self) -> &mut Provisioner {
+        &mut self.servers
+    }
+
+    pub fn into_provisioner(self) -> Provisioner {
+        self.servers
+    }
+
+    pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::new(statement, self.directory().group, &self.root.for_handshakes())
+    }
+
+    /// What this root has signed of `seen`. A server may be lying, so unless all of it is, that is nothing.
+    pub fn verified(&self, seen: &Statements) -> Statements {
+        let is_ours = seen.root_number() == self.root.number && self.is_from_some_root(seen);
+        if is_ours { seen.clone() } else { Statements::default() }
+    }
+
+    pub(crate) fn is_from_some_root(&self, seen: &Statements) -> bool {
+        seen.are_from(self.directory().group, &self.roots(), &Statements::default())
+    }
+
+    /// The secret of a series after `in_use`, and after every one signed here. It is noted before anyone sees
+    /// it, since a command that is interrupted may yet have reached servers that are then lost.
+    ///
+    /// Its date also puts it after any that a restored copy of these files has forgotten.
+    pub fn fresh_series(&self, in_use: KeyId) -> Result<SeriesSecret, Error> {
+        let (_lock, file) = (self.lock()?, self.paths().last_series());
+        let first = KeyId { series: KeyId::first_series_of(self.root.number), date: 0 };
+        let ours =
+            [files::read_json(&file)?, in_use].into_iter().filter(|it| it.root_number() == self.root.number);
+        let last =
+            ours.fold(first, |a, b| KeyId { series: a.series.max(b.series), date: a.date.max(b.date) });
+        let next = last.next(today()).ok_or(Error::NoSeriesLeft)?;
+        files::write_secret_json(&file, &next)?;
+        Ok(self.root.series_secret(next, self.roots().successor()))
+    }
+
+    /// Call this once the group uses `key`. Vehicles enrolled from then on never trust an older one.
+    pub fn adopt_handshake_key(&mut self, key: SignedHandshakeKey) -> Result<(), Error> {
+        self.handshake_key = key;
+        files::write_secret_json(&self.paths().handshake_key(), &key)
+    }
+
+    pub fn enroller(&self) -> Enroller {
+        // Shards keep their homes for life, so only the sites can be newer than the founding file.
+        let sites = self.servers.plan.numbered_sites().map(|(id, site)| (id, site.clone())).collect();
+        Enroller::of_root(
+            &self.root,
+            self.simulation_secret.clone(),
+            self.handshake_key,
+            &Layout { sites, ..self.servers.founding.layout.clone() },
+        )
+    }
+
+    /// Enrols a vehicle, and writes [`Paths::vehicle_credentials`]. Given its public key, that file
+    /// holds no private one; otherwise a new key is made for it.
+    pub fn enroll(
+        &self,
+        name: &Name,
+        home: SiteId,
+        public: Option<PublicKey>,
+    ) -> Result<Registration, Error> {
+        self.servers
+            .plan
+            .numbered_sites()
+            .find(|(id, _)| *id == home)
+            .ok_or(LayoutError::UnknownSite(home))?;
+        self.begin_batch()?
+            .enroll_one(self.paths(), Applicant { name: name.clone(), home, public_key: public })
+    }
+
+    /// For a fleet, whose credentials would be too many files. Other enrolments wait until it is over.
+    pub fn begin_batch(&self) -> Result<Batch, Error> {
+        Ok(Batch { enroller: self.enroller(), ledger: Ledger::lock(&self.paths().ledger())? })
+    }
+
+    /// Like [`Enroller::derive`], but the names go into the ledger, so that they can be looked up.
+    /// A name that was simulated before keeps its session.
+    pub fn enroll_simulated(&self, vehicles: &[(Name, SiteId)]) -> Result<Vec<Credentials>, Error> {
+        let enroller = self.enroller();
+        let mut ledger = Ledger::lock(&self.paths().ledger())?;
+        let enroll = |(name, home): &(Name, SiteId)| match ledger.session(name) {
+            Some(session) if !self.paths().vehicle_folder(name).exists() => Ok(enroller.derive_for(session)),
+            _ => {
+                let credentials = enroller.derive(name.as_str(), *home);
+                ledger
+                    .record(name, credentials.session(), credentials.certificate.public)
+                    .map(|()| credentials)
+            }
+        };
+        let enrolled = vehicles.iter().map(enroll).collect::<Result<_, _>>()?;
+        ledger.commit()?;
+        Ok(enrolled)
+    }
+
+    pub(crate) fn lock(&self) -> Result<File, Error> {
+        files::lock(&self.paths().authority())
+    }
+}
+
+/// As a handshake key is dated.
+fn today() -> u32 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().try_into().unwrap_or(u32::MAX)
+}
+
+fn first_directory(series: &SeriesSecret, layout: Layout, rekey_period_s: f64) -> Directory {
+    let mut rng = rand::rng();
+    let now = GroupTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let schedule = Schedule::new(now, (rekey_period_s * 1000.0) as u64);
+    Directory {
+        format: Directory::FORMAT,
+        group: rng.random(),
+        root: series.handshake_key().root,
+        successor: series.handshake_key().successor,
+        version: 0,
+        layout,
+        schedule,
+        seeds: Seeds::new(series.handshake.clone(), &schedule, now, &mut rng),
+        signed: Default::default(),
+        cut_bytes: Directory::USUAL_CUT_BYTES,
+        retention: None,
+        quota: Default::default(),
+        archive: None,
+        redundancy: Default::default(),
+    }
+}

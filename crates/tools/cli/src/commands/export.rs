@@ -1,0 +1,48 @@
+//! `export`: the feed, into one Parquet file.
+
+use std::path::PathBuf;
+
+use authority::Paths;
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::{
+    draft::Draft,
+    group::Target,
+    readers::{self, Selection, Until},
+    text::count,
+};
+
+/// Write every report acknowledged so far to a Parquet file, for DuckDB and the like
+///
+/// Its columns are session (hex), seq, received (a timestamp) and payload.
+#[derive(clap::Args)]
+pub struct Export {
+    file: PathBuf,
+    #[command(flatten)]
+    selection: Selection,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Export {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut export = segments::Export::new(Draft::of(&self.file)?)?;
+        let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
+        let progress = ProgressBar::no_length().with_style(style);
+        let mut group = self.target.connect(paths)?;
+        let cursors = self.selection.cursors(&mut group, &Default::default())?;
+        for page in readers::read(&mut group, &cursors, Until::Now, self.selection.skip_lost)? {
+            let reports = page?.reports;
+            // Where dates have stepped back, older ones can follow the first that was asked for.
+            let wanted = || reports.iter().filter(|report| Some(report.received) >= self.selection.since);
+            for api::BatchedReport { session, seq, received, payload } in wanted() {
+                export.push(session, seq, received.0, reports.0.slice_ref(payload))?;
+            }
+            progress.inc(wanted().count() as u64);
+        }
+        export.finish()?.commit()?;
+        progress.finish_and_clear();
+        println!("exported {} to {}", count(progress.position(), "report"), self.file.display());
+        Ok(())
+    }
+}

@@ -1,0 +1,369 @@
+//! Finding a running group, and asking whichever of its servers will answer.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::PathBuf,
+    sync::{Arc, Mutex, PoisonError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, anyhow, bail};
+use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory, Revoked};
+use authority::{Name, Paths};
+use directory::{CredentialList, Member, ServerId};
+use rand::seq::IteratorRandom;
+use wire::SessionId;
+
+use crate::text;
+
+/// Outlasts a failover several times over.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// A server that takes longer than this to say how it is doing is paused or cut off.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A command that is done sooner than this says nothing of its progress.
+const PROGRESS_EVERY: Duration = Duration::from_secs(2);
+/// Far sooner than a group can replace all of its servers.
+const WATCH_MEMBERS_EVERY: Duration = Duration::from_secs(1);
+
+/// The flags of every command that calls the API.
+#[derive(Default, clap::Args)]
+#[command(next_help_heading = "Reaching the group")]
+pub struct Target {
+    /// Ask only this server, by id or name [default: any that answers]
+    #[arg(long = "server", value_name = "SERVER", conflicts_with = "api")]
+    only: Option<String>,
+    /// Ask these servers, rather than those that the group's directory lists
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', env = "WRENFIELD_API")]
+    api: Vec<String>,
+    /// A folder with root.pem, cert.pem and key.pem [default: admin/ in the group's directory]
+    #[arg(long, value_name = "DIR", env = "WRENFIELD_CREDENTIALS")]
+    credentials: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+pub struct Group {
+    /// The first is the one that answered last.
+    servers: VecDeque<Client>,
+    credentials: Credentials,
+    /// The latest that [`Self::watch_members`] has seen. `None` if only one server may be asked.
+    directory: Option<Arc<Mutex<Option<PublicDirectory>>>>,
+    /// Set if the credentials are a server's own, which may ask only for status.
+    pub as_server: Option<ServerId>,
+}
+
+/// Why nothing came of asking, when that may yet change.
+enum Setback {
+    NobodyAnswers(api::Error),
+    NotNow(api::Error),
+}
+
+impl Target {
+    pub fn credentials(&self, paths: &Paths) -> PathBuf {
+        self.credentials.clone().unwrap_or_else(|| paths.admin())
+    }
+
+    pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
+        let mut addresses = self.api.clone();
+        if addresses.is_empty() {
+            let mut members = local_members(paths)?;
+            if let Some(only) = &self.only {
+                let id = find_server(&members, only)?;
+                members.retain(|other, _| *other == id);
+            }
+            addresses.extend(members.into_values().map(|member| member.addresses.api));
+        }
+        let group = Group::new(&Credentials::load(&self.credentials(paths))?, &addresses)?;
+        Ok(Group { directory: self.only.is_none().then(Arc::default), ..group })
+    }
+}
+
+/// The flags of a command that also works on a server's own machine, which has no operator's files.
+#[derive(clap::Args)]
+pub struct TargetOrServer {
+    /// Ask as the server that has this configuration: itself first, and then the other founders or --api
+    #[arg(long, value_name = "FILE", conflicts_with = "only", help_heading = "Reaching the group")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl TargetOrServer {
+    pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
+        let Some(file) = &self.config else { return self.target.connect(paths) };
+        let config = daemon::Config::load(file)?;
+        let founding = daemon::read_founding_file(&config.founding_file)?;
+        let founders = founding.layout.servers().filter(|(id, _)| *id != config.id);
+        let mut addresses = vec![own_api_address(&config).to_string()];
+        addresses.extend(self.target.api.iter().cloned());
+        addresses.extend(founders.map(|(_, member)| member.addresses.api.clone()));
+        Group::new(&Credentials::load(&config.credentials_dir)?, &addresses)
+    }
+}
+
+/// Where a server's API is, from its own machine.
+pub fn own_api_address(config: &daemon::Config) -> SocketAddr {
+    match config.listen.api {
+        SocketAddr::V4(any) if any.ip().is_unspecified() => (Ipv4Addr::LOCALHOST, any.port()).into(),
+        SocketAddr::V6(any) if any.ip().is_unspecified() => (Ipv6Addr::LOCALHOST, any.port()).into(),
+        address => address,
+    }
+}
+
+impl Group {
+    fn new(credentials: &Credentials, addresses: &[String]) -> anyhow::Result<Self> {
+        let client =
+            Client::new(credentials, addresses.first().context("the group has no servers left")?).patient();
+        let as_server = if let Identity::Server(id) = credentials.identity() { Some(*id) } else { None };
+        Ok(Self {
+            servers: addresses.iter().map(|it| client.at(it)).collect(),
+            credentials: credentials.clone(),
+            directory: None,
+            as_server,
+        })
+    }
+
+    /// The same servers, judged by `revoked` and not by the list in our credentials folder.
+    pub fn refusing_only(&self, revoked: Revoked) -> Self {
+        let credentials = self.credentials.refusing_only(revoked);
+        let client = Client::new(&credentials, self.servers[0].address()).patient();
+        Self {
+            servers: self.servers.iter().map(|it| client.at(it.address())).collect(),
+            credentials,
+            ..self.clone()
+        }
+    }
+
+    /// The same servers, but refusing those too that `list` does. Our own folder may not have heard of them.
+    pub fn refusing_also(&self, list: &CredentialList) -> Self {
+        let mut revoked = Revoked::from(list);
+        revoked.0.extend(self.credentials.revoked().0.clone());
+        self.refusing_only(revoked)
+    }
+
+    /// Any one server's copy may be behind.
+    pub fn latest_directory(&mut self) -> anyhow::Result<PublicDirectory> {
+        let first = self.ask(Client::directory)?;
+        let members = first.layout.servers().map(|(id, member)| (id, member.clone())).collect();
+        let others = self.at_each(&members, |server| server.with_timeout(PROBE_TIMEOUT).directory());
+        Ok(others.into_values().flatten().fold(first, |a, b| if b.version > a.version { b } else { a }))
+    }
+
+    /// Makes the next call at another server, if there is one.
+    pub fn move_on(&mut self) {
+        self.servers.rotate_left(1);
+    }
+
+    pub fn at(&self, member: &Member) -> Client {
+        self.servers[0].at(&member.addresses.api)
+    }
+
+    /// Makes `call` at each of `members` at once.
+    pub fn at_each<T: Send>(
+        &self,
+        members: &BTreeMap<ServerId, Member>,
+        call: impl Fn(&Client) -> Result<T, api::Error> + Sync,
+    ) -> BTreeMap<ServerId, Result<T, api::Error>> {
+        thread::scope(|scope| {
+            let calls: Vec<_> =
+                members.iter().map(|(&id, member)| (id, scope.spawn(|| call(&self.at(member))))).collect();
+            calls.into_iter().map(|(id, call)| (id, call.join().expect("a call does not panic"))).collect()
+        })
+    }
+
+    /// It may have gone since, so it is not waited for long.
+    pub fn last_to_answer(&self) -> Client {
+        self.servers[0].with_timeout(PROBE_TIMEOUT)
+    }
+
+    /// The same servers, with `member` first if it is one of them.
+    pub fn preferring(&self, member: &Member) -> Self {
+        let mut servers = self.servers.clone();
+        let position = servers.iter().position(|server| server.address() == member.addresses.api);
+        servers.rotate_left(position.unwrap_or(0));
+        Self { servers, ..self.clone() }
+    }
+
+    /// Asks `member` no more, unless it is the only one to ask.
+    pub fn avoid(&mut self, member: &Member) {
+        if self.servers.len() > 1 {
+            self.servers.retain(|server| server.address() != member.addresses.api);
+        }
+    }
+
+    /// Makes `call` at one server after another, for as long as a failover could explain its failing.
+    pub fn ask<T>(&mut self, mut call: impl FnMut(&Client) -> Result<T, api::Error>) -> anyhow::Result<T> {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            match self.try_each(&mut call)? {
+                Ok(answer) => return Ok(answer),
+                Err(Setback::NotNow(_)) if Instant::now() < deadline => thread::sleep(RETRY_AFTER),
+                Err(setback) => return Err(self.explain(setback)),
+            }
+        }
+    }
+
+    /// Keeps track of the members from now on, so that [`Self::insist`], here or in a clone, can outlive
+    /// every server that it was told of.
+    pub fn watch_members(&self) {
+        let Some(latest) = self.directory.clone() else { return };
+        let mut group = self.clone();
+        thread::spawn(move || {
+            while let Ok(seen) = group.insist(Client::directory) {
+                // A server that has come back on an empty disk knows only the founders.
+                let mut latest = latest.lock().unwrap_or_else(PoisonError::into_inner);
+                if latest.as_ref().is_none_or(|known| seen.version > known.version) {
+                    *latest = Some(seen);
+                }
+                drop(latest);
+                group.servers.rotate_left(1);
+                thread::sleep(WATCH_MEMBERS_EVERY);
+            }
+        });
+    }
+
+    /// Tries one member that we were not told of, and forgets the removed ones if it answers. Only one,
+    /// since the members' own addresses may all be out of reach from here.
+    fn find_another_server(&mut self) {
+        let lock = |latest: &Arc<Mutex<Option<PublicDirectory>>>| latest.lock().ok()?.clone();
+        let Some(PublicDirectory { layout, .. }) = self.directory.as_ref().and_then(lock) else { return };
+        let is_at = |server: &Client, member: &Member| server.address() == member.addresses.api;
+        let unknown = layout.servers().filter(|(_, member)| !self.servers.iter().any(|it| is_at(it, member)));
+        let Some(other) = unknown.choose(&mut rand::rng()).map(|(_, member)| self.at(member)) else { return };
+        if other.with_timeout(PROBE_TIMEOUT).health().is_ok() {
+            let removed = || layout.removed.iter().filter_map(|id| layout.members.get(id));
+            self.servers.retain(|server| !removed().any(|member| is_at(server, member)));
+            self.servers.push_front(other);
+        }
+    }
+
+    /// Like [`Self::ask`], but it outlasts any outage, and says so now and then.
+    pub fn insist<T>(&mut self, mut call: impl FnMut(&Client) -> Result<T, api::Error>) -> anyhow::Result<T> {
+        let mut said_at = Instant::now();
+        loop {
+            match self.try_each(&mut call)? {
+                Ok(answer) => return Ok(answer),
+                Err(setback) if said_at.elapsed() > TIMEOUT => {
+                    eprintln!("still trying: {}", self.explain(setback));
+                    said_at = Instant::now();
+                }
+                Err(_) => thread::sleep(RETRY_AFTER),
+            }
+            self.find_another_server();
+        }
+    }
+
+    /// The session of the vehicle that has `word` as its name or its session id, if the files here or the
+    /// group know of one. Enrolment sees to it that no two vehicles answer to one word.
+    pub fn look_up_vehicle(&mut self, paths: &Paths, word: &Name) -> anyhow::Result<Option<SessionId>> {
+        match paths.look_up(word)? {
+            Some(session) => Ok(Some(session)),
+            None => self.ask(|server| server.look_up(word.as_str())),
+        }
+    }
+
+    /// Likewise, but an unknown vehicle is an error.
+    pub fn find_session(&mut self, paths: &Paths, word: &Name) -> anyhow::Result<SessionId> {
+        self.look_up_vehicle(paths, word)?.with_context(|| unknown_vehicle(word))
+    }
+
+    /// Repeats a command until every log has carried it out, and meanwhile says which have not.
+    pub fn finish(
+        &mut self,
+        mut command: impl FnMut(&Client) -> Result<Progress, api::Error>,
+    ) -> anyhow::Result<()> {
+        let (mut said, mut said_at) = (String::new(), Instant::now());
+        loop {
+            let news = match self.try_each(&mut command)? {
+                Ok(progress) if progress.is_done() => return Ok(()),
+                Ok(progress) => {
+                    // It may be this server that is out of touch, and not those logs.
+                    if matches!(self.last_to_answer().health(), Ok(Health::NoTime | Health::CutOff)) {
+                        self.servers.rotate_left(1);
+                    }
+                    format!("waiting for {}", text::logs(&progress.waiting_for))
+                }
+                Err(Setback::NotNow(error)) => format!("waiting: {error}"),
+                Err(setback) => return Err(self.explain(setback)),
+            };
+            if news != said && said_at.elapsed() > PROGRESS_EVERY {
+                eprintln!("{news}");
+                (said, said_at) = (news, Instant::now());
+            }
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+
+    /// Calls the first server that is there to answer. The outer error is one that no retry can mend.
+    fn try_each<T>(
+        &mut self,
+        call: &mut impl FnMut(&Client) -> Result<T, api::Error>,
+    ) -> Result<Result<T, Setback>, api::Error> {
+        let (deadline, mut untried) = (Instant::now() + TIMEOUT, self.servers.len());
+        loop {
+            untried -= 1;
+            let server = &self.servers[0];
+            let answer = match server.with_timeout(PROBE_TIMEOUT).health() {
+                Ok(Health::Removed | Health::Stopping) if untried > 0 => None,
+                probed => Some(probed.and_then(|_| call(server))),
+            };
+            let setback = match answer {
+                None => None,
+                Some(Ok(answer)) => return Ok(Ok(answer)),
+                Some(Err(error)) if !error.is_transient() => return Err(error),
+                Some(Err(error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. }))) => {
+                    (untried == 0 || Instant::now() > deadline).then_some(Setback::NobodyAnswers(error))
+                }
+                Some(Err(error)) => Some(Setback::NotNow(error)),
+            };
+            self.servers.rotate_left(1);
+            if let Some(setback) = setback {
+                return Ok(Err(setback));
+            }
+        }
+    }
+
+    fn explain(&self, setback: Setback) -> anyhow::Error {
+        match setback {
+            Setback::NobodyAnswers(api::Error::Unreachable { address, cause }) if self.servers.len() > 1 => {
+                anyhow!(
+                    "none of the group's servers answers (at {address}: {cause}); \
+                 start them with `wrenfield up` or `wrenfield server`, and check that the credentials are theirs"
+                )
+            }
+            Setback::NobodyAnswers(error) | Setback::NotNow(error) => error.into(),
+        }
+    }
+}
+
+pub fn unknown_vehicle(word: &Name) -> String {
+    format!(
+        "no vehicle with the name or session id {word} has connected or been registered; check the spelling, \
+         run `wrenfield enroll {word}`, or if it was enrolled away from the group run `wrenfield register`"
+    )
+}
+
+/// The servers in service, as far as the files here tell: the authority's plan follows every change,
+/// but where it is offline the founding file must do.
+pub fn local_members(paths: &Paths) -> anyhow::Result<BTreeMap<ServerId, Member>> {
+    let founders = paths.read_founding_file()?.layout.members;
+    Ok(paths.read_plan().map_or(Ok(founders), |plan| plan.members_in_service())?)
+}
+
+/// `wanted` is an id, or a name such as `lisbon.2`.
+pub fn find_server(members: &BTreeMap<ServerId, Member>, wanted: &str) -> anyhow::Result<ServerId> {
+    let found = members.iter().find(|(id, member)| member.name == wanted || id.to_string() == wanted);
+    found
+        .map(|(&id, _)| id)
+        .with_context(|| format!("there is no server {wanted}; `wrenfield status` lists them"))
+}
+
+pub fn router_control(paths: &Paths) -> anyhow::Result<SocketAddr> {
+    if !paths.router_config().exists() {
+        paths.read_founding_file()?;
+        bail!("this group has no router of its own; name one with --router");
+    }
+    Ok(router::Config::load(&paths.router_config())?.control)
+}

@@ -1,0 +1,284 @@
+//! Whether cost grows with age: fills one shard of a real group as a month would, and then times queries,
+//! restarts and the rebuilding of a replica while its vehicles go on reporting.
+//!
+//! Every report is sent and acknowledged in the ordinary way. Only the hours are hurried: each ends with
+//! a call for the cut that a quiet shard makes by itself once an hour.
+
+mod fleet;
+
+use std::{
+    fs::{self, File},
+    iter,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use api::Start;
+use directory::{FLUSHES_IN_A_SEGMENT, LogId, SiteId};
+use wire::SessionId;
+use workload::Workload;
+
+use crate::{
+    CANNOT_RUN, Locked,
+    group::{Founding, Group, Server},
+    host::{self, Scratch},
+    needs::Needs,
+};
+use fleet::{Fleet, PARKED, payload};
+
+/// Each site has one shard, and every server a replica of it. The first site's is filled.
+const GROUP: &str = r#"
+name = "age"
+seed = 1
+duration_s = 1
+cluster = { sites = 5, servers_per_site = 1 }
+group = [{ name = "unused", count = 1, period_s = 5 }]
+"#;
+/// One shard's share of 2 million vehicles on 480 servers.
+const VEHICLES: usize = 4167;
+const PARKED_REPORTS: u64 = 100;
+/// What an archive leaves on local disks by default.
+const LOCAL_HOURS: u64 = directory::Archive::DEFAULT_AFTER_S / 3600;
+const QUERIES: usize = 50;
+/// Long enough for the others to give a killed server up, so that they cannot vouch for it too early.
+const DOWN_FOR: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(900);
+const POLL: Duration = Duration::from_millis(50);
+
+pub struct Age {
+    pub reports: u64,
+    pub hours: u64,
+    /// Whether all but the last day goes to an archive.
+    pub archive: bool,
+    /// Gets `logs/`, and holds the servers' disks meanwhile.
+    pub out: PathBuf,
+    /// The `wrenfield` binary whose servers are tried.
+    pub program: PathBuf,
+}
+
+struct Aged<'a> {
+    group: &'a Group<'a>,
+    /// Nearest the shard's home first, so the first leads it. Vehicles and queries go to the last.
+    servers: Vec<&'a Server>,
+    sessions: Vec<SessionId>,
+}
+
+impl Age {
+    /// Prints its figures. Like a drill, it takes over signals and panics.
+    pub fn run(&self) -> anyhow::Result<()> {
+        let scratch = &Scratch::create(&self.out)?;
+        scratch.sweep_on_abrupt_exit(CANNOT_RUN)?;
+        let mut workload = Workload::parse(GROUP)?;
+        workload.cluster.archive = self.archive;
+        let workload = &workload;
+        let (needs, logs) = (&Needs::of(workload, &workload.timeline())?, &self.out.join("logs"));
+        let group = &Group::start(&Founding {
+            workload,
+            needs,
+            mounts: None,
+            scratch,
+            program: &self.program,
+            logs,
+        })?;
+        let servers = Vec::from_iter(group.servers.values());
+        let enroller = group.authority.enroller();
+        let vehicles = (0..VEHICLES).map(|number| enroller.derive(&format!("van-{number}"), SiteId(1)));
+        let mut fleet = Fleet::new(vehicles, servers[4].for_load().vehicles)?;
+        let aged = Aged { group, servers, sessions: fleet.sessions() };
+
+        aged.fill(&mut fleet, self.hours, self.reports.div_ceil(self.hours * (VEHICLES as u64 - 1)))?;
+        let stop = AtomicBool::new(false);
+        let (phases, waits) = thread::scope(|scope| {
+            let vehicles = scope.spawn(|| fleet.send_paced(&stop));
+            let phases = aged.try_everything();
+            stop.store(true, Ordering::Relaxed);
+            (phases, vehicles.join().expect("a panic ends the run"))
+        });
+        let (phases, waits) = (phases?, waits?);
+        for (what, span) in phases {
+            let within = waits.iter().filter(|(due, _)| span.contains(due)).map(|(_, wait)| *wait);
+            println!("{what}: {:.1?}; waits for acks {}", span.end - span.start, spread(within.collect()));
+        }
+        let peak_bytes = group.spent().iter().map(|spent| spent.peak_rss_bytes).max().unwrap_or(0);
+        println!("peak memory of any server, the filling included: {} MiB", peak_bytes >> 20);
+        Ok(())
+    }
+}
+
+impl Aged<'_> {
+    /// The last hour is left uncut, for a restart to replay.
+    fn fill(&self, fleet: &mut Fleet, hours: u64, reports_an_hour: u64) -> anyhow::Result<()> {
+        let began = Instant::now();
+        // A month's reports come in minutes.
+        let lift_quota = || self.servers[0].api.set_quota(directory::Quota::UNLIMITED);
+        wait_until("the quota to be lifted", || lift_quota().is_ok_and(|progress| progress.is_done()))?;
+        fleet.send_at_once(0..VEHICLES, reports_an_hour)?;
+        let parked_extra = PARKED_REPORTS.saturating_sub(reports_an_hour);
+        fleet.send_at_once(PARKED..PARKED + 1, parked_extra)?;
+        let (mut archived_segments, mut local_hours) = (0, hours - 1);
+        for hour in 1..hours {
+            wait_until("a cut", || self.servers[0].api.cut().is_ok_and(|progress| progress.is_done()))?;
+            if self.group.store.is_some() && hour == hours.saturating_sub(LOCAL_HOURS).max(1) {
+                (archived_segments, local_hours) = (self.archive_everything()?, hours - 1 - hour);
+            }
+            fleet.send_at_once(PARKED + 1..VEHICLES, reports_an_hour)?;
+            if hour % 72 == 0 {
+                eprintln!("day {} after {:.0?}", hour / 24, began.elapsed());
+            }
+        }
+        let is_compacted = |it: storage::ReplicaStatus| it.flushes == hours - 1 && it.tasks == 0;
+        let segments = || self.log_status().map_or(u64::MAX, |seen| seen.history.segments);
+        wait_until("compaction", || {
+            segments() <= archived_segments + segments_after(local_hours)
+                && self.servers.iter().all(|it| self.on_disk(it).is_some_and(is_compacted))
+        })?;
+        println!(
+            "{} reports of 8 B in {} flushes, compacted into {} segments, {} MiB a replica",
+            reports_an_hour * (hours * (VEHICLES as u64 - 1) + 1) + parked_extra,
+            hours - 1,
+            segments(),
+            self.on_disk(self.servers[0]).context("server 1 has gone")?.history_bytes >> 20,
+        );
+        Ok(())
+    }
+
+    /// Stands in for the passing of days. Returns how many segments the shard has.
+    fn archive_everything(&self) -> anyhow::Result<u64> {
+        let began = Instant::now();
+        self.group.archive_after(Some(Duration::from_secs(1)))?;
+        let is_empty = |server: &&Server| self.on_disk(server).is_some_and(|it| it.pieces == 0);
+        wait_until("the archive", || self.group.archived_bytes() > 0 && self.servers.iter().all(is_empty))?;
+        self.group.archive_after(None)?;
+        println!("{} MiB went to the archive in {:.1?}", self.group.archived_bytes() >> 20, began.elapsed());
+        Ok(self.log_status().context("the shard has no leader")?.history.segments)
+    }
+
+    fn try_everything(&self) -> anyhow::Result<Vec<(&'static str, Range<Instant>)>> {
+        let began = Instant::now();
+        thread::sleep(Duration::from_secs(10));
+        let mut phases = vec![("calm", began..Instant::now())];
+        phases.push(("restart of a follower", self.restart(&self.servers[1..2], false)?));
+        phases.push(("restart of the leader", self.restart(&self.servers[..1], false)?));
+        phases.push(("rebuild on an empty disk", self.restart(&self.servers[2..3], true)?));
+
+        let (parked, active) =
+            (|| iter::repeat(&self.sessions[PARKED]), || self.sessions[PARKED + 1..].iter());
+        // These are in memory, so this shows what the machine adds to the rest.
+        self.query("an active vehicle's last 10", active(), Start::Last(10), false)?;
+        for is_cold in [false, true] {
+            self.query("an active vehicle's last 100", active(), Start::Last(100), is_cold)?;
+            self.query("the parked vehicle's last 100", parked(), Start::Last(PARKED_REPORTS), is_cold)?;
+            self.query("an active vehicle's first 10", active(), Start::From(0), is_cold)?;
+        }
+        phases.push(("restart of all five", self.restart(&self.servers, false)?));
+        Ok(phases)
+    }
+
+    /// From the start of the processes, with nothing in the page cache, until they are healthy and the
+    /// shard has five trusted replicas that are up to date, and its history needs no repair.
+    fn restart(&self, servers: &[&Server], on_empty_disk: bool) -> anyhow::Result<Range<Instant>> {
+        for server in servers {
+            let mut machine = server.machine.locked();
+            machine.kill()?;
+            if on_empty_disk { machine.disk.wipe() } else { uncache(&machine.disk.data_dir()) }?;
+        }
+        thread::sleep(DOWN_FOR);
+        let began = Instant::now();
+        servers.iter().try_for_each(|server| server.machine.locked().start(self.group.scratch))?;
+        let is_back = |server: &&Server| {
+            server.api.health().is_ok_and(|health| health == api::Health::Healthy)
+                && self.on_disk(server).is_some_and(|it| it.flushes > 0)
+        };
+        wait_until("the shard to be whole", || servers.iter().all(is_back) && self.is_whole())?;
+        let span = began..Instant::now();
+        thread::sleep(DOWN_FOR);
+        Ok(span)
+    }
+
+    fn query<'s>(
+        &self,
+        what: &str,
+        sessions: impl Iterator<Item = &'s SessionId>,
+        start: Start,
+        is_cold: bool,
+    ) -> anyhow::Result<()> {
+        let (mut times, mut most_requests) = (Vec::new(), None);
+        let requests = || self.group.store.as_ref().map(|store| store.requests());
+        for &session in sessions.take(QUERIES) {
+            for server in self.servers.iter().filter(|_| is_cold) {
+                uncache(&server.machine.locked().disk.data_dir().join("shards"))?;
+            }
+            // Or each would come at the same point of the servers' beat.
+            thread::sleep(POLL.mul_f64(rand::random()));
+            let query = api::ReportsQuery { until: (start == Start::From(0)).then_some(10), ..start.into() };
+            let (asked, requests_before) = (Instant::now(), requests());
+            let reports = self.servers[4].api.page(session, query)?.reports;
+            times.push(asked.elapsed());
+            most_requests =
+                most_requests.max(requests().zip(requests_before).map(|(after, before)| after - before));
+            let is_right = |report: &api::Report| report.payload[..] == payload(session, report.seq);
+            ensure!(!reports.is_empty() && reports.iter().all(is_right), "wrong answer for {what}");
+        }
+        let requests =
+            most_requests.map(|most| format!("; at most {most} requests to the store")).unwrap_or_default();
+        println!(
+            "query for {what}{}: {}{requests}",
+            if is_cold { ", page cache emptied" } else { "" },
+            spread(times)
+        );
+        Ok(())
+    }
+
+    fn log(&self) -> LogId {
+        LogId::Shard(self.sessions[PARKED].shard())
+    }
+
+    fn on_disk(&self, server: &Server) -> Option<storage::ReplicaStatus> {
+        server.api.counters().ok()?.storage.replicas.into_iter().find(|replica| replica.log == self.log())
+    }
+
+    fn log_status(&self) -> Option<api::LogStatus> {
+        self.servers[4].api.status().ok()?.logs.into_iter().find(|(log, _)| *log == self.log())?.1
+    }
+
+    fn is_whole(&self) -> bool {
+        self.log_status().is_some_and(|seen| {
+            let followers = seen.replica.followers.iter().filter(|it| it.live && it.trusted && it.caught_up);
+            seen.replica.trusted && followers.count() == 4 && seen.history.segments_to_repair == 0
+        })
+    }
+}
+
+fn segments_after(flushes: u64) -> u64 {
+    flushes / FLUSHES_IN_A_SEGMENT + flushes % FLUSHES_IN_A_SEGMENT
+}
+
+fn uncache(path: &Path) -> anyhow::Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| uncache(&entry?.path()));
+    }
+    // A running server may have deleted it since it was listed.
+    Ok(File::open(path).map_or(Ok(()), |file| host::drop_from_page_cache(&file))?)
+}
+
+fn wait_until(what: &str, holds: impl Fn() -> bool) -> anyhow::Result<()> {
+    let began = Instant::now();
+    while !holds() {
+        ensure!(began.elapsed() < TIMEOUT, "gave up waiting for {what}; see logs/");
+        thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+fn spread(mut times: Vec<Duration>) -> String {
+    times.sort();
+    let at = |percent: usize| {
+        let time = times.get((times.len() * percent).div_ceil(100).saturating_sub(1));
+        time.map_or(f64::NAN, |time| time.as_secs_f64() * 1e3)
+    };
+    format!("p50 {:.1} ms, p99 {:.1} ms, longest {:.1} ms", at(50), at(99), at(100))
+}

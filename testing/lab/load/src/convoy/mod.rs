@@ -1,0 +1,205 @@
+//! One thread's vehicles. A convoy has its own sockets, alarms, attackers and stream of the record, so a
+//! report takes no lock.
+
+mod events;
+mod member;
+mod traffic;
+
+use std::{mem, sync::Arc, thread, time::Duration};
+
+use check::record::{Seen, Time, Writer};
+use rand::{
+    SeedableRng,
+    rngs::{SmallRng, StdRng},
+    seq::SliceRandom,
+};
+use udp::{BATCH, Incoming};
+use wire::Credentials;
+use workload::{Site, Vehicle};
+
+use self::member::Member;
+use crate::{
+    Error, Progress,
+    attack::Attackers,
+    census::Seat,
+    draws::Stream,
+    fleet::World,
+    front::{self, Front},
+    link::InFlight,
+    wheel::{TICK, Wheel},
+};
+
+/// Handshakes under way at once before time 0: enough to keep a core busy over a 100 ms link, and few
+/// enough that all convoys together do not overflow the servers' queues.
+const WARM_UP_WINDOW: usize = 768;
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// A step is mostly another convoy's, and then costs next to nothing.
+const STEPS_PER_TURN: usize = 16 * BATCH;
+
+pub struct Convoy<'a> {
+    world: Arc<World<'a>>,
+    number: u32,
+    members: Vec<Member<'a>>,
+    /// The vehicles' monotonic clocks count from here.
+    origin: Time,
+    /// The workload's time 0, once it has come.
+    zero: Option<Time>,
+    /// Steps that fall together take several turns, and no schedule may run past one that would change it.
+    next_step: Option<Time>,
+    wheel: Wheel,
+    front: Front,
+    in_flight: InFlight,
+    attackers: Attackers<'a>,
+    chance: SmallRng,
+    /// For the vehicles' own use, which includes making keys.
+    entropy: StdRng,
+    record: Writer,
+    /// Not yet passed on to the remote.
+    tally: Progress,
+    unacknowledged: u64,
+    /// Members that have had a session.
+    connected: usize,
+}
+
+impl<'a> Convoy<'a> {
+    pub fn enroll(
+        world: Arc<World<'a>>,
+        number: u32,
+        enroll: &dyn Fn(Vehicle, Site) -> Credentials,
+    ) -> Result<Self, Error> {
+        let (workload, origin) = (world.workload, Time::now());
+        let mut record = world.writer(&format!("convoy-{number}"))?;
+        let mut members = Vec::with_capacity(world.census.convoy(number).size_hint().0);
+        let mut handshake_key = None;
+        for (vehicle, address) in world.census.convoy(number) {
+            world.remote.carry_on()?;
+            let credentials = enroll(vehicle, workload.home(vehicle));
+            handshake_key = Some(credentials.handshake_key);
+            record.vehicle(origin, vehicle, &Seen::Enrolled(credentials.session()));
+            members.push(Member::new(workload, vehicle, address, credentials));
+            world.remote.count(Progress { enrolled: 1, ..Progress::default() });
+        }
+        Ok(Self {
+            wheel: Wheel::new(origin, members.len()),
+            front: Front::new(world.router)?,
+            in_flight: InFlight::default(),
+            attackers: Attackers::new(&world, number, handshake_key)?,
+            chance: Stream::Link.rng(workload, world.lane(number).into()),
+            entropy: StdRng::from_os_rng(),
+            world,
+            number,
+            members,
+            origin,
+            zero: None,
+            next_step: None,
+            record,
+            tally: Progress::default(),
+            unacknowledged: 0,
+            connected: 0,
+        })
+    }
+
+    /// Connects the vehicles that are running before time 0, each as soon as an earlier one has.
+    pub fn warm_up(&mut self) -> Result<(), Error> {
+        let running = (0..).zip(&self.members).filter(|(_, member)| member.starts.is_none());
+        let mut seats: Vec<Seat> = running.map(|(seat, _)| seat).collect();
+        // Seats are in order of home, which would keep one site at a time busy and the rest idle.
+        seats.shuffle(&mut self.chance);
+        let mut incoming = Self::buffer();
+        let (mut begun, mut last_progress) = (0, (0, Time::now()));
+        while self.connected < seats.len() {
+            let now = Time::now();
+            for &seat in &seats[begun..seats.len().min(self.connected + WARM_UP_WINDOW)] {
+                self.members[seat as usize].vehicle.connect();
+                self.wheel.set(seat, Some(now));
+                begun += 1;
+            }
+            if self.connected > last_progress.0 {
+                last_progress = (self.connected, now);
+            } else if now.since(last_progress.1) > WARM_UP_TIMEOUT {
+                return Err(Error::NoHandshakes { seconds: WARM_UP_TIMEOUT.as_secs() });
+            }
+            if !self.turn(&mut incoming)? {
+                self.rest();
+            }
+        }
+        Ok(())
+    }
+
+    /// Plays the workload. It calls `drained` once it has nothing left to do, and serves its vehicles until
+    /// the whole fleet `is_over`.
+    pub fn run(
+        &mut self,
+        zero: Time,
+        drained: impl FnOnce(),
+        is_over: impl Fn() -> bool,
+    ) -> Result<(), Error> {
+        let (workload, timeline) = (self.world.workload, self.world.timeline);
+        let mut steps = timeline.steps(events::befalls_vehicles).peekable();
+        let mut incoming = Self::buffer();
+        let mut drained = Some(drained);
+        self.zero = Some(zero);
+        (0..self.members.len() as Seat).for_each(|seat| self.set_alarm(seat));
+
+        while !is_over() {
+            let now = Time::now();
+            let mut taken = 0;
+            while taken < STEPS_PER_TURN
+                && let Some(step) = steps.next_if(|step| zero + step.at <= now)
+            {
+                self.take(step, zero);
+                taken += 1;
+            }
+            self.next_step = steps.peek().map(|step| zero + step.at);
+            if self.turn(&mut incoming)? || taken == STEPS_PER_TURN {
+                continue;
+            }
+            let is_done = now >= zero + workload.duration + TICK && steps.peek().is_none();
+            if let Some(drained) = drained.take_if(|_| is_done && self.unacknowledged == 0) {
+                drained();
+            }
+            self.rest();
+        }
+        // Reports that the driver was too late to make are due all the same, or a stalled run would pass.
+        (0..self.members.len() as Seat).for_each(|seat| self.catch_up(seat, zero + workload.duration));
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<(), Error> {
+        Ok(self.record.finish()?)
+    }
+
+    /// Does a batch of each kind of work, so that none starves another. Says whether any was left over.
+    fn turn(&mut self, incoming: &mut Incoming) -> Result<bool, Error> {
+        self.world.remote.carry_on()?;
+        let replies = self.front.receive(incoming)?;
+        front::replies(incoming).for_each(|(address, datagram)| self.on_reply(address, datagram));
+        // One receive can yield thousands, in trains. Falling behind on reports would close the loop.
+        let (now, batch) = (Time::now(), 0..replies.max(BATCH));
+        let arrive = |_| self.in_flight.pop(now).map(|(way, bytes)| self.arrive(way, &bytes));
+        let arrivals = batch.clone().map_while(arrive).count();
+        let alarms = batch.map_while(|_| self.wheel.pop(now).map(|seat| self.on_alarm(seat))).count();
+
+        // Attackers go first, so that their copy can win the race with its original.
+        let elapsed = self.elapsed(now);
+        let attacks = self.attackers.turn(elapsed, incoming, &mut self.record)?;
+        self.front.flush();
+        self.world.remote.count(mem::take(&mut self.tally));
+        Ok([replies, arrivals, alarms, attacks].iter().any(|&done| done >= BATCH))
+    }
+
+    /// Sleeping through arrivals adds up to a tick to a wait, but waking for each would double the CPU.
+    fn rest(&self) {
+        thread::sleep(self.wheel.next_tick().since(Time::now()));
+    }
+
+    /// The workload's time, if it has begun.
+    fn elapsed(&self, now: Time) -> Option<Duration> {
+        self.zero.filter(|&zero| zero <= now).map(|zero| now.since(zero))
+    }
+
+    /// Longer than any server's datagram should be, so that the record shows one that is not.
+    fn buffer() -> Incoming {
+        Incoming::for_trains(2048)
+    }
+}

@@ -1,0 +1,199 @@
+//! Three of five servers are lost for good, with entries that the other two never had.
+
+use std::time::Duration;
+
+use directory::{ServerId, SiteId};
+use server::Request;
+use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+
+const LOST: [ServerId; 3] = [ServerId(1), ServerId(2), ServerId(3)];
+const KEPT: [ServerId; 2] = [ServerId(4), ServerId(5)];
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn running(seed: u64) -> World {
+    running_as(seed, Shape::calm(5, 1, 4))
+}
+
+fn running_as(seed: u64, shape: Shape) -> World {
+    let mut world = World::new(seed, shape);
+    world.run_until_whole(TIMEOUT);
+    report(&mut world);
+    world
+}
+
+fn report(world: &mut World) {
+    (0..4).for_each(|vehicle| world.push_reports(vehicle, 1));
+    world.run_until_acked(TIMEOUT);
+}
+
+fn cut_off(world: &mut World, from: &[ServerId], lasts: Duration) {
+    let to = world.servers().into_iter().filter(|id| !from.contains(id)).collect();
+    world.inflict(Fault::Partition { from: from.into(), to, lasts, one_way: false, stalls: false });
+}
+
+fn add_three(world: &mut World) {
+    (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+}
+
+/// The doomed three alone carry out the commands that `in_secret` gives, and then stop.
+fn lose_after(world: &mut World, in_secret: impl FnOnce(&mut World)) {
+    let until = world.now() + 5 * TIMEOUT;
+    cut_off(world, &KEPT, 5 * TIMEOUT);
+    in_secret(world);
+    finish_commands(world);
+    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world.run_for(until - world.now());
+}
+
+fn finish_commands(world: &mut World) {
+    world.run_until(TIMEOUT, |world| (!world.has_done_all_commands()).then(|| "a command waits".into()));
+}
+
+fn write_off_and_repair(world: &mut World) {
+    world.inflict(Fault::WriteOff(LOST.into()));
+    add_three(world);
+    finish_commands(world);
+}
+
+#[test]
+fn a_third_removal_from_across_a_partition_stops_the_shards_until_the_loss_is_accepted() {
+    let mut world = running(1);
+    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    cut_off(&mut world, &KEPT[..1], Duration::from_secs(20));
+    // Each server allows two, and neither hears what the other was asked.
+    for (id, asked) in LOST.into_iter().zip([KEPT[0], KEPT[1], KEPT[1]]) {
+        world.command_once_at(asked, Request::Remove { id });
+    }
+    LOST.into_iter().for_each(|id| world.inflict(Fault::Remove(id)));
+    add_three(&mut world);
+    world.push_reports(0, 1);
+    world.run_for(Duration::from_secs(300));
+    assert_eq!(world.directory().layout.removed, LOST.into());
+    assert_eq!(world.acceptances(0), 1);
+
+    world.inflict(Fault::WriteOff(LOST.into()));
+    world.run_until_whole(TIMEOUT);
+    world.run_until_acked(TIMEOUT);
+    world.audit();
+}
+
+#[test]
+fn two_replicas_acknowledge_nothing_even_after_a_write_off() {
+    let mut world = running(1);
+    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world.inflict(Fault::WriteOff(LOST.into()));
+    world.push_reports(0, 1);
+    world.run_for(TIMEOUT);
+    assert_eq!(world.acceptances(0), 1);
+
+    world.inflict(Fault::Add(SiteId(1)));
+    world.run_until_acked(TIMEOUT);
+    world.audit();
+}
+
+/// The world objects to any nonce that it has seen before.
+#[test]
+fn nonces_that_only_the_lost_servers_knew_to_be_granted_are_not_granted_again() {
+    for seed in 0..5 {
+        let mut world = running(seed);
+        let outage = Duration::from_secs(30);
+        cut_off(&mut world, &KEPT, outage);
+        world.run_for(Duration::from_secs(3));
+        add_three(&mut world);
+        world.run_for(Duration::from_secs(2));
+        // Each new server seals an "already saved" from its range.
+        world.inflict(Fault::Spray(0));
+        world.run_for(Duration::from_millis(500));
+        LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+        world.run_for(outage);
+
+        world.inflict(Fault::WriteOff(LOST.into()));
+        world.run_until_whole(TIMEOUT);
+        for id in world.servers() {
+            world.inflict(Fault::Restart(id, OnDisk::Kept));
+            world.run_until_whole(TIMEOUT);
+            report(&mut world);
+            world.inflict(Fault::Spray(0));
+        }
+        world.audit();
+    }
+}
+
+/// The world objects to an ack under a key that a rekey ended over ten seconds before.
+#[test]
+fn a_key_that_only_the_lost_servers_knew_to_be_dead_stays_dead() {
+    let mut world = running(1);
+    cut_off(&mut world, &KEPT, TIMEOUT);
+    world.inflict(Fault::Rekey);
+    world.run_for(TIMEOUT - Duration::from_secs(1));
+    assert!(world.has_done_all_commands());
+    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world.run_for(Duration::from_secs(2));
+
+    world.inflict(Fault::WriteOff(LOST.into()));
+    add_three(&mut world);
+    world.run_until_whole(TIMEOUT);
+    world.inflict(Fault::Spray(0));
+    report(&mut world);
+    world.audit();
+}
+
+/// A later handshake, which only the lost servers knew of, may have ended it.
+#[test]
+fn a_key_for_the_next_period_does_not_outlive_a_write_off() {
+    let period = Duration::from_secs(100);
+    let mut world = running_as(1, Shape { rekey_period: period, ..Shape::calm(5, 1, 4) });
+    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    write_off_and_repair(&mut world);
+    assert!(world.now() < period / 2);
+    world.run_for(period);
+
+    let hellos = world.hellos_sent();
+    world.push_reports(0, 1);
+    world.run_until_acked(TIMEOUT);
+    assert!(world.hellos_sent() > hellos, "its ticket still worked");
+    world.audit();
+}
+
+#[test]
+fn reports_do_not_expire_by_an_age_that_only_the_lost_servers_knew_to_be_lifted() {
+    let age = 10 * TIMEOUT;
+    let mut world = running_as(1, Shape { retention: Some(age), ..Shape::calm(5, 1, 4) });
+    lose_after(&mut world, |world| world.command(Request::Retain { age_s: None }));
+    write_off_and_repair(&mut world);
+
+    world.run_for(age);
+    world.audit();
+    assert_eq!(world.expired(0), 0);
+}
+
+/// `write-off` cannot ask it to answer, since none of those that are left has heard of it.
+#[test]
+fn a_server_that_only_the_lost_knew_of_cannot_bring_their_directory_back() {
+    let (mut world, stranger) = (running(1), ServerId(6));
+    lose_after(&mut world, |world| {
+        let with_stranger = KEPT.into_iter().map(|kept| Fault::Partition {
+            from: vec![kept],
+            to: vec![stranger],
+            lasts: 5 * TIMEOUT,
+            one_way: false,
+            stalls: false,
+        });
+        with_stranger.for_each(|cut| world.inflict(cut));
+        world.inflict(Fault::Add(SiteId(1)));
+        // Enough versions that the repair does not overtake them.
+        for days in 1..=40 {
+            world.command(Request::Retain { age_s: Some(days * 24 * 3600) });
+            finish_commands(world);
+        }
+        world.run_for(Duration::from_secs(3));
+        world.inflict(Fault::CutPower(stranger));
+    });
+    write_off_and_repair(&mut world);
+
+    world.inflict(Fault::Restart(stranger, OnDisk::Kept));
+    world.run_for(TIMEOUT);
+    assert!(!world.directory().layout.members.contains_key(&stranger));
+    report(&mut world);
+    world.audit();
+}
