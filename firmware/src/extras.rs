@@ -12,7 +12,11 @@ pub struct Extra {
 
 impl From<vehicle::Extra<'_>> for Extra {
     fn from(vehicle::Extra { kind, value }: vehicle::Extra<'_>) -> Self {
-        Self { kind, length: value.len() as u8, value: value.as_ptr() }
+        Self {
+            kind,
+            length: value.len() as u8,
+            value: value.as_ptr(),
+        }
     }
 }
 
@@ -30,10 +34,15 @@ pub unsafe extern "C" fn wrenfield_set_extras(
     count: usize,
 ) -> Status {
     // SAFETY: the caller has promised both.
-    let extras = unsafe { slice_at(extras, count) }.iter().map(|extra| vehicle::Extra {
-        kind: extra.kind,
-        // SAFETY: as above.
-        value: unsafe { slice_at(extra.value, extra.length.into()) },
-    });
-    vehicle.logic.set_extras(extras).map_or(Status::BadLength, |()| Status::Ok)
+    let extras = unsafe { slice_at(extras, count) }
+        .iter()
+        .map(|extra| vehicle::Extra {
+            kind: extra.kind,
+            // SAFETY: as above.
+            value: unsafe { slice_at(extra.value, extra.length.into()) },
+        });
+    vehicle
+        .logic
+        .set_extras(extras)
+        .map_or(Status::BadLength, |()| Status::Ok)
 }

@@ -12,7 +12,9 @@ use core::{mem::MaybeUninit, panic::PanicInfo, slice, time::Duration};
 use credentials::Credentials;
 use platform::Platform;
 use private_key::Key;
-use vehicle::{Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outbox, Outcome, PushError};
+use vehicle::{
+    Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outbox, Outcome, PushError,
+};
 
 /// What a `wrenfield_vehicle` really is.
 pub struct Vehicle {
@@ -20,8 +22,9 @@ pub struct Vehicle {
     platform: Platform,
 }
 
-const _: () =
-    assert!(size_of::<Vehicle>() <= size_of::<[u64; 448]>() && align_of::<Vehicle>() <= align_of::<u64>());
+const _: () = assert!(
+    size_of::<Vehicle>() <= size_of::<[u64; 448]>() && align_of::<Vehicle>() <= align_of::<u64>()
+);
 
 #[repr(i32)]
 pub enum Status {
@@ -47,21 +50,32 @@ pub extern "C" fn wrenfield_init(
     credentials: &Credentials,
     platform: &Platform,
 ) -> Status {
-    let Ok(credentials) = credentials.checked(platform) else { return Status::BadCredentials };
+    let Ok(credentials) = credentials.checked(platform) else {
+        return Status::BadCredentials;
+    };
     let outbox = match FlashOutbox::open(*platform, &credentials.certificate) {
         Ok(outbox) => outbox,
         Err(FlashError::Geometry) => return Status::BadGeometry,
-        Err(FlashError::OtherSession(_) | FlashError::UnknownFormat) => return Status::ForeignFlash,
+        Err(FlashError::OtherSession(_) | FlashError::UnknownFormat) => {
+            return Status::ForeignFlash;
+        }
         Err(FlashError::NotWritten | FlashError::Unsteady) => return Status::FlashFailed,
     };
-    vehicle.write(Vehicle { logic: vehicle::Vehicle::new(credentials, outbox), platform: *platform });
+    vehicle.write(Vehicle {
+        logic: vehicle::Vehicle::new(credentials, outbox),
+        platform: *platform,
+    });
     Status::Ok
 }
 
 /// # Safety
 /// `report` must point to `length` bytes.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn wrenfield_push(vehicle: &mut Vehicle, report: *const u8, length: usize) -> Status {
+pub unsafe extern "C" fn wrenfield_push(
+    vehicle: &mut Vehicle,
+    report: *const u8,
+    length: usize,
+) -> Status {
     // SAFETY: the caller has promised it.
     match vehicle.logic.push(unsafe { slice_at(report, length) }) {
         Ok(()) => Status::Ok,
@@ -96,20 +110,44 @@ pub unsafe extern "C" fn wrenfield_receive(
 ) -> Status {
     // SAFETY: the caller has promised it.
     let datagram = unsafe { slice_at(datagram, length) };
-    let event = vehicle.logic.handle_datagram(Duration::from_millis(now_ms), &mut vehicle.platform, datagram);
+    let event = vehicle.logic.handle_datagram(
+        Duration::from_millis(now_ms),
+        &mut vehicle.platform,
+        datagram,
+    );
     if let Ok(Event::Acked(acked)) = &event {
         vehicle.platform.hand_over(acked.extras());
     }
     match event {
         Err(_) => Status::FlashFailed,
-        Ok(Event::Acked(Acked { renumbered: Some(_), .. })) => Status::Renumbered,
+        Ok(Event::Acked(Acked {
+            renumbered: Some(_),
+            ..
+        })) => Status::Renumbered,
         Ok(Event::Acked(Acked { lost: 1.., .. })) => Status::ReportsLost,
         Ok(Event::Acked(Acked { released, .. })) if !released.is_empty() => Status::Acked,
-        Ok(Event::Acked(Acked { outcome: Outcome::Busy { reason: BusyReason::OverQuota, .. }, .. })) => {
-            Status::OverQuota
-        }
-        Ok(Event::Acked(Acked { outcome: Outcome::Busy { .. }, .. }) | Event::Deferred) => Status::Busy,
-        Ok(Event::Acked(Acked { outcome: Outcome::Revoked, .. }) | Event::Revoked) => Status::Revoked,
+        Ok(Event::Acked(Acked {
+            outcome:
+                Outcome::Busy {
+                    reason: BusyReason::OverQuota,
+                    ..
+                },
+            ..
+        })) => Status::OverQuota,
+        Ok(
+            Event::Acked(Acked {
+                outcome: Outcome::Busy { .. },
+                ..
+            })
+            | Event::Deferred,
+        ) => Status::Busy,
+        Ok(
+            Event::Acked(Acked {
+                outcome: Outcome::Revoked,
+                ..
+            })
+            | Event::Revoked,
+        ) => Status::Revoked,
         Ok(Event::Welcomed { .. }) => Status::Connected,
         Ok(_) => Status::Ok,
     }
@@ -123,7 +161,8 @@ pub extern "C" fn wrenfield_link_is_back(vehicle: &mut Vehicle) {
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_next_deadline(vehicle: &Vehicle) -> u64 {
     // Rounded up, or the caller would wake too soon and spin.
-    let in_ms = |at: Duration| at.as_secs() * 1000 + u64::from(at.subsec_nanos().div_ceil(1_000_000));
+    let in_ms =
+        |at: Duration| at.as_secs() * 1000 + u64::from(at.subsec_nanos().div_ceil(1_000_000));
     vehicle.logic.next_deadline().map_or(u64::MAX, in_ms)
 }
 
@@ -145,7 +184,11 @@ pub extern "C" fn wrenfield_too_long_for_path(vehicle: &Vehicle) -> usize {
 /// C may give a null pointer for no items, which a slice may not have.
 unsafe fn slice_at<'a, T>(start: *const T, length: usize) -> &'a [T] {
     // SAFETY: our own callers have promised that `start` points to `length` items.
-    if length == 0 { &[] } else { unsafe { slice::from_raw_parts(start, length) } }
+    if length == 0 {
+        &[]
+    } else {
+        unsafe { slice::from_raw_parts(start, length) }
+    }
 }
 
 #[panic_handler]

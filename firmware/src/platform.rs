@@ -35,13 +35,20 @@ impl Platform {
     }
 
     pub fn secure_element(&self) -> Option<SecureElement> {
-        self.agree.map(|agree| SecureElement { context: self.context, agree })
+        self.agree.map(|agree| SecureElement {
+            context: self.context,
+            agree,
+        })
     }
 }
 
 impl Flash for Platform {
     fn geometry(&self) -> Geometry {
-        Geometry { sector_bytes: self.sector_bytes, sectors: self.sectors, write_bytes: self.write_bytes }
+        Geometry {
+            sector_bytes: self.sector_bytes,
+            sectors: self.sectors,
+            write_bytes: self.write_bytes,
+        }
     }
 
     fn read(&self, address: u32, bytes: &mut [u8]) {

@@ -34,7 +34,9 @@ impl Key {
     /// An element that does not answer is taken to hold the `enrolled` key, so that reports can be kept
     /// until it does.
     pub fn in_element(element: SecureElement, enrolled: PublicKey) -> Self {
-        let public = element.agree(&BASE_POINT).map_or(enrolled, |public| PublicKey(*public.expose()));
+        let public = element
+            .agree(&BASE_POINT)
+            .map_or(enrolled, |public| PublicKey(*public.expose()));
         Self::InElement(element, public)
     }
 }

@@ -3,16 +3,17 @@
 use std::{collections::BTreeMap, mem, sync::LazyLock, time::Duration};
 
 use bytes::Bytes;
-use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{Addresses, Directory, Layout, Member, ServerId, Site, SiteId};
+use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use server::{
-    Checkpoint, Done, Job, LogBatch, Outbox, Request, RequestId, ReturnPath, Saved, Server, Setup, Start,
+    Checkpoint, Done, Job, LogBatch, Outbox, Request, RequestId, ReturnPath, Saved, Server, Setup,
+    Start,
 };
 use wire::{
-    Credentials, Datagram, Epoch, Grant, Header, Initiator, PacketWriter, RootKey, Secret, SessionId,
-    ShardId, Welcome,
+    Credentials, Datagram, Epoch, Grant, Header, Initiator, PacketWriter, RootKey, Secret,
+    SessionId, ShardId, Welcome,
 };
 
 pub const SESSION: SessionId = SessionId(17);
@@ -30,16 +31,44 @@ pub struct Founding {
 
 pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let successor = RootKey::from_seed(&[9; 32]).public();
-    let (root, secret) = (RootKey::from_seed(&[1; 32]), GroupSecret(Secret::new([2; 32])));
-    let site = |n: u16| (SiteId(n), Site { name: n.to_string(), location: [n.into(), 0.0] });
-    let member = |n: u16| {
-        let addresses = Addresses { vehicles: "v:1".into(), peers: "p:2".into(), api: "a:3".into() };
-        (ServerId(n), Member { name: n.to_string(), site: SiteId(n), addresses, draining: false })
+    let (root, secret) = (
+        RootKey::from_seed(&[1; 32]),
+        GroupSecret(Secret::new([2; 32])),
+    );
+    let site = |n: u16| {
+        (
+            SiteId(n),
+            Site {
+                name: n.to_string(),
+                location: [n.into(), 0.0],
+            },
+        )
     };
-    let mut layout = Layout::found((1..=5).map(site).collect(), (1..=5).map(member).collect()).unwrap();
+    let member = |n: u16| {
+        let addresses = Addresses {
+            vehicles: "v:1".into(),
+            peers: "p:2".into(),
+            api: "a:3".into(),
+        };
+        (
+            ServerId(n),
+            Member {
+                name: n.to_string(),
+                site: SiteId(n),
+                addresses,
+                draining: false,
+            },
+        )
+    };
+    let mut layout =
+        Layout::found((1..=5).map(site).collect(), (1..=5).map(member).collect()).unwrap();
     layout.removed.insert(REMOVED);
     // A year, so that no run outlasts its key.
-    let schedule = Schedule { founded: GroupTime(0) + FOUNDED, period_ms: YEAR_MS, seed_ms: YEAR_MS };
+    let schedule = Schedule {
+        founded: GroupTime(0) + FOUNDED,
+        period_ms: YEAR_MS,
+        seed_ms: YEAR_MS,
+    };
     let handshake = HandshakeSeed::new(Default::default(), &secret, &root, successor, &mut rng());
     let seeds = Seeds::new(handshake, &schedule, schedule.founded, &mut rng());
     let vehicle = root.enroll(SESSION, Secret::new([3; 32]), *seeds.handshake_key());
@@ -60,7 +89,11 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         archive: None,
         redundancy: Default::default(),
     };
-    Founding { secret, directory, vehicle }
+    Founding {
+        secret,
+        directory,
+        vehicle,
+    }
 });
 
 pub fn rng() -> ChaCha8Rng {
@@ -103,7 +136,11 @@ impl Group {
         }
         let (session, start) = (SESSION, Start::From(0));
         let requests = [
-            Request::Reports { session, start, limit: 10 },
+            Request::Reports {
+                session,
+                start,
+                limit: 10,
+            },
             Request::Summary { session },
             Request::Find { name: "van".into() },
             Request::Feed {
@@ -129,8 +166,11 @@ impl Group {
 
     fn new(transcript: Option<Transcript>) -> Self {
         let start = |n: u8| {
-            let (me, secret, founding) =
-                (ServerId(n.into()), Some(FOUNDING.secret.clone()), FOUNDING.directory.clone());
+            let (me, secret, founding) = (
+                ServerId(n.into()),
+                Some(FOUNDING.secret.clone()),
+                FOUNDING.directory.clone(),
+            );
             let setup = Setup {
                 me,
                 secret,
@@ -139,17 +179,39 @@ impl Group {
                 seed: [n; 32],
                 replace_after: Duration::from_secs(300),
             };
-            (me, (Server::start(setup, Saved::default(), Duration::ZERO), Outbox::default()))
+            (
+                me,
+                (
+                    Server::start(setup, Saved::default(), Duration::ZERO),
+                    Outbox::default(),
+                ),
+            )
         };
-        let mut group = Self { servers: (1..=5).map(start).collect(), now: Duration::ZERO, transcript };
+        let mut group = Self {
+            servers: (1..=5).map(start).collect(),
+            now: Duration::ZERO,
+            transcript,
+        };
         // A server offers no founders until it has heard from its peers.
         (0..10).for_each(|_| drop(group.run_for(replication::TICK)));
         for (server, out) in group.servers.values_mut() {
-            server.on_request(group.now, RequestId(0), Request::Founders, Duration::MAX, out);
+            server.on_request(
+                group.now,
+                RequestId(0),
+                Request::Founders,
+                Duration::MAX,
+                out,
+            );
             let Some((_, Ok(server::Answer::Founders(founders)))) = out.answers.pop() else {
                 panic!("a new server offered no founders");
             };
-            server.on_request(group.now, RequestId(0), Request::Bootstrap { founders }, Duration::MAX, out);
+            server.on_request(
+                group.now,
+                RequestId(0),
+                Request::Bootstrap { founders },
+                Duration::MAX,
+                out,
+            );
         }
         for _ in 0..100 {
             group.run_for(replication::TICK);
@@ -159,18 +221,26 @@ impl Group {
 
     fn handshake(&mut self) -> Grant {
         let credentials = &FOUNDING.vehicle;
-        let initiator =
-            Initiator::new(credentials, &credentials.handshake_key, Secret::new([4; 32])).unwrap();
+        let initiator = Initiator::new(
+            credentials,
+            &credentials.handshake_key,
+            Secret::new([4; 32]),
+        )
+        .unwrap();
         let mut hello = [0; _];
         let len = initiator.hello.write(&mut hello);
         // The first may be refused while the server finds out who leads the shard.
-        let grant = (0..10).find_map(|_| match Datagram::parse(&self.exchange(&hello[..len])[0]) {
-            Ok(Datagram::Welcome(welcome)) => match initiator.open(&welcome, &credentials.private_key) {
-                Ok(Welcome::Granted(grant)) => Some(grant),
-                _ => None,
+        let grant = (0..10).find_map(
+            |_| match Datagram::parse(&self.exchange(&hello[..len])[0]) {
+                Ok(Datagram::Welcome(welcome)) => {
+                    match initiator.open(&welcome, &credentials.private_key) {
+                        Ok(Welcome::Granted(grant)) => Some(grant),
+                        _ => None,
+                    }
+                }
+                other => panic!("the group answered a hello with {other:?}"),
             },
-            other => panic!("the group answered a hello with {other:?}"),
-        });
+        );
         grant.expect("the group gave no ticket")
     }
 
@@ -180,17 +250,26 @@ impl Group {
         let (server, out) = self.servers.get_mut(&ServerId(2)).unwrap();
         server.on_datagram(
             self.now,
-            ReturnPath { vehicle: address, to: address, router: None },
+            ReturnPath {
+                vehicle: address,
+                to: address,
+                router: None,
+            },
             datagram,
             out,
         );
-        let steps = if matches!(Datagram::parse(datagram), Ok(Datagram::Packet(_) | Datagram::Hello(_))) {
+        let steps = if matches!(
+            Datagram::parse(datagram),
+            Ok(Datagram::Packet(_) | Datagram::Hello(_))
+        ) {
             6
         } else {
             1
         };
         let mut replies = (0..steps).map(|_| self.run_for(replication::TICK));
-        let replies = replies.find(|replies| !replies.is_empty()).unwrap_or_default();
+        let replies = replies
+            .find(|replies| !replies.is_empty())
+            .unwrap_or_default();
         if let Some(transcript) = &mut self.transcript {
             transcript.datagrams.push(datagram.into());
             transcript.datagrams.extend(replies.clone());
@@ -201,7 +280,13 @@ impl Group {
     /// Gives a frame to one server, and returns whether that server turned it away.
     pub fn refuses(&mut self, from: ServerId, frame: &[u8]) -> bool {
         let (server, out) = self.servers.get_mut(&ServerId(2)).unwrap();
-        let refused = |server: &Server| server.counters().dropped.get(&server::Dropped::BadFrame).copied();
+        let refused = |server: &Server| {
+            server
+                .counters()
+                .dropped
+                .get(&server::Dropped::BadFrame)
+                .copied()
+        };
         let before = refused(server);
         server.on_frame(self.now, from, Bytes::copy_from_slice(frame), out);
         refused(server) > before
@@ -216,7 +301,8 @@ impl Group {
                 let (server, out) = self.servers.get_mut(&id).unwrap();
                 is_busy |= server.end_turn(now, FOUNDED + now, out) <= now;
                 let out = mem::take(out);
-                is_busy |= out.log.is_some() || !out.frames.is_empty() || !out.handshakes.is_empty();
+                is_busy |=
+                    out.log.is_some() || !out.frames.is_empty() || !out.handshakes.is_empty();
                 replies.extend(out.replies.iter().map(|(_, reply)| reply.to_vec()));
                 self.carry_out(id, out);
             }
@@ -233,14 +319,26 @@ impl Group {
             transcript.frames.push(frame);
         }
         let (server, _) = self.servers.get_mut(&id).unwrap();
-        out.handshakes.into_iter().for_each(|handshake| server.on_handshake(now, handshake.work()));
-        out.log.iter().for_each(|batch| server.on_done(now, Done::Synced(batch.number)));
-        transcript.batches.extend(out.log.filter(|_| id == ServerId(1)));
+        out.handshakes
+            .into_iter()
+            .for_each(|handshake| server.on_handshake(now, handshake.work()));
+        out.log
+            .iter()
+            .for_each(|batch| server.on_done(now, Done::Synced(batch.number)));
+        transcript
+            .batches
+            .extend(out.log.filter(|_| id == ServerId(1)));
         for job in out.jobs {
             match job {
                 Job::Flush { shard, cut, .. } => {
                     let Ok(checkpoint) = cut.make(|_| Ok::<_, std::convert::Infallible>(()));
-                    server.on_done(now, Done::Flushed { shard, checkpoint: checkpoint.clone() });
+                    server.on_done(
+                        now,
+                        Done::Flushed {
+                            shard,
+                            checkpoint: checkpoint.clone(),
+                        },
+                    );
                     transcript.entries.extend(cut.entries);
                     transcript.checkpoints.push(checkpoint);
                 }
@@ -255,8 +353,16 @@ impl Group {
 }
 
 pub fn header(grant: &Grant, packet_number: u16) -> Header {
-    let epoch = Epoch { series: 0, step: grant.clock.step, period: grant.clock.period };
-    Header { epoch, ticket: grant.ticket, packet_number }
+    let epoch = Epoch {
+        series: 0,
+        step: grant.clock.step,
+        period: grant.clock.period,
+    };
+    Header {
+        epoch,
+        ticket: grant.ticket,
+        packet_number,
+    }
 }
 
 pub fn key(grant: &Grant) -> Secret {

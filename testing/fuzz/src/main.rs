@@ -17,7 +17,9 @@ use targets::{ALL, Target};
 
 static CHOSEN: LazyLock<&Target> = LazyLock::new(|| {
     let name = env::var("TARGET").unwrap_or_default();
-    ALL.iter().find(|target| target.name == name).expect("set TARGET to a name that `list` prints")
+    ALL.iter()
+        .find(|target| target.name == name)
+        .expect("set TARGET to a name that `list` prints")
 });
 
 libfuzzer_sys::fuzz_target!(init: obey_own_commands(), |input: &[u8]| (CHOSEN.run)(input));

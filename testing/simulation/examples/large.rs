@@ -22,13 +22,25 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const REPLACE_AFTER: Duration = Duration::from_secs(10);
 
 fn main() {
-    let sites: usize = env::args().nth(1).map_or(125, |sites| sites.parse().expect("a number of sites"));
+    let sites: usize = env::args()
+        .nth(1)
+        .map_or(125, |sites| sites.parse().expect("a number of sites"));
     let vehicles = sites * 4;
-    let mut world = World::new(1, Shape { replace_after: REPLACE_AFTER, ..Shape::calm(sites, 8, vehicles) });
+    let mut world = World::new(
+        1,
+        Shape {
+            replace_after: REPLACE_AFTER,
+            ..Shape::calm(sites, 8, vehicles)
+        },
+    );
     let servers = world.servers();
-    [BRIEF_SITES, sites, 10 * BRIEF_SITES].into_iter().for_each(weigh_directory);
+    [BRIEF_SITES, sites, 10 * BRIEF_SITES]
+        .into_iter()
+        .for_each(weigh_directory);
 
-    phase(&mut world, "founding", |world| servers.iter().all(|&id| world.is_healthy(id)));
+    phase(&mut world, "founding", |world| {
+        servers.iter().all(|&id| world.is_healthy(id))
+    });
     world.run_until_whole(TIMEOUT);
     world.run_for(2 * SECOND);
     let until = world.now() + 5 * SECOND;
@@ -38,7 +50,11 @@ fn main() {
     world.run_until_acked(TIMEOUT);
     world.is_reporting = true;
     world.inflict(Fault::Rekey);
-    phase(&mut world, "a forced rekey, with reports", World::has_done_all_commands);
+    phase(
+        &mut world,
+        "a forced rekey, with reports",
+        World::has_done_all_commands,
+    );
     // Long enough for an old key to break its promise, if it were going to.
     world.run_for(11 * SECOND);
     world.run_until_acked(TIMEOUT);
@@ -46,7 +62,9 @@ fn main() {
 
     let version = world.directory().version;
     world.inflict(Fault::Add(SiteId(1)));
-    phase(&mut world, "spreading one change", |world| world.oldest_directory_version() > version);
+    phase(&mut world, "spreading one change", |world| {
+        world.oldest_directory_version() > version
+    });
     world.run_until_whole(TIMEOUT);
 
     // The second in the row, so that the control group in the middle is not involved.
@@ -54,7 +72,8 @@ fn main() {
     dead.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
     phase(&mut world, "a dead site's replacement", |world| {
         let latest = world.directory();
-        dead.iter().all(|&id| latest.layout.logs_held_by(id).next().is_none())
+        dead.iter()
+            .all(|&id| latest.layout.logs_held_by(id).next().is_none())
             && world.oldest_directory_version() == latest.version
     });
     (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
@@ -65,31 +84,52 @@ fn main() {
 /// Prints its size, and how long this machine takes to find that nothing in it needs to move.
 fn weigh_directory(sites: usize) {
     let world = World::new(1, Shape::calm(sites, 8, 1));
-    let bytes = postcard::to_stdvec(world.directory()).expect("a Vec takes any length").len();
-    let (mut layout, present) = (world.directory().layout.clone(), BTreeSet::from_iter(world.servers()));
+    let bytes = postcard::to_stdvec(world.directory())
+        .expect("a Vec takes any length")
+        .len();
+    let (mut layout, present) = (
+        world.directory().layout.clone(),
+        BTreeSet::from_iter(world.servers()),
+    );
     let time = |_| {
         let began = Instant::now();
         layout.plan(&present, &BTreeSet::new(), &Default::default());
         began.elapsed()
     };
     let planning = (0..9).map(time).min().unwrap_or_default();
-    println!("{} servers: a directory of {} kB, planned in {planning:.1?}", sites * 8, bytes / 1000);
+    println!(
+        "{} servers: a directory of {} kB, planned in {planning:.1?}",
+        sites * 8,
+        bytes / 1000
+    );
 }
 
 /// Runs until `is_over`, and prints what the median server and the control leader sent and received.
 fn phase(world: &mut World, name: &str, is_over: impl Fn(&World) -> bool) {
     let (began, version) = (world.now(), world.directory().version);
     world.take_traffic();
-    world.run_until(TIMEOUT, |world| (!is_over(world)).then(|| format!("{name} is unfinished")));
+    world.run_until(TIMEOUT, |world| {
+        (!is_over(world)).then(|| format!("{name} is unfinished"))
+    });
     let (took, traffic) = (world.now() - began, world.take_traffic());
-    println!("{name}: {took:?}, {} new directories", world.directory().version - version);
+    println!(
+        "{name}: {took:?}, {} new directories",
+        world.directory().version - version
+    );
 
     let mut by_bytes: Vec<_> = traffic.iter().collect();
     by_bytes.sort_by_key(|(_, it)| it.bytes_sent);
     let print = |whom: &str, id: &ServerId| {
-        let Traffic { frames_sent, frames_received, bytes_sent, bytes_received, ref peers } = traffic[id];
+        let Traffic {
+            frames_sent,
+            frames_received,
+            bytes_sent,
+            bytes_received,
+            ref peers,
+        } = traffic[id];
         let [frames_sent, frames_received, bytes_sent, bytes_received] =
-            [frames_sent, frames_received, bytes_sent, bytes_received].map(|n| n as f64 / took.as_secs_f64());
+            [frames_sent, frames_received, bytes_sent, bytes_received]
+                .map(|n| n as f64 / took.as_secs_f64());
         println!(
             "  {whom:14} sends {frames_sent:5.0} frames and {:7.1} kB a second to {:4} peers; \
              receives {frames_received:5.0} and {:6.1} kB",
@@ -101,7 +141,12 @@ fn phase(world: &mut World, name: &str, is_over: impl Fn(&World) -> bool) {
     print("median server", by_bytes[by_bytes.len() / 2].0);
     print(
         "control leader",
-        &world.directory().layout.placement(LogId::Control).expect("it is there").target[0],
+        &world
+            .directory()
+            .layout
+            .placement(LogId::Control)
+            .expect("it is there")
+            .target[0],
     );
     print("busiest", by_bytes[by_bytes.len() - 1].0);
 }

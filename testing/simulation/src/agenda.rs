@@ -61,7 +61,10 @@ impl Agenda {
 
     /// Moves time on to the next event, or to `until` if that comes first.
     pub fn next(&mut self, until: Duration) -> Option<Event> {
-        let next = self.events.first_entry().filter(|next| next.key().0 <= until);
+        let next = self
+            .events
+            .first_entry()
+            .filter(|next| next.key().0 <= until);
         self.now = next.as_ref().map_or(until, |next| next.key().0);
         next.map(|next| next.remove())
     }

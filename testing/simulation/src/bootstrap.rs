@@ -24,14 +24,29 @@ impl World {
 
     pub fn bootstrap(&mut self) {
         let servers = self.founding.layout.members.keys().copied();
-        let unknown =
-            Vec::from_iter(servers.clone().filter(|id| !self.operator.bootstrap.founders.contains_key(id)));
+        let unknown = Vec::from_iter(
+            servers
+                .clone()
+                .filter(|id| !self.operator.bootstrap.founders.contains_key(id)),
+        );
         let calls: Vec<_> = if unknown.is_empty() {
             let Bootstrap { founders, told } = &self.operator.bootstrap;
             let untold = servers.filter(|id| !told.contains(id));
-            untold.map(|id| (id, Request::Bootstrap { founders: founders[&id].clone() })).collect()
+            untold
+                .map(|id| {
+                    (
+                        id,
+                        Request::Bootstrap {
+                            founders: founders[&id].clone(),
+                        },
+                    )
+                })
+                .collect()
         } else {
-            unknown.into_iter().map(|id| (id, Request::Founders)).collect()
+            unknown
+                .into_iter()
+                .map(|id| (id, Request::Founders))
+                .collect()
         };
         for (id, request) in calls {
             if self.machines[&id].running().is_some() {
@@ -40,10 +55,16 @@ impl World {
         }
     }
 
-    pub(crate) fn on_bootstrap_answer(&mut self, server: ServerId, answer: Result<Answer, Refusal>) {
+    pub(crate) fn on_bootstrap_answer(
+        &mut self,
+        server: ServerId,
+        answer: Result<Answer, Refusal>,
+    ) {
         let bootstrap = &mut self.operator.bootstrap;
         match answer {
-            Ok(Answer::Founders(founders)) => drop(bootstrap.founders.entry(server).or_insert(founders)),
+            Ok(Answer::Founders(founders)) => {
+                drop(bootstrap.founders.entry(server).or_insert(founders))
+            }
             _ => drop(bootstrap.told.insert(server)),
         }
     }

@@ -46,13 +46,22 @@ impl Socket {
     }
 
     pub fn longest_wait(&self, now: Duration) -> Duration {
-        self.waiting.front().map_or(Duration::ZERO, |(arrived, ..)| now - *arrived)
+        self.waiting
+            .front()
+            .map_or(Duration::ZERO, |(arrived, ..)| now - *arrived)
     }
 
     /// One turn's datagrams.
-    pub fn read(&mut self, capacity: Option<Capacity>) -> impl Iterator<Item = (ReturnPath, Vec<u8>)> {
-        let count = capacity.map_or(usize::MAX, |it| it.datagrams_in(TURN)).min(self.waiting.len());
-        self.waiting.drain(..count).map(|(_, path, datagram)| (path, datagram))
+    pub fn read(
+        &mut self,
+        capacity: Option<Capacity>,
+    ) -> impl Iterator<Item = (ReturnPath, Vec<u8>)> {
+        let count = capacity
+            .map_or(usize::MAX, |it| it.datagrams_in(TURN))
+            .min(self.waiting.len());
+        self.waiting
+            .drain(..count)
+            .map(|(_, path, datagram)| (path, datagram))
     }
 
     /// How long the turn that has just ended takes.

@@ -73,7 +73,10 @@ pub(crate) struct Notices(ServerId, Pid, Inbox);
 
 impl Notices {
     pub fn post(&self, notice: Notice) {
-        self.2.lock().expect("no holder panics").push_back((self.0, self.1, notice));
+        self.2
+            .lock()
+            .expect("no holder panics")
+            .push_back((self.0, self.1, notice));
     }
 }
 
@@ -89,7 +92,10 @@ struct Setup {
 
 impl Setup {
     fn run(self) {
-        let mount = Arc::new(fs::mount(self.mounted.root().to_owned(), Arc::new(self.mounted.clone())));
+        let mount = Arc::new(fs::mount(
+            self.mounted.root().to_owned(),
+            Arc::new(self.mounted.clone()),
+        ));
         let mut data_dir = None;
         loop {
             let (ended, storage) = self.serve(&mut data_dir);
@@ -107,12 +113,22 @@ impl Setup {
     /// Where the real daemon would exit with an error, this counts on being started again.
     fn serve(&self, data_dir: &mut Option<DataDir>) -> (Ended, Option<Storage>) {
         let sockets = Sockets::new(self.me, self.notices.clone());
-        match self.mounted.without_delays(|| self.open(data_dir, sockets.clone())) {
+        match self
+            .mounted
+            .without_delays(|| self.open(data_dir, sockets.clone()))
+        {
             Ok((storage, saved)) => {
                 let (storage, (ended, end)) = (Arc::new(storage), mpsc::channel());
-                let opened = Opened { storage: storage.clone(), sockets, ended };
+                let opened = Opened {
+                    storage: storage.clone(),
+                    sockets,
+                    ended,
+                };
                 self.notices.post(Notice::Opened(opened, Box::new(saved)));
-                (end.recv().unwrap_or(Ended::Stopped), Arc::into_inner(storage))
+                (
+                    end.recv().unwrap_or(Ended::Stopped),
+                    Arc::into_inner(storage),
+                )
             }
             Err(error) => {
                 self.notices.post(Notice::NotOpened(error));
@@ -140,13 +156,14 @@ impl Setup {
     ) -> Result<(Storage, Saved), OpenError> {
         let data_dir = match data_dir {
             Some(data_dir) => data_dir,
-            none => {
-                none.insert(DataDir::lock(self.mounted.root(), self.group, self.me)?.with_tuning(self.tuning))
-            }
+            none => none.insert(
+                DataDir::lock(self.mounted.root(), self.group, self.me)?.with_tuning(self.tuning),
+            ),
         };
         let (notices, stores, me) = (self.notices.clone(), self.stores.clone(), self.me);
         let notify = move |event| notices.post(Notice::Storage(event));
-        let (storage, saved) = Storage::open(data_dir, COPY_BYTES_PER_S, sockets.dialler(), notify)?;
+        let (storage, saved) =
+            Storage::open(data_dir, COPY_BYTES_PER_S, sockets.dialler(), notify)?;
         storage.open_archives_with(move |url| Ok(stores.open(me, url)));
         Ok((storage, saved))
     }
@@ -176,8 +193,11 @@ impl World {
             rest_between_scrubs: REST_BETWEEN_SCRUBS,
         };
         let notices = Notices(me, pid, self.inbox.clone());
-        let mounted =
-            Mounted::new(machine.disk.clone(), self.folder.path().join(pid.to_string()), notices.clone());
+        let mounted = Mounted::new(
+            machine.disk.clone(),
+            self.folder.path().join(pid.to_string()),
+            notices.clone(),
+        );
         let setup = Setup {
             me,
             group: self.founding.group,
@@ -186,8 +206,13 @@ impl World {
             stores: self.stores.clone(),
             notices,
         };
-        self.threads.as_process(pid, || thread::spawn("daemon", move || setup.run()));
-        self.machine(me).daemon = Some(Daemon { pid, mounted, founding });
+        self.threads
+            .as_process(pid, || thread::spawn("daemon", move || setup.run()));
+        self.machine(me).daemon = Some(Daemon {
+            pid,
+            mounted,
+            founding,
+        });
         self.machine(me).is_off = false;
         self.run_threads();
     }
@@ -205,7 +230,9 @@ impl World {
 
     pub(crate) fn end_service(&mut self, id: ServerId, why: Ended) -> Vec<Arc<Pipe>> {
         self.machine(id).life += 1;
-        let Some(process) = self.machine(id).process.take() else { return Vec::new() };
+        let Some(process) = self.machine(id).process.take() else {
+            return Vec::new();
+        };
         self.threads.as_process(process.pid, || {
             // The daemon's thread is waiting for this.
             let _ = process.opened.ended.send(why);
@@ -217,8 +244,12 @@ impl World {
 
     /// Tells the peers of a server that has ended, as its kernel would.
     pub(crate) fn close_connections(&mut self, id: ServerId, pipes: Vec<Arc<Pipe>>) {
-        pipes.into_iter().for_each(|pipe| self.send_packet(pipe, Packet::Close));
-        Vec::from_iter(self.machines.keys().copied()).into_iter().for_each(|to| self.send_close(id, to));
+        pipes
+            .into_iter()
+            .for_each(|pipe| self.send_packet(pipe, Packet::Close));
+        Vec::from_iter(self.machines.keys().copied())
+            .into_iter()
+            .for_each(|to| self.send_close(id, to));
     }
 
     /// Until all are waiting. The world hears from each before the next runs.
@@ -235,7 +266,11 @@ impl World {
     }
 
     fn on_notice(&mut self, id: ServerId, pid: Pid, notice: Notice) {
-        let Some(daemon) = self.machines[&id].daemon.as_ref().filter(|daemon| daemon.pid == pid) else {
+        let Some(daemon) = self.machines[&id]
+            .daemon
+            .as_ref()
+            .filter(|daemon| daemon.pid == pid)
+        else {
             return self.threads.as_process(pid, || drop(notice));
         };
         match notice {
@@ -260,7 +295,9 @@ impl World {
                 self.feed(id, Input::Done(done));
             }
             Notice::Durable(entries) => self.note_durable(id, &entries),
-            Notice::Removed(path) => shard_of(&path).into_iter().for_each(|shard| self.check_copies(shard)),
+            Notice::Removed(path) => shard_of(&path)
+                .into_iter()
+                .for_each(|shard| self.check_copies(shard)),
             Notice::PowerCut => {
                 self.inflict(Fault::CutPower(id));
                 self.inflict(Fault::Restart(id, OnDisk::Kept));
@@ -282,13 +319,22 @@ impl World {
     pub(crate) fn wait_for_log_scrubs(&mut self) {
         let until = self.now() + REST_BETWEEN_SCRUBS * 3 / 2;
         let damaged = |world: &Self| {
-            let running = world.machines.values().filter(|machine| machine.running().is_some());
-            Vec::from_iter(running.map(|it| it.disk.clone()).filter(|disk| disk.state().image.is_log_damaged))
+            let running = world
+                .machines
+                .values()
+                .filter(|machine| machine.running().is_some());
+            Vec::from_iter(
+                running
+                    .map(|it| it.disk.clone())
+                    .filter(|disk| disk.state().image.is_log_damaged),
+            )
         };
         while self.now() < until && !damaged(self).is_empty() {
             self.run_for(ms(250));
         }
-        damaged(self).iter().for_each(|disk| disk.state().image.is_log_damaged = false);
+        damaged(self)
+            .iter()
+            .for_each(|disk| disk.state().image.is_log_damaged = false);
     }
 
     fn check_recovered(&mut self, id: ServerId, saved: &Saved) {
@@ -303,30 +349,41 @@ impl World {
             image.written.restart(&image.tree, saved)
         };
         self.note_durable(id, &durable);
-        let shards = saved.replicas.iter().filter_map(|(log, replica)| match log {
-            LogId::Shard(shard) => Some((*shard, replica)),
-            LogId::Control => None,
-        });
-        let pieces =
-            shards.flat_map(|(shard, replica)| replica.pieces.iter().map(move |(id, _)| (shard, *id)));
+        let shards = saved
+            .replicas
+            .iter()
+            .filter_map(|(log, replica)| match log {
+                LogId::Shard(shard) => Some((*shard, replica)),
+                LogId::Control => None,
+            });
+        let pieces = shards
+            .flat_map(|(shard, replica)| replica.pieces.iter().map(move |(id, _)| (shard, *id)));
         self.machine(id).listed_pieces = pieces.collect();
     }
 
     fn note_durable(&mut self, id: ServerId, entries: &[Bytes]) {
         for (session, seq, payload) in entries.iter().flat_map(reports_in) {
-            self.promises.synced(id, self.machines[&id].site, session, seq, &payload);
+            self.promises
+                .synced(id, self.machines[&id].site, session, seq, &payload);
         }
     }
 
     fn check_done(&mut self, id: ServerId, done: &Done) {
         match done {
-            Done::Synced(number) => self.machines[&id].disk.state().image.written.note_synced(*number),
-            Done::Pieces { shard, changes } => changes
-                .iter()
-                .for_each(|(piece, description)| self.check_listed(id, *shard, *piece, *description)),
-            Done::Checkpointed { log: LogId::Shard(shard), .. } | Done::Swept { shard, .. } => {
-                self.check_copies(*shard)
+            Done::Synced(number) => self.machines[&id]
+                .disk
+                .state()
+                .image
+                .written
+                .note_synced(*number),
+            Done::Pieces { shard, changes } => changes.iter().for_each(|(piece, description)| {
+                self.check_listed(id, *shard, *piece, *description)
+            }),
+            Done::Checkpointed {
+                log: LogId::Shard(shard),
+                ..
             }
+            | Done::Swept { shard, .. } => self.check_copies(*shard),
             _ => {}
         }
     }
@@ -334,7 +391,10 @@ impl World {
 
 impl Drop for World {
     fn drop(&mut self) {
-        Vec::from_iter(self.machines.keys().copied()).into_iter().for_each(|id| drop(self.kill(id)));
-        self.threads.run_out(|| while self.next_notice().is_some() {});
+        Vec::from_iter(self.machines.keys().copied())
+            .into_iter()
+            .for_each(|id| drop(self.kill(id)));
+        self.threads
+            .run_out(|| while self.next_notice().is_some() {});
     }
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use keys::{GroupSecret, HandshakeSeed, SeriesSecret};
 use directory::{DiskSpace, PieceId, ServerId, Signed, SiteId};
 use host::Scheduler;
+use keys::{GroupSecret, HandshakeSeed, SeriesSecret};
 use server::Request;
 use vehicle::Vehicle;
 use wire::ShardId;
@@ -131,7 +131,12 @@ impl World {
             }
             Fault::Migrate(id) => {
                 self.kill(id);
-                let Machine { disk, former, proofs, .. } = self.machine(id);
+                let Machine {
+                    disk,
+                    former,
+                    proofs,
+                    ..
+                } = self.machine(id);
                 disk.state().image.tree.sync_everything();
                 *former = Some((disk.state().image.clone(), std::mem::take(proofs)));
                 self.start(id);
@@ -153,7 +158,9 @@ impl World {
                     }
                     OnDisk::Backup => Some(machine.backup.clone()),
                 };
-                image.into_iter().for_each(|image| self.replace_disk(id, image));
+                image
+                    .into_iter()
+                    .for_each(|image| self.replace_disk(id, image));
                 self.start(id);
             }
             Fault::BackUp(id) => {
@@ -161,7 +168,10 @@ impl World {
                 *backup = disk.state().copy();
             }
             Fault::Pause(id) => {
-                self.machines[&id].daemon.iter().for_each(|daemon| self.threads.pause(daemon.pid));
+                self.machines[&id]
+                    .daemon
+                    .iter()
+                    .for_each(|daemon| self.threads.pause(daemon.pid));
                 self.machine(id)
                     .process
                     .iter_mut()
@@ -171,7 +181,10 @@ impl World {
             Fault::Damage(id, shard, piece) => self.inflict(Fault::DamageFile(
                 id,
                 path_of(shard, piece),
-                Damage::Flip { offset: 100, bit: 0 },
+                Damage::Flip {
+                    offset: 100,
+                    bit: 0,
+                },
             )),
             Fault::DamageFile(id, path, damage) => {
                 self.decode_while_intact(id, &path);
@@ -215,12 +228,30 @@ impl World {
             }
             Fault::ClockLeap(id, leap) => {
                 self.promises.clock_leapt(now);
-                self.machine(id).process.iter_mut().for_each(|process| process.uptime_offset += leap)
+                self.machine(id)
+                    .process
+                    .iter_mut()
+                    .for_each(|process| process.uptime_offset += leap)
             }
-            Fault::Partition { from, to, lasts, one_way, stalls } => {
-                let cut = Cut { from, to, until: now + lasts, stalls };
+            Fault::Partition {
+                from,
+                to,
+                lasts,
+                one_way,
+                stalls,
+            } => {
+                let cut = Cut {
+                    from,
+                    to,
+                    until: now + lasts,
+                    stalls,
+                };
                 if !one_way {
-                    self.network.cuts.push(Cut { from: cut.to.clone(), to: cut.from.clone(), ..cut });
+                    self.network.cuts.push(Cut {
+                        from: cut.to.clone(),
+                        to: cut.from.clone(),
+                        ..cut
+                    });
                 }
                 self.network.cuts.push(cut);
                 self.agenda.after(lasts, Event::Fault(Fault::Heal));
@@ -229,9 +260,9 @@ impl World {
                 self.stores.state().faults.push(fault);
                 self.agenda.after(lasts, Event::StoreRecovers(fault));
             }
-            Fault::Reset(a, b) => {
-                [(a, b), (b, a)].into_iter().for_each(|(from, to)| self.send_close(from, to))
-            }
+            Fault::Reset(a, b) => [(a, b), (b, a)]
+                .into_iter()
+                .for_each(|(from, to)| self.send_close(from, to)),
             Fault::Heal => self.network.cuts.retain(|cut| cut.until > now),
 
             Fault::Add(at) => {
@@ -239,7 +270,11 @@ impl World {
                 let disk = Disk::new(self.founding.group, id, self.shape.longest_sync_ms);
                 self.machines.insert(id, Machine::new(at, disk));
                 self.start(id);
-                self.command(Request::Add { id, member: member(id, at), site: Some(site(at)) });
+                self.command(Request::Add {
+                    id,
+                    member: member(id, at),
+                    site: Some(site(at)),
+                });
             }
             Fault::RepeatBootstrap => self.operator.bootstrap.told.clear(),
             Fault::Drain(id) => {
@@ -261,19 +296,30 @@ impl World {
                 self.disks_lost += servers.len();
                 self.gone.extend(&servers);
                 let mut layout = self.directory().layout.clone();
-                layout.write_off(&servers.into_iter().collect()).expect("every log has a replica left");
+                layout
+                    .write_off(&servers.into_iter().collect())
+                    .expect("every log has a replica left");
                 let write_offs = Signed::new(layout.write_offs, self.founding.group, &self.root);
                 let secret = self.fresh_series();
                 self.command(Request::WriteOff { write_offs, secret });
             }
-            Fault::Rekey => self.command(Request::Rekey { id: now.as_nanos() as u64 }),
+            Fault::Rekey => self.command(Request::Rekey {
+                id: now.as_nanos() as u64,
+            }),
             Fault::FreshRekey => {
-                let (secret, removed) = (self.fresh_series(), self.directory().layout.removed.clone());
-                self.command(Request::FreshRekey { secret, signed: Box::default(), removed });
+                let (secret, removed) =
+                    (self.fresh_series(), self.directory().layout.removed.clone());
+                self.command(Request::FreshRekey {
+                    secret,
+                    signed: Box::default(),
+                    removed,
+                });
             }
             Fault::Revoke(index) => {
                 self.revoked.insert(index);
-                self.command(Request::Revoke { session: self.fleet[index].vehicle.session() });
+                self.command(Request::Revoke {
+                    session: self.fleet[index].vehicle.session(),
+                });
             }
 
             Fault::Flap => self.fleet.iter_mut().for_each(|van| van.route = None),
@@ -289,7 +335,14 @@ impl World {
             Fault::Spray(back) => {
                 if let Some(datagram) = self.promises.captured.len().checked_sub(back + 1) {
                     for &server in self.machines.keys() {
-                        self.agenda.at(now, Event::ToServer { server, datagram, replayed: true });
+                        self.agenda.at(
+                            now,
+                            Event::ToServer {
+                                server,
+                                datagram,
+                                replayed: true,
+                            },
+                        );
                     }
                 }
             }
@@ -298,8 +351,12 @@ impl World {
 
     /// In a blackout no process has a directory, and those that start first may have old ones.
     fn holds_any_log(&self, id: ServerId) -> bool {
-        let directories = [self.directory()].into_iter().chain(self.latest_directory.as_deref());
-        directories.max_by_key(|it| it.version).is_some_and(|it| it.layout.logs_held_by(id).next().is_some())
+        let directories = [self.directory()]
+            .into_iter()
+            .chain(self.latest_directory.as_deref());
+        directories
+            .max_by_key(|it| it.version)
+            .is_some_and(|it| it.layout.logs_held_by(id).next().is_some())
     }
 
     /// Any number of servers that have left the group may be damaged.
@@ -313,7 +370,10 @@ impl World {
     pub(crate) fn fresh_series(&mut self) -> Box<SeriesSecret> {
         self.series += 1;
         let secret = GroupSecret::random(&mut self.rng);
-        let id = wire::KeyId { series: self.series, date: self.series.into() };
+        let id = wire::KeyId {
+            series: self.series,
+            date: self.series.into(),
+        };
         let successor = crate::world::root_key(id.root_number() + 1).public();
         let handshake = HandshakeSeed::new(id, &secret, &self.root, successor, &mut self.rng);
         Box::new(SeriesSecret { handshake, secret })

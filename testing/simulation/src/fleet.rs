@@ -35,16 +35,22 @@ impl World {
         if self.is_reporting {
             self.push_reports(index, 1);
         }
-        let gap = self.fleet[index].period.mul_f64(self.rng.random_range(0.5..1.5)) / self.pace;
+        let gap = self.fleet[index]
+            .period
+            .mul_f64(self.rng.random_range(0.5..1.5))
+            / self.pace;
         self.agenda.after(gap, Event::ReportDue(index));
     }
 
     pub fn push_reports(&mut self, index: usize, count: u64) {
         let van = &mut self.fleet[index];
         for _ in 0..count {
-            van.vehicle.push(&report(van.vehicle.session(), van.due)).expect("the outbox is never full");
+            van.vehicle
+                .push(&report(van.vehicle.session(), van.due))
+                .expect("the outbox is never full");
             van.due += 1;
-            self.promises.fell_due(van.vehicle.session(), self.agenda.now);
+            self.promises
+                .fell_due(van.vehicle.session(), self.agenda.now);
         }
         self.transmit(index);
     }
@@ -52,15 +58,26 @@ impl World {
     pub(crate) fn on_reply(&mut self, index: usize, datagram: &[u8]) {
         let van = &mut self.fleet[index];
         if self.agenda.now >= van.offline_until {
-            let event = van.vehicle.handle_datagram(self.agenda.now, &mut self.rng, datagram);
+            let event = van
+                .vehicle
+                .handle_datagram(self.agenda.now, &mut self.rng, datagram);
             let event = event.expect("memory does not fail");
             if let vehicle::Event::Welcomed { .. } = event {
                 van.welcomed_at = self.promises.welcomes[datagram];
             }
             if let vehicle::Event::Acked(acked) = &event {
-                assert_eq!(acked.renumbered, None, "session {} lost its place", van.vehicle.session());
-                let dues = acked.released.clone().map(|seq| self.promises.due_at(van.vehicle.session(), seq));
-                self.waits.extend(dues.map(|due| (index, due, self.agenda.now - due)));
+                assert_eq!(
+                    acked.renumbered,
+                    None,
+                    "session {} lost its place",
+                    van.vehicle.session()
+                );
+                let dues = acked
+                    .released
+                    .clone()
+                    .map(|seq| self.promises.due_at(van.vehicle.session(), seq));
+                self.waits
+                    .extend(dues.map(|due| (index, due, self.agenda.now - due)));
             }
             if self.shape.trace.vehicle == Some(index) {
                 self.trace(format_args!("vehicle got {event:?}"));
@@ -75,10 +92,21 @@ impl World {
     }
 
     /// The same, for the vehicles whose numbers `counts` picks.
-    pub fn p99_by_second_of(&self, counts: impl Fn(usize) -> bool, since: Duration) -> Vec<Duration> {
+    pub fn p99_by_second_of(
+        &self,
+        counts: impl Fn(usize) -> bool,
+        since: Duration,
+    ) -> Vec<Duration> {
         let mut seconds = BTreeMap::<_, Vec<_>>::new();
-        for &(_, due, wait) in self.waits.iter().filter(|(index, due, _)| *due >= since && counts(*index)) {
-            seconds.entry((due - since).as_secs()).or_default().push(wait);
+        for &(_, due, wait) in self
+            .waits
+            .iter()
+            .filter(|(index, due, _)| *due >= since && counts(*index))
+        {
+            seconds
+                .entry((due - since).as_secs())
+                .or_default()
+                .push(wait);
         }
         let p99 = |mut waits: Vec<Duration>| {
             waits.sort();
@@ -88,36 +116,68 @@ impl World {
     }
 
     pub(crate) fn wake(&mut self, index: usize) {
-        if self.fleet[index].wakes_at.take_if(|at| *at == self.agenda.now).is_some() {
+        if self.fleet[index]
+            .wakes_at
+            .take_if(|at| *at == self.agenda.now)
+            .is_some()
+        {
             self.transmit(index);
         }
     }
 
     pub(crate) fn transmit(&mut self, index: usize) {
         let (now, mut buffer) = (self.agenda.now, [0; _]);
-        while let Some(transmit) = self.fleet[index].vehicle.poll_transmit(now, &mut self.rng, &mut buffer) {
+        while let Some(transmit) =
+            self.fleet[index]
+                .vehicle
+                .poll_transmit(now, &mut self.rng, &mut buffer)
+        {
             let van = &self.fleet[index];
             if self.shape.trace.vehicle == Some(index) {
-                self.trace(format_args!("vehicle sent {:?} by way of {:?}", transmit.sent, van.route));
+                self.trace(format_args!(
+                    "vehicle sent {:?} by way of {:?}",
+                    transmit.sent, van.route
+                ));
             }
             let packet = match transmit.sent {
                 Sent::Hello => None,
-                Sent::Packet { header, expected } => {
-                    van.vehicle.ack_key(&header).map(|key| (header, key, expected))
-                }
+                Sent::Packet { header, expected } => van
+                    .vehicle
+                    .ack_key(&header)
+                    .map(|key| (header, key, expected)),
             };
             let (session, bytes) = (van.vehicle.session(), buffer[..transmit.len].to_vec());
-            let datagram = self
-                .promises
-                .sent(Captured { vehicle: index, session, bytes, packet, welcomed_at: van.welcomed_at }, now);
-            if let Some(server) = (now >= van.offline_until).then(|| self.route(index)).flatten() {
+            let datagram = self.promises.sent(
+                Captured {
+                    vehicle: index,
+                    session,
+                    bytes,
+                    packet,
+                    welcomed_at: van.welcomed_at,
+                },
+                now,
+            );
+            if let Some(server) = (now >= van.offline_until)
+                .then(|| self.route(index))
+                .flatten()
+            {
                 for delay in self.link_delays() {
-                    self.agenda.after(delay, Event::ToServer { server, datagram, replayed: false });
+                    self.agenda.after(
+                        delay,
+                        Event::ToServer {
+                            server,
+                            datagram,
+                            replayed: false,
+                        },
+                    );
                 }
             }
         }
         let van = &mut self.fleet[index];
-        if let Some(deadline) = van.vehicle.next_deadline().map(|deadline| deadline.max(now + ms(1)))
+        if let Some(deadline) = van
+            .vehicle
+            .next_deadline()
+            .map(|deadline| deadline.max(now + ms(1)))
             && van.wakes_at.is_none_or(|at| deadline < at)
         {
             van.wakes_at = Some(deadline);
@@ -128,13 +188,19 @@ impl World {
     /// Routes lead to servers that were healthy a moment ago or, if none was, to any that is up.
     fn route(&mut self, index: usize) -> Option<ServerId> {
         let (route, now) = (&mut self.fleet[index].route, self.agenda.now);
-        let is_announced =
-            |id: &ServerId| self.machines[id].healthy_at.is_some_and(|at| now < at + self.shape.converge);
-        if !route.as_ref().is_some_and(is_announced) || self.rng.random_bool(self.shape.route_churn) {
+        let is_announced = |id: &ServerId| {
+            self.machines[id]
+                .healthy_at
+                .is_some_and(|at| now < at + self.shape.converge)
+        };
+        if !route.as_ref().is_some_and(is_announced) || self.rng.random_bool(self.shape.route_churn)
+        {
             let servers = || self.machines.keys().copied();
             let up = servers().filter(|id| self.machines[id].running().is_some());
-            *route =
-                servers().filter(is_announced).choose(&mut self.rng).or_else(|| up.choose(&mut self.rng));
+            *route = servers()
+                .filter(is_announced)
+                .choose(&mut self.rng)
+                .or_else(|| up.choose(&mut self.rng));
         }
         *route
     }
@@ -142,14 +208,24 @@ impl World {
     /// When each copy of a datagram arrives: usually one, but perhaps none or two.
     fn link_delays(&mut self) -> Vec<Duration> {
         let mishap = self.rng.random_bool(self.shape.datagram_mishaps);
-        let (copies, most_ms) = if mishap { (self.rng.random_range(0..=2), 400) } else { (1, 30) };
-        (0..copies).map(|_| ms(self.rng.random_range(20..=most_ms))).collect()
+        let (copies, most_ms) = if mishap {
+            (self.rng.random_range(0..=2), 400)
+        } else {
+            (1, 30)
+        };
+        (0..copies)
+            .map(|_| ms(self.rng.random_range(20..=most_ms)))
+            .collect()
     }
 
     /// Gives a server this many datagrams of junk.
     pub fn flood(&mut self, server: ServerId, datagrams: usize) {
         let nowhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
-        let path = ReturnPath { vehicle: nowhere, to: nowhere, router: None };
+        let path = ReturnPath {
+            vehicle: nowhere,
+            to: nowhere,
+            router: None,
+        };
         (0..datagrams).for_each(|_| self.feed(server, Input::Datagram(path, Vec::new())));
     }
 
@@ -157,23 +233,43 @@ impl World {
         let (delivery, captured) = self.promises.delivered(datagram, replayed, self.agenda.now);
         // The address that it was sent to comes back with the reply, so it can name the delivery.
         let address = |number: usize| SocketAddr::from((Ipv6Addr::from(number as u128), 0));
-        let path = ReturnPath { vehicle: address(captured.vehicle), to: address(delivery), router: None };
+        let path = ReturnPath {
+            vehicle: address(captured.vehicle),
+            to: address(delivery),
+            router: None,
+        };
         let bytes = captured.bytes.clone();
         self.feed(server, Input::Datagram(path, bytes));
     }
 
     pub(crate) fn send_reply(&mut self, from: ServerId, path: ReturnPath, reply: &[u8]) {
         let delivery = delivery_of(path).expect("junk gets no reply");
-        let server = &self.machines[&from].process.as_ref().expect("it has just replied").server;
+        let server = &self.machines[&from]
+            .process
+            .as_ref()
+            .expect("it has just replied")
+            .server;
         let sent = Moment::on(server).expect("it replies only with the time");
-        self.promises.check_opened(delivery, reply, server.directory(), sent);
+        self.promises
+            .check_opened(delivery, reply, server.directory(), sent);
         if let Some(vehicle) = self.promises.replied(delivery, reply, self.agenda.now) {
-            let uplink = &mut self.machines.get_mut(&from).expect("it is a machine").uplink;
-            let Some(late) = uplink.send_datagram(reply.len(), self.agenda.now, &mut self.rng) else {
+            let uplink = &mut self
+                .machines
+                .get_mut(&from)
+                .expect("it is a machine")
+                .uplink;
+            let Some(late) = uplink.send_datagram(reply.len(), self.agenda.now, &mut self.rng)
+            else {
                 return;
             };
             for delay in self.link_delays() {
-                self.agenda.after(late + delay, Event::ToVehicle { vehicle, datagram: reply.to_vec() });
+                self.agenda.after(
+                    late + delay,
+                    Event::ToVehicle {
+                        vehicle,
+                        datagram: reply.to_vec(),
+                    },
+                );
             }
         }
     }
@@ -181,6 +277,8 @@ impl World {
 
 /// `None` for the junk of a flood.
 pub(crate) fn delivery_of(path: ReturnPath) -> Option<usize> {
-    let SocketAddr::V6(to) = path.to else { return None };
+    let SocketAddr::V6(to) = path.to else {
+        return None;
+    };
     Some(to.ip().to_bits() as usize)
 }

@@ -37,13 +37,22 @@ impl Decoder {
     fn decode(&self, shard: ShardId, id: PieceId, bytes: &[u8]) -> Option<Rc<Decoded>> {
         let mut seen = self.0.borrow_mut();
         let known = seen.entry((shard, id)).or_default().entry(xxh3_64(bytes));
-        known.or_insert_with(|| decode(shard, id, Bytes::copy_from_slice(bytes)).ok().map(Rc::new)).clone()
+        known
+            .or_insert_with(|| {
+                decode(shard, id, Bytes::copy_from_slice(bytes))
+                    .ok()
+                    .map(Rc::new)
+            })
+            .clone()
     }
 
     /// Builds may encode a part differently, and one that was written off is empty.
     fn versions_of(&self, shard: ShardId, id: PieceId) -> Vec<Rc<Decoded>> {
         let seen = self.0.borrow();
-        let intact = seen.get(&(shard, id)).into_iter().flat_map(|versions| versions.values().flatten());
+        let intact = seen
+            .get(&(shard, id))
+            .into_iter()
+            .flat_map(|versions| versions.values().flatten());
         intact.cloned().chain([Rc::default()]).collect()
     }
 }
@@ -51,14 +60,24 @@ impl Decoder {
 fn decode(shard: ShardId, id: PieceId, bytes: Bytes) -> Result<Decoded, segments::Error> {
     let piece = CheckedPiece::open(Box::new(bytes.clone()), shard, id)?;
     piece.verify(&mut |_| Ok(()))?;
-    let mut decoded = Decoded { description: piece.description(), ..Decoded::default() };
+    let mut decoded = Decoded {
+        description: piece.description(),
+        ..Decoded::default()
+    };
     if id.piece.is_part() {
         let part = Part::open(Box::new(bytes), shard, id)?;
         let ControlFlow::Continue(()) = segments::interleave(&[part], FIRST_KEY, |found| {
             let (session, seq) = (found.session, found.seq);
-            assert!(found.payload == report(session, seq), "{id} holds wrong bytes as {found:?}");
+            assert!(
+                found.payload == report(session, seq),
+                "{id} holds wrong bytes as {found:?}"
+            );
             let run = decoded.seqs.entry(session).or_insert(seq..seq);
-            assert_eq!(std::mem::replace(&mut run.end, seq + 1), seq, "{id} has a gap in {session}");
+            assert_eq!(
+                std::mem::replace(&mut run.end, seq + 1),
+                seq,
+                "{id} has a gap in {session}"
+            );
             decoded.reports += 1;
             Ok(ControlFlow::<std::convert::Infallible>::Continue(()))
         })?;
@@ -80,13 +99,19 @@ pub(crate) fn path_of(shard: ShardId, id: PieceId) -> String {
 /// The shard whose history would be less for the loss of this file or folder.
 pub(crate) fn shard_of(path: &str) -> Option<ShardId> {
     let inside = path.strip_prefix("shards/")?;
-    let (shard, name) = inside.split_once('/').map_or((inside, None), |(shard, name)| (shard, Some(name)));
-    name.is_none_or(|name| segments::id_of(name).is_some()).then_some(ShardId(shard.parse().ok()?))
+    let (shard, name) = inside
+        .split_once('/')
+        .map_or((inside, None), |(shard, name)| (shard, Some(name)));
+    name.is_none_or(|name| segments::id_of(name).is_some())
+        .then_some(ShardId(shard.parse().ok()?))
 }
 
 impl Image {
     fn checkpoint(&self, log: LogId) -> Option<Checkpoint> {
-        let inode = self.tree.find(&format!("{}/checkpoint", folder_of(log))).ok()?;
+        let inode = self
+            .tree
+            .find(&format!("{}/checkpoint", folder_of(log)))
+            .ok()?;
         storage::checkpoint_in(self.tree.file(inode)?.readable()?)
     }
 
@@ -94,7 +119,9 @@ impl Image {
         let decode = |inode| {
             let file = self.tree.file(inode)?;
             // It may have been damaged while it was being written, and parity is of no use unless its parts are known.
-            file.undamaged.iter().for_each(|bytes| drop(decoder.decode(shard, id, bytes)));
+            file.undamaged
+                .iter()
+                .for_each(|bytes| drop(decoder.decode(shard, id, bytes)));
             decoder.decode(shard, id, file.readable()?)
         };
         // While one file is replacing another, a power cut may leave either.
@@ -104,15 +131,28 @@ impl Image {
     }
 
     fn piece_ids(&self, shard: ShardId) -> impl Iterator<Item = PieceId> {
-        let names = self.tree.list(&folder_of(LogId::Shard(shard))).into_iter().flatten();
+        let names = self
+            .tree
+            .list(&folder_of(LogId::Shard(shard)))
+            .into_iter()
+            .flatten();
         names.filter_map(|(name, _)| segments::id_of(name))
     }
 
     /// The reports in a shard's log, after some index.
     fn logged(&self, shard: ShardId, after: u64) -> impl Iterator<Item = (SessionId, u64, Bytes)> {
-        let log = self.written.logs.get(&LogId::Shard(shard)).filter(|_| !self.is_log_damaged);
-        let entries = log.into_iter().flat_map(|log| &log.entries).filter(move |entry| entry.index > after);
-        entries.filter_map(replication::proposal_in).flat_map(reports_in)
+        let log = self
+            .written
+            .logs
+            .get(&LogId::Shard(shard))
+            .filter(|_| !self.is_log_damaged);
+        let entries = log
+            .into_iter()
+            .flat_map(|log| &log.entries)
+            .filter(move |entry| entry.index > after);
+        entries
+            .filter_map(replication::proposal_in)
+            .flat_map(reports_in)
     }
 }
 
@@ -125,18 +165,25 @@ struct Holdings {
 
 impl Holdings {
     fn of(image: &Image, decoder: &Decoder, shard: ShardId) -> Option<Self> {
-        let pieces = image.piece_ids(shard).filter_map(|id| Some((id, image.piece(decoder, shard, id)?)));
+        let pieces = image
+            .piece_ids(shard)
+            .filter_map(|id| Some((id, image.piece(decoder, shard, id)?)));
         let pieces = Vec::from_iter(pieces);
         if pieces.is_empty() && !image.written.logs.contains_key(&LogId::Shard(shard)) {
             return None;
         }
-        let base = image.checkpoint(LogId::Shard(shard)).map_or(0, |checkpoint| checkpoint.at.index);
-        let in_parts =
-            pieces.iter().flat_map(|(_, piece)| piece.seqs.iter().map(|(id, seqs)| (*id, seqs.clone())));
+        let base = image
+            .checkpoint(LogId::Shard(shard))
+            .map_or(0, |checkpoint| checkpoint.at.index);
+        let in_parts = pieces
+            .iter()
+            .flat_map(|(_, piece)| piece.seqs.iter().map(|(id, seqs)| (*id, seqs.clone())));
         let mut runs = BTreeMap::<_, Vec<Range<u64>>>::new();
-        for (session, seqs) in
-            in_parts.chain(image.logged(shard, base).map(|(id, seq, _)| (id, seq..seq + 1)))
-        {
+        for (session, seqs) in in_parts.chain(
+            image
+                .logged(shard, base)
+                .map(|(id, seq, _)| (id, seq..seq + 1)),
+        ) {
             let runs = runs.entry(session).or_default();
             match runs.last_mut().filter(|last| last.end == seqs.start) {
                 Some(last) => last.end = seqs.end,
@@ -147,7 +194,9 @@ impl Holdings {
     }
 
     fn has(&self, session: SessionId, seq: u64) -> bool {
-        self.runs.get(&session).is_some_and(|runs| runs.iter().any(|run| run.contains(&seq)))
+        self.runs
+            .get(&session)
+            .is_some_and(|runs| runs.iter().any(|run| run.contains(&seq)))
     }
 }
 
@@ -173,7 +222,11 @@ impl World {
     pub(crate) fn decode_while_intact(&self, server: ServerId, path: &str) {
         self.image_of(server, |image| {
             let (shard, id) = (shard_of(path)?, segments::id_of(path.rsplit('/').next()?)?);
-            self.decoder.decode(shard, id, image.tree.file(image.tree.find(path).ok()?)?.readable()?)
+            self.decoder.decode(
+                shard,
+                id,
+                image.tree.file(image.tree.find(path).ok()?)?.readable()?,
+            )
         });
     }
 
@@ -181,7 +234,9 @@ impl World {
     pub(crate) fn remember_piece(&self, server: ServerId, path: &str) -> Option<()> {
         let (shard, id) = (shard_of(path)?, segments::id_of(path.rsplit_once('/')?.1)?);
         self.image_of(server, |Image { tree, .. }| {
-            self.decoder.decode(shard, id, &tree.file(tree.find(path).ok()?)?.cached).map(drop)
+            self.decoder
+                .decode(shard, id, &tree.file(tree.find(path).ok()?)?.cached)
+                .map(drop)
         })
     }
 
@@ -197,8 +252,9 @@ impl World {
             self.machine(id).listed_pieces.remove(&(shard, piece));
             return;
         }
-        let (found, is_suspect) =
-            self.image_of(id, |it| (it.piece(&self.decoder, shard, piece), it.is_suspect));
+        let (found, is_suspect) = self.image_of(id, |it| {
+            (it.piece(&self.decoder, shard, piece), it.is_suspect)
+        });
         assert!(
             is_suspect || found.map(|it| it.description) == said,
             "server {id} says that {piece} of shard {shard} is durable, and it is not"
@@ -212,30 +268,48 @@ impl World {
             let machine = Some(&self.machines[&id]).filter(|machine| machine.process.is_some())?;
             let image = &machine.disk.state().image;
             let mut listed = machine.listed_pieces.iter().filter(|_| image.is_suspect);
-            let (shard, piece) =
-                listed.find(|(shard, piece)| image.piece(&self.decoder, *shard, *piece).is_none())?;
-            Some(format!("server {id} has not noticed that {piece} of shard {shard} is damaged"))
+            let (shard, piece) = listed
+                .find(|(shard, piece)| image.piece(&self.decoder, *shard, *piece).is_none())?;
+            Some(format!(
+                "server {id} has not noticed that {piece} of shard {shard} is damaged"
+            ))
         })
     }
 
     /// Checks that from now on any two more disks could be lost.
     pub fn assume_repaired(&mut self) {
         self.disks_lost = 0;
-        self.founding.layout.shard_ids().for_each(|shard| self.check_copies(shard));
+        self.founding
+            .layout
+            .shard_ids()
+            .for_each(|shard| self.check_copies(shard));
     }
 
     /// As its leader has it.
     pub fn status_of(&self, log: LogId) -> LogStatus {
-        let logs = self.machines.values().flat_map(|it| it.running()).flat_map(|it| it.server.logs());
+        let logs = self
+            .machines
+            .values()
+            .flat_map(|it| it.running())
+            .flat_map(|it| it.server.logs());
         let mut logs = logs.filter(|(id, status)| *id == log && status.is_leading());
         logs.next().expect("it has a leader").1
     }
 
     /// Every file on a server's disk, oldest first within a folder, with how many bytes come before its last zeros.
     pub fn files_on(&self, server: ServerId) -> Vec<(String, usize)> {
-        let length = |bytes: &[u8]| bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+        let length = |bytes: &[u8]| {
+            bytes
+                .iter()
+                .rposition(|byte| *byte != 0)
+                .map_or(0, |last| last + 1)
+        };
         self.image_of(server, |it| {
-            it.tree.files_under("").into_iter().map(|(path, it)| (path, length(&it.cached))).collect()
+            it.tree
+                .files_under("")
+                .into_iter()
+                .map(|(path, it)| (path, length(&it.cached)))
+                .collect()
         })
     }
 
@@ -243,7 +317,9 @@ impl World {
     pub fn pieces_on(&self, server: ServerId) -> Vec<(ShardId, PieceId)> {
         let mut pieces = self.image_of(server, |image| {
             let shards = self.founding.layout.shard_ids();
-            Vec::from_iter(shards.flat_map(|shard| image.piece_ids(shard).map(move |id| (shard, id))))
+            Vec::from_iter(
+                shards.flat_map(|shard| image.piece_ids(shard).map(move |id| (shard, id))),
+            )
         });
         pieces.sort_unstable();
         pieces
@@ -256,23 +332,44 @@ impl World {
     pub fn disk_usage(&self, id: ServerId) -> DiskUsage {
         let disk = self.machines[&id].disk.state();
         let bytes_of = |log| {
-            disk.image.tree.files_under(&folder_of(log)).iter().map(|(_, it)| it.cached.len() as u64).sum()
+            disk.image
+                .tree
+                .files_under(&folder_of(log))
+                .iter()
+                .map(|(_, it)| it.cached.len() as u64)
+                .sum()
         };
         let logs = self.founding.layout.shard_ids().map(LogId::Shard);
-        let replica_bytes = logs.map(|log| (log, bytes_of(log))).filter(|(_, bytes)| *bytes > 0).collect();
-        DiskUsage { space: disk.space(), seconds_left: None, replica_bytes }
+        let replica_bytes = logs
+            .map(|log| (log, bytes_of(log)))
+            .filter(|(_, bytes)| *bytes > 0)
+            .collect();
+        DiskUsage {
+            space: disk.space(),
+            seconds_left: None,
+            replica_bytes,
+        }
     }
 
     /// How many reports are on the disks, counting each copy.
     pub fn reports_on_disks(&self) -> usize {
         let of_shard = |image: &Image, shard| {
-            let parts = image.piece_ids(shard).filter_map(|id| image.piece(&self.decoder, shard, id));
+            let parts = image
+                .piece_ids(shard)
+                .filter_map(|id| image.piece(&self.decoder, shard, id));
             parts.map(|part| part.reports).sum::<usize>() + image.logged(shard, 0).count()
         };
         let on_disk = |image: &Image| {
-            self.founding.layout.shard_ids().map(|shard| of_shard(image, shard)).sum::<usize>()
+            self.founding
+                .layout
+                .shard_ids()
+                .map(|shard| of_shard(image, shard))
+                .sum::<usize>()
         };
-        self.machines.keys().map(|id| self.image_of(*id, on_disk)).sum()
+        self.machines
+            .keys()
+            .map(|id| self.image_of(*id, on_disk))
+            .sum()
     }
 
     /// How many reports are in the archive, counting each copy.
@@ -287,17 +384,29 @@ impl World {
     /// How many cuts of a vehicle's shard are on its first founder's disk.
     pub fn cuts_of(&self, vehicle: usize) -> u64 {
         let shard = LogId::Shard(self.session_of(vehicle).shard());
-        self.image_of(self.founders_of(vehicle)[0], |it| it.checkpoint(shard)).map_or(0, |it| it.cuts)
+        self.image_of(self.founders_of(vehicle)[0], |it| it.checkpoint(shard))
+            .map_or(0, |it| it.cuts)
     }
 
     /// Checks that each of a shard's acknowledged reports would survive the loss of as many more disks
     /// as the promise still covers, whichever they were, or else of any one site. One that is intact in the
     /// archive needs no disk.
     pub(crate) fn check_copies(&self, shard: ShardId) {
-        let Some(spare) = 2usize.checked_sub(self.disks_lost) else { return };
-        let holdings = |id| Some((id, self.image_of(id, |image| Holdings::of(image, &self.decoder, shard))?));
+        let Some(spare) = 2usize.checked_sub(self.disks_lost) else {
+            return;
+        };
+        let holdings = |id| {
+            Some((
+                id,
+                self.image_of(id, |image| Holdings::of(image, &self.decoder, shard))?,
+            ))
+        };
         let disks = Vec::from_iter(
-            self.machines.keys().copied().filter(|id| !self.gone.contains(id)).filter_map(holdings),
+            self.machines
+                .keys()
+                .copied()
+                .filter(|id| !self.gone.contains(id))
+                .filter_map(holdings),
         );
         let mut losses = vec![BTreeSet::new()];
         for (one, _) in disks.iter().filter(|_| spare > 0) {
@@ -318,31 +427,52 @@ impl World {
         let objects = Vec::from_iter(
             objects.filter_map(|(_, object, bytes)| self.decoder.decode(shard, object.id, &bytes)),
         );
-        for session in self.fleet.iter().map(|van| van.vehicle.session()).filter(|it| it.shard() == shard) {
+        for session in self
+            .fleet
+            .iter()
+            .map(|van| van.vehicle.session())
+            .filter(|it| it.shard() == shard)
+        {
             // A report can have fewer copies than the one before it only where some run ends.
-            let runs = disks.iter().flat_map(|(_, holdings)| holdings.runs.get(&session)).flatten();
+            let runs = disks
+                .iter()
+                .flat_map(|(_, holdings)| holdings.runs.get(&session))
+                .flatten();
             let runs = runs.chain(stripes.iter().filter_map(|stripe| stripe.run_of(session)));
-            let archived = Vec::from_iter(objects.iter().filter_map(|part| part.seqs.get(&session)));
+            let archived =
+                Vec::from_iter(objects.iter().filter_map(|part| part.seqs.get(&session)));
             let runs = runs.chain(archived.iter().copied());
             let kept_from = self.promises.first_unexpirable(session, self.now());
             let seqs = BTreeSet::from_iter(runs.map(|run| run.end).chain([kept_from]));
-            for &seq in seqs.range(kept_from..).take_while(|seq| **seq < self.promises.acked(session)) {
+            for &seq in seqs
+                .range(kept_from..)
+                .take_while(|seq| **seq < self.promises.acked(session))
+            {
                 if archived.iter().any(|run| run.contains(&seq)) {
                     continue;
                 }
-                let whole = disks.iter().filter(|(_, holdings)| holdings.has(session, seq));
+                let whole = disks
+                    .iter()
+                    .filter(|(_, holdings)| holdings.has(session, seq));
                 let whole = BTreeSet::from_iter(whole.map(|(id, _)| *id));
-                let coded =
-                    stripes.iter().filter(|it| it.run_of(session).is_some_and(|run| run.contains(&seq)));
+                let coded = stripes
+                    .iter()
+                    .filter(|it| it.run_of(session).is_some_and(|run| run.contains(&seq)));
                 let coded = Vec::from_iter(coded.map(|stripe| &stripe.holders));
                 let is_fatal = |lost: &&BTreeSet<ServerId>| {
                     let left = |holders: &[(ServerId, Piece)]| -> Pieces {
-                        holders.iter().filter(|(id, _)| !lost.contains(id)).map(|(_, piece)| *piece).collect()
+                        holders
+                            .iter()
+                            .filter(|(id, _)| !lost.contains(id))
+                            .map(|(_, piece)| *piece)
+                            .collect()
                     };
                     whole.is_subset(lost) && !coded.iter().any(|holders| left(holders).suffice())
                 };
                 if let Some(lost) = losses.iter().find(is_fatal) {
-                    disks.iter().for_each(|(id, _)| self.trace_replica(*id, shard));
+                    disks
+                        .iter()
+                        .for_each(|(id, _)| self.trace_replica(*id, shard));
                     panic!(
                         "report {seq} of {session} is whole on {whole:?} and coded on {coded:?}, \
                          and would not survive the loss of {lost:?}"
@@ -354,10 +484,17 @@ impl World {
 
     fn trace_replica(&self, server: ServerId, shard: ShardId) {
         self.image_of(server, |image| {
-            let (log, pieces) =
-                (LogId::Shard(shard), Vec::from_iter(image.piece_ids(shard).map(segments::file_name)));
-            let (at, log) = (image.checkpoint(log).map(|it| it.at.index), image.written.logs.get(&log));
-            self.trace(format_args!("server {server} has a checkpoint at {at:?}, {log:?} and {pieces:?}"));
+            let (log, pieces) = (
+                LogId::Shard(shard),
+                Vec::from_iter(image.piece_ids(shard).map(segments::file_name)),
+            );
+            let (at, log) = (
+                image.checkpoint(log).map(|it| it.at.index),
+                image.written.logs.get(&log),
+            );
+            self.trace(format_args!(
+                "server {server} has a checkpoint at {at:?}, {log:?} and {pieces:?}"
+            ));
         });
     }
 
@@ -365,23 +502,32 @@ impl World {
         let mut files = BTreeMap::<SegmentId, Vec<_>>::new();
         for (server, holdings) in disks {
             for (id, piece) in &holdings.pieces {
-                files.entry(id.segment).or_default().push((*server, id.piece, piece.description));
+                files
+                    .entry(id.segment)
+                    .or_default()
+                    .push((*server, id.piece, piece.description));
             }
         }
         let mut stripes = Vec::new();
         for (&segment, files) in &files {
-            let [firsts, seconds, thirds] =
-                Piece::PARTS.map(|piece| self.decoder.versions_of(shard, PieceId { segment, piece }));
-            let pairs = firsts.iter().flat_map(|first| seconds.iter().map(move |second| (first, second)));
-            for parts in
-                pairs.flat_map(|(first, second)| thirds.iter().map(move |third| [first, second, third]))
+            let [firsts, seconds, thirds] = Piece::PARTS
+                .map(|piece| self.decoder.versions_of(shard, PieceId { segment, piece }));
+            let pairs = firsts
+                .iter()
+                .flat_map(|first| seconds.iter().map(move |second| (first, second)));
+            for parts in pairs
+                .flat_map(|(first, second)| thirds.iter().map(move |third| [first, second, third]))
             {
                 let descriptions = parts.map(|part| part.description);
-                let fitting =
-                    files.iter().filter(|(_, piece, file)| *file == piece.description(&descriptions));
+                let fitting = files
+                    .iter()
+                    .filter(|(_, piece, file)| *file == piece.description(&descriptions));
                 let holders = Vec::from_iter(fitting.map(|(server, piece, _)| (*server, *piece)));
                 if holders.iter().any(|(_, piece)| !piece.is_part()) {
-                    stripes.push(Stripe { parts: parts.map(Rc::clone), holders });
+                    stripes.push(Stripe {
+                        parts: parts.map(Rc::clone),
+                        holders,
+                    });
                 }
             }
         }

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use directory::{Directory, PieceId, ServerId, SiteId};
 use rand::Rng;
 use server::{
-    Done, Health, Outbox, Proofs, Request, RequestId, ReturnPath, Saved, Server, Setup, WorkedHandshake,
+    Done, Health, Outbox, Proofs, Request, RequestId, ReturnPath, Saved, Server, Setup,
+    WorkedHandshake,
 };
 use wire::ShardId;
 
@@ -108,11 +109,14 @@ impl Machine {
 
     /// Its process, unless that is stopped or paused.
     pub fn running(&self) -> Option<&Process> {
-        self.process.as_ref().filter(|process| process.paused.is_none())
+        self.process
+            .as_ref()
+            .filter(|process| process.paused.is_none())
     }
 
     pub fn is_healthy(&self) -> bool {
-        self.running().is_some_and(|process| process.server.health() == Health::Healthy)
+        self.running()
+            .is_some_and(|process| process.server.health() == Health::Healthy)
     }
 }
 
@@ -128,7 +132,14 @@ impl World {
         let (secret, replace_after) = (self.secret.clone(), self.shape.replace_after);
         let secret = founding.layout.members.contains_key(&me).then_some(secret);
         let disk_key = wire::Secret::new([me.0 as u8; 32]);
-        let setup = Setup { me, secret, disk_key, founding, seed: self.rng.random(), replace_after };
+        let setup = Setup {
+            me,
+            secret,
+            disk_key,
+            founding,
+            seed: self.rng.random(),
+            replace_after,
+        };
         let (now, uptime_offset) = (self.agenda.now, ms(self.rng.random_range(0..1 << 32)));
         let machine = self.machines.get_mut(&me).expect("it is a machine");
         saved.add_proofs(&machine.proofs);
@@ -154,7 +165,12 @@ impl World {
 
     pub(crate) fn feed(&mut self, id: ServerId, input: Input) {
         let (true_now, turn) = (self.agenda.now, self.shape.turn);
-        let Some(Machine { process: Some(process), capacity, .. }) = self.machines.get_mut(&id) else {
+        let Some(Machine {
+            process: Some(process),
+            capacity,
+            ..
+        }) = self.machines.get_mut(&id)
+        else {
             return;
         };
         if let Some(waiting) = &mut process.paused {
@@ -163,7 +179,14 @@ impl World {
         let until = process.stalled_until;
         let has_a_buffer = capacity.is_some() && matches!(input, Input::Datagram(..));
         if true_now < until && !has_a_buffer {
-            return self.agenda.at(until, Event::Input { server: id, life: self.machines[&id].life, input });
+            return self.agenda.at(
+                until,
+                Event::Input {
+                    server: id,
+                    life: self.machines[&id].life,
+                    input,
+                },
+            );
         }
         let Process { server, out, .. } = process;
         let now = true_now + process.uptime_offset;
@@ -175,7 +198,9 @@ impl World {
             }
             Input::Datagram(path, datagram) => {
                 server.on_datagram(now, path, &datagram, out);
-                fleet::delivery_of(path).into_iter().for_each(|it| self.promises.tried(it, server));
+                fleet::delivery_of(path)
+                    .into_iter()
+                    .for_each(|it| self.promises.tried(it, server));
             }
             Input::Request(id, request) => server.on_request(now, id, request, Duration::MAX, out),
             Input::Done(done) => server.on_done(now, done),
@@ -190,8 +215,13 @@ impl World {
 
     pub(crate) fn resume(&mut self, id: ServerId) {
         let now = self.agenda.now;
-        self.machines[&id].daemon.iter().for_each(|daemon| self.threads.resume(daemon.pid));
-        let Some(process) = self.process(id) else { return };
+        self.machines[&id]
+            .daemon
+            .iter()
+            .for_each(|daemon| self.threads.resume(daemon.pid));
+        let Some(process) = self.process(id) else {
+            return;
+        };
         let waiting = process.paused.take().unwrap_or_default();
         process.turn_at = now;
         waiting.into_iter().for_each(|input| self.feed(id, input));
@@ -201,26 +231,50 @@ impl World {
     pub(crate) fn turn(&mut self, id: ServerId) {
         let now = self.agenda.now;
         let machine = self.machines.get_mut(&id).expect("it is a machine");
-        let Some(process) = machine.process.as_mut().filter(|it| it.paused.is_none() && it.turn_at == now)
+        let Some(process) = machine
+            .process
+            .as_mut()
+            .filter(|it| it.paused.is_none() && it.turn_at == now)
         else {
             return;
         };
-        if let Some(usage) = self.threads.as_process(process.pid, || process.opened.storage.take_disk_usage())
+        if let Some(usage) = self
+            .threads
+            .as_process(process.pid, || process.opened.storage.take_disk_usage())
         {
             process.server.on_disk_usage(usage);
         }
-        let wall = Duration::from_secs(FOUNDED.as_secs().saturating_add_signed(machine.wall_offset_s)) + now;
-        process
-            .server
-            .on_cpu_time(now + process.uptime_offset, now * u32::from(machine.is_busy) + process.cpu_used);
-        process.server.on_input_delay(now + process.uptime_offset, process.socket.longest_wait(now));
+        let wall = Duration::from_secs(
+            FOUNDED
+                .as_secs()
+                .saturating_add_signed(machine.wall_offset_s),
+        ) + now;
+        process.server.on_cpu_time(
+            now + process.uptime_offset,
+            now * u32::from(machine.is_busy) + process.cpu_used,
+        );
+        process.server.on_input_delay(
+            now + process.uptime_offset,
+            process.socket.longest_wait(now),
+        );
         for (path, datagram) in process.socket.read(machine.capacity) {
-            process.server.on_datagram(now + process.uptime_offset, path, &datagram, &mut process.out);
-            fleet::delivery_of(path).into_iter().for_each(|it| self.promises.tried(it, &process.server));
+            process.server.on_datagram(
+                now + process.uptime_offset,
+                path,
+                &datagram,
+                &mut process.out,
+            );
+            fleet::delivery_of(path)
+                .into_iter()
+                .for_each(|it| self.promises.tried(it, &process.server));
         }
-        let due = process.server.end_turn(now + process.uptime_offset, wall, &mut process.out)
+        let due = process
+            .server
+            .end_turn(now + process.uptime_offset, wall, &mut process.out)
             - process.uptime_offset;
-        let work = process.socket.pay(process.server.counters(), machine.capacity);
+        let work = process
+            .socket
+            .pay(process.server.counters(), machine.capacity);
         process.cpu_used += work;
         process.stalled_until = now + work + machine.cpu_stall;
         process.last_turn = process.stalled_until;
@@ -228,26 +282,47 @@ impl World {
         process.turn_at = due.max(process.last_turn + self.shape.turn);
         self.agenda.at(process.turn_at, Event::Turn(id));
 
-        let (out, life, has_stopped) =
-            (mem::take(&mut process.out), machine.life, process.server.has_stopped());
+        let (out, life, has_stopped) = (
+            mem::take(&mut process.out),
+            machine.life,
+            process.server.has_stopped(),
+        );
         machine.disk.state().image.written.note(&out);
-        let directories = self.latest_directory.take().into_iter().chain(out.directory.clone());
+        let directories = self
+            .latest_directory
+            .take()
+            .into_iter()
+            .chain(out.directory.clone());
         self.latest_directory = directories.max_by_key(|directory| directory.version);
         if let Some(proofs) = out.proofs {
             machine.proofs = proofs;
         }
         self.threads.as_process(process.pid, || {
             let storage = &process.opened.storage;
-            out.directory.into_iter().for_each(|directory| storage.set_directory(directory));
+            out.directory
+                .into_iter()
+                .for_each(|directory| storage.set_directory(directory));
             out.log.into_iter().for_each(|batch| storage.write(batch));
             out.jobs.into_iter().for_each(|job| storage.submit(job));
         });
-        out.frames.into_iter().for_each(|(to, frame)| self.send_frame(id, to, frame.into()));
-        out.replies.iter().for_each(|(path, reply)| self.send_reply(id, path, reply));
-        out.answers.into_iter().for_each(|(request, answer)| self.on_answer(request, answer));
+        out.frames
+            .into_iter()
+            .for_each(|(to, frame)| self.send_frame(id, to, frame.into()));
+        out.replies
+            .iter()
+            .for_each(|(path, reply)| self.send_reply(id, path, reply));
+        out.answers
+            .into_iter()
+            .for_each(|(request, answer)| self.on_answer(request, answer));
         for handshake in out.handshakes {
-            self.agenda
-                .after(ms(1), Event::Input { server: id, life, input: Input::Handshake(handshake.work()) });
+            self.agenda.after(
+                ms(1),
+                Event::Input {
+                    server: id,
+                    life,
+                    input: Input::Handshake(handshake.work()),
+                },
+            );
         }
         if self.machines[&id].is_healthy() {
             self.machine(id).healthy_at = Some(now);

@@ -17,9 +17,16 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, first, trace } = Options::parse();
+    let Options {
+        seeds,
+        first,
+        trace,
+    } = Options::parse();
     if trace.on {
-        tracing_subscriber::fmt().without_time().with_ansi(false).init();
+        tracing_subscriber::fmt()
+            .without_time()
+            .with_ansi(false)
+            .init();
     } else {
         // Each failure is printed below, with its seed.
         std::panic::set_hook(Box::new(|_| {}));
@@ -28,6 +35,14 @@ fn main() -> ExitCode {
     for (seed, why) in &failures {
         println!("seed {seed}: {why}");
     }
-    println!("{tally:?}\n{} passed, {} failed", seeds - failures.len() as u64, failures.len());
-    if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    println!(
+        "{tally:?}\n{} passed, {} failed",
+        seeds - failures.len() as u64,
+        failures.len()
+    );
+    if failures.is_empty() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
 }

@@ -58,7 +58,9 @@ impl Network {
     }
 
     fn cut(&self, from: ServerId, to: ServerId) -> Option<&Cut> {
-        self.cuts.iter().find(|cut| cut.from.contains(&from) && cut.to.contains(&to))
+        self.cuts
+            .iter()
+            .find(|cut| cut.from.contains(&from) && cut.to.contains(&to))
     }
 }
 
@@ -70,8 +72,9 @@ impl World {
 
     /// One way. No site is further than 35 ms, unless neighbours are.
     fn delay_between(&self, a: SiteId, b: SiteId) -> Duration {
-        let uplinks =
-            [a, b].into_iter().filter_map(|site| self.network.site_delays.get(&site).filter(|_| a != b));
+        let uplinks = [a, b]
+            .into_iter()
+            .filter_map(|site| self.network.site_delays.get(&site).filter(|_| a != b));
         let distance = self.shape.delay_a_site * a.0.abs_diff(b.0).into();
         distance.min(self.shape.delay_a_site.max(ms(35))) + uplinks.sum()
     }
@@ -82,7 +85,10 @@ impl World {
         let delay = self.delay_between(source.site, destination.site)
             + source.uplink.slow.delay
             + destination.inbound_delay;
-        let leaves = self.network.cut(from, to).map_or(self.agenda.now, |cut| cut.until);
+        let leaves = self
+            .network
+            .cut(from, to)
+            .map_or(self.agenda.now, |cut| cut.until);
         Some(leaves + delay + Duration::from_micros(self.rng.random_range(50..500)))
     }
 
@@ -91,11 +97,23 @@ impl World {
         if from == to || self.network.cut(from, to).is_some() {
             return;
         }
-        let arrives =
-            self.agenda.now + self.delay_between(self.machines[&from].site, self.machines[&to].site);
-        let last_frame = self.network.busy_until.get(&(from, to)).copied().unwrap_or_default();
+        let arrives = self.agenda.now
+            + self.delay_between(self.machines[&from].site, self.machines[&to].site);
+        let last_frame = self
+            .network
+            .busy_until
+            .get(&(from, to))
+            .copied()
+            .unwrap_or_default();
         let (life, input) = (self.machines[&to].life, Input::Closed(from));
-        self.agenda.at(arrives.max(last_frame), Event::Input { server: to, life, input });
+        self.agenda.at(
+            arrives.max(last_frame),
+            Event::Input {
+                server: to,
+                life,
+                input,
+            },
+        );
     }
 
     pub(crate) fn send_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {
@@ -106,9 +124,17 @@ impl World {
             None => now,
         };
         self.network.count(from, to, frame.len());
-        let uplink = &mut self.machines.get_mut(&from).expect("it is a machine").uplink;
-        let Some(late) = uplink.send_frame(frame.len(), now, &mut self.rng) else { return };
-        let Some(destination) = self.machines.get(&to) else { return };
+        let uplink = &mut self
+            .machines
+            .get_mut(&from)
+            .expect("it is a machine")
+            .uplink;
+        let Some(late) = uplink.send_frame(frame.len(), now, &mut self.rng) else {
+            return;
+        };
+        let Some(destination) = self.machines.get(&to) else {
+            return;
+        };
         let delay = self.delay_between(self.machines[&from].site, destination.site);
         let late = late + destination.inbound_delay;
         let is_far = (destination.site.0 == 1) != (self.machines[&from].site.0 == 1);
@@ -119,12 +145,20 @@ impl World {
             // Late and out of order, which a second connection can cause; or twice; or never.
             for _ in 0..self.rng.random_range(0..=2) {
                 let late = ms(self.rng.random_range(0..3000));
-                self.agenda.at(arrives + late, Event::Frame { from, to, frame: frame.clone() });
+                self.agenda.at(
+                    arrives + late,
+                    Event::Frame {
+                        from,
+                        to,
+                        frame: frame.clone(),
+                    },
+                );
             }
         } else {
             let busy_until = self.network.busy_until.entry((from, to)).or_default();
             *busy_until = arrives.max(*busy_until);
-            self.agenda.at(*busy_until, Event::Frame { from, to, frame });
+            self.agenda
+                .at(*busy_until, Event::Frame { from, to, frame });
         }
     }
 }

@@ -59,11 +59,17 @@ pub(crate) struct Command {
 
 pub(crate) enum Purpose {
     Feed(readers::Asked),
-    Query { session: SessionId, start: Start, acked: u64 },
+    Query {
+        session: SessionId,
+        start: Start,
+        acked: u64,
+    },
     Command(u64),
     Bootstrap,
     Status,
-    Verdict { asked_at: Duration },
+    Verdict {
+        asked_at: Duration,
+    },
 }
 
 impl World {
@@ -71,9 +77,14 @@ impl World {
         let now = self.agenda.now;
         self.operator.last_id += 1;
         self.operator.rekeys_issued += u64::from(matches!(request, Request::Rekey { .. }));
-        self.operator
-            .commands
-            .insert(self.operator.last_id, Command { request, issued: now, repeat_at: now });
+        self.operator.commands.insert(
+            self.operator.last_id,
+            Command {
+                request,
+                issued: now,
+                repeat_at: now,
+            },
+        );
     }
 
     /// Nobody waits for the answer.
@@ -84,14 +95,19 @@ impl World {
     pub(crate) fn operate(&mut self) {
         self.bootstrap();
         let now = self.agenda.now;
-        let due = self.operator.commands.iter_mut().filter(|(_, command)| now >= command.repeat_at);
+        let due = self
+            .operator
+            .commands
+            .iter_mut()
+            .filter(|(_, command)| now >= command.repeat_at);
         let due: Vec<_> = due
             .map(|(&number, command)| {
                 command.repeat_at = now + REPEAT_AFTER;
                 (number, command.request.clone())
             })
             .collect();
-        due.into_iter().for_each(|(number, request)| self.ask(request, Purpose::Command(number)));
+        due.into_iter()
+            .for_each(|(number, request)| self.ask(request, Purpose::Command(number)));
 
         if self.is_reading {
             self.read_at_random();
@@ -113,9 +129,29 @@ impl World {
 
     /// Asks any server for a few of any vehicle's first reports.
     pub fn query_old_reports(&mut self) {
-        let session = self.fleet.iter().choose(&mut self.rng).expect("there is a fleet").vehicle.session();
-        let (start, acked) = (Start::From(self.rng.random_range(0..10)), self.promises.acked(session));
-        self.ask(Request::Reports { session, start, limit: 3 }, Purpose::Query { session, start, acked });
+        let session = self
+            .fleet
+            .iter()
+            .choose(&mut self.rng)
+            .expect("there is a fleet")
+            .vehicle
+            .session();
+        let (start, acked) = (
+            Start::From(self.rng.random_range(0..10)),
+            self.promises.acked(session),
+        );
+        self.ask(
+            Request::Reports {
+                session,
+                start,
+                limit: 3,
+            },
+            Purpose::Query {
+                session,
+                start,
+                acked,
+            },
+        );
     }
 
     /// Since the last call.
@@ -124,8 +160,19 @@ impl World {
     }
 
     pub fn query(&mut self, session: SessionId, start: Start) {
-        let purpose = Purpose::Query { session, start, acked: self.promises.acked(session) };
-        self.ask(Request::Reports { session, start, limit: 500 }, purpose);
+        let purpose = Purpose::Query {
+            session,
+            start,
+            acked: self.promises.acked(session),
+        };
+        self.ask(
+            Request::Reports {
+                session,
+                start,
+                limit: 500,
+            },
+            purpose,
+        );
     }
 
     /// What `status` says now.
@@ -133,7 +180,11 @@ impl World {
         self.operator.status = None;
         self.run_until(Duration::from_secs(10), |world| {
             world.ask_status();
-            world.operator.status.is_none().then(|| "status has no answer".into())
+            world
+                .operator
+                .status
+                .is_none()
+                .then(|| "status has no answer".into())
         });
         *self.operator.status.take().expect("it has answered")
     }
@@ -141,9 +192,21 @@ impl World {
     /// Whether a server takes on a query, rather than saying that it has yet to learn who has been revoked.
     pub fn serves_data(&mut self, server: ServerId) -> bool {
         let (session, start) = (self.session_of(0), Start::Last(1));
-        let purpose = Purpose::Query { session, start, acked: self.promises.acked(session) };
+        let purpose = Purpose::Query {
+            session,
+            start,
+            acked: self.promises.acked(session),
+        };
         self.operator.not_current.remove(&server);
-        self.ask_at(server, Request::Reports { session, start, limit: 1 }, purpose);
+        self.ask_at(
+            server,
+            Request::Reports {
+                session,
+                start,
+                limit: 1,
+            },
+            purpose,
+        );
         self.run_for(ROUND);
         !self.operator.not_current.contains(&server)
     }
@@ -154,8 +217,10 @@ impl World {
 
     /// Paused servers are asked too: one that wakes up still believing that it leads is the hard case.
     pub(crate) fn ask(&mut self, request: Request, purpose: Purpose) {
-        let up =
-            self.machines.iter().filter(|(id, machine)| machine.process.is_some() && !self.gone.contains(id));
+        let up = self
+            .machines
+            .iter()
+            .filter(|(id, machine)| machine.process.is_some() && !self.gone.contains(id));
         if let Some((&server, _)) = up.choose(&mut self.rng) {
             self.ask_at(server, request, purpose);
         }
@@ -169,24 +234,45 @@ impl World {
     }
 
     pub(crate) fn on_answer(&mut self, id: RequestId, answer: Result<Answer, Refusal>) {
-        let (server, purpose) = self.operator.asked.remove(&id).expect("a request is answered once");
+        let (server, purpose) = self
+            .operator
+            .asked
+            .remove(&id)
+            .expect("a request is answered once");
         if let (Purpose::Query { session, start, .. }, Err(refusal)) = (&purpose, &answer) {
-            self.trace(format_args!("server {server} refused a query of {session} {start:?}: {refusal:?}"));
+            self.trace(format_args!(
+                "server {server} refused a query of {session} {start:?}: {refusal:?}"
+            ));
         }
         match (purpose, answer) {
-            (Purpose::Query { session, start, acked }, Ok(Answer::Reports(page))) => {
-                self.promises.check_page(session, start, acked, &page, self.agenda.now);
+            (
+                Purpose::Query {
+                    session,
+                    start,
+                    acked,
+                },
+                Ok(Answer::Reports(page)),
+            ) => {
+                self.promises
+                    .check_page(session, start, acked, &page, self.agenda.now);
                 self.operator.queries_answered += 1;
                 self.operator.queries.answered += 1;
                 self.on_query_answered(session, start);
-                if let Some(read) =
-                    self.operator.audited.get_mut(&session).filter(|read| start == Start::From(**read))
+                if let Some(read) = self
+                    .operator
+                    .audited
+                    .get_mut(&session)
+                    .filter(|read| start == Start::From(**read))
                 {
                     *read = page.kept_from.unwrap_or(*read) + page.reports.len() as u64;
                 }
             }
-            (Purpose::Query { .. }, Err(Refusal::Overloaded { .. })) => self.operator.queries.refused += 1,
-            (Purpose::Query { .. }, Err(Refusal::Unavailable(_))) => self.operator.queries.timed_out += 1,
+            (Purpose::Query { .. }, Err(Refusal::Overloaded { .. })) => {
+                self.operator.queries.refused += 1
+            }
+            (Purpose::Query { .. }, Err(Refusal::Unavailable(_))) => {
+                self.operator.queries.timed_out += 1
+            }
             (Purpose::Query { .. }, Err(Refusal::NotCurrent)) => {
                 self.operator.not_current.insert(server);
             }
@@ -199,7 +285,10 @@ impl World {
             }
             (Purpose::Command(number), Err(Refusal::TooManyRekeys)) => {
                 let issued = self.operator.rekeys_issued;
-                assert!(issued > REKEYS_NEVER_REFUSED, "{issued} rekeys were said to be too many");
+                assert!(
+                    issued > REKEYS_NEVER_REFUSED,
+                    "{issued} rekeys were said to be too many"
+                );
                 self.operator.commands.remove(&number);
             }
             // An add that is repeated after its server has been removed.
@@ -210,20 +299,33 @@ impl World {
             }
             (Purpose::Bootstrap, answer) => self.on_bootstrap_answer(server, answer),
             (Purpose::Status, Ok(Answer::Status(status))) => self.operator.status = Some(status),
-            (Purpose::Verdict { asked_at }, Ok(Answer::Status(status))) => self.on_verdict(asked_at, &status),
+            (Purpose::Verdict { asked_at }, Ok(Answer::Status(status))) => {
+                self.on_verdict(asked_at, &status)
+            }
             // A server with an old directory may refuse what the next one will do.
             _ => {}
         }
     }
 
-    fn succeeded(&mut self, Command { request, issued, .. }: Command, through: ServerId) {
+    fn succeeded(
+        &mut self,
+        Command {
+            request, issued, ..
+        }: Command,
+        through: ServerId,
+    ) {
         let now = self.agenda.now;
         self.trace(format_args!("done: {request:?}"));
         match request {
-            Request::Rekey { .. } | Request::FreshRekey { .. } => self.promises.rekeyed(issued, now),
+            Request::Rekey { .. } | Request::FreshRekey { .. } => {
+                self.promises.rekeyed(issued, now)
+            }
             Request::Revoke { session } => self.promises.revoked(session, now),
             Request::Drain { id } => {
-                let process = self.machines[&through].process.as_ref().expect("it has just answered");
+                let process = self.machines[&through]
+                    .process
+                    .as_ref()
+                    .expect("it has just answered");
                 let held = process.server.directory().layout.logs_held_by(id).next();
                 assert_eq!(
                     held, None,

@@ -8,8 +8,8 @@ use std::{
     time::Duration,
 };
 
-use keys::{GroupTime, Schedule, WallTime};
 use directory::{Directory, ServerId, SiteId};
+use keys::{GroupTime, Schedule, WallTime};
 use server::{Page, Server, Start};
 use wire::{AckNonce, Datagram, Expected, Header, Outcome, Position, Secret, SessionId, Ticket};
 
@@ -26,7 +26,11 @@ const DATE_ERROR: Duration = Duration::from_millis(750);
 const TIME_MISSED: Duration = Duration::from_millis(61_500);
 
 pub(crate) fn report(session: SessionId, seq: u64) -> Vec<u8> {
-    let length = if seq % 37 == 5 { 1024 } else { 1 + (seq * 29 % 120) as usize };
+    let length = if seq % 37 == 5 {
+        1024
+    } else {
+        1 + (seq * 29 % 120) as usize
+    };
     (session.0 ^ seq.wrapping_mul(0x9e37_79b9_7f4a_7c15))
         .to_le_bytes()
         .into_iter()
@@ -55,7 +59,10 @@ pub(crate) struct Moment {
 
 impl Moment {
     pub fn on(server: &Server) -> Option<Self> {
-        server.time().zip(server.era()).map(|(time, era)| Self { time, era })
+        server
+            .time()
+            .zip(server.era())
+            .map(|(time, era)| Self { time, era })
     }
 }
 
@@ -143,17 +150,38 @@ impl Promises {
         self.captured.len() - 1
     }
 
-    pub fn delivered(&mut self, datagram: usize, replayed: bool, at: Duration) -> (usize, &Captured) {
-        self.deliveries.push(Delivery { datagram, at, replayed, answered: false, tried: None });
+    pub fn delivered(
+        &mut self,
+        datagram: usize,
+        replayed: bool,
+        at: Duration,
+    ) -> (usize, &Captured) {
+        self.deliveries.push(Delivery {
+            datagram,
+            at,
+            replayed,
+            answered: false,
+            tried: None,
+        });
         (self.deliveries.len() - 1, &self.captured[datagram])
     }
 
-    pub fn synced(&mut self, server: ServerId, site: SiteId, session: SessionId, seq: u64, payload: &[u8]) {
+    pub fn synced(
+        &mut self,
+        server: ServerId,
+        site: SiteId,
+        session: SessionId,
+        seq: u64,
+        payload: &[u8],
+    ) {
         assert!(
             payload == report(session, seq),
             "server {server} logged wrong bytes as report {seq} of {session}"
         );
-        self.synced.entry((session, seq)).or_default().insert(server, site);
+        self.synced
+            .entry((session, seq))
+            .or_default()
+            .insert(server, site);
     }
 
     /// `server` has just been given the datagram of this delivery.
@@ -164,22 +192,39 @@ impl Promises {
 
     /// Any server decrypts. One that fails to, with the right series, must have the excuse that the packet's
     /// ticket or period was far from its own time. Otherwise the group's keys have split. The reply leaves at `sent`.
-    pub fn check_opened(&mut self, delivery: usize, reply: &[u8], directory: &Directory, sent: Moment) {
+    pub fn check_opened(
+        &mut self,
+        delivery: usize,
+        reply: &[u8],
+        directory: &Directory,
+        sent: Moment,
+    ) {
         let schedule = &directory.schedule;
-        let Captured { session, packet, welcomed_at, .. } =
-            &self.captured[self.deliveries[delivery].datagram];
+        let Captured {
+            session,
+            packet,
+            welcomed_at,
+            ..
+        } = &self.captured[self.deliveries[delivery].datagram];
         match (Datagram::parse(reply), packet) {
             (Ok(Datagram::Welcome(_)), _) => drop(self.welcomes.insert(reply.into(), sent)),
             (Ok(Datagram::Expired { key, .. }), Some((Header { epoch, ticket, .. }, ..)))
                 if key.series == epoch.series =>
             {
-                let Tried { at: Moment { time, .. }, first_seed } =
-                    self.deliveries[delivery].tried.expect("it tries a packet only with the time");
+                let Tried {
+                    at: Moment { time, .. },
+                    first_seed,
+                } = self.deliveries[delivery]
+                    .tried
+                    .expect("it tries a packet only with the time");
                 // The welcome was dated at the end of its turn, which may have been in the next seed.
-                let (period, dated) = (schedule.period_at(time), schedule.seed_at(welcomed_at.time));
-                let seed = dated
-                    .saturating_sub(dated.wrapping_sub(ticket.seed.into()) % u32::from(Ticket::SEED_NUMBERS));
-                let is_near = (epoch.period.saturating_sub(3)..=epoch.period + 11).contains(&period);
+                let (period, dated) =
+                    (schedule.period_at(time), schedule.seed_at(welcomed_at.time));
+                let seed = dated.saturating_sub(
+                    dated.wrapping_sub(ticket.seed.into()) % u32::from(Ticket::SEED_NUMBERS),
+                );
+                let is_near =
+                    (epoch.period.saturating_sub(3)..=epoch.period + 11).contains(&period);
                 let is_alive = (seed..seed + Schedule::TICKET_SEEDS).contains(&schedule.seed_at(time))
                     // A blackout may put the time back to before a seed was erased.
                     && first_seed <= Some(seed);
@@ -196,20 +241,42 @@ impl Promises {
     pub fn replied(&mut self, delivery: usize, reply: &[u8], now: Duration) -> Option<usize> {
         let clocks_were_right = self.clocks_were_always_right();
         let delivery = &mut self.deliveries[delivery];
-        let Captured { vehicle, session: id, bytes, packet, welcomed_at } = &self.captured[delivery.datagram];
-        assert!(reply.len() <= bytes.len() && !delivery.answered, "a sender got back more than it sent");
+        let Captured {
+            vehicle,
+            session: id,
+            bytes,
+            packet,
+            welcomed_at,
+        } = &self.captured[delivery.datagram];
+        assert!(
+            reply.len() <= bytes.len() && !delivery.answered,
+            "a sender got back more than it sent"
+        );
         delivery.answered = true;
 
         if let (Ok(Datagram::Ack(sealed)), Some((header, ack_key, expected))) =
             (Datagram::parse(reply), packet)
         {
-            assert!(self.nonces.insert(sealed.nonce), "{:?} was used twice", sealed.nonce);
-            let ack = sealed.open(ack_key, expected).expect("every server derives the same key and hash");
-            assert_eq!(ack.packet_number, header.packet_number, "an ack answers another packet");
+            assert!(
+                self.nonces.insert(sealed.nonce),
+                "{:?} was used twice",
+                sealed.nonce
+            );
+            let ack = sealed
+                .open(ack_key, expected)
+                .expect("every server derives the same key and hash");
+            assert_eq!(
+                ack.packet_number, header.packet_number,
+                "an ack answers another packet"
+            );
             let session = self.sessions.get_mut(id).expect("it sent the packet");
 
             if let Some(position) = ack.outcome.position() {
-                assert_eq!(position, session.position(*id, position.next), "session {id} holds other bytes");
+                assert_eq!(
+                    position,
+                    session.position(*id, position.next),
+                    "session {id} holds other bytes"
+                );
                 for seq in session.acked..position.next {
                     let copies = self.synced.get(&(*id, seq)).cloned().unwrap_or_default();
                     assert!(
@@ -217,15 +284,23 @@ impl Promises {
                         "report {seq} of {id} was acknowledged while only on {copies:?}"
                     );
                 }
-                self.acked_at.extend((session.acked..position.next).map(|seq| ((*id, seq), now)));
+                self.acked_at
+                    .extend((session.acked..position.next).map(|seq| ((*id, seq), now)));
                 session.acked = session.acked.max(position.next);
             }
             if let Outcome::Saved { .. } | Outcome::Gap = ack.outcome {
                 let age = delivery.at - self.ticket_first_used[&header.ticket];
                 // With wrong clocks only its steps end a ticket from an earlier era, which `tests/blackouts.rs` counts.
-                let is_measured = delivery.tried.is_some_and(|tried| tried.at.era == welcomed_at.era);
-                let is_young =
-                    age <= self.ticket_life + if is_measured { GROUP_TIME_ERROR } else { TIME_MISSED };
+                let is_measured = delivery
+                    .tried
+                    .is_some_and(|tried| tried.at.era == welcomed_at.era);
+                let is_young = age
+                    <= self.ticket_life
+                        + if is_measured {
+                            GROUP_TIME_ERROR
+                        } else {
+                            TIME_MISSED
+                        };
                 assert!(
                     is_young || !(is_measured || clocks_were_right),
                     "a ticket of {id} was accepted at {age:?} old"
@@ -237,9 +312,16 @@ impl Promises {
                     format_args!("session {id}, epoch {}", header.epoch),
                 );
             }
-            if let Outcome::Saved { position, saved_now } = ack.outcome {
+            if let Outcome::Saved {
+                position,
+                saved_now,
+            } = ack.outcome
+            {
                 for seq in position.next - u64::from(saved_now)..position.next {
-                    assert!(session.saved_now.insert(seq), "report {seq} of {id} was accepted twice");
+                    assert!(
+                        session.saved_now.insert(seq),
+                        "report {seq} of {id} was accepted twice"
+                    );
                 }
             }
         }
@@ -247,30 +329,50 @@ impl Promises {
     }
 
     pub fn rekeyed(&mut self, issued: Duration, succeeded: Duration) {
-        let keys = self.sessions.values_mut().flat_map(|session| &mut session.keys);
+        let keys = self
+            .sessions
+            .values_mut()
+            .flat_map(|session| &mut session.keys);
         keys.filter(|key| key.first_used < issued)
             .for_each(|key| key.replaced_at = key.replaced_at.min(succeeded));
     }
 
     pub fn revoked(&mut self, session: SessionId, now: Duration) {
-        self.sessions.entry(session).or_default().revoked_at.get_or_insert(now);
+        self.sessions
+            .entry(session)
+            .or_default()
+            .revoked_at
+            .get_or_insert(now);
     }
 
     pub fn acked(&self, session: SessionId) -> u64 {
-        self.sessions.get(&session).map_or(0, |session| session.acked)
+        self.sessions
+            .get(&session)
+            .map_or(0, |session| session.acked)
     }
 
     pub fn expired(&self, session: SessionId) -> u64 {
-        self.sessions.get(&session).map_or(0, |session| session.expired)
+        self.sessions
+            .get(&session)
+            .map_or(0, |session| session.expired)
     }
 
     /// How many reports some datagram has said were saved now.
     pub fn acceptances(&self, session: SessionId) -> usize {
-        self.sessions.get(&session).map_or(0, |session| session.saved_now.len())
+        self.sessions
+            .get(&session)
+            .map_or(0, |session| session.saved_now.len())
     }
 
     /// `acked` is how many of the session's reports had been acknowledged when the query began.
-    pub fn check_page(&mut self, session: SessionId, start: Start, acked: u64, page: &Page, now: Duration) {
+    pub fn check_page(
+        &mut self,
+        session: SessionId,
+        start: Start,
+        acked: u64,
+        page: &Page,
+        now: Duration,
+    ) {
         assert!(
             page.end >= acked,
             "a query saw {} reports of {session} after {acked} were acknowledged",
@@ -280,9 +382,14 @@ impl Promises {
             Start::From(seq) => seq,
             Start::Last(count) => page.end.saturating_sub(count),
         };
-        page.kept_from.into_iter().for_each(|first| self.has_expired(session, first, now));
+        page.kept_from
+            .into_iter()
+            .for_each(|first| self.has_expired(session, first, now));
         let from = page.kept_from.unwrap_or(from);
-        assert!(!page.reports.is_empty() || from >= page.end, "a query of {session} returned nothing");
+        assert!(
+            !page.reports.is_empty() || from >= page.end,
+            "a query of {session} returned nothing"
+        );
         for (seq, found) in (from..).zip(&page.reports) {
             assert!(
                 found.seq == seq && found.payload == report(session, seq),
@@ -293,14 +400,30 @@ impl Promises {
     }
 
     pub fn was_read(&mut self, session: SessionId, seq: u64, received: WallTime) {
-        let copies = self.synced.get(&(session, seq)).cloned().unwrap_or_default();
-        assert!(is_saved(&copies), "report {seq} of {session} was read while only on {copies:?}");
+        let copies = self
+            .synced
+            .get(&(session, seq))
+            .cloned()
+            .unwrap_or_default();
+        assert!(
+            is_saved(&copies),
+            "report {seq} of {session} was read while only on {copies:?}"
+        );
         let first_said = *self.received.entry((session, seq)).or_insert(received);
-        assert_eq!(received, first_said, "report {seq} of {session} has changed its time");
+        assert_eq!(
+            received, first_said,
+            "report {seq} of {session} has changed its time"
+        );
 
-        let (due, acked) = (self.sessions[&session].due[seq as usize], self.acked_at.get(&(session, seq)));
+        let (due, acked) = (
+            self.sessions[&session].due[seq as usize],
+            self.acked_at.get(&(session, seq)),
+        );
         if let Some(&acked) = acked
-            && self.clocks_right.iter().any(|span| span.contains(&due) && span.contains(&acked))
+            && self
+                .clocks_right
+                .iter()
+                .any(|span| span.contains(&due) && span.contains(&acked))
         {
             let dated = received.since(WallTime::from_unix(FOUNDED));
             assert!(
@@ -322,7 +445,9 @@ impl Promises {
 
     /// From when each acknowledged report fell due until its ack.
     pub fn waits(&self) -> impl Iterator<Item = Range<Duration>> {
-        self.acked_at.iter().map(|(&(session, seq), &acked)| self.due_at(session, seq)..acked)
+        self.acked_at
+            .iter()
+            .map(|(&(session, seq), &acked)| self.due_at(session, seq)..acked)
     }
 
     pub fn fell_due(&mut self, session: SessionId, now: Duration) {
@@ -344,26 +469,35 @@ impl Promises {
     }
 
     fn distrust_dates(&mut self, now: Duration) {
-        self.clocks_right.iter_mut().for_each(|span| span.end = span.end.min(now));
+        self.clocks_right
+            .iter_mut()
+            .for_each(|span| span.end = span.end.min(now));
     }
 
     /// It takes both a leap of group time and most wall clocks ahead. Two are a minority of the smallest group.
     pub fn may_have_expired(&self, session: SessionId, seq: u64, now: Duration) -> bool {
         let is_excused = self.clocks_ahead.len() > 2 && self.a_clock_has_leapt;
         let due = self.sessions[&session].due[seq as usize];
-        self.retention.is_some_and(|age| is_excused || now + GROUP_TIME_ERROR >= due + age)
+        self.retention
+            .is_some_and(|age| is_excused || now + GROUP_TIME_ERROR >= due + age)
     }
 
     /// The first of a session's acknowledged reports that retention cannot have taken yet.
     pub fn first_unexpirable(&self, session: SessionId, now: Duration) -> u64 {
         let is_old = |seq: &u64| self.may_have_expired(session, *seq, now);
-        (0..self.acked(session)).rev().find(is_old).map_or(0, |last| last + 1)
+        (0..self.acked(session))
+            .rev()
+            .find(is_old)
+            .map_or(0, |last| last + 1)
     }
 
     /// A server has said that the session's first `reports` have expired.
     pub fn has_expired(&mut self, session: SessionId, reports: u64, now: Duration) {
         if let Some(last) = reports.checked_sub(1) {
-            assert!(self.may_have_expired(session, last, now), "report {last} of {session} expired too soon");
+            assert!(
+                self.may_have_expired(session, last, now),
+                "report {last} of {session} expired too soon"
+            );
             self.expiries_seen += 1;
             let expired = &mut self.sessions.entry(session).or_default().expired;
             *expired = reports.max(*expired);
@@ -381,7 +515,8 @@ impl Session {
             let last = self.positions.last().copied().unwrap_or_default();
             self.positions.push(last.after(&report(id, last.next)));
         }
-        next.checked_sub(1).map_or_else(Position::default, |last| self.positions[last as usize])
+        next.checked_sub(1)
+            .map_or_else(Position::default, |last| self.positions[last as usize])
     }
 
     fn acked_under(
@@ -391,13 +526,20 @@ impl Session {
         now: Duration,
         who: std::fmt::Arguments<'_>,
     ) {
-        let nth =
-            self.keys.iter().rposition(|key| key.ack_key == *ack_key).expect("it was sent under this key");
-        let ended = self.keys[nth].replaced_at.min(self.revoked_at.unwrap_or(Duration::MAX));
+        let nth = self
+            .keys
+            .iter()
+            .rposition(|key| key.ack_key == *ack_key)
+            .expect("it was sent under this key");
+        let ended = self.keys[nth]
+            .replaced_at
+            .min(self.revoked_at.unwrap_or(Duration::MAX));
         assert!(
             arrived <= ended + OLD_KEY_LIMIT,
             "{who}: a key that ended at {ended:?} was accepted at {arrived:?}"
         );
-        self.keys[..nth].iter_mut().for_each(|older| older.replaced_at = older.replaced_at.min(now));
+        self.keys[..nth]
+            .iter_mut()
+            .for_each(|older| older.replaced_at = older.replaced_at.min(now));
     }
 }

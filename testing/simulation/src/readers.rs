@@ -34,8 +34,17 @@ pub(crate) struct Asked {
 impl Reader {
     pub fn new(shard: ShardId) -> Self {
         let cursor = Cursor::new(shard, GroupTime(0));
-        let (next, began_late, pages_read, naps_until, last_refusal, is_awaited) = Default::default();
-        Self { cursor, next, began_late, pages_read, naps_until, last_refusal, is_awaited }
+        let (next, began_late, pages_read, naps_until, last_refusal, is_awaited) =
+            Default::default();
+        Self {
+            cursor,
+            next,
+            began_late,
+            pages_read,
+            naps_until,
+            last_refusal,
+            is_awaited,
+        }
     }
 
     fn start_again(&mut self) {
@@ -54,16 +63,30 @@ impl World {
         match self.rng.random_range(0..60) {
             0 if self.readers[index].is_awaited => {}
             0 => self.readers[index].start_again(),
-            1..4 => self.readers[index].naps_until = self.agenda.now + ms(self.rng.random_range(0..20_000)),
+            1..4 => {
+                self.readers[index].naps_until =
+                    self.agenda.now + ms(self.rng.random_range(0..20_000))
+            }
             _ => self.read_feed(index),
         }
     }
 
     fn read_feed(&mut self, index: usize) {
-        let Reader { cursor, pages_read, naps_until, .. } = self.readers[index];
+        let Reader {
+            cursor,
+            pages_read,
+            naps_until,
+            ..
+        } = self.readers[index];
         if self.agenda.now >= naps_until {
-            let most_bytes = *[1, 500, 4000, 4000, u32::MAX].choose(&mut self.rng).expect("some");
-            let asked = Asked { reader: index, pages_read, acked: self.acked_in(cursor.shard) };
+            let most_bytes = *[1, 500, 4000, 4000, u32::MAX]
+                .choose(&mut self.rng)
+                .expect("some");
+            let asked = Asked {
+                reader: index,
+                pages_read,
+                acked: self.acked_in(cursor.shard),
+            };
             // As text, which is all that a real reader keeps.
             let cursor = cursor.to_string().parse().expect("it is a cursor");
             self.ask(Request::Feed { cursor, most_bytes }, Purpose::Feed(asked));
@@ -71,8 +94,14 @@ impl World {
     }
 
     fn acked_in(&self, shard: ShardId) -> BTreeMap<SessionId, u64> {
-        let sessions = self.fleet.iter().map(|van| van.vehicle.session()).filter(|id| id.shard() == shard);
-        sessions.map(|session| (session, self.promises.acked(session))).collect()
+        let sessions = self
+            .fleet
+            .iter()
+            .map(|van| van.vehicle.session())
+            .filter(|id| id.shard() == shard);
+        sessions
+            .map(|session| (session, self.promises.acked(session)))
+            .collect()
     }
 
     pub(crate) fn on_feed(&mut self, asked: Asked, answer: Result<FeedPage, Refusal>) {
@@ -84,11 +113,15 @@ impl World {
             Ok(page) => page,
             Err(refusal) if refusal.is_transient() => return,
             Err(Refusal::ArchiveDamaged { .. }) if self.archive_url.is_some() => return,
-            Err(Refusal::Expired { .. }) if self.shape.retention.is_some() => return reader.start_again(),
+            Err(Refusal::Expired { .. }) if self.shape.retention.is_some() => {
+                return reader.start_again();
+            }
             Err(Refusal::Lost { .. }) if has_written_off => return,
             Err(refusal) => panic!("the feed refused {}: {refusal}", reader.cursor),
         };
-        let began_late = *reader.began_late.get_or_insert(page.history_starts > WallTime(0));
+        let began_late = *reader
+            .began_late
+            .get_or_insert(page.history_starts > WallTime(0));
         for found in page.reports.iter() {
             let (session, seq) = (found.session, found.seq);
             let next = reader.next.entry(session).or_insert_with(|| {
@@ -96,8 +129,15 @@ impl World {
                 self.promises.has_expired(session, first, now);
                 first
             });
-            assert_eq!(seq, *next, "after {}, the feed skipped or repeated in {session}", reader.cursor);
-            assert!(found.payload == report(session, seq), "the feed has wrong bytes in {session}");
+            assert_eq!(
+                seq, *next,
+                "after {}, the feed skipped or repeated in {session}",
+                reader.cursor
+            );
+            assert!(
+                found.payload == report(session, seq),
+                "the feed has wrong bytes in {session}"
+            );
             self.promises.was_read(session, seq, found.received);
             self.operator.reports_fed += 1;
             *next += 1;
@@ -107,7 +147,10 @@ impl World {
             for (session, acked) in asked.acked {
                 match reader.next.get(&session) {
                     None if began_late => self.promises.has_expired(session, acked, now),
-                    read => assert!(*read.unwrap_or(&0) >= acked, "the feed ended early in {session}"),
+                    read => assert!(
+                        *read.unwrap_or(&0) >= acked,
+                        "the feed ended early in {session}"
+                    ),
                 }
             }
         }
@@ -120,14 +163,20 @@ impl World {
 
     /// Runs until every reader has had all that is acknowledged now, or has found that it expired.
     pub(crate) fn audit_feed(&mut self) {
-        let acked: Vec<_> = self.readers.iter().map(|reader| self.acked_in(reader.cursor.shard)).collect();
+        let acked: Vec<_> = self
+            .readers
+            .iter()
+            .map(|reader| self.acked_in(reader.cursor.shard))
+            .collect();
         let mut unfinished = BTreeMap::from_iter(acked.into_iter().enumerate());
         self.run_until(Duration::from_secs(60), |world| {
             unfinished.retain(|&index, acked| {
                 let read = |session| world.readers[index].next.get(session).copied().unwrap_or(0);
                 let is_owed = |(session, &acked)| {
                     read(session) < acked
-                        && !world.promises.may_have_expired(*session, acked - 1, world.now())
+                        && !world
+                            .promises
+                            .may_have_expired(*session, acked - 1, world.now())
                 };
                 let is_awaited = acked.iter().any(is_owed);
                 world.readers[index].is_awaited = is_awaited;
@@ -137,8 +186,14 @@ impl World {
                 world.readers[index].naps_until = Duration::ZERO;
                 world.read_feed(index);
             }
-            let Reader { cursor, last_refusal, .. } = &world.readers[*unfinished.keys().next()?];
-            Some(format!("the feed is stuck at {cursor}, refused with {last_refusal:?}"))
+            let Reader {
+                cursor,
+                last_refusal,
+                ..
+            } = &world.readers[*unfinished.keys().next()?];
+            Some(format!(
+                "the feed is stuck at {cursor}, refused with {last_refusal:?}"
+            ))
         });
     }
 }

@@ -65,20 +65,45 @@ struct Stored {
 }
 
 fn done<T>(request: impl Future<Output = object_store::Result<T>>) -> T {
-    request.now_or_never().expect("memory answers at once").expect("memory does not fail")
+    request
+        .now_or_never()
+        .expect("memory answers at once")
+        .expect("memory does not fail")
 }
 
 impl Stores {
     pub fn new(group: u64) -> Self {
-        let (buckets, faults, rng) = (BTreeMap::new(), Vec::new(), ChaCha8Rng::seed_from_u64(group));
-        Self(Arc::new(Mutex::new(State { group, buckets, faults, uploads: 0, rng })))
+        let (buckets, faults, rng) = (
+            BTreeMap::new(),
+            Vec::new(),
+            ChaCha8Rng::seed_from_u64(group),
+        );
+        Self(Arc::new(Mutex::new(State {
+            group,
+            buckets,
+            faults,
+            uploads: 0,
+            rng,
+        })))
     }
 
     /// With every upload so far accounted for.
     pub fn state(&self) -> MutexGuard<'_, State> {
-        let mut state = self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-        let State { buckets, faults, uploads, rng, .. } = &mut *state;
-        for bucket in buckets.values_mut().filter(|bucket| bucket.may_have_changed) {
+        let mut state = self
+            .0
+            .lock()
+            .unwrap_or_else(|poisoned| poisoned.into_inner());
+        let State {
+            buckets,
+            faults,
+            uploads,
+            rng,
+            ..
+        } = &mut *state;
+        for bucket in buckets
+            .values_mut()
+            .filter(|bucket| bucket.may_have_changed)
+        {
             *uploads += bucket.look(faults.contains(&StoreFault::Garbles), rng);
         }
         state
@@ -93,8 +118,11 @@ impl Stores {
     fn reach(&self, me: ServerId, url: &str) -> Result<Arc<InMemory>, Error> {
         let delay = {
             let rng = &mut self.state().rng;
-            let longest_ms =
-                if rng.random_bool(SHARE_OF_SLOW_REQUESTS) { SLOW_REQUEST_MS } else { USUAL_REQUEST_MS };
+            let longest_ms = if rng.random_bool(SHARE_OF_SLOW_REQUESTS) {
+                SLOW_REQUEST_MS
+            } else {
+                USUAL_REQUEST_MS
+            };
             ms(longest_ms.powf(rng.random()) as u64)
         };
         host::thread::sleep(delay);
@@ -104,7 +132,10 @@ impl Stores {
         } else if state.faults.contains(&StoreFault::Denies(me)) {
             return Err(Error::Denied("403".into()));
         }
-        let owner = state.faults.contains(&StoreFault::Unshared(me)).then_some(me);
+        let owner = state
+            .faults
+            .contains(&StoreFault::Unshared(me))
+            .then_some(me);
         let bucket = state.bucket((url.to_owned(), owner));
         bucket.may_have_changed = true;
         Ok(bucket.objects.clone())
@@ -116,8 +147,14 @@ impl State {
         self.buckets.entry(place).or_insert_with(|| {
             let objects = Arc::new(InMemory::new());
             let reached = objects.clone();
-            Store::in_memory(move || Ok(reached.clone())).mark(self.group).expect("memory does not fail");
-            Bucket { objects, parts: BTreeMap::new(), may_have_changed: false }
+            Store::in_memory(move || Ok(reached.clone()))
+                .mark(self.group)
+                .expect("memory does not fail");
+            Bucket {
+                objects,
+                parts: BTreeMap::new(),
+                may_have_changed: false,
+            }
         })
     }
 }
@@ -132,7 +169,9 @@ impl Bucket {
             let stored = match before.remove(&key) {
                 Some(stored) if stored.version == version => stored,
                 former => {
-                    let Some((shard, object)) = part_named(key.as_ref()) else { continue };
+                    let Some((shard, object)) = part_named(key.as_ref()) else {
+                        continue;
+                    };
                     let mut bytes = done(done(self.objects.get(&key)).bytes());
                     let is_garbled = garbles && former.is_none_or(|former| former.is_garbled);
                     if is_garbled {
@@ -142,7 +181,13 @@ impl Bucket {
                         version = done(self.objects.put(&key, bytes.clone().into())).e_tag;
                     }
                     uploads += 1;
-                    Stored { version, shard, object, bytes, is_garbled }
+                    Stored {
+                        version,
+                        shard,
+                        object,
+                        bytes,
+                        is_garbled,
+                    }
                 }
             };
             self.parts.insert(key, stored);
@@ -159,9 +204,16 @@ fn part_named(key: &str) -> Option<(ShardId, Object)> {
 impl World {
     /// What is in the store that the group has last been given.
     pub(crate) fn archived(&self) -> Vec<(ShardId, Object, Bytes)> {
-        let Some(url) = self.archive_url.clone() else { return Vec::new() };
+        let Some(url) = self.archive_url.clone() else {
+            return Vec::new();
+        };
         let mut stores = self.stores.state();
-        stores.bucket((url, None)).parts.values().map(|it| (it.shard, it.object, it.bytes.clone())).collect()
+        stores
+            .bucket((url, None))
+            .parts
+            .values()
+            .map(|it| (it.shard, it.object, it.bytes.clone()))
+            .collect()
     }
 
     pub fn set_archive(&mut self, archive: Archive) {
@@ -171,22 +223,41 @@ impl World {
 
     /// Does what an operator does to change stores: pauses, copies every object, and names the new one.
     pub fn move_archive(&mut self, url: &str, limit: Duration) {
-        let present = self.directory().archive.clone().expect("the group has an archive");
-        self.set_archive(Archive { paused: true, ..present.clone() });
+        let present = self
+            .directory()
+            .archive
+            .clone()
+            .expect("the group has an archive");
+        self.set_archive(Archive {
+            paused: true,
+            ..present.clone()
+        });
         self.run_until(limit, |world| {
             world.ask_status();
             let is_paused = world.operator.status.as_ref().is_some_and(|status| {
-                let epoch = status.archive.as_ref().filter(|it| it.paused).map_or(u64::MAX, |it| it.epoch);
+                let epoch = status
+                    .archive
+                    .as_ref()
+                    .filter(|it| it.paused)
+                    .map_or(u64::MAX, |it| it.epoch);
                 let mut shards = status.logs.iter().filter(|(log, _)| *log != LogId::Control);
-                shards.all(|(_, seen)| seen.as_ref().is_some_and(|seen| seen.archive.epoch >= epoch))
+                shards.all(|(_, seen)| {
+                    seen.as_ref()
+                        .is_some_and(|seen| seen.archive.epoch >= epoch)
+                })
             });
-            (!is_paused || !world.has_done_all_commands()).then(|| "some shard has yet to pause".into())
+            (!is_paused || !world.has_done_all_commands())
+                .then(|| "some shard has yet to pause".into())
         });
         let copy = self.archived();
         let mut stores = self.stores.state();
         let (group, bucket) = (stores.group, stores.bucket((url.into(), None)));
         for (shard, object, bytes) in copy {
-            done(bucket.objects.put(&object.path(group, shard).into(), bytes.into()));
+            done(
+                bucket
+                    .objects
+                    .put(&object.path(group, shard).into(), bytes.into()),
+            );
         }
         bucket.look(false, &mut self.rng);
         drop(stores);
@@ -197,9 +268,22 @@ impl World {
 
     /// The names of all that is in the shards' folders of the archive, whether history or not.
     pub fn names_in_archive(&self) -> Vec<String> {
-        let Some(url) = self.archive_url.clone() else { return Vec::new() };
-        let listed = done(self.stores.state().bucket((url, None)).objects.list(None).try_collect::<Vec<_>>());
-        listed.into_iter().map(|it| it.location.to_string()).filter(|name| name.contains("/shard-")).collect()
+        let Some(url) = self.archive_url.clone() else {
+            return Vec::new();
+        };
+        let listed = done(
+            self.stores
+                .state()
+                .bucket((url, None))
+                .objects
+                .list(None)
+                .try_collect::<Vec<_>>(),
+        );
+        listed
+            .into_iter()
+            .map(|it| it.location.to_string())
+            .filter(|name| name.contains("/shard-"))
+            .collect()
     }
 
     /// How many objects the archive has, and how many have ever been written to any store.

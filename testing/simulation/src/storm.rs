@@ -74,8 +74,10 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
                 total.slowest_recovery = total.slowest_recovery.max(tally.slowest_recovery);
             }
             Err(panic) => {
-                let message =
-                    panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+                let message = panic
+                    .downcast_ref::<String>()
+                    .map(String::as_str)
+                    .or(panic.downcast_ref().copied());
                 failures.insert(seed, message.unwrap_or("it panicked").to_owned());
             }
         }
@@ -88,12 +90,19 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
 pub fn storm(seed: u64, trace: Trace) -> Tally {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
     // Most runs keep everything, so that nothing excuses a report that has gone.
-    let retention = (seed % 4 == 3).then(|| Duration::from_secs([3, 10, 30][(seed / 4 % 3) as usize]));
-    let shape = Shape { retention, ..random_shape(&mut rng, trace) };
+    let retention =
+        (seed % 4 == 3).then(|| Duration::from_secs([3, 10, 30][(seed / 4 % 3) as usize]));
+    let shape = Shape {
+        retention,
+        ..random_shape(&mut rng, trace)
+    };
     let mut world = World::new(seed, shape.clone());
     world.trace(format_args!("{shape:?}"));
     if seed % 5 == 2 {
-        world.set_archive(Archive::new("lake".into(), [1, 4, 15][(seed / 5 % 3) as usize]));
+        world.set_archive(Archive::new(
+            "lake".into(),
+            [1, 4, 15][(seed / 5 % 3) as usize],
+        ));
     }
     world.is_reporting = true;
     world.check_verdicts();
@@ -106,10 +115,13 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
     }
     for _ in usize::from(has_generations)..SPELLS {
         // Each spell has its own few favourite faults, so that rare combinations come up.
-        let kinds: Vec<_> =
-            (0..rng.random_range(2..10)).map(|_| *KINDS.choose(&mut rng).expect("some")).collect();
-        let (longest_gap_ms, ends) =
-            (*[500, 2000, 6000].choose(&mut rng).expect("some"), world.now() + SPELL);
+        let kinds: Vec<_> = (0..rng.random_range(2..10))
+            .map(|_| *KINDS.choose(&mut rng).expect("some"))
+            .collect();
+        let (longest_gap_ms, ends) = (
+            *[500, 2000, 6000].choose(&mut rng).expect("some"),
+            world.now() + SPELL,
+        );
         let mut spell = Spell::new(&mut world, &mut rng);
         while spell.world.now() < ends {
             let kind = *kinds.choose(&mut spell.rng).expect("some");
@@ -123,7 +135,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         let rest = spell.calm_at.saturating_sub(spell.world.now());
         world.run_for(rest);
         world.trace(format_args!("calm"));
-        tally.slowest_recovery = tally.slowest_recovery.max(world.run_until_acked(ACKED_WITHIN));
+        tally.slowest_recovery = tally
+            .slowest_recovery
+            .max(world.run_until_acked(ACKED_WITHIN));
         world.run_until_whole(WHOLE_WITHIN);
         if !world.promises.clocks_were_always_right() {
             world.mend_clocks();
@@ -135,7 +149,11 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
     world.run_until_whole(WHOLE_WITHIN);
     world.run_until_called_healthy(HEALTHY_WITHIN);
 
-    let reports = world.fleet.iter().map(|van| world.promises.acked(van.vehicle.session())).sum();
+    let reports = world
+        .fleet
+        .iter()
+        .map(|van| world.promises.acked(van.vehicle.session()))
+        .sum();
     Tally {
         reports,
         queries: world.operator.queries_answered,
@@ -143,7 +161,11 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         expiries_seen: world.promises.expiries_seen,
         objects_uploaded: world.objects_and_uploads().1,
         healthy_looks: world.verdicts.healthy_looks,
-        frames: world.take_traffic().values().map(|traffic| traffic.frames_sent).sum(),
+        frames: world
+            .take_traffic()
+            .values()
+            .map(|traffic| traffic.frames_sent)
+            .sum(),
         ..tally
     }
 }
@@ -152,7 +174,14 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
     fn pick<T: Copy>(rng: &mut ChaCha8Rng, choices: &[T]) -> T {
         *choices.choose(rng).expect("there are choices")
     }
-    let sites: [&[u16]; 6] = [&[2, 2, 1], &[2, 2, 2], &[1; 5], &[1; 7], &[3, 1, 2, 1], &[2; 5]];
+    let sites: [&[u16]; 6] = [
+        &[2, 2, 1],
+        &[2, 2, 2],
+        &[1; 5],
+        &[1; 7],
+        &[3, 1, 2, 1],
+        &[2; 5],
+    ];
     Shape {
         servers_in_sites: pick(rng, &sites).to_vec(),
         vehicles: rng.random_range(4..=12),
@@ -260,27 +289,42 @@ impl<'a> Spell<'a> {
     }
 
     fn lose_disk(&mut self) -> bool {
-        self.disks_to_lose.checked_sub(1).map(|left| self.disks_to_lose = left).is_some()
+        self.disks_to_lose
+            .checked_sub(1)
+            .map(|left| self.disks_to_lose = left)
+            .is_some()
     }
 
     fn restart(&mut self, count: Range<usize>, on: OnDisk) {
         let shared = self.rng.random_bool(0.5).then(|| self.up_to(15_000));
         for id in self.some_up(count) {
-            let on = if on != OnDisk::Kept && self.lose_disk() { on } else { OnDisk::Kept };
+            let on = if on != OnDisk::Kept && self.lose_disk() {
+                on
+            } else {
+                OnDisk::Kept
+            };
             let down = shared.unwrap_or_else(|| self.up_to(15_000));
             self.stop(id, down, on);
         }
     }
 
     fn stop(&mut self, id: ServerId, down: Duration, on: OnDisk) {
-        let stops: [fn(_) -> _; 4] = [Fault::Kill, Fault::CutPower, Fault::CutPower, Fault::Terminate];
-        self.world.inflict(stops.choose(self.rng).expect("some")(id));
+        let stops: [fn(_) -> _; 4] = [
+            Fault::Kill,
+            Fault::CutPower,
+            Fault::CutPower,
+            Fault::Terminate,
+        ];
+        self.world
+            .inflict(stops.choose(self.rng).expect("some")(id));
         self.down_until.insert(id, self.world.now() + down);
         self.later(down, Fault::Restart(id, on));
     }
 
     fn back_up(&mut self) {
-        self.some_up(99..100).into_iter().for_each(|id| self.world.inflict(Fault::BackUp(id)));
+        self.some_up(99..100)
+            .into_iter()
+            .for_each(|id| self.world.inflict(Fault::BackUp(id)));
     }
 
     fn pause(&mut self) {
@@ -296,16 +340,36 @@ impl<'a> Spell<'a> {
         let (from, mut to) = (self.some_up(1..4), self.world.servers());
         let is_partial = self.rng.random_bool(0.3);
         to.retain(|id| !from.contains(id) && (!is_partial || self.rng.random()));
-        let (lasts, one_way, stalls) = (self.up_to(25_000), self.rng.random_bool(0.3), self.rng.random());
-        let (from, to) = if self.rng.random() { (from, to) } else { (to, from) };
-        self.world.inflict(Fault::Partition { from, to, lasts, one_way, stalls });
+        let (lasts, one_way, stalls) = (
+            self.up_to(25_000),
+            self.rng.random_bool(0.3),
+            self.rng.random(),
+        );
+        let (from, to) = if self.rng.random() {
+            (from, to)
+        } else {
+            (to, from)
+        };
+        self.world.inflict(Fault::Partition {
+            from,
+            to,
+            lasts,
+            one_way,
+            stalls,
+        });
         self.later(lasts, Fault::Heal);
     }
 
     fn damage_history(&mut self) {
-        let Some(id) = self.some_up(1..2).pop() else { return };
-        if let Some((shard, piece)) =
-            self.world.pieces_on(id).into_iter().choose(self.rng).filter(|_| self.lose_disk())
+        let Some(id) = self.some_up(1..2).pop() else {
+            return;
+        };
+        if let Some((shard, piece)) = self
+            .world
+            .pieces_on(id)
+            .into_iter()
+            .choose(self.rng)
+            .filter(|_| self.lose_disk())
         {
             self.world.inflict(Fault::Damage(id, shard, piece));
         }
@@ -322,24 +386,36 @@ impl<'a> Spell<'a> {
 
     /// One at a time, since two that were repeated together would undo each other for ever.
     fn change_redundancy(&mut self) {
-        let schemes = [Redundancy::Coded, Redundancy::ThreeCopies, Redundancy::FiveCopies];
+        let schemes = [
+            Redundancy::Coded,
+            Redundancy::ThreeCopies,
+            Redundancy::FiveCopies,
+        ];
         if self.world.has_done_all_commands() {
-            self.world.command(Request::SetRedundancy(*schemes.choose(self.rng).expect("some")));
+            self.world.command(Request::SetRedundancy(
+                *schemes.choose(self.rng).expect("some"),
+            ));
         }
     }
 
     /// A shard remembers only so many operators' calls.
     fn compact(&mut self) {
         if self.world.operator.commands.len() < 4 {
-            self.world.command(Request::Compact { id: self.rng.random() });
+            self.world.command(Request::Compact {
+                id: self.rng.random(),
+            });
         }
     }
 
     /// To the others, each of these looks like the crash of a server that is in fact well.
     fn reset_connections(&mut self) {
         let others = self.some_up(2..6);
-        let Some((&first, others)) = others.split_first() else { return };
-        others.iter().for_each(|&other| self.world.inflict(Fault::Reset(first, other)));
+        let Some((&first, others)) = others.split_first() else {
+            return;
+        };
+        others
+            .iter()
+            .for_each(|&other| self.world.inflict(Fault::Reset(first, other)));
     }
 
     fn slow_disks(&mut self) {
@@ -354,7 +430,10 @@ impl<'a> Spell<'a> {
     fn fill_disks(&mut self) {
         let lasts = self.up_to(20_000);
         for id in self.some_up(1..8) {
-            let space = DiskSpace { total_bytes: 1 << 30, free_bytes: self.rng.random_range(60..400) << 20 };
+            let space = DiskSpace {
+                total_bytes: 1 << 30,
+                free_bytes: self.rng.random_range(60..400) << 20,
+            };
             self.world.inflict(Fault::ResizeDisk(id, Some(space)));
             self.later(lasts, Fault::ResizeDisk(id, None));
         }
@@ -362,9 +441,18 @@ impl<'a> Spell<'a> {
 
     fn slow_networks(&mut self) {
         let slow = match self.rng.random_range(0..3) {
-            0 => SlowNet { delay: self.up_to(1500), ..SlowNet::default() },
-            1 => SlowNet { bytes_per_s: Some(self.rng.random_range(2_000..50_000)), ..SlowNet::default() },
-            _ => SlowNet { loss: self.rng.random_range(0.02..0.3), ..SlowNet::default() },
+            0 => SlowNet {
+                delay: self.up_to(1500),
+                ..SlowNet::default()
+            },
+            1 => SlowNet {
+                bytes_per_s: Some(self.rng.random_range(2_000..50_000)),
+                ..SlowNet::default()
+            },
+            _ => SlowNet {
+                loss: self.rng.random_range(0.02..0.3),
+                ..SlowNet::default()
+            },
         };
         let lasts = self.up_to(15_000);
         for id in self.some_up(1..4) {
@@ -398,15 +486,21 @@ impl<'a> Spell<'a> {
 
     /// Sometimes on most servers. Only most of them are put right after the spell.
     fn step_clocks(&mut self) {
-        let offset_s = *[-2_592_000, -90_000, -3600, -20, -4, 0, 4, 20, 3600, 200_000, 2_592_000]
-            .choose(self.rng)
-            .expect("some");
-        self.some_up(1..10).into_iter().for_each(|id| self.world.inflict(Fault::WallClock(id, offset_s)));
+        let offset_s = *[
+            -2_592_000, -90_000, -3600, -20, -4, 0, 4, 20, 3600, 200_000, 2_592_000,
+        ]
+        .choose(self.rng)
+        .expect("some");
+        self.some_up(1..10)
+            .into_iter()
+            .for_each(|id| self.world.inflict(Fault::WallClock(id, offset_s)));
     }
 
     fn add(&mut self) {
         if self.world.servers().len() < 12 {
-            let site = self.rng.random_range(1..=self.world.shape.servers_in_sites.len() as u16 + 1);
+            let site = self
+                .rng
+                .random_range(1..=self.world.shape.servers_in_sites.len() as u16 + 1);
             self.world.inflict(Fault::Add(SiteId(site)));
         }
     }
@@ -418,12 +512,20 @@ impl<'a> Spell<'a> {
             return None;
         }
         let mut in_site = BTreeMap::<_, usize>::new();
-        for other in
-            self.world.servers().into_iter().filter(|other| *other != id && !self.leaving.contains(other))
+        for other in self
+            .world
+            .servers()
+            .into_iter()
+            .filter(|other| *other != id && !self.leaving.contains(other))
         {
             *in_site.entry(self.world.machines[&other].site).or_default() += 1;
         }
-        if in_site.values().map(|&servers| servers.min(2)).sum::<usize>() < 5 {
+        if in_site
+            .values()
+            .map(|&servers| servers.min(2))
+            .sum::<usize>()
+            < 5
+        {
             self.add();
             return None;
         }

@@ -69,7 +69,12 @@ pub(crate) struct Stream {
 
 impl Pipe {
     fn new(from: ServerId, to: ServerId) -> Arc<Self> {
-        Arc::new(Self { from, to, state: Mutex::default(), changed: Condvar::default() })
+        Arc::new(Self {
+            from,
+            to,
+            state: Mutex::default(),
+            changed: Condvar::default(),
+        })
     }
 
     fn receive(&self, change: impl FnOnce(&mut Received)) {
@@ -80,7 +85,11 @@ impl Pipe {
 
 impl Sockets {
     pub fn new(me: ServerId, notices: Notices) -> Arc<Self> {
-        Arc::new(Self { me, notices, open: Mutex::new(Some(Vec::new())) })
+        Arc::new(Self {
+            me,
+            notices,
+            open: Mutex::new(Some(Vec::new())),
+        })
     }
 
     pub fn dialler(self: &Arc<Self>) -> storage::Dial {
@@ -89,7 +98,10 @@ impl Sockets {
     }
 
     fn dial(self: &Arc<Self>, to: ServerId, timeout: Duration) -> io::Result<Stream> {
-        let socket = Socket { incoming: Pipe::new(to, self.me), outgoing: Pipe::new(self.me, to) };
+        let socket = Socket {
+            incoming: Pipe::new(to, self.me),
+            outgoing: Pipe::new(self.me, to),
+        };
         let mut stream = self.adopt(socket, CONNECT_TIMEOUT);
         stream.send(Packet::Open(stream.socket.incoming.clone()))?;
         stream.read_exact(&mut [0])?;
@@ -103,14 +115,26 @@ impl Sockets {
             open.retain(|socket| socket.strong_count() > 0);
             open.push(Arc::downgrade(&socket));
         }
-        Stream { socket, sockets: self.clone(), timeout }
+        Stream {
+            socket,
+            sockets: self.clone(),
+            timeout,
+        }
     }
 
     /// Wakes the threads that are reading. Returns the pipes to the peers, which have not been told.
     pub fn hang_up(&self) -> Vec<Arc<Pipe>> {
-        let open = self.open.lock().take().into_iter().flatten().filter_map(|socket| socket.upgrade());
+        let open = self
+            .open
+            .lock()
+            .take()
+            .into_iter()
+            .flatten()
+            .filter_map(|socket| socket.upgrade());
         let end = |socket: Arc<Socket>| {
-            socket.incoming.receive(|received| received.has_ended = true);
+            socket
+                .incoming
+                .receive(|received| received.has_ended = true);
             socket.outgoing.clone()
         };
         open.map(end).collect()
@@ -119,8 +143,14 @@ impl Sockets {
 
 impl Stream {
     fn send(&self, packet: Packet) -> io::Result<()> {
-        self.sockets.open.lock().as_ref().ok_or(ErrorKind::ConnectionAborted)?;
-        self.sockets.notices.post(Notice::Packet(self.socket.outgoing.clone(), packet));
+        self.sockets
+            .open
+            .lock()
+            .as_ref()
+            .ok_or(ErrorKind::ConnectionAborted)?;
+        self.sockets
+            .notices
+            .post(Notice::Packet(self.socket.outgoing.clone(), packet));
         Ok(())
     }
 }
@@ -130,13 +160,18 @@ impl Read for Stream {
         let Pipe { state, changed, .. } = &*self.socket.incoming;
         let is_silent = |received: &mut Received| received.bytes.is_empty() && !received.has_ended;
         let mut received = changed.wait_timeout_while(state.lock(), self.timeout, is_silent);
-        if is_silent(&mut received) { Err(ErrorKind::WouldBlock.into()) } else { received.bytes.read(buffer) }
+        if is_silent(&mut received) {
+            Err(ErrorKind::WouldBlock.into())
+        } else {
+            received.bytes.read(buffer)
+        }
     }
 }
 
 impl Write for Stream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.send(Packet::Bytes(bytes.to_vec())).map(|()| bytes.len())
+        self.send(Packet::Bytes(bytes.to_vec()))
+            .map(|()| bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -153,37 +188,51 @@ impl Drop for Stream {
 
 impl World {
     pub(crate) fn send_packet(&mut self, pipe: Arc<Pipe>, packet: Packet) {
-        let Some(arrives) = self.arrival_of_packet(pipe.from, pipe.to) else { return };
+        let Some(arrives) = self.arrival_of_packet(pipe.from, pipe.to) else {
+            return;
+        };
         let mut received = pipe.state.lock();
         received.busy_until = arrives.max(received.busy_until);
-        self.agenda.at(received.busy_until, Event::Packet(pipe.clone(), packet));
+        self.agenda
+            .at(received.busy_until, Event::Packet(pipe.clone(), packet));
     }
 
     pub(crate) fn on_packet(&mut self, pipe: Arc<Pipe>, packet: Packet) {
         match packet {
-            Packet::Open(back) => self.accept(Socket { incoming: pipe, outgoing: back }),
-            Packet::Bytes(bytes) => self.threads.as_process(0, || pipe.receive(|it| it.bytes.extend(bytes))),
-            Packet::Close => self.threads.as_process(0, || pipe.receive(|it| it.has_ended = true)),
+            Packet::Open(back) => self.accept(Socket {
+                incoming: pipe,
+                outgoing: back,
+            }),
+            Packet::Bytes(bytes) => self
+                .threads
+                .as_process(0, || pipe.receive(|it| it.bytes.extend(bytes))),
+            Packet::Close => self
+                .threads
+                .as_process(0, || pipe.receive(|it| it.has_ended = true)),
         }
     }
 
     fn accept(&mut self, socket: Socket) {
         let (me, peer) = (socket.incoming.to, socket.incoming.from);
         let machine = &self.machines[&me];
-        let admits = |process: &&Process| !process.server.directory().layout.removed.contains(&peer);
+        let admits =
+            |process: &&Process| !process.server.directory().layout.removed.contains(&peer);
         let Some(Process { opened, pid, .. }) = machine.process.as_ref().filter(admits) else {
             if !machine.is_off {
                 self.send_packet(socket.outgoing, Packet::Close);
             }
             return;
         };
-        let (mut stream, source) =
-            (opened.sockets.adopt(socket, SERVE_TIMEOUT), opened.storage.copy_source());
+        let (mut stream, source) = (
+            opened.sockets.adopt(socket, SERVE_TIMEOUT),
+            opened.storage.copy_source(),
+        );
         let serve = move || {
             if stream.write_all(&[0]).is_ok() {
                 source.serve(stream);
             }
         };
-        self.threads.as_process(*pid, || thread::spawn("copy-source", serve));
+        self.threads
+            .as_process(*pid, || thread::spawn("copy-source", serve));
     }
 }

@@ -20,20 +20,37 @@ impl World {
 
     /// As `wrenfield recover` does, in a group that has only its founders, and all of them running.
     pub fn recover(&mut self) {
-        let mut layout = Layout { removed: self.gone.clone(), ..self.founding.layout.clone() };
+        let mut layout = Layout {
+            removed: self.gone.clone(),
+            ..self.founding.layout.clone()
+        };
         let replicas = |id| Some((id, self.machines[&id].running()?.server.replicas()));
         let replicas: BTreeMap<_, _> = self.servers().into_iter().filter_map(replicas).collect();
         let secret = self.fresh_series();
         layout.place_as_found(&replicas, secret.series());
-        let recovery = Signed::new(Recovery { series: secret.series() }, self.founding.group, &self.root);
-        let request = Request::Recover { secret, recovery, layout: Box::new(layout) };
-        self.servers().into_iter().for_each(|id| self.command_once_at(id, request.clone()));
+        let recovery = Signed::new(
+            Recovery {
+                series: secret.series(),
+            },
+            self.founding.group,
+            &self.root,
+        );
+        let request = Request::Recover {
+            secret,
+            recovery,
+            layout: Box::new(layout),
+        };
+        self.servers()
+            .into_iter()
+            .for_each(|id| self.command_once_at(id, request.clone()));
         self.command(request);
     }
 
     /// The secret is saved with the directory, which may wait behind other files while the log goes on.
     pub fn delay_saving_directories(&mut self, delay: Duration) {
-        self.machines.values().for_each(|machine| machine.disk.state().directory_delay = delay);
+        self.machines
+            .values()
+            .for_each(|machine| machine.disk.state().directory_delay = delay);
     }
 
     pub fn forget_commands(&mut self) {

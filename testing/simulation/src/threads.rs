@@ -65,7 +65,9 @@ thread_local! {
 /// Blocks the simulated thread that calls it, and returns true. It returns false at once on a real one, such as
 /// those on which the log's engine recovers and purges.
 pub(crate) fn wait(key: WaitKey, timeout: Duration) -> bool {
-    let Some(yielder) = YIELDER.take() else { return false };
+    let Some(yielder) = YIELDER.take() else {
+        return false;
+    };
     #[allow(unsafe_code)]
     // SAFETY: it is set only while its coroutine runs, which is therefore the caller, and it lives as long as that.
     unsafe { yielder.as_ref() }.suspend((key, timeout));
@@ -76,7 +78,12 @@ pub(crate) fn wait(key: WaitKey, timeout: Duration) -> bool {
 impl Threads {
     pub fn new() -> Rc<Self> {
         let (now, pid, queues) = Default::default();
-        Rc::new(Self { epoch: Instant::now(), now, pid, queues })
+        Rc::new(Self {
+            epoch: Instant::now(),
+            now,
+            pid,
+            queues,
+        })
     }
 
     /// Does `work` as the main loop of a process, which may start and wake threads but never waits.
@@ -99,7 +106,9 @@ impl Threads {
 
     /// Runs one thread until it blocks or ends. Returns whether any was ready.
     pub fn step(self: &Rc<Self>) -> bool {
-        let Some(mut thread) = self.queues.borrow_mut().ready.pop_front() else { return false };
+        let Some(mut thread) = self.queues.borrow_mut().ready.pop_front() else {
+            return false;
+        };
         if let Some(paused) = self.queues.borrow_mut().paused.get_mut(&thread.pid) {
             paused.push(thread);
             return true;
@@ -135,15 +144,25 @@ impl Threads {
         while !std::thread::panicking() {
             self.as_process(0, &ignore);
             if !self.step() {
-                let Some(at) = self.next_timer().filter(|at| *at < limit) else { break };
+                let Some(at) = self.next_timer().filter(|at| *at < limit) else {
+                    break;
+                };
                 self.advance_to(at);
             }
         }
         // Unwinding them would run destructors that wait.
-        let Queues { ready, blocked, paused, .. } = self.queues.take();
+        let Queues {
+            ready,
+            blocked,
+            paused,
+            ..
+        } = self.queues.take();
         let is_clean = blocked.is_empty();
         mem::forget((ready, blocked, paused));
-        assert!(is_clean || std::thread::panicking(), "a thread outlived its storage");
+        assert!(
+            is_clean || std::thread::panicking(),
+            "a thread outlived its storage"
+        );
     }
 }
 
@@ -157,7 +176,8 @@ impl Queues {
         if key != WaitKey::NONE {
             self.waiters.entry(key).or_default().push(self.waits);
         }
-        self.blocked.insert(self.waits, Blocked { thread, key, timer });
+        self.blocked
+            .insert(self.waits, Blocked { thread, key, timer });
     }
 
     fn unblock(&mut self, wait: u64) {
@@ -199,11 +219,17 @@ impl Scheduler for Threads {
             let _running = Running;
             work();
         });
-        queues.ready.push_back(Thread { pid: self.pid.get(), coroutine });
+        queues.ready.push_back(Thread {
+            pid: self.pid.get(),
+            coroutine,
+        });
     }
 
     fn wait(&self, key: WaitKey, timeout: Duration) {
-        assert!(wait(key, timeout), "a server's main loop waited for its storage");
+        assert!(
+            wait(key, timeout),
+            "a server's main loop waited for its storage"
+        );
     }
 
     fn wake(&self, key: WaitKey) {

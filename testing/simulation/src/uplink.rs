@@ -32,13 +32,24 @@ pub(crate) struct Uplink {
 
 impl Uplink {
     /// How much later than usual a frame arrives, if it does.
-    pub fn send_frame(&mut self, bytes: usize, now: Duration, rng: &mut impl Rng) -> Option<Duration> {
+    pub fn send_frame(
+        &mut self,
+        bytes: usize,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) -> Option<Duration> {
         let losses = (0..5).take_while(|_| self.loses(rng)).count();
         Some(self.queue(bytes, MAX_FRAME_BACKLOG, now)? + RETRANSMIT_TIMEOUT * ((1 << losses) - 1))
     }
 
-    pub fn send_datagram(&mut self, bytes: usize, now: Duration, rng: &mut impl Rng) -> Option<Duration> {
-        self.queue(bytes, MAX_DATAGRAM_BACKLOG, now).filter(|_| !self.loses(rng))
+    pub fn send_datagram(
+        &mut self,
+        bytes: usize,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) -> Option<Duration> {
+        self.queue(bytes, MAX_DATAGRAM_BACKLOG, now)
+            .filter(|_| !self.loses(rng))
     }
 
     fn loses(&self, rng: &mut impl Rng) -> bool {
@@ -48,7 +59,8 @@ impl Uplink {
     fn queue(&mut self, bytes: usize, max_backlog: Duration, now: Duration) -> Option<Duration> {
         let sending = |rate| Duration::from_secs((HEADER_BYTES + bytes) as u64) / rate;
         (self.idle_at <= now + max_backlog).then(|| {
-            self.idle_at = self.idle_at.max(now) + self.slow.bytes_per_s.map_or(Duration::ZERO, sending);
+            self.idle_at =
+                self.idle_at.max(now) + self.slow.bytes_per_s.map_or(Duration::ZERO, sending);
             self.idle_at - now + self.slow.delay
         })
     }

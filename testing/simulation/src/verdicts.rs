@@ -57,9 +57,14 @@ fn can_do_harm(fault: &Fault) -> bool {
         Fault::Spray(_) | Fault::Flap | Fault::Backlog(..) | Fault::Reboot(_) => false,
         Fault::BackUp(_) | Fault::Rekey | Fault::Heal | Fault::MendDisk(_) => false,
         Fault::SlowDisk(_, delay) | Fault::SlowCpu(_, delay) => !delay.is_zero(),
-        Fault::SlowNet(_, SlowNet { delay, bytes_per_s, loss }) => {
-            !delay.is_zero() || bytes_per_s.is_some() || *loss > 0.0
-        }
+        Fault::SlowNet(
+            _,
+            SlowNet {
+                delay,
+                bytes_per_s,
+                loss,
+            },
+        ) => !delay.is_zero() || bytes_per_s.is_some() || *loss > 0.0,
         Fault::ResizeDisk(_, space) => space.is_some(),
         _ => true,
     }
@@ -80,7 +85,8 @@ impl World {
     pub fn run_until_called_healthy(&mut self, limit: Duration) {
         let began = self.now();
         self.run_until(limit, |World { verdicts, .. }| {
-            (verdicts.healthy_at < Some(began)).then(|| format!("status still says {:?}", verdicts.last))
+            (verdicts.healthy_at < Some(began))
+                .then(|| format!("status still says {:?}", verdicts.last))
         });
     }
 
@@ -98,7 +104,9 @@ impl World {
 
     pub(crate) fn look_at_status(&mut self) {
         let now = self.now();
-        let Some(next_look) = self.verdicts.next_look else { return };
+        let Some(next_look) = self.verdicts.next_look else {
+            return;
+        };
         if now >= next_look {
             self.verdicts.next_look = Some(now + LOOK_INTERVAL);
             self.ask(Request::Status, Purpose::Verdict { asked_at: now });
@@ -114,15 +122,23 @@ impl World {
     }
 
     pub(crate) fn on_query_answered(&mut self, session: SessionId, start: Start) {
-        self.verdicts.query_owed.take_if(|(_, owed, from)| (*owed, *from) == (session, start));
+        self.verdicts
+            .query_owed
+            .take_if(|(_, owed, from)| (*owed, *from) == (session, start));
     }
 
     pub(crate) fn on_verdict(&mut self, asked_at: Duration, status: &GroupStatus) {
         let mut verdict = Verdict::of(status, &Outside::default());
         // Most storms that step clocks leave some wrong, and every other claim must be true even so.
-        verdict.doubts.retain(|doubt| doubt.reason != Reason::ClockWrong);
+        verdict
+            .doubts
+            .retain(|doubt| doubt.reason != Reason::ClockWrong);
         // Nothing can know that a flush would hang until one is tried. It is enough that `status` then says so in time.
-        if verdict.doubts.iter().any(|doubt| doubt.reason == Reason::BacklogsDelayed) {
+        if verdict
+            .doubts
+            .iter()
+            .any(|doubt| doubt.reason == Reason::BacklogsDelayed)
+        {
             self.verdicts.acks_owed.clear();
         }
         let last_fault_at = self.verdicts.last_fault_at;
@@ -147,16 +163,29 @@ impl World {
 
     /// With fewer, the loss of two disks would stop a log even if it lost nothing.
     fn check_voters(&self, status: &GroupStatus) {
-        let replicas = self.machines.values().flat_map(|it| it.running()).flat_map(|it| it.server.logs());
-        let trusted = Vec::from_iter(replicas.filter(|(_, seen)| seen.replica.trusted).map(|(log, _)| log));
+        let replicas = self
+            .machines
+            .values()
+            .flat_map(|it| it.running())
+            .flat_map(|it| it.server.logs());
+        let trusted = Vec::from_iter(
+            replicas
+                .filter(|(_, seen)| seen.replica.trusted)
+                .map(|(log, _)| log),
+        );
         for (log, _) in &status.logs {
             let count = trusted.iter().filter(|it| *it == log).count();
-            assert!(count >= REPLICAS, "two disks may be lost, says status, but {log} has {count} replicas");
+            assert!(
+                count >= REPLICAS,
+                "two disks may be lost, says status, but {log} has {count} replicas"
+            );
         }
     }
 
     fn check_safe_to_wipe(&mut self, status: &GroupStatus) {
-        let Some(id) = self.servers().into_iter().choose(&mut self.rng) else { return };
+        let Some(id) = self.servers().into_iter().choose(&mut self.rng) else {
+            return;
+        };
         if health::objections(status, &[id].into(), Removal::Wipe, 1).is_empty() {
             self.trace(format_args!("it is said to be safe to wipe server {id}"));
             self.gone.insert(id);
@@ -168,9 +197,16 @@ impl World {
     /// Goes by what the disks really hold, however many have been lost already.
     fn check_spare_disks(&mut self, logs: impl Iterator<Item = LogId>, spare: usize) {
         let may_hide_damage = |(id, life): &(&ServerId, &u32)| {
-            self.machines[id].is_damaged && self.machines[id].life == **life && !self.gone.contains(id)
+            self.machines[id].is_damaged
+                && self.machines[id].life == **life
+                && !self.gone.contains(id)
         };
-        let excused = self.verdicts.damaged_in.iter().filter(may_hide_damage).count();
+        let excused = self
+            .verdicts
+            .damaged_in
+            .iter()
+            .filter(may_hide_damage)
+            .count();
         let lost = mem::replace(&mut self.disks_lost, SPARE_REPLICAS - spare + excused);
         for log in logs {
             if let LogId::Shard(shard) = log {
@@ -186,23 +222,53 @@ impl World {
         for (index, van) in self.fleet.iter().enumerate() {
             let acked = self.promises.acked(van.vehicle.session());
             if acked < van.due && since >= van.offline_until && !self.revoked.contains(&index) {
-                self.verdicts.acks_owed.entry(index).or_insert(AckOwed { since, acked, datagrams });
+                self.verdicts.acks_owed.entry(index).or_insert(AckOwed {
+                    since,
+                    acked,
+                    datagrams,
+                });
             }
         }
-        if let Some(session) = self.fleet.iter().map(|van| van.vehicle.session()).choose(&mut self.rng) {
+        if let Some(session) = self
+            .fleet
+            .iter()
+            .map(|van| van.vehicle.session())
+            .choose(&mut self.rng)
+        {
             let start = Start::From(self.rng.random_range(0..=self.promises.acked(session)));
-            self.verdicts.query_owed.get_or_insert((since, session, start));
+            self.verdicts
+                .query_owed
+                .get_or_insert((since, session, start));
         }
     }
 
     fn collect_acks(&mut self) {
-        let Self { verdicts, promises, fleet, agenda, .. } = self;
+        let Self {
+            verdicts,
+            promises,
+            fleet,
+            agenda,
+            ..
+        } = self;
         verdicts
             .acks_owed
             .retain(|&index, owed| promises.acked(fleet[index].vehicle.session()) == owed.acked);
-        for (&index, AckOwed { since, datagrams, .. }) in &verdicts.acks_owed {
-            let sent = promises.captured[*datagrams..].iter().filter(|it| it.vehicle == index).count();
-            let limit = if sent > MAX_UNANSWERED_DATAGRAMS { SERVED_WITHIN } else { ACKED_WITHIN };
+        for (
+            &index,
+            AckOwed {
+                since, datagrams, ..
+            },
+        ) in &verdicts.acks_owed
+        {
+            let sent = promises.captured[*datagrams..]
+                .iter()
+                .filter(|it| it.vehicle == index)
+                .count();
+            let limit = if sent > MAX_UNANSWERED_DATAGRAMS {
+                SERVED_WITHIN
+            } else {
+                ACKED_WITHIN
+            };
             assert!(
                 agenda.now < *since + limit,
                 "healthy at {since:?}, but {sent} datagrams from vehicle {index} have since saved nothing"

@@ -8,8 +8,8 @@ use std::{
     time::Duration,
 };
 
-use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{Addresses, Directory, Layout, LogId, Member, ServerId, Site, SiteId};
+use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use server::{Counters, Health, Request, Start};
@@ -149,28 +149,54 @@ pub struct World {
 }
 
 pub(crate) fn site(id: SiteId) -> Site {
-    Site { name: format!("site-{id}"), location: [id.0.into(), 0.0] }
+    Site {
+        name: format!("site-{id}"),
+        location: [id.0.into(), 0.0],
+    }
 }
 
 pub(crate) fn member(id: ServerId, site: SiteId) -> Member {
     // Nothing is sent to them, but they give the directory its real size.
-    let [vehicles, peers, api] = [7400, 7401, 7402].map(|port| format!("10.{site}.0.{}:{port}", id.0 % 256));
-    let addresses = Addresses { vehicles, peers, api };
-    Member { name: format!("server-{id}"), site, addresses, draining: false }
+    let [vehicles, peers, api] =
+        [7400, 7401, 7402].map(|port| format!("10.{site}.0.{}:{port}", id.0 % 256));
+    let addresses = Addresses {
+        vehicles,
+        peers,
+        api,
+    };
+    Member {
+        name: format!("server-{id}"),
+        site,
+        addresses,
+        draining: false,
+    }
 }
 
 impl World {
     pub fn new(seed: u64, shape: Shape) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let successor = root_key(1).public();
-        let (root, secret) = (RootKey::from_seed(&rng.random()), GroupSecret::random(&mut rng));
+        let (root, secret) = (
+            RootKey::from_seed(&rng.random()),
+            GroupSecret::random(&mut rng),
+        );
         let sites = (1..).map(SiteId).zip(&shape.servers_in_sites);
-        let homes = sites.clone().flat_map(|(site, &servers)| (0..servers).map(move |_| site));
-        let machine = |(id, site)| (id, Machine::new(site, Disk::new(seed, id, shape.longest_sync_ms)));
+        let homes = sites
+            .clone()
+            .flat_map(|(site, &servers)| (0..servers).map(move |_| site));
+        let machine = |(id, site)| {
+            (
+                id,
+                Machine::new(site, Disk::new(seed, id, shape.longest_sync_ms)),
+            )
+        };
         let machines: BTreeMap<_, _> = (1..).map(ServerId).zip(homes).map(machine).collect();
-        let members = machines.iter().map(|(&id, machine)| (id, member(id, machine.site))).collect();
-        let layout =
-            Layout::found(sites.map(|(id, _)| (id, site(id))).collect(), members).expect("it is big enough");
+        let members = machines
+            .iter()
+            .map(|(&id, machine)| (id, member(id, machine.site)))
+            .collect();
+        let layout = Layout::found(sites.map(|(id, _)| (id, site(id))).collect(), members)
+            .expect("it is big enough");
 
         let schedule = Schedule {
             founded: GroupTime(0) + FOUNDED,
@@ -186,9 +212,15 @@ impl World {
         let enroll = |nth: usize| {
             // Its top bits spread the vehicles over the parts of a segment.
             let within_shard = (nth as u64 % 8 * 3 % 8) << 45 | nth as u64;
-            let session =
-                SessionId::new(layout.shard_ids().choose(&mut rng).expect("there are shards"), within_shard);
-            let credentials = root.enroll(session, Secret::random(&mut rng), *seeds.handshake_key());
+            let session = SessionId::new(
+                layout
+                    .shard_ids()
+                    .choose(&mut rng)
+                    .expect("there are shards"),
+                within_shard,
+            );
+            let credentials =
+                root.enroll(session, Secret::random(&mut rng), *seeds.handshake_key());
             let vehicle = Vehicle::new(credentials, MemoryOutbox::new(usize::MAX));
             let period = ms([5000, 1000, 100, 1000, 5000, 300, 30_000, 2000][nth % 8]);
             Van {
@@ -202,7 +234,10 @@ impl World {
             }
         };
         let fleet: Vec<Van> = (0..shape.vehicles).map(enroll).collect();
-        let readers = fleet.iter().map(|van| Reader::new(van.vehicle.session().shard())).collect();
+        let readers = fleet
+            .iter()
+            .map(|van| Reader::new(van.vehicle.session().shard()))
+            .collect();
 
         let (format, cut_bytes) = (Directory::FORMAT, shape.cut_bytes);
         let mut world = Self {
@@ -255,7 +290,10 @@ impl World {
             fleet,
             readers,
         };
-        world.promises.clocks_right.push(Duration::ZERO..Duration::MAX);
+        world
+            .promises
+            .clocks_right
+            .push(Duration::ZERO..Duration::MAX);
         world.promises.rekey_period = world.shape.rekey_period;
         world.promises.ticket_life = world.shape.seed_period * Schedule::TICKET_SEEDS;
         if let Some(age) = world.shape.retention {
@@ -273,7 +311,9 @@ impl World {
     /// Turns retention on, which may be done once.
     pub fn retain(&mut self, age: Duration) {
         (self.shape.retention, self.promises.retention) = (Some(age), Some(age));
-        self.command(Request::Retain { age_s: Some(age.as_secs()) });
+        self.command(Request::Retain {
+            age_s: Some(age.as_secs()),
+        });
     }
 
     pub fn now(&self) -> Duration {
@@ -296,7 +336,9 @@ impl World {
             let timer = self.threads.next_timer().filter(|at| *at <= until);
             let event = self.agenda.next(timer.unwrap_or(until));
             self.threads.advance_to(self.agenda.now);
-            let Some(event) = event else { if timer.is_none() { return } else { continue } };
+            let Some(event) = event else {
+                if timer.is_none() { return } else { continue }
+            };
             match event {
                 Event::Frame { from, to, frame } => self.feed(to, Input::Frame(from, frame)),
                 Event::Input { server, life, .. } if self.machines[&server].life != life => {}
@@ -307,7 +349,11 @@ impl World {
                     faults.remove(faults.iter().position(|it| *it == fault).expect("it began"));
                 }
                 Event::Turn(server) => self.turn(server),
-                Event::ToServer { server, datagram, replayed } => self.deliver(server, datagram, replayed),
+                Event::ToServer {
+                    server,
+                    datagram,
+                    replayed,
+                } => self.deliver(server, datagram, replayed),
                 Event::ToVehicle { vehicle, datagram } => self.on_reply(vehicle, &datagram),
                 Event::ReportDue(vehicle) => self.report_due(vehicle),
                 Event::VehicleWakes(vehicle) => self.wake(vehicle),
@@ -338,8 +384,12 @@ impl World {
     pub fn run_until_acked(&mut self, limit: Duration) -> Duration {
         let due: Vec<_> = self.fleet.iter().map(|van| van.due).collect();
         self.run_until(limit, |world| {
-            let mut vans =
-                world.fleet.iter().zip(&due).enumerate().filter(|(index, _)| !world.revoked.contains(index));
+            let mut vans = world
+                .fleet
+                .iter()
+                .zip(&due)
+                .enumerate()
+                .filter(|(index, _)| !world.revoked.contains(index));
             let (_, (van, _)) =
                 vans.find(|(_, (van, due))| van.due - (van.vehicle.outbox().len() as u64) < **due)?;
             Some(format!(
@@ -365,48 +415,67 @@ impl World {
                 if let Some(command) = world.operator.commands.values().next() {
                     return Some(format!("{command:?} is unfinished"));
                 }
-                if let Some(id) = world.servers().into_iter().find(|id| !world.machines[id].is_healthy()) {
+                if let Some(id) = world
+                    .servers()
+                    .into_iter()
+                    .find(|id| !world.machines[id].is_healthy())
+                {
                     return Some(format!(
                         "server {id} is {:?}",
                         world.machines[&id].running().map(|it| it.server.health())
                     ));
                 }
                 world.ask_status();
-                let Some(status) = &world.operator.status else { return Some("status has no answer".into()) };
+                let Some(status) = &world.operator.status else {
+                    return Some("status has no answer".into());
+                };
                 status.logs.iter().find_map(|(log, seen)| {
                     let placement = status.layout.placement(*log).expect("it is in the layout");
                     let is_whole = seen.as_ref().is_some_and(|seen| {
-                        let followers =
-                            seen.replica.followers.iter().filter(|it| it.live && it.trusted && it.caught_up);
+                        let followers = seen
+                            .replica
+                            .followers
+                            .iter()
+                            .filter(|it| it.live && it.trusted && it.caught_up);
                         seen.replica.trusted
                             && followers.count() == 4
                             && seen.history.segments_to_repair == 0
                             && placement.holders.is_disjoint(&world.gone)
                     });
-                    (!is_whole || placement.is_moving()).then(|| format!("{log} is {placement:?}, {seen:?}"))
+                    (!is_whole || placement.is_moving())
+                        .then(|| format!("{log} is {placement:?}, {seen:?}"))
                 })
             }),
         );
         self.disks_lost -= lost;
-        self.machines.values_mut().for_each(|machine| machine.is_damaged = false);
+        self.machines
+            .values_mut()
+            .for_each(|machine| machine.is_damaged = false);
         self.now() - began
     }
 
     /// Reads every session and the whole feed, and looks for every acknowledged report on the disks.
     pub fn audit(&mut self) {
-        self.founding.layout.shard_ids().for_each(|shard| self.check_copies(shard));
+        self.founding
+            .layout
+            .shard_ids()
+            .for_each(|shard| self.check_copies(shard));
         self.audit_queries();
         self.audit_feed();
     }
 
     pub fn audit_queries(&mut self) {
         let sessions = self.fleet.iter().map(|van| van.vehicle.session());
-        let acked: BTreeMap<_, _> = sessions.map(|session| (session, self.promises.acked(session))).collect();
+        let acked: BTreeMap<_, _> = sessions
+            .map(|session| (session, self.promises.acked(session)))
+            .collect();
         self.operator.audited = acked.keys().map(|&session| (session, 0)).collect();
         self.run_until(Duration::from_secs(60), |world| {
             let mut unread = world.operator.audited.clone();
             unread.retain(|session, read| *read < acked[session]);
-            unread.iter().for_each(|(&session, &read)| world.query(session, Start::From(read)));
+            unread
+                .iter()
+                .for_each(|(&session, &read)| world.query(session, Start::From(read)));
             (!unread.is_empty()).then(|| format!("the audit has read only {unread:?}"))
         });
     }
@@ -436,7 +505,8 @@ impl World {
 
     /// How many of a vehicle's reports some datagram has said were saved now.
     pub fn acceptances(&self, vehicle: usize) -> usize {
-        self.promises.acceptances(self.fleet[vehicle].vehicle.session())
+        self.promises
+            .acceptances(self.fleet[vehicle].vehicle.session())
     }
 
     /// How many of a vehicle's reports have been acknowledged, whether as new or as repeats.
@@ -455,14 +525,18 @@ impl World {
 
     /// How far ahead of its ack a vehicle's last report is dated, once an audit has read it.
     pub fn last_date_error_ms(&self, vehicle: usize) -> i64 {
-        self.promises.last_date_error_ms(self.fleet[vehicle].vehicle.session())
+        self.promises
+            .last_date_error_ms(self.fleet[vehicle].vehicle.session())
     }
 
     /// Puts most wall clocks right in a whole group, and from soon after holds new reports to true dates.
     pub(crate) fn mend_clocks(&mut self) {
         let servers = self.servers();
-        let most = servers.iter().choose_multiple(&mut self.rng, servers.len() / 2 + 1);
-        most.into_iter().for_each(|&id| self.inflict(crate::Fault::WallClock(id, 0)));
+        let most = servers
+            .iter()
+            .choose_multiple(&mut self.rng, servers.len() / 2 + 1);
+        most.into_iter()
+            .for_each(|&id| self.inflict(crate::Fault::WallClock(id, 0)));
         self.run_for(DATES_MENDED_WITHIN);
         let began = self.now();
         self.run_for(Duration::from_secs(2));
@@ -499,7 +573,10 @@ impl World {
 
     /// Whether it has been found slow, even if it must stay in the routes.
     pub fn is_slow(&self, server: ServerId) -> bool {
-        self.machines[&server].process.as_ref().is_some_and(|process| process.server.slowness().is_some())
+        self.machines[&server]
+            .process
+            .as_ref()
+            .is_some_and(|process| process.server.slowness().is_some())
     }
 
     /// `None` unless it has a process.
@@ -514,23 +591,35 @@ impl World {
 
     /// The epoch that each of a server's shards gives its sessions.
     pub fn epochs_offered_by(&self, server: ServerId) -> Vec<wire::Epoch> {
-        let logs = self.machines[&server].process.iter().flat_map(|process| process.server.logs());
+        let logs = self.machines[&server]
+            .process
+            .iter()
+            .flat_map(|process| process.server.logs());
         logs.filter_map(|(_, status)| status.epoch).collect()
     }
 
     /// How many logs a server believes that it leads.
     pub fn logs_led_by(&self, server: ServerId) -> usize {
-        let logs = self.machines[&server].process.iter().flat_map(|process| process.server.logs());
-        logs.filter(|(_, status)| status.replica.leader == Some(server)).count()
+        let logs = self.machines[&server]
+            .process
+            .iter()
+            .flat_map(|process| process.server.logs());
+        logs.filter(|(_, status)| status.replica.leader == Some(server))
+            .count()
     }
 
     /// The latest that any live process has.
     pub fn directory(&self) -> &Directory {
-        self.directories().max_by_key(|directory| directory.version).unwrap_or(&self.founding)
+        self.directories()
+            .max_by_key(|directory| directory.version)
+            .unwrap_or(&self.founding)
     }
 
     pub fn oldest_directory_version(&self) -> u64 {
-        self.directories().map(|directory| directory.version).min().unwrap_or(0)
+        self.directories()
+            .map(|directory| directory.version)
+            .min()
+            .unwrap_or(0)
     }
 
     fn directories(&self) -> impl Iterator<Item = &Directory> {
@@ -545,12 +634,18 @@ impl World {
     }
 
     pub fn holders(&self, log: LogId) -> Vec<ServerId> {
-        self.directory().layout.placement(log).into_iter().flat_map(|it| it.holders.clone()).collect()
+        self.directory()
+            .layout
+            .placement(log)
+            .into_iter()
+            .flat_map(|it| it.holders.clone())
+            .collect()
     }
 
     /// Those of a vehicle's shard. The first leads until something happens to it.
     pub fn founders_of(&self, vehicle: usize) -> [ServerId; 5] {
-        self.founding.layout.shards[usize::from(self.fleet[vehicle].vehicle.session().shard().0)].founders
+        self.founding.layout.shards[usize::from(self.fleet[vehicle].vehicle.session().shard().0)]
+            .founders
     }
 
     pub fn shard_servers(&self, vehicle: usize) -> Vec<ServerId> {
@@ -558,7 +653,11 @@ impl World {
     }
 
     fn trace_servers(&self) {
-        for (id, process) in self.machines.iter().flat_map(|(id, it)| Some((id, it.process.as_ref()?))) {
+        for (id, process) in self
+            .machines
+            .iter()
+            .flat_map(|(id, it)| Some((id, it.process.as_ref()?)))
+        {
             let server = &process.server;
             self.trace(format_args!(
                 "server {id} is {:?}, and dropped {:?}",

@@ -14,7 +14,13 @@ const fn seconds(seconds: u64) -> Duration {
 }
 
 fn archiving(seed: u64) -> World {
-    let mut world = World::new(seed, Shape { cut_bytes: 16 << 10, ..Shape::calm(3, 2, VEHICLES) });
+    let mut world = World::new(
+        seed,
+        Shape {
+            cut_bytes: 16 << 10,
+            ..Shape::calm(3, 2, VEHICLES)
+        },
+    );
     world.run_until_whole(seconds(10));
     world.set_archive(Archive::new("first".into(), 3));
     world.is_reporting = true;
@@ -22,7 +28,9 @@ fn archiving(seed: u64) -> World {
 }
 
 fn acked(world: &World) -> usize {
-    (0..VEHICLES).map(|vehicle| world.acked(vehicle) as usize).sum()
+    (0..VEHICLES)
+        .map(|vehicle| world.acked(vehicle) as usize)
+        .sum()
 }
 
 /// Stops reporting, and waits until every report is in the archive once, and in no server's history.
@@ -30,10 +38,15 @@ fn drain(world: &mut World) {
     world.is_reporting = false;
     world.run_until_acked(seconds(20));
     world.run_until(seconds(400), |world| {
-        let local = world.servers().into_iter().map(|server| world.pieces_on(server).len()).sum::<usize>();
+        let local = world
+            .servers()
+            .into_iter()
+            .map(|server| world.pieces_on(server).len())
+            .sum::<usize>();
         let (archived, saved) = (world.reports_in_archive(), acked(world));
-        (local > 0 || archived != saved)
-            .then(|| format!("{archived} of {saved} reports are archived, and {local} files are local"))
+        (local > 0 || archived != saved).then(|| {
+            format!("{archived} of {saved} reports are archived, and {local} files are local")
+        })
     });
     world.audit();
 }
@@ -45,7 +58,10 @@ fn all_history_ends_up_in_the_archive_uploaded_once_and_is_read_from_there() {
     drain(&mut world);
 
     let (objects, uploads) = world.objects_and_uploads();
-    assert!(objects > 0 && objects as u64 == uploads, "{uploads} uploads made {objects} objects");
+    assert!(
+        objects > 0 && objects as u64 == uploads,
+        "{uploads} uploads made {objects} objects"
+    );
     for server in [1, 4].map(ServerId) {
         world.inflict(Fault::Restart(server, OnDisk::Empty));
     }
@@ -64,7 +80,9 @@ fn while_the_store_is_of_no_use_acks_go_on_and_history_stays_local() {
     ];
     for (seed, faults) in (2..).zip(faults) {
         let mut world = archiving(seed);
-        faults.iter().for_each(|fault| world.inflict(Fault::Store(*fault, seconds(60))));
+        faults
+            .iter()
+            .for_each(|fault| world.inflict(Fault::Store(*fault, seconds(60))));
         for _ in 0..10 {
             world.run_for(seconds(4));
             world.run_until_acked(seconds(1));
@@ -79,11 +97,22 @@ fn while_the_store_is_of_no_use_acks_go_on_and_history_stays_local() {
 /// then lack a part, and the newer ones cannot be sealed.
 #[test]
 fn history_is_archived_while_the_holder_of_a_part_is_away() {
-    let mut world = World::new(7, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, VEHICLES) });
+    let mut world = World::new(
+        7,
+        Shape {
+            cut_bytes: 4 << 10,
+            ..Shape::calm(5, 1, VEHICLES)
+        },
+    );
     world.run_until_whole(seconds(10));
     world.is_reporting = true;
     world.run_for(seconds(10));
-    let has_a_part = |server: &ServerId| world.pieces_on(*server).iter().any(|(_, id)| id.piece.is_part());
+    let has_a_part = |server: &ServerId| {
+        world
+            .pieces_on(*server)
+            .iter()
+            .any(|(_, id)| id.piece.is_part())
+    };
     let holder = (1..=5).map(ServerId).find(has_a_part).unwrap();
     world.inflict(Fault::Kill(holder));
     world.run_for(seconds(10));
@@ -118,7 +147,9 @@ fn retention_empties_the_archive() {
     drain(&mut world);
 
     world.retain(seconds(5));
-    world.run_until(seconds(60), |world| (world.reports_in_archive() > 0).then(|| "reports are left".into()));
+    world.run_until(seconds(60), |world| {
+        (world.reports_in_archive() > 0).then(|| "reports are left".into())
+    });
     world.audit();
 }
 
@@ -128,19 +159,32 @@ fn expire_everything(world: &mut World, outage: Duration) {
     world.run_for(seconds(20));
     world.inflict(Fault::Store(StoreFault::Down, outage));
     world.retain(seconds(5));
-    world.run_until(seconds(60), |world| Some(format!("{} is left", world.names_in_archive().first()?)));
+    world.run_until(seconds(60), |world| {
+        Some(format!("{} is left", world.names_in_archive().first()?))
+    });
 }
 
 #[test]
 fn retention_leaves_no_receipt_of_an_upload_that_was_never_read_back() {
-    let has_receipt = |world: &World| world.names_in_archive().iter().any(|name| name.ends_with(".receipt"));
+    let has_receipt = |world: &World| {
+        world
+            .names_in_archive()
+            .iter()
+            .any(|name| name.ends_with(".receipt"))
+    };
     let mut world = archiving(21);
     world.run_for(seconds(10));
     while !has_receipt(&world) {
         world.run_for(Duration::from_millis(5));
     }
-    world.servers().into_iter().for_each(|server| world.inflict(Fault::Kill(server)));
-    world.servers().into_iter().for_each(|server| world.inflict(Fault::Restart(server, OnDisk::Kept)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|server| world.inflict(Fault::Kill(server)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|server| world.inflict(Fault::Restart(server, OnDisk::Kept)));
     drain(&mut world);
 
     expire_everything(&mut world, Duration::ZERO);
@@ -158,21 +202,31 @@ fn what_expires_while_the_store_is_down_is_deleted_soon_after_it_is_back() {
 /// The command is repeated until all shards say together that it is done, so none may go back on its word.
 #[test]
 fn a_command_to_compact_does_not_wait_for_compactions_that_the_archiver_asks_for_later() {
-    let mut world = World::new(23, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, VEHICLES) });
+    let mut world = World::new(
+        23,
+        Shape {
+            cut_bytes: 4 << 10,
+            ..Shape::calm(5, 1, VEHICLES)
+        },
+    );
     world.run_until_whole(seconds(10));
     world.set_archive(Archive::new("first".into(), 3));
     world.is_reporting = true;
     world.run_for(seconds(5));
     let compact = |world: &mut World| {
         world.command(Request::Compact { id: 1 });
-        let ailment = |world: &mut World| (!world.has_done_all_commands()).then(|| "it is unfinished".into());
+        let ailment =
+            |world: &mut World| (!world.has_done_all_commands()).then(|| "it is unfinished".into());
         world.run_until(seconds(30), ailment);
     };
     compact(&mut world);
     drain(&mut world);
 
     // Later flushes can be neither compacted nor uploaded.
-    let space = DiskSpace { total_bytes: 1 << 30, free_bytes: 280 << 20 };
+    let space = DiskSpace {
+        total_bytes: 1 << 30,
+        free_bytes: 280 << 20,
+    };
     world.inflict(Fault::ResizeDisk(ServerId(1), Some(space)));
     world.inflict(Fault::Store(StoreFault::Down, seconds(60)));
     world.is_reporting = true;

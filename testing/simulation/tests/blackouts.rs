@@ -26,19 +26,33 @@ fn report(world: &mut World, vehicles: usize) -> u64 {
 }
 
 fn set_clocks(world: &mut World, offset_s: i64) {
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::WallClock(id, offset_s)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::WallClock(id, offset_s)));
 }
 
 fn black_out(world: &mut World, lasts: Duration) {
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
     world.run_for(lasts);
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_until_whole(MINUTE);
 }
 
 /// Of the first vehicle's shard.
 fn step(world: &World) -> u16 {
-    world.epochs_offered_by(world.founders_of(0)[0]).iter().map(|epoch| epoch.step).max().unwrap()
+    world
+        .epochs_offered_by(world.founders_of(0)[0])
+        .iter()
+        .map(|epoch| epoch.step)
+        .max()
+        .unwrap()
 }
 
 #[test]
@@ -59,9 +73,21 @@ fn reports_go_on_without_a_handshake_and_tickets_are_renewed_a_few_at_a_time() {
         }
         hellos_by_minute.push((world.hellos_sent() - before) as usize);
     }
-    assert_eq!(step(&world) - first_step, 16, "no ticket outlives 16 steps, and then they stop");
-    assert!(hellos_by_minute.iter().sum::<usize>() >= VEHICLES, "{hellos_by_minute:?}");
-    assert!(hellos_by_minute.iter().all(|&hellos| hellos <= VEHICLES / 3), "{hellos_by_minute:?}");
+    assert_eq!(
+        step(&world) - first_step,
+        16,
+        "no ticket outlives 16 steps, and then they stop"
+    );
+    assert!(
+        hellos_by_minute.iter().sum::<usize>() >= VEHICLES,
+        "{hellos_by_minute:?}"
+    );
+    assert!(
+        hellos_by_minute
+            .iter()
+            .all(|&hellos| hellos <= VEHICLES / 3),
+        "{hellos_by_minute:?}"
+    );
 }
 
 /// The first seconds count double, since vehicles' retries grow further apart.
@@ -70,9 +96,15 @@ fn every_server_is_back_in_the_routes_within_a_second_of_its_start() {
     for stop in [Fault::Kill, Fault::CutPower] {
         let mut world = running(Shape::calm(5, 3, 1));
         world.run_for(10 * SECOND);
-        world.servers().into_iter().for_each(|id| world.inflict(stop(id)));
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(stop(id)));
         world.run_for(SECOND);
-        world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
         world.run_for(SECOND);
         assert!(world.servers().into_iter().all(|id| world.is_healthy(id)));
     }
@@ -98,7 +130,10 @@ fn a_key_from_before_a_blackout_gets_no_grace() {
 /// The vehicle's time is right, and so 20 s ahead of the group's. If it kept that, it would begin each key early.
 #[test]
 fn a_vehicle_goes_back_with_group_time_and_so_uses_no_key_early() {
-    let mut world = running(Shape { rekey_period: 30 * SECOND, ..Shape::calm(5, 1, 1) });
+    let mut world = running(Shape {
+        rekey_period: 30 * SECOND,
+        ..Shape::calm(5, 1, 1)
+    });
     set_clocks(&mut world, -20);
     black_out(&mut world, 20 * SECOND);
     for _ in 0..40 {
@@ -120,7 +155,11 @@ fn tickets_end_at_once_when_wall_clocks_show_that_group_time_missed_over_a_minut
             set_clocks(&mut world, 0);
             world.run_for(6 * SECOND);
         }
-        assert_eq!(report(&mut world, 1) > 0, are_ended, "{times} of {lasts_s} s");
+        assert_eq!(
+            report(&mut world, 1) > 0,
+            are_ended,
+            "{times} of {lasts_s} s"
+        );
     }
 }
 
@@ -128,14 +167,28 @@ fn tickets_end_at_once_when_wall_clocks_show_that_group_time_missed_over_a_minut
 fn a_blackout_that_only_three_cut_off_servers_saw_costs_other_shards_no_key() {
     let mut world = running(Shape::calm(5, 3, 1));
     let (voters, first_step) = (world.shard_servers(0), step(&world));
-    let (three, others): (Vec<_>, _) = world.servers().into_iter().partition(|id| id.0 % 3 == 0 && id.0 <= 9);
+    let (three, others): (Vec<_>, _) = world
+        .servers()
+        .into_iter()
+        .partition(|id| id.0 % 3 == 0 && id.0 <= 9);
     assert!(three.iter().all(|id| !voters.contains(id)));
 
     let (from, lasts) = (three.clone(), 15 * SECOND);
-    world.inflict(Fault::Partition { from, to: others, lasts, one_way: false, stalls: false });
-    three.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.inflict(Fault::Partition {
+        from,
+        to: others,
+        lasts,
+        one_way: false,
+        stalls: false,
+    });
+    three
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_for(14 * SECOND);
-    assert!(world.time_of(three[0]).is_some(), "they began no era, so this shows nothing");
+    assert!(
+        world.time_of(three[0]).is_some(),
+        "they began no era, so this shows nothing"
+    );
     world.run_until_whole(MINUTE);
     assert_eq!(step(&world), first_step);
 }

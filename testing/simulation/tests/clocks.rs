@@ -12,18 +12,29 @@ const AGE: Duration = Duration::from_secs(120);
 const CORRECTED_WITHIN: Duration = Duration::from_secs(4);
 
 fn running() -> World {
-    let shape = Shape { retention: Some(AGE), rekey_period: Duration::from_secs(30), ..Shape::calm(3, 2, 4) };
+    let shape = Shape {
+        retention: Some(AGE),
+        rekey_period: Duration::from_secs(30),
+        ..Shape::calm(3, 2, 4)
+    };
     let mut world = World::new(1, shape);
     world.run_until_whole(Duration::from_secs(10));
     world
 }
 
 fn set_clocks(world: &mut World, count: usize, offset_s: i64) {
-    world.servers().into_iter().take(count).for_each(|id| world.inflict(Fault::WallClock(id, offset_s)));
+    world
+        .servers()
+        .into_iter()
+        .take(count)
+        .for_each(|id| world.inflict(Fault::WallClock(id, offset_s)));
 }
 
 fn cold_start(world: &mut World) {
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_until_whole(Duration::from_secs(15));
 }
 
@@ -45,7 +56,10 @@ fn dates_follow_most_clocks_after_a_cold_start_with(offset_s: i64) {
 
     set_clocks(&mut world, 3, 0);
     world.run_for(CORRECTED_WITHIN);
-    assert!(error_of_a_new_date_s(&mut world).abs_diff(offset_s) <= 2, "half the clocks are not most");
+    assert!(
+        error_of_a_new_date_s(&mut world).abs_diff(offset_s) <= 2,
+        "half the clocks are not most"
+    );
     set_clocks(&mut world, 4, 0);
     world.run_for(CORRECTED_WITHIN);
     assert_eq!(error_of_a_new_date_s(&mut world), 0);
@@ -55,7 +69,11 @@ fn dates_follow_most_clocks_after_a_cold_start_with(offset_s: i64) {
 
     world.run_for(AGE + Duration::from_secs(30));
     error_of_a_new_date_s(&mut world);
-    assert_eq!(world.expired(0), 5, "every report is now old, whatever its date");
+    assert_eq!(
+        world.expired(0),
+        5,
+        "every report is now old, whatever its date"
+    );
 }
 
 #[test]
@@ -72,7 +90,10 @@ fn dates_come_right_and_reports_last_their_age_after_a_cold_start_with_slow_cloc
 fn a_leap_of_one_monotonic_clock_leaves_dates_right() {
     let mut world = running();
 
-    world.inflict(Fault::ClockLeap(world.founders_of(0)[0], Duration::from_secs(3600)));
+    world.inflict(Fault::ClockLeap(
+        world.founders_of(0)[0],
+        Duration::from_secs(3600),
+    ));
     world.run_for(3 * CORRECTED_WITHIN);
 
     assert!(error_of_a_new_date_s(&mut world).abs() <= 2);
@@ -81,11 +102,24 @@ fn a_leap_of_one_monotonic_clock_leaves_dates_right() {
 /// The frames carry the time at which they were sent, so the blackout that followed them would go uncounted.
 #[test]
 fn frames_that_were_held_up_do_not_carry_an_era_across_a_blackout() {
-    let mut world = World::new(1, Shape { rekey_period: Duration::from_secs(30), ..Shape::calm(3, 2, 1) });
+    let mut world = World::new(
+        1,
+        Shape {
+            rekey_period: Duration::from_secs(30),
+            ..Shape::calm(3, 2, 1)
+        },
+    );
     world.run_until_whole(Duration::from_secs(10));
     let holders = world.shard_servers(0);
-    let outsider = world.servers().into_iter().find(|id| !holders.contains(id)).unwrap();
-    let (lasts, heals_at) = (Duration::from_secs(90), world.now() + Duration::from_secs(90));
+    let outsider = world
+        .servers()
+        .into_iter()
+        .find(|id| !holders.contains(id))
+        .unwrap();
+    let (lasts, heals_at) = (
+        Duration::from_secs(90),
+        world.now() + Duration::from_secs(90),
+    );
 
     // The outsider keeps the first era, while the others begin one that is well ahead of it.
     world.inflict(Fault::Partition {
@@ -96,13 +130,19 @@ fn frames_that_were_held_up_do_not_carry_an_era_across_a_blackout() {
         stalls: true,
     });
     set_clocks(&mut world, 6, 1020);
-    holders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    holders
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_for(Duration::from_secs(8));
     world.push_reports(0, 1);
     world.run_until_acked(Duration::from_secs(10));
-    holders.iter().for_each(|&id| world.inflict(Fault::CutPower(id)));
+    holders
+        .iter()
+        .for_each(|&id| world.inflict(Fault::CutPower(id)));
     world.run_for(heals_at - world.now() + Duration::from_secs(1));
-    holders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    holders
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_until_whole(Duration::from_secs(10));
 
     // The world objects if the last packet is acknowledged, since its key is long dead.
@@ -117,13 +157,27 @@ fn frames_that_were_held_up_do_not_carry_an_era_across_a_blackout() {
 fn time_that_a_blackout_lost_ages_no_later_report_when_a_survivor_brings_it_back() {
     let mut world = running();
     let holders = world.shard_servers(0);
-    let outsider = world.servers().into_iter().find(|id| !holders.contains(id)).unwrap();
+    let outsider = world
+        .servers()
+        .into_iter()
+        .find(|id| !holders.contains(id))
+        .unwrap();
     let (from, to, lasts) = (holders.clone(), vec![outsider], Duration::from_secs(120));
-    world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: false });
-    holders.iter().for_each(|&id| world.inflict(Fault::CutPower(id)));
+    world.inflict(Fault::Partition {
+        from,
+        to,
+        lasts,
+        one_way: false,
+        stalls: false,
+    });
+    holders
+        .iter()
+        .for_each(|&id| world.inflict(Fault::CutPower(id)));
     world.run_for(Duration::from_secs(100));
     set_clocks(&mut world, 6, -100);
-    holders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    holders
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.push_reports(0, 1);
     world.run_until_acked(Duration::from_secs(15));
 
@@ -138,7 +192,11 @@ fn time_that_a_blackout_lost_ages_no_later_report_when_a_survivor_brings_it_back
 #[test]
 fn a_blackout_ages_no_report_whatever_a_shard_logs_first_after_it() {
     for seed in 0..8 {
-        let shape = Shape { retention: Some(AGE), turn: Duration::from_millis(2), ..Shape::calm(5, 1, 5) };
+        let shape = Shape {
+            retention: Some(AGE),
+            turn: Duration::from_millis(2),
+            ..Shape::calm(5, 1, 5)
+        };
         let mut world = World::new(seed, shape);
         world.run_until_whole(Duration::from_secs(10));
         (0..5).for_each(|vehicle| world.push_reports(vehicle, 1));
@@ -154,7 +212,11 @@ fn a_blackout_ages_no_report_whatever_a_shard_logs_first_after_it() {
         world.run_for(AGE / 4);
 
         world.audit();
-        assert_eq!((0..5).map(|vehicle| world.expired(vehicle)).sum::<u64>(), 0, "seed {seed}");
+        assert_eq!(
+            (0..5).map(|vehicle| world.expired(vehicle)).sum::<u64>(),
+            0,
+            "seed {seed}"
+        );
     }
 }
 
@@ -162,17 +224,35 @@ fn a_blackout_ages_no_report_whatever_a_shard_logs_first_after_it() {
 #[test]
 fn a_jump_of_group_time_in_the_middle_of_an_entry_ages_no_report() {
     for seed in 0..8 {
-        let shape = Shape { retention: Some(AGE), cut_bytes: 4 << 10, ..Shape::calm(3, 2, 12) };
+        let shape = Shape {
+            retention: Some(AGE),
+            cut_bytes: 4 << 10,
+            ..Shape::calm(3, 2, 12)
+        };
         let mut world = World::new(seed, shape);
         world.run_until_whole(Duration::from_secs(10));
         let holders = world.shard_servers(0);
-        let outsider = world.servers().into_iter().find(|id| !holders.contains(id)).unwrap();
+        let outsider = world
+            .servers()
+            .into_iter()
+            .find(|id| !holders.contains(id))
+            .unwrap();
         let (from, to, lasts) = (holders.clone(), vec![outsider], Duration::from_secs(130));
-        world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: false });
-        holders.iter().for_each(|&id| world.inflict(Fault::CutPower(id)));
+        world.inflict(Fault::Partition {
+            from,
+            to,
+            lasts,
+            one_way: false,
+            stalls: false,
+        });
+        holders
+            .iter()
+            .for_each(|&id| world.inflict(Fault::CutPower(id)));
         world.run_for(Duration::from_secs(115));
         set_clocks(&mut world, 6, -115);
-        holders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        holders
+            .iter()
+            .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
         world.is_reporting = true;
         world.run_for(Duration::from_secs(14));
         set_clocks(&mut world, 6, 0);
@@ -200,11 +280,17 @@ fn a_report_that_joins_an_entry_after_a_pause_is_not_dated_before_it_was_made() 
         (0..10).for_each(|vehicle| world.push_reports(vehicle, 1));
         world.run_for(Duration::from_millis(pause_after_ms));
 
-        world.servers().into_iter().for_each(|id| world.inflict(Fault::Pause(id)));
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::Pause(id)));
         world.run_for(Duration::from_millis(770));
         (10..20).for_each(|vehicle| world.push_reports(vehicle, 1));
         world.run_for(Duration::from_millis(40));
-        world.servers().into_iter().for_each(|id| world.inflict(Fault::Resume(id)));
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::Resume(id)));
         world.run_until_acked(Duration::from_secs(10));
     }
     // The world objects to any report that is dated well before it fell due.
@@ -217,9 +303,19 @@ fn a_report_that_joins_an_entry_after_a_pause_is_not_dated_before_it_was_made() 
 fn a_server_that_is_behind_when_it_tries_a_packet_has_not_split_the_keys() {
     let mut world = running();
     let holders = world.shard_servers(0);
-    let outsider = world.servers().into_iter().find(|id| !holders.contains(id)).unwrap();
+    let outsider = world
+        .servers()
+        .into_iter()
+        .find(|id| !holders.contains(id))
+        .unwrap();
     let (from, to, lasts) = (holders.clone(), vec![outsider], Duration::from_secs(15));
-    world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: true });
+    world.inflict(Fault::Partition {
+        from,
+        to,
+        lasts,
+        one_way: false,
+        stalls: true,
+    });
     world.inflict(Fault::ClockLeap(holders[0], Duration::from_secs(300)));
     world.run_for(Duration::from_secs(5));
     world.push_reports(0, 1);
@@ -228,7 +324,10 @@ fn a_server_that_is_behind_when_it_tries_a_packet_has_not_split_the_keys() {
     world.inflict(Fault::Pause(outsider));
     world.inflict(Fault::Spray(0));
     world.run_for(lasts);
-    let (unopened, behind) = (world.count(|it| it.dropped.values().sum()), world.time_of(outsider).unwrap());
+    let (unopened, behind) = (
+        world.count(|it| it.dropped.values().sum()),
+        world.time_of(outsider).unwrap(),
+    );
     world.inflict(Fault::Resume(outsider));
     world.run_for(Duration::from_millis(1));
 

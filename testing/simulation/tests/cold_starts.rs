@@ -12,7 +12,13 @@ const DAY_S: i64 = 86_400;
 const YEAR_S: i64 = 365 * DAY_S;
 
 fn running(seed: u64, shape: Shape) -> World {
-    let mut world = World::new(seed, Shape { rekey_period: 12 * SECOND, ..shape });
+    let mut world = World::new(
+        seed,
+        Shape {
+            rekey_period: 12 * SECOND,
+            ..shape
+        },
+    );
     world.run_until_whole(MINUTE);
     assert_serves(&mut world);
     world
@@ -26,16 +32,24 @@ fn assert_serves(world: &mut World) {
 }
 
 fn set_clocks(world: &mut World, offset_s: i64) {
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::WallClock(id, offset_s)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::WallClock(id, offset_s)));
 }
 
 fn cut_all_power(world: &mut World) {
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
     world.run_for(SECOND);
 }
 
 fn start(world: &mut World, servers: Vec<ServerId>) {
-    servers.into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    servers
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
 }
 
 fn reboot_all(world: &mut World) {
@@ -46,7 +60,13 @@ fn reboot_all(world: &mut World) {
 
 /// Five servers are left, and `dead` more that nobody has removed.
 fn after_replacing(dead: u16) -> World {
-    let mut world = running(1, Shape { replace_after: 6 * SECOND, ..Shape::calm(5, 1, 1) });
+    let mut world = running(
+        1,
+        Shape {
+            replace_after: 6 * SECOND,
+            ..Shape::calm(5, 1, 1)
+        },
+    );
     for nth in 0..dead {
         world.inflict(Fault::Add(SiteId(nth % 5 + 1)));
         world.run_until_whole(MINUTE);
@@ -86,14 +106,24 @@ fn a_shard_serves_as_soon_as_its_own_voters_are_back_though_most_servers_are_not
     start(&mut world, voters.clone());
 
     assert_serves(&mut world);
-    let others = world.servers().into_iter().filter(|id| !voters.contains(id)).collect();
+    let others = world
+        .servers()
+        .into_iter()
+        .filter(|id| !voters.contains(id))
+        .collect();
     start(&mut world, others);
     world.run_until_whole(MINUTE);
     assert_serves(&mut world);
 }
 
 fn cut(world: &mut World, from: &[ServerId], to: &[ServerId], lasts: Duration, one_way: bool) {
-    world.inflict(Fault::Partition { from: from.into(), to: to.into(), lasts, one_way, stalls: false });
+    world.inflict(Fault::Partition {
+        from: from.into(),
+        to: to.into(),
+        lasts,
+        one_way,
+        stalls: false,
+    });
 }
 
 #[test]
@@ -104,16 +134,24 @@ fn three_servers_with_fast_clocks_that_restart_while_cut_off_do_not_move_group_t
     let (before, began) = (world.time_of(others[0]).unwrap(), world.now());
 
     cut(&mut world, &three, &others, 15 * SECOND, false);
-    three.iter().for_each(|&id| world.inflict(Fault::WallClock(id, 30 * DAY_S)));
+    three
+        .iter()
+        .for_each(|&id| world.inflict(Fault::WallClock(id, 30 * DAY_S)));
     start(&mut world, three.clone());
     world.run_for(14 * SECOND);
-    assert!(world.time_of(three[0]).is_some(), "they began no era, so this shows nothing");
+    assert!(
+        world.time_of(three[0]).is_some(),
+        "they began no era, so this shows nothing"
+    );
 
     world.run_until_whole(MINUTE);
     assert_serves(&mut world);
     for id in world.servers() {
         let passed = world.time_of(id).unwrap().since(before);
-        assert!(passed.abs_diff(world.now() - began) < SECOND, "server {id} has counted {passed:?}");
+        assert!(
+            passed.abs_diff(world.now() - began) < SECOND,
+            "server {id} has counted {passed:?}"
+        );
     }
 }
 
@@ -147,7 +185,13 @@ fn a_log_that_can_do_without_a_broken_link_sends_nothing_round_it() {
     let bytes_sent = |is_broken: bool| {
         let mut world = running(1, Shape::calm(5, 1, 1));
         let [leader, follower, ..] = world.founders_of(0);
-        cut(&mut world, &[leader], &[follower], MINUTE * u32::from(is_broken), false);
+        cut(
+            &mut world,
+            &[leader],
+            &[follower],
+            MINUTE * u32::from(is_broken),
+            false,
+        );
         // The answers would outweigh the log.
         world.is_reading = false;
         world.run_for(5 * SECOND);
@@ -156,7 +200,12 @@ fn a_log_that_can_do_without_a_broken_link_sends_nothing_round_it() {
         world.run_until_acked(30 * SECOND);
         world.take_traffic()[&follower].bytes_received
     };
-    assert!(bytes_sent(true) < bytes_sent(false) * 3 / 4, "{} {}", bytes_sent(true), bytes_sent(false));
+    assert!(
+        bytes_sent(true) < bytes_sent(false) * 3 / 4,
+        "{} {}",
+        bytes_sent(true),
+        bytes_sent(false)
+    );
 }
 
 /// Peers queue frames for a server that is down. What those say of revocations is as old as they are.
@@ -166,15 +215,25 @@ fn frames_from_before_a_restart_do_not_show_a_server_that_its_revocations_are_cu
     let (restarted, others) = (ServerId(5), [1, 2, 3, 4].map(ServerId));
     let (from, to) = (others.to_vec(), vec![restarted]);
     world.inflict(Fault::Kill(restarted));
-    world.inflict(Fault::Partition { from, to, lasts: 2 * SECOND, one_way: true, stalls: true });
+    world.inflict(Fault::Partition {
+        from,
+        to,
+        lasts: 2 * SECOND,
+        one_way: true,
+        stalls: true,
+    });
     world.run_for(SECOND);
     // Nothing that they say from now on arrives.
-    others.into_iter().for_each(|id| world.inflict(Fault::Pause(id)));
+    others
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Pause(id)));
     start(&mut world, vec![restarted]);
     world.run_for(2 * SECOND);
     assert!(!world.serves_data(restarted));
 
-    others[..2].iter().for_each(|&id| world.inflict(Fault::Resume(id)));
+    others[..2]
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Resume(id)));
     world.run_for(SECOND);
     assert!(world.serves_data(restarted));
 }
@@ -212,12 +271,21 @@ fn a_server_with_an_empty_disk_and_a_slow_clock_starts_no_earlier_than_its_peers
 
         set_clocks(&mut world, -DAY_S);
         reboot_all(&mut world);
-        [1, 2].into_iter().for_each(|id| world.inflict(Fault::Restart(ServerId(id), OnDisk::Empty)));
+        [1, 2]
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::Restart(ServerId(id), OnDisk::Empty)));
 
         for _ in 0..5000 {
             world.run_for(Duration::from_millis(1));
-            let earliest = world.servers().into_iter().filter_map(|id| world.time_of(id)).min();
-            assert!(earliest.is_none_or(|time| time >= logged), "seed {seed}: {earliest:?} < {logged:?}");
+            let earliest = world
+                .servers()
+                .into_iter()
+                .filter_map(|id| world.time_of(id))
+                .min();
+            assert!(
+                earliest.is_none_or(|time| time >= logged),
+                "seed {seed}: {earliest:?} < {logged:?}"
+            );
         }
         assert_serves(&mut world);
     }

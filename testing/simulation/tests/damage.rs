@@ -11,8 +11,14 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 /// A few reports fill a file of the log, and a few dozen make a flush.
 fn small_files(seed: u64) -> World {
-    let mut world =
-        World::new(seed, Shape { cut_bytes: 4 << 10, log_file_bytes: 512, ..Shape::calm(5, 1, 1) });
+    let mut world = World::new(
+        seed,
+        Shape {
+            cut_bytes: 4 << 10,
+            log_file_bytes: 512,
+            ..Shape::calm(5, 1, 1)
+        },
+    );
     world.is_reading = false;
     world
 }
@@ -48,7 +54,12 @@ fn cut_power_before_each(calls: Calls) {
         let victim = world.founders_of(0)[1];
         world.inflict(Fault::FailDisk(
             victim,
-            DiskFault { calls, paths: "", after, effect: Effect::CutPower },
+            DiskFault {
+                calls,
+                paths: "",
+                after,
+                effect: Effect::CutPower,
+            },
         ));
         world.run_until_whole(MINUTE);
         for stop in [Fault::CutPower, Fault::Terminate] {
@@ -64,7 +75,11 @@ fn cut_power_before_each(calls: Calls) {
         assert_eq!(world.disk_failures(victim), 0, "after call {after}");
         if world.has_disk_faults(victim) {
             let files = world.files_on(victim);
-            let has = |kind| files.iter().any(|(path, bytes)| path.ends_with(kind) && *bytes > 100);
+            let has = |kind| {
+                files
+                    .iter()
+                    .any(|(path, bytes)| path.ends_with(kind) && *bytes > 100)
+            };
             assert!(
                 has(".rewrite") && has(".parquet") && has("checkpoint"),
                 "the life was too short: {files:?}"
@@ -93,10 +108,19 @@ fn a_power_cut_before_any_change_of_names_makes_no_replica_blank() {
 fn blackouts_that_tear_every_log_need_no_operator() {
     let (mut world, _) = with_history(2);
     for _ in 0..20 {
-        world.servers().into_iter().for_each(|id| world.inflict(Fault::SlowDisk(id, SECOND / 20)));
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::SlowDisk(id, SECOND / 20)));
         report(&mut world, 4);
-        world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
-        world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::CutPower(id)));
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
         world.run_until_acked(15 * SECOND);
     }
     assert_heals(&mut world);
@@ -106,7 +130,15 @@ fn blackouts_that_tear_every_log_need_no_operator() {
 #[test]
 fn a_bad_sector_in_any_file_keeps_no_server_out() {
     for errno in [libc::EIO, libc::EBADMSG, libc::EUCLEAN] {
-        for kind in ["directory", "checkpoint", "scrubbed", ".parquet", ".raftlog", ".rewrite", "synced.0"] {
+        for kind in [
+            "directory",
+            "checkpoint",
+            "scrubbed",
+            ".parquet",
+            ".raftlog",
+            ".rewrite",
+            "synced.0",
+        ] {
             let (mut world, victim) = with_history(3);
             // So that the newest file of the log has a readable header, and more after its first page.
             world.push_reports(0, 300);
@@ -116,7 +148,10 @@ fn a_bad_sector_in_any_file_keeps_no_server_out() {
             files.retain(|(path, _)| path.ends_with(kind));
             assert!(!files.is_empty(), "there is no {kind}");
             for (path, bytes) in files {
-                let damage = Damage::BadSector { offset: bytes - 1, errno };
+                let damage = Damage::BadSector {
+                    offset: bytes - 1,
+                    errno,
+                };
                 world.inflict(Fault::DamageFile(victim, path, damage));
             }
             world.inflict(Fault::Restart(victim, OnDisk::Kept));
@@ -132,9 +167,20 @@ fn a_bad_sector_in_the_tail_of_the_log_keeps_no_server_out() {
     report(&mut world, 30);
     let victim = world.founders_of(0)[1];
     world.inflict(Fault::Kill(victim));
-    let (path, bytes) = world.files_on(victim).into_iter().rfind(|it| it.0.ends_with(".raftlog")).unwrap();
+    let (path, bytes) = world
+        .files_on(victim)
+        .into_iter()
+        .rfind(|it| it.0.ends_with(".raftlog"))
+        .unwrap();
 
-    world.inflict(Fault::DamageFile(victim, path, Damage::BadSector { offset: bytes - 1, errno: libc::EIO }));
+    world.inflict(Fault::DamageFile(
+        victim,
+        path,
+        Damage::BadSector {
+            offset: bytes - 1,
+            errno: libc::EIO,
+        },
+    ));
     world.inflict(Fault::Restart(victim, OnDisk::Kept));
 
     assert_heals(&mut world);
@@ -143,7 +189,13 @@ fn a_bad_sector_in_the_tail_of_the_log_keeps_no_server_out() {
 #[test]
 fn files_of_the_log_that_were_set_aside_do_not_come_back_after_a_power_cut() {
     for seed in 0..8 {
-        let mut world = World::new(seed, Shape { log_file_bytes: 8 << 10, ..Shape::calm(5, 1, 1) });
+        let mut world = World::new(
+            seed,
+            Shape {
+                log_file_bytes: 8 << 10,
+                ..Shape::calm(5, 1, 1)
+            },
+        );
         world.run_until_whole(MINUTE);
         report(&mut world, 40);
         let victim = world.founders_of(0)[1];
@@ -152,7 +204,11 @@ fn files_of_the_log_that_were_set_aside_do_not_come_back_after_a_power_cut() {
         files.retain(|(path, _)| path.ends_with(".raftlog"));
         // Recovery's own writes may fill it again, so that it no longer looks short.
         let (path, _) = files.swap_remove(files.len() - 2);
-        world.inflict(Fault::DamageFile(victim, path, Damage::Truncate { len: (8 << 10) - 1 }));
+        world.inflict(Fault::DamageFile(
+            victim,
+            path,
+            Damage::Truncate { len: (8 << 10) - 1 },
+        ));
 
         for _ in 0..2 {
             world.inflict(Fault::CutPower(victim));
@@ -170,9 +226,20 @@ fn a_running_server_finds_a_flipped_bit_in_its_log() {
     world.run_until_whole(MINUTE);
     report(&mut world, 30);
     let victim = world.founders_of(0)[1];
-    let (path, bytes) = world.files_on(victim).into_iter().rfind(|it| it.0.ends_with(".raftlog")).unwrap();
+    let (path, bytes) = world
+        .files_on(victim)
+        .into_iter()
+        .rfind(|it| it.0.ends_with(".raftlog"))
+        .unwrap();
 
-    world.inflict(Fault::DamageFile(victim, path, Damage::Flip { offset: bytes / 2, bit: 0 }));
+    world.inflict(Fault::DamageFile(
+        victim,
+        path,
+        Damage::Flip {
+            offset: bytes / 2,
+            bit: 0,
+        },
+    ));
     world.run_for(15 * SECOND);
 
     assert_eq!(world.disk_failures(victim), 1);
@@ -183,10 +250,16 @@ fn a_running_server_finds_a_flipped_bit_in_its_log() {
 #[test]
 fn a_disk_that_refuses_writes_for_a_while_costs_no_log() {
     let in_each_file = |calls| [".raftlog", ".rewrite", "synced"].map(|paths| (calls, paths));
-    for (calls, paths) in [Calls::Writes, Calls::Syncs, Calls::Names].into_iter().flat_map(in_each_file) {
+    for (calls, paths) in [Calls::Writes, Calls::Syncs, Calls::Names]
+        .into_iter()
+        .flat_map(in_each_file)
+    {
         let (mut world, victim) = with_history(6);
         world.inflict(Fault::Kill(victim));
-        world.inflict(Fault::FailDisk(victim, DiskFault::of(calls, paths, Effect::Fail(libc::EIO))));
+        world.inflict(Fault::FailDisk(
+            victim,
+            DiskFault::of(calls, paths, Effect::Fail(libc::EIO)),
+        ));
         world.inflict(Fault::Restart(victim, OnDisk::Kept));
 
         world.inflict(Fault::MendDisk(victim));
@@ -197,13 +270,30 @@ fn a_disk_that_refuses_writes_for_a_while_costs_no_log() {
 
 #[test]
 fn a_log_that_is_cut_short_under_a_purge_causes_no_panic() {
-    let mut world = World::new(7, Shape { log_file_bytes: 2 << 10, ..Shape::calm(5, 1, 1) });
+    let mut world = World::new(
+        7,
+        Shape {
+            log_file_bytes: 2 << 10,
+            ..Shape::calm(5, 1, 1)
+        },
+    );
     world.run_until_whole(MINUTE);
     let victim = world.founders_of(0)[1];
     // The scrub would find it first.
-    world.inflict(Fault::FailDisk(victim, DiskFault::of(Calls::Reads, "log/synced", Effect::Hang)));
-    let (oldest, _) = world.files_on(victim).into_iter().find(|it| it.0.ends_with(".raftlog")).unwrap();
-    world.inflict(Fault::DamageFile(victim, oldest, Damage::Truncate { len: 0 }));
+    world.inflict(Fault::FailDisk(
+        victim,
+        DiskFault::of(Calls::Reads, "log/synced", Effect::Hang),
+    ));
+    let (oldest, _) = world
+        .files_on(victim)
+        .into_iter()
+        .find(|it| it.0.ends_with(".raftlog"))
+        .unwrap();
+    world.inflict(Fault::DamageFile(
+        victim,
+        oldest,
+        Damage::Truncate { len: 0 },
+    ));
     report(&mut world, 200);
     assert!(world.disk_failures(victim) > 0, "no purge has read it");
 
@@ -215,7 +305,11 @@ fn a_log_that_is_cut_short_under_a_purge_causes_no_panic() {
 #[test]
 fn the_file_that_names_a_disks_owner_is_made_again_if_it_is_deleted() {
     let (mut world, victim) = with_history(8);
-    let mark = world.files_on(victim).into_iter().find(|(path, _)| path.starts_with("wrenfield-v")).unwrap();
+    let mark = world
+        .files_on(victim)
+        .into_iter()
+        .find(|(path, _)| path.starts_with("wrenfield-v"))
+        .unwrap();
 
     world.inflict(Fault::DamageFile(victim, mark.0.clone(), Damage::Delete));
     world.run_for(5 * SECOND);
@@ -229,7 +323,11 @@ fn the_loss_of_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
     let mut world = World::new(9, Shape::calm(5, 1, 1));
     world.run_until_whole(MINUTE);
     let victim = world.founders_of(0)[1];
-    let (path, _) = world.files_on(victim).into_iter().find(|(path, _)| path.ends_with(".rewrite")).unwrap();
+    let (path, _) = world
+        .files_on(victim)
+        .into_iter()
+        .find(|(path, _)| path.ends_with(".rewrite"))
+        .unwrap();
 
     world.inflict(Fault::DamageFile(victim, path, Damage::Delete));
     world.run_for(5 * SECOND);
@@ -244,9 +342,20 @@ fn a_bad_sector_in_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
     let mut world = World::new(9, Shape::calm(5, 1, 1));
     world.run_until_whole(MINUTE);
     let victim = world.founders_of(0)[1];
-    let (path, _) = world.files_on(victim).into_iter().find(|(path, _)| path.ends_with(".rewrite")).unwrap();
+    let (path, _) = world
+        .files_on(victim)
+        .into_iter()
+        .find(|(path, _)| path.ends_with(".rewrite"))
+        .unwrap();
 
-    world.inflict(Fault::DamageFile(victim, path, Damage::BadSector { offset: 24, errno: libc::EIO }));
+    world.inflict(Fault::DamageFile(
+        victim,
+        path,
+        Damage::BadSector {
+            offset: 24,
+            errno: libc::EIO,
+        },
+    ));
     world.run_for(MINUTE);
 
     assert_eq!(world.disk_failures(victim), 1);
@@ -259,9 +368,17 @@ fn a_flipped_bit_in_the_header_of_an_empty_log_file_is_noticed_while_the_server_
     let mut world = World::new(9, Shape::calm(5, 1, 1));
     world.run_until_whole(MINUTE);
     let victim = world.founders_of(0)[1];
-    let (path, _) = world.files_on(victim).into_iter().find(|(path, _)| path.ends_with(".rewrite")).unwrap();
+    let (path, _) = world
+        .files_on(victim)
+        .into_iter()
+        .find(|(path, _)| path.ends_with(".rewrite"))
+        .unwrap();
 
-    world.inflict(Fault::DamageFile(victim, path, Damage::Flip { offset: 27, bit: 3 }));
+    world.inflict(Fault::DamageFile(
+        victim,
+        path,
+        Damage::Flip { offset: 27, bit: 3 },
+    ));
     world.run_for(MINUTE);
 
     assert_eq!(world.disk_failures(victim), 1);
@@ -273,7 +390,10 @@ fn history_is_durable_in_a_folder_that_a_killed_process_had_just_made() {
     let mut world = small_files(5);
     world.run_until_whole(MINUTE);
     let victim = world.founders_of(0)[1];
-    world.inflict(Fault::FailDisk(victim, DiskFault::of(Calls::Syncs, "shards", Effect::Hang)));
+    world.inflict(Fault::FailDisk(
+        victim,
+        DiskFault::of(Calls::Syncs, "shards", Effect::Hang),
+    ));
     report(&mut world, 30);
 
     world.inflict(Fault::Kill(victim));
@@ -307,7 +427,13 @@ fn a_copy_whose_sync_has_failed_is_not_resumed() {
 #[test]
 fn a_server_whose_disk_is_mended_does_not_first_wait_for_a_dead_peer_in_every_shard() {
     const VEHICLES: usize = 20;
-    let mut world = World::new(1, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, VEHICLES) });
+    let mut world = World::new(
+        1,
+        Shape {
+            cut_bytes: 4 << 10,
+            ..Shape::calm(5, 1, VEHICLES)
+        },
+    );
     world.run_until_whole(MINUTE);
     for _ in 0..30 {
         (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 8));
@@ -316,12 +442,22 @@ fn a_server_whose_disk_is_mended_does_not_first_wait_for_a_dead_peer_in_every_sh
     world.run_until_acked(MINUTE);
     let [_, victim, dead, ..] = world.founders_of(0);
     world.inflict(Fault::CutPower(dead));
-    world.inflict(Fault::FailDisk(victim, DiskFault::of(Calls::Syncs, ".tmp", Effect::Fail(libc::EIO))));
+    world.inflict(Fault::FailDisk(
+        victim,
+        DiskFault::of(Calls::Syncs, ".tmp", Effect::Fail(libc::EIO)),
+    ));
     world.is_reporting = true;
-    world.run_until(MINUTE, |world| (world.disk_failures(victim) == 0).then(|| "no sync has failed".into()));
+    world.run_until(MINUTE, |world| {
+        (world.disk_failures(victim) == 0).then(|| "no sync has failed".into())
+    });
     world.run_for(4 * SECOND);
 
     world.inflict(Fault::MendDisk(victim));
 
-    world.run_until(5 * SECOND, |world| world.health_of(victim).is_none().then(|| "it is still out".into()));
+    world.run_until(5 * SECOND, |world| {
+        world
+            .health_of(victim)
+            .is_none()
+            .then(|| "it is still out".into())
+    });
 }

@@ -16,7 +16,13 @@ const SEEDS: u64 = 8;
 /// Like `workloads/outages.toml`, with the fault to come at a different point of a tick for each seed.
 fn running(seed: u64, shape: Shape) -> World {
     let vehicles = shape.vehicles;
-    let mut world = World::new(seed, Shape { converge: ms(200), ..shape });
+    let mut world = World::new(
+        seed,
+        Shape {
+            converge: ms(200),
+            ..shape
+        },
+    );
     world.run_until_whole(ms(20_000));
     // Every vehicle gets its key, and learns how long an ack takes.
     for _ in 0..10 {
@@ -31,7 +37,13 @@ fn running(seed: u64, shape: Shape) -> World {
 /// The p99 wait of reports due in the second after something befalls the leader of vehicle 0's shard.
 fn p99_wait(befall: impl Fn(&mut World, ServerId)) -> Duration {
     let waits = (0..SEEDS).flat_map(|seed| {
-        let mut world = running(seed, Shape { delay_a_site: ms(4), ..Shape::calm(5, 3, 120) });
+        let mut world = running(
+            seed,
+            Shape {
+                delay_a_site: ms(4),
+                ..Shape::calm(5, 3, 120)
+            },
+        );
         let (leader, began) = (world.founders_of(0)[0], world.now());
         befall(&mut world, leader);
         for _ in 0..20 {
@@ -65,8 +77,17 @@ fn a_silent_leader_is_replaced_within_three_quarters_of_a_second() {
 
 fn cut_off_site_of(world: &mut World, server: ServerId, one_way: bool) {
     let site_of = |id: &ServerId| world.directory().layout.members[id].site;
-    let (from, to) = world.servers().into_iter().partition(|id| site_of(id) == site_of(&server));
-    world.inflict(Fault::Partition { from, to, lasts: ms(15_000), one_way, stalls: true });
+    let (from, to) = world
+        .servers()
+        .into_iter()
+        .partition(|id| site_of(id) == site_of(&server));
+    world.inflict(Fault::Partition {
+        from,
+        to,
+        lasts: ms(15_000),
+        one_way,
+        stalls: true,
+    });
 }
 
 #[test]
@@ -87,7 +108,8 @@ fn a_report_that_was_forwarded_to_a_leader_as_it_failed_is_saved_with_no_retry_b
         (0..40).for_each(|vehicle| world.push_reports(vehicle, 1));
         world.run_until_acked(ms(5000));
         let leader = world.founders_of(0)[0];
-        let others = Vec::from_iter((0..40).filter(|&vehicle| world.route_of(vehicle) != Some(leader)));
+        let others =
+            Vec::from_iter((0..40).filter(|&vehicle| world.route_of(vehicle) != Some(leader)));
 
         world.inflict(fail(leader));
         for &vehicle in &others {
@@ -96,13 +118,26 @@ fn a_report_that_was_forwarded_to_a_leader_as_it_failed_is_saved_with_no_retry_b
         }
         world.run_for(ms(1500));
 
-        assert!(others.iter().all(|&vehicle| world.acceptances(vehicle) == 2), "after {:?}", fail(leader));
+        assert!(
+            others
+                .iter()
+                .all(|&vehicle| world.acceptances(vehicle) == 2),
+            "after {:?}",
+            fail(leader)
+        );
     }
 }
 
 #[test]
 fn distant_sites_hold_no_needless_election_and_stay_in_the_routes() {
-    let mut world = running(0, Shape { delay_a_site: ms(100), longest_sync_ms: 60, ..Shape::calm(5, 2, 20) });
+    let mut world = running(
+        0,
+        Shape {
+            delay_a_site: ms(100),
+            longest_sync_ms: 60,
+            ..Shape::calm(5, 2, 20)
+        },
+    );
     let elections = world.elections();
 
     for _ in 0..1200 {

@@ -16,14 +16,24 @@ fn founders_that_return_empty_behind_a_partition_save_nothing_and_end_no_keys() 
         let founders = world.servers();
         (1..=5).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
         world.run_until_whole(MINUTE);
-        founders.iter().for_each(|&id| world.inflict(Fault::Drain(id)));
+        founders
+            .iter()
+            .for_each(|&id| world.inflict(Fault::Drain(id)));
         world.run_until_whole(MINUTE);
         world.run_for(MINUTE);
         let (epochs, lasts) = (world.epochs_offered_by(ServerId(6)), MINUTE / 4);
 
         let (from, to) = (founders.clone(), world.servers());
-        world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: false });
-        founders.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Empty)));
+        world.inflict(Fault::Partition {
+            from,
+            to,
+            lasts,
+            one_way: false,
+            stalls: false,
+        });
+        founders
+            .iter()
+            .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Empty)));
         world.inflict(Fault::RepeatBootstrap);
         world.run_for(MINUTE);
 

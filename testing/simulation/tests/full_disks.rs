@@ -9,16 +9,25 @@ use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 const VEHICLES: usize = 8;
 /// A twentieth of the disk. As on a real one, it is several flushes, and more than the log has under way.
 const RESERVE_BYTES: u64 = 30_000;
-const SMALL: DiskSpace = DiskSpace { total_bytes: 20 * RESERVE_BYTES, free_bytes: 9 * RESERVE_BYTES };
+const SMALL: DiskSpace = DiskSpace {
+    total_bytes: 20 * RESERVE_BYTES,
+    free_bytes: 9 * RESERVE_BYTES,
+};
 
 const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
 fn with_small_disks(seed: u64, sites: usize, small: impl IntoIterator<Item = u16>) -> World {
-    let shape = Shape { cut_bytes: 8 << 10, log_file_bytes: 1 << 10, ..Shape::calm(sites, 1, VEHICLES) };
+    let shape = Shape {
+        cut_bytes: 8 << 10,
+        log_file_bytes: 1 << 10,
+        ..Shape::calm(sites, 1, VEHICLES)
+    };
     let mut world = World::new(seed, shape);
-    small.into_iter().for_each(|id| world.inflict(Fault::ResizeDisk(ServerId(id), Some(SMALL))));
+    small
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::ResizeDisk(ServerId(id), Some(SMALL))));
     world.run_until_whole(seconds(10));
     world.is_reporting = true;
     world
@@ -26,18 +35,33 @@ fn with_small_disks(seed: u64, sites: usize, small: impl IntoIterator<Item = u16
 
 fn leave_free(world: &mut World, server: ServerId, bytes: u64) {
     let free_bytes = world.used_bytes(server) + bytes;
-    world.inflict(Fault::ResizeDisk(server, Some(DiskSpace { free_bytes, ..SMALL })));
+    world.inflict(Fault::ResizeDisk(
+        server,
+        Some(DiskSpace {
+            free_bytes,
+            ..SMALL
+        }),
+    ));
 }
 
 fn refusals(world: &World) -> u64 {
-    world.count(|counters| counters.dropped.get(&Dropped::DiskFull).copied().unwrap_or(0))
+    world.count(|counters| {
+        counters
+            .dropped
+            .get(&Dropped::DiskFull)
+            .copied()
+            .unwrap_or(0)
+    })
 }
 
 /// Runs until `ailment` finds none. No server may meanwhile fill so far that it would have to stop.
 fn run_until(world: &mut World, mut ailment: impl FnMut(&World) -> Option<&'static str>) {
     world.run_until(seconds(1800), |world| {
         for id in world.servers() {
-            assert!(!world.disk_usage(id).space.is_exhausted(), "server {id} ran out of space");
+            assert!(
+                !world.disk_usage(id).space.is_exhausted(),
+                "server {id} ran out of space"
+            );
             // A write that finds no room leaves no file behind, so the disk need never look exhausted.
             assert_eq!(world.disk_failures(id), 0, "a write failed on server {id}");
         }
@@ -47,11 +71,15 @@ fn run_until(world: &mut World, mut ailment: impl FnMut(&World) -> Option<&'stat
 
 fn run_for(world: &mut World, span: Duration) {
     let until = world.now() + span;
-    run_until(world, |world| (world.now() < until).then_some("time has not passed"));
+    run_until(world, |world| {
+        (world.now() < until).then_some("time has not passed")
+    });
 }
 
 fn fill(world: &mut World) {
-    run_until(world, |world| (refusals(world) == 0).then_some("nothing has been refused"));
+    run_until(world, |world| {
+        (refusals(world) == 0).then_some("nothing has been refused")
+    });
     run_for(world, seconds(60));
 }
 
@@ -106,7 +134,9 @@ fn a_group_that_fills_up_and_then_finds_its_oldest_parts_damaged_resumes_once_it
         let victim = ServerId(seed as u16);
         let mut oldest = world.pieces_on(victim);
         oldest.dedup_by_key(|(shard, _)| *shard);
-        oldest.into_iter().for_each(|(shard, piece)| world.inflict(Fault::Damage(victim, shard, piece)));
+        oldest
+            .into_iter()
+            .for_each(|(shard, piece)| world.inflict(Fault::Damage(victim, shard, piece)));
         // Something else takes the room that those had.
         leave_free(&mut world, victim, 10 * RESERVE_BYTES / 3);
         run_for(&mut world, seconds(10));
@@ -116,10 +146,18 @@ fn a_group_that_fills_up_and_then_finds_its_oldest_parts_damaged_resumes_once_it
         world.run_until_acked(seconds(120));
         // No compaction has room, so a hundred small segments go one by one.
         world.run_until(seconds(600), |world| {
-            let is_empty = world.servers().into_iter().all(|id| world.pieces_on(id).is_empty());
+            let is_empty = world
+                .servers()
+                .into_iter()
+                .all(|id| world.pieces_on(id).is_empty());
             (!is_empty).then(|| "history is still on the disks".into())
         });
-        assert!(world.servers().into_iter().all(|id| world.disk_failures(id) == 0));
+        assert!(
+            world
+                .servers()
+                .into_iter()
+                .all(|id| world.disk_failures(id) == 0)
+        );
         finish(world);
     }
 }
@@ -127,8 +165,11 @@ fn a_group_that_fills_up_and_then_finds_its_oldest_parts_damaged_resumes_once_it
 #[test]
 fn two_full_disks_refuse_no_report_and_catch_up_once_reports_expire() {
     let mut world = with_small_disks(3, 5, [1, 2]);
-    let is_full = |world: &World, id| world.disk_usage(ServerId(id)).space.level() > DiskLevel::Ample;
-    run_until(&mut world, |world| (!is_full(world, 1) || !is_full(world, 2)).then_some("there is room"));
+    let is_full =
+        |world: &World, id| world.disk_usage(ServerId(id)).space.level() > DiskLevel::Ample;
+    run_until(&mut world, |world| {
+        (!is_full(world, 1) || !is_full(world, 2)).then_some("there is room")
+    });
     run_for(&mut world, seconds(120));
     world.run_until_acked(seconds(2));
     assert_eq!(refusals(&world), 0);
@@ -140,8 +181,14 @@ fn two_full_disks_refuse_no_report_and_catch_up_once_reports_expire() {
 /// With two voters away, each of the others would write a whole copy of the flush.
 #[test]
 fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
-    let mut world =
-        World::new(1, Shape { cut_bytes: 4 << 20, log_file_bytes: 4 << 10, ..Shape::calm(5, 1, 1) });
+    let mut world = World::new(
+        1,
+        Shape {
+            cut_bytes: 4 << 20,
+            log_file_bytes: 4 << 10,
+            ..Shape::calm(5, 1, 1)
+        },
+    );
     world.run_until_whole(seconds(10));
     let [.., short, away] = world.founders_of(0);
     world.push_reports(0, 15_000);
@@ -153,8 +200,15 @@ fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
     world.inflict(Fault::Kill(world.founders_of(0)[2]));
     run_for(&mut world, seconds(30));
     assert_eq!(world.cuts_of(0), 1);
-    let flush_bytes: u64 = world.disk_usage(world.founders_of(0)[0]).replica_bytes.values().sum();
-    assert!(flush_bytes > 3 * RESERVE_BYTES, "a flush of {flush_bytes} bytes would have fitted");
+    let flush_bytes: u64 = world
+        .disk_usage(world.founders_of(0)[0])
+        .replica_bytes
+        .values()
+        .sum();
+    assert!(
+        flush_bytes > 3 * RESERVE_BYTES,
+        "a flush of {flush_bytes} bytes would have fitted"
+    );
 
     world.inflict(Fault::ResizeDisk(short, None));
     [away, world.founders_of(0)[2]]
@@ -168,12 +222,21 @@ fn a_full_disk_does_not_keep_the_group_from_recovering_after_a_blackout() {
     let mut world = with_small_disks(5, 5, []);
     world.inflict(Fault::ResizeDisk(
         ServerId(2),
-        Some(DiskSpace { total_bytes: 1 << 30, free_bytes: 80 << 20 }),
+        Some(DiskSpace {
+            total_bytes: 1 << 30,
+            free_bytes: 80 << 20,
+        }),
     ));
     run_for(&mut world, seconds(5));
 
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     run_for(&mut world, seconds(1));
     world.run_until_acked(seconds(20));
     world.audit();
@@ -188,7 +251,10 @@ fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
     world.is_reporting = false;
     world.run_until_acked(seconds(5));
     // Each has room for what it holds and for its reserves, and for a small shard but not the largest.
-    let shards = world.servers().into_iter().flat_map(|id| world.disk_usage(id).replica_bytes.into_values());
+    let shards = world
+        .servers()
+        .into_iter()
+        .flat_map(|id| world.disk_usage(id).replica_bytes.into_values());
     let largest_bytes = shards.max().unwrap();
     for id in world.servers() {
         leave_free(&mut world, id, 7 * RESERVE_BYTES + largest_bytes / 2);
@@ -198,8 +264,16 @@ fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
     world.inflict(Fault::Kill(ServerId(3)));
     world.inflict(Fault::Remove(ServerId(3)));
     run_for(&mut world, seconds(30));
-    assert!(!world.has_done_all_commands(), "the largest shard had nowhere to go");
-    assert!(world.servers().into_iter().all(|id| world.disk_usage(id).space.can_spare(0)));
+    assert!(
+        !world.has_done_all_commands(),
+        "the largest shard had nowhere to go"
+    );
+    assert!(
+        world
+            .servers()
+            .into_iter()
+            .all(|id| world.disk_usage(id).space.can_spare(0))
+    );
 
     world.inflict(Fault::Add(SiteId(3)));
     finish(world);

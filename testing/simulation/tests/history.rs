@@ -14,7 +14,13 @@ const fn seconds(seconds: u64) -> Duration {
 const BUSY: usize = 2;
 
 fn with_history(sites: usize) -> (World, [ServerId; 5]) {
-    let mut world = World::new(1, Shape { cut_bytes: 4 << 10, ..Shape::calm(sites, 1, 8) });
+    let mut world = World::new(
+        1,
+        Shape {
+            cut_bytes: 4 << 10,
+            ..Shape::calm(sites, 1, 8)
+        },
+    );
     world.run_until_whole(seconds(10));
     world.is_reporting = true;
     world.run_for(seconds(20));
@@ -26,12 +32,20 @@ fn with_history(sites: usize) -> (World, [ServerId; 5]) {
 fn files_a_segment(world: &mut World, servers: [ServerId; 5]) -> [usize; 5] {
     world.is_reporting = false;
     world.run_until_acked(seconds(10));
-    world.command(Request::Compact { id: world.now().as_millis() as u64 });
+    world.command(Request::Compact {
+        id: world.now().as_millis() as u64,
+    });
     world.run_until_whole(seconds(60));
     world.audit();
     let shard = world.session_of(BUSY).shard();
-    let files = servers
-        .map(|server| Vec::from_iter(world.pieces_on(server).into_iter().filter(|(of, _)| *of == shard)));
+    let files = servers.map(|server| {
+        Vec::from_iter(
+            world
+                .pieces_on(server)
+                .into_iter()
+                .filter(|(of, _)| *of == shard),
+        )
+    });
     let segments = BTreeSet::from_iter(files.iter().flatten().map(|(_, id)| id.segment)).len();
     assert!(segments < 6, "{segments} segments are left");
     files.map(|files| files.len().div_ceil(segments))
@@ -68,15 +82,23 @@ fn flushes_are_kept_whole_while_a_holder_is_away_and_coded_once_it_is_back() {
 #[test]
 fn every_report_is_read_with_two_holders_gone_and_remove_waits_until_two_more_could_go() {
     let (mut world, voters) = with_history(7);
-    voters[..2].iter().for_each(|server| world.inflict(Fault::Kill(*server)));
+    voters[..2]
+        .iter()
+        .for_each(|server| world.inflict(Fault::Kill(*server)));
     world.run_for(seconds(5));
     world.audit();
 
-    voters[..2].iter().for_each(|server| world.inflict(Fault::Remove(*server)));
-    world.run_until(seconds(60), |world| (!world.has_done_all_commands()).then(|| "`remove` goes on".into()));
+    voters[..2]
+        .iter()
+        .for_each(|server| world.inflict(Fault::Remove(*server)));
+    world.run_until(seconds(60), |world| {
+        (!world.has_done_all_commands()).then(|| "`remove` goes on".into())
+    });
 
     world.assume_repaired();
-    voters[2..4].iter().for_each(|server| world.inflict(Fault::Restart(*server, OnDisk::Empty)));
+    voters[2..4]
+        .iter()
+        .for_each(|server| world.inflict(Fault::Restart(*server, OnDisk::Empty)));
     world.run_until_whole(seconds(60));
     world.audit();
 }
@@ -84,7 +106,13 @@ fn every_report_is_read_with_two_holders_gone_and_remove_waits_until_two_more_co
 /// The leader's disk keeps up easily, but one holder's is slow, so each flush waits seconds for its seal.
 #[test]
 fn a_backlog_is_not_refused_because_flushes_wait_for_their_seals() {
-    let mut world = World::new(1, Shape { cut_bytes: 16 << 10, ..Shape::calm(5, 1, 1) });
+    let mut world = World::new(
+        1,
+        Shape {
+            cut_bytes: 16 << 10,
+            ..Shape::calm(5, 1, 1)
+        },
+    );
     world.run_until_whole(seconds(10));
     world.inflict(Fault::SlowDisk(world.founders_of(0)[4], seconds(2)));
     for _ in 0..8 {
@@ -92,8 +120,17 @@ fn a_backlog_is_not_refused_because_flushes_wait_for_their_seals() {
         world.run_for(Duration::from_millis(500));
     }
 
-    assert_eq!(world.count(|counters| counters.dropped.get(&Dropped::Busy).copied().unwrap_or(0)), 0);
-    assert!(world.status_of(LogId::Shard(world.session_of(0).shard())).history.segments >= 4);
+    assert_eq!(
+        world.count(|counters| counters.dropped.get(&Dropped::Busy).copied().unwrap_or(0)),
+        0
+    );
+    assert!(
+        world
+            .status_of(LogId::Shard(world.session_of(0).shard()))
+            .history
+            .segments
+            >= 4
+    );
     world.run_until_acked(seconds(1));
 }
 
@@ -101,25 +138,45 @@ fn a_backlog_is_not_refused_because_flushes_wait_for_their_seals() {
 #[test]
 fn a_replica_keeps_the_third_copy_of_a_flush_when_it_jumps_to_a_later_checkpoint() {
     for seed in 0..6 {
-        let mut world = World::new(seed, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, 1) });
+        let mut world = World::new(
+            seed,
+            Shape {
+                cut_bytes: 4 << 10,
+                ..Shape::calm(5, 1, 1)
+            },
+        );
         world.run_until_whole(seconds(10));
         let [.., third, fourth, fifth] = world.founders_of(0);
         let cut_off = |world: &mut World, server, lasts| {
             let (from, to) = (vec![server], world.servers());
-            world.inflict(Fault::Partition { from, to, lasts, one_way: false, stalls: false });
+            world.inflict(Fault::Partition {
+                from,
+                to,
+                lasts,
+                one_way: false,
+                stalls: false,
+            });
         };
         cut_off(&mut world, fourth, seconds(12));
         cut_off(&mut world, fifth, seconds(600));
         world.run_for(seconds(4));
         world.inflict(Fault::SlowDisk(third, Duration::from_millis(100)));
         world.push_reports(0, 60);
-        while world.status_of(LogId::Shard(world.session_of(0).shard())).history.segments == 0 {
+        while world
+            .status_of(LogId::Shard(world.session_of(0).shard()))
+            .history
+            .segments
+            == 0
+        {
             world.run_for(Duration::from_millis(1));
         }
         world.inflict(Fault::CutPower(third));
         world.inflict(Fault::SlowDisk(third, Duration::ZERO));
         // It votes, but is too full to be given any history.
-        let space = directory::DiskSpace { total_bytes: 1 << 30, free_bytes: 280 << 20 };
+        let space = directory::DiskSpace {
+            total_bytes: 1 << 30,
+            free_bytes: 280 << 20,
+        };
         world.inflict(Fault::ResizeDisk(fourth, Some(space)));
         world.run_for(seconds(10));
         world.push_reports(0, 200);
@@ -138,7 +195,8 @@ fn a_write_off_lists_exactly_the_history_that_is_gone() {
     files_a_segment(&mut world, voters);
     // The holders of the second part, and of both pieces of parity.
     let lost = [voters[1], voters[3], voters[4]];
-    lost.iter().for_each(|server| world.inflict(Fault::Kill(*server)));
+    lost.iter()
+        .for_each(|server| world.inflict(Fault::Kill(*server)));
     (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
     world.run_for(seconds(2));
 
@@ -147,8 +205,13 @@ fn a_write_off_lists_exactly_the_history_that_is_gone() {
 
     let shard = world.session_of(BUSY).shard();
     let history = world.status_of(LogId::Shard(shard)).history;
-    let [gap] = history.lost[..] else { panic!("{history:?}") };
-    assert_eq!(gap.first_session..=gap.last_session, directory::Piece::PARTS[1].sessions(shard));
+    let [gap] = history.lost[..] else {
+        panic!("{history:?}")
+    };
+    assert_eq!(
+        gap.first_session..=gap.last_session,
+        directory::Piece::PARTS[1].sessions(shard)
+    );
     assert_eq!((gap.from.0, history.unreadable), (0, vec![]));
 }
 
@@ -157,7 +220,8 @@ fn a_write_off_lists_exactly_the_history_that_is_gone() {
 fn a_write_off_gives_up_no_report_that_was_acknowledged_after_it() {
     let (mut world, voters) = with_history(5);
     let lost = [voters[1], voters[3], voters[4]];
-    lost.into_iter().for_each(|server| world.inflict(Fault::CutPower(server)));
+    lost.into_iter()
+        .for_each(|server| world.inflict(Fault::CutPower(server)));
     world.inflict(Fault::Add(SiteId(1)));
     world.run_for(seconds(2));
 
@@ -174,7 +238,13 @@ fn a_write_off_gives_up_no_report_that_was_acknowledged_after_it() {
 #[test]
 fn a_shard_whose_snapshot_is_large_flushes_half_as_often() {
     let flushes = |vehicles| {
-        let mut world = World::new(1, Shape { cut_bytes: 4 << 10, ..Shape::calm(5, 1, vehicles) });
+        let mut world = World::new(
+            1,
+            Shape {
+                cut_bytes: 4 << 10,
+                ..Shape::calm(5, 1, vehicles)
+            },
+        );
         world.run_until_whole(seconds(10));
         (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
         world.run_until_acked(seconds(20));
@@ -188,7 +258,10 @@ fn a_shard_whose_snapshot_is_large_flushes_half_as_often() {
         world.cuts_of(0) - before
     };
     let (few, many) = (flushes(5), flushes(300));
-    assert!((few * 4..=few * 6).contains(&(many * 10)), "{few} flushes, against {many}");
+    assert!(
+        (few * 4..=few * 6).contains(&(many * 10)),
+        "{few} flushes, against {many}"
+    );
 }
 
 /// It deletes them as soon as it hears of the move, and tells nobody.
@@ -204,7 +277,14 @@ fn the_pieces_of_a_former_holder_that_returns_count_for_nothing() {
 
     for _ in 0..300 {
         world.run_for(Duration::from_millis(10));
-        let census = world.status_of(log).evidence.and_then(|it| it.census).unwrap();
-        assert!(census.heard.iter().all(|it| it.server != former), "{census:?}");
+        let census = world
+            .status_of(log)
+            .evidence
+            .and_then(|it| it.census)
+            .unwrap();
+        assert!(
+            census.heard.iter().all(|it| it.server != former),
+            "{census:?}"
+        );
     }
 }

@@ -11,8 +11,11 @@ const fn seconds(seconds: u64) -> Duration {
 }
 
 fn running(seed: u64, servers_in_sites: &[u16]) -> World {
-    let shape =
-        Shape { servers_in_sites: servers_in_sites.into(), cut_bytes: 16 << 10, ..Shape::calm(0, 0, 1) };
+    let shape = Shape {
+        servers_in_sites: servers_in_sites.into(),
+        cut_bytes: 16 << 10,
+        ..Shape::calm(0, 0, 1)
+    };
     let mut world = World::new(seed, shape);
     world.run_until_whole(seconds(20));
     world.push_reports(0, 1);
@@ -22,7 +25,10 @@ fn running(seed: u64, servers_in_sites: &[u16]) -> World {
 }
 
 fn hang(world: &mut World, server: ServerId, paths: &'static str) {
-    world.inflict(Fault::FailDisk(server, DiskFault::of(Calls::Syncs, paths, Effect::Hang)));
+    world.inflict(Fault::FailDisk(
+        server,
+        DiskFault::of(Calls::Syncs, paths, Effect::Hang),
+    ));
 }
 
 /// About one flush's worth of reports each second.
@@ -34,7 +40,9 @@ fn load(world: &mut World, span_s: u64) {
 }
 
 fn leader(world: &mut World) -> (Option<ServerId>, u64) {
-    let replica = world.status_of(LogId::Shard(world.session_of(0).shard())).replica;
+    let replica = world
+        .status_of(LogId::Shard(world.session_of(0).shard()))
+        .replica;
     (replica.leader, replica.term)
 }
 
@@ -45,11 +53,16 @@ fn is_replaced(mut world: World, hung: &[ServerId]) {
     load(&mut world, 40);
     world.run_until_acked(seconds(2));
     assert_eq!(leader(&mut world), successor);
-    assert!(hung.iter().all(|&id| world.is_slow(id) && world.logs_led_by(id) == 0));
+    assert!(
+        hung.iter()
+            .all(|&id| world.is_slow(id) && world.logs_led_by(id) == 0)
+    );
 
-    hung.iter().for_each(|&id| world.inflict(Fault::MendDisk(id)));
+    hung.iter()
+        .for_each(|&id| world.inflict(Fault::MendDisk(id)));
     world.run_until(seconds(60), |world| {
-        let is_back = world.health_of(hung[0]) == Some(Health::Healthy) && world.logs_led_by(hung[0]) > 0;
+        let is_back =
+            world.health_of(hung[0]) == Some(Health::Healthy) && world.logs_led_by(hung[0]) > 0;
         (!is_back).then(|| "it is not back".into())
     });
     world.audit();
@@ -60,10 +73,18 @@ fn is_replaced(mut world: World, hung: &[ServerId]) {
 fn leaders_whose_flushes_hang_hand_over_to_a_sound_voter_in_one_step() {
     for (seed, other) in (1..=6).flat_map(|seed| (1..5).map(move |other| (seed, other))) {
         let mut world = running(seed, &[1; 5]);
-        let (hung, (_, term)) = ([0, other].map(|place| world.founders_of(0)[place]), leader(&mut world));
-        hung.into_iter().for_each(|id| hang(&mut world, id, "shards/"));
+        let (hung, (_, term)) = (
+            [0, other].map(|place| world.founders_of(0)[place]),
+            leader(&mut world),
+        );
+        hung.into_iter()
+            .for_each(|id| hang(&mut world, id, "shards/"));
         load(&mut world, 12);
-        assert_eq!(leader(&mut world).1, term + 1, "seed {seed}, with {hung:?} hung");
+        assert_eq!(
+            leader(&mut world).1,
+            term + 1,
+            "seed {seed}, with {hung:?} hung"
+        );
         if seed == 1 {
             is_replaced(world, &hung);
         }
@@ -94,7 +115,10 @@ fn a_leader_whose_flushes_crawl_hands_over() {
         world.inflict(Fault::MendDisk(slow));
         world.run_for(Duration::from_millis(50));
     }
-    assert_eq!((world.logs_led_by(slow), leader(&mut world).1), (0, term + 1));
+    assert_eq!(
+        (world.logs_led_by(slow), leader(&mut world).1),
+        (0, term + 1)
+    );
     world.run_until_acked(seconds(2));
 }
 
@@ -104,9 +128,13 @@ fn leadership_stays_put_when_all_five_stall_alike() {
     let mut world = running(1, &[1; 5]);
     let (before, voters) = (leader(&mut world), world.founders_of(0));
     for _ in 0..3 {
-        voters.into_iter().for_each(|id| hang(&mut world, id, "shards/"));
+        voters
+            .into_iter()
+            .for_each(|id| hang(&mut world, id, "shards/"));
         load(&mut world, 10);
-        voters[1..].iter().for_each(|&id| world.inflict(Fault::MendDisk(id)));
+        voters[1..]
+            .iter()
+            .for_each(|&id| world.inflict(Fault::MendDisk(id)));
         load(&mut world, 10);
         world.inflict(Fault::MendDisk(voters[0]));
         world.run_until_acked(seconds(30));
@@ -124,15 +152,27 @@ fn leadership_stays_put_when_a_shard_is_offered_far_more_than_its_disks_can_flus
     }
     world.push_reports(0, 20_000);
     load(&mut world, 60);
-    assert!(world.acceptances(0) < 13_000, "the shard was not overloaded");
+    assert!(
+        world.acceptances(0) < 13_000,
+        "the shard was not overloaded"
+    );
     assert_eq!(leader(&mut world), before);
 }
 
 #[test]
 fn queries_are_answered_while_every_voters_flushes_have_piled_up() {
-    let mut world = World::new(1, Shape { cut_bytes: 1 << 10, ..Shape::calm(5, 1, 10) });
+    let mut world = World::new(
+        1,
+        Shape {
+            cut_bytes: 1 << 10,
+            ..Shape::calm(5, 1, 10)
+        },
+    );
     world.run_until_whole(seconds(20));
-    world.servers().into_iter().for_each(|id| hang(&mut world, id, "shards/"));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| hang(&mut world, id, "shards/"));
     world.is_reporting = true;
     world.run_for(seconds(60));
     let acked = world.acked(0);

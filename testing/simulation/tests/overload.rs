@@ -23,8 +23,14 @@ fn half_busy() -> World {
     world.run_until_whole(seconds(20));
     (0..VEHICLES).for_each(|index| world.push_reports(index, 1));
     world.run_until_acked(seconds(5));
-    let capacity = Capacity { packets_per_s: CAPACITY as u32 / 5, disk_bytes_per_s: 4 << 20 };
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::Limit(id, Some(capacity))));
+    let capacity = Capacity {
+        packets_per_s: CAPACITY as u32 / 5,
+        disk_bytes_per_s: 4 << 20,
+    };
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Limit(id, Some(capacity))));
     world.inflict(Fault::Flap);
     world.is_reporting = true;
     world.run_for(seconds(3));
@@ -44,23 +50,52 @@ fn offer(pace: u32) {
     let mut rates = Vec::new();
     for _ in 0..3 {
         rates.push(saved_in(&mut world, 5));
-        assert!(world.servers().into_iter().all(|id| world.health_of(id) == Some(Health::Healthy)));
+        assert!(
+            world
+                .servers()
+                .into_iter()
+                .all(|id| world.health_of(id) == Some(Health::Healthy))
+        );
     }
     let verdict = world.verdict();
     let (mean, ended) = (rates.iter().sum::<u64>() / 3, world.now());
-    println!("offered {} a second, and saved {rates:?}", usual * u64::from(pace));
+    println!(
+        "offered {} a second, and saved {rates:?}",
+        usual * u64::from(pace)
+    );
 
     world.inflict(Fault::Pace(1));
-    let clearable_after = seconds(15 * (usual * u64::from(pace)).saturating_sub(mean) / (mean - usual));
+    let clearable_after =
+        seconds(15 * (usual * u64::from(pace)).saturating_sub(mean) / (mean - usual));
     let normal_from = ended + clearable_after + seconds(15);
     world.run_for(normal_from + seconds(5) - ended);
     world.run_until_acked(seconds(1));
     let waits = world.p99_by_second(began);
-    println!("the last long wait began at {:?} s", waits.iter().rposition(|p99| *p99 > NORMAL_WAIT));
+    println!(
+        "the last long wait began at {:?} s",
+        waits.iter().rposition(|p99| *p99 > NORMAL_WAIT)
+    );
 
-    assert!(rates.iter().all(|rate| *rate >= CAPACITY && *rate >= mean * 4 / 5), "{rates:?}");
-    assert!(world.p99_by_second(normal_from).iter().all(|p99| *p99 <= NORMAL_WAIT), "{waits:?}");
-    assert!(verdict.doubts.iter().any(|it| it.reason == Reason::Shedding), "{verdict:?}");
+    assert!(
+        rates
+            .iter()
+            .all(|rate| *rate >= CAPACITY && *rate >= mean * 4 / 5),
+        "{rates:?}"
+    );
+    assert!(
+        world
+            .p99_by_second(normal_from)
+            .iter()
+            .all(|p99| *p99 <= NORMAL_WAIT),
+        "{waits:?}"
+    );
+    assert!(
+        verdict
+            .doubts
+            .iter()
+            .any(|it| it.reason == Reason::Shedding),
+        "{verdict:?}"
+    );
     assert_eq!(verdict.condition(), Condition::Degraded, "{verdict:?}");
     assert_eq!(world.verdict().condition(), Condition::Healthy);
 }
@@ -91,7 +126,12 @@ fn other_vehicles_hardly_wait_for_a_surge_of_backlogs() {
     println!("cleared in {cleared:?}; others waited {waits:?}");
     // The first windows of backlog are admitted before any queue has formed.
     let (at_first, later) = waits.split_at(2);
-    assert!(at_first.iter().all(|p99| *p99 <= Duration::from_millis(1500)), "{waits:?}");
+    assert!(
+        at_first
+            .iter()
+            .all(|p99| *p99 <= Duration::from_millis(1500)),
+        "{waits:?}"
+    );
     assert!(later.iter().all(|p99| *p99 <= seconds(1)), "{waits:?}");
 }
 
@@ -123,13 +163,27 @@ fn disks_that_have_fallen_behind_catch_up() {
 fn a_sync_speeds_up_when_the_limit_on_its_disk_is_lifted() {
     let mut world = World::new(1, Shape::calm(5, 1, 1));
     world.run_until_whole(Duration::from_secs(60));
-    let crawl = Capacity { packets_per_s: 1000, disk_bytes_per_s: 1 };
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::Limit(id, Some(crawl))));
+    let crawl = Capacity {
+        packets_per_s: 1000,
+        disk_bytes_per_s: 1,
+    };
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Limit(id, Some(crawl))));
     world.push_reports(0, 10);
     world.run_for(Duration::from_secs(2));
-    assert!(world.p99_by_second(world.now() - Duration::from_secs(2)).is_empty(), "the limit must bite");
+    assert!(
+        world
+            .p99_by_second(world.now() - Duration::from_secs(2))
+            .is_empty(),
+        "the limit must bite"
+    );
 
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::Limit(id, None)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Limit(id, None)));
 
     world.run_until_acked(Duration::from_secs(10));
 }

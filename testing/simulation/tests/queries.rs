@@ -12,13 +12,23 @@ const STEP: Duration = Duration::from_millis(20);
 /// Its history is on disks that are a long round trip apart, and together they give about 600 lookups a second.
 fn with_history(seed: u64) -> World {
     let (cut_bytes, delay_a_site) = (32 << 10, Duration::from_millis(20));
-    let mut world = World::new(seed, Shape { cut_bytes, delay_a_site, ..Shape::calm(5, 1, VEHICLES) });
+    let mut world = World::new(
+        seed,
+        Shape {
+            cut_bytes,
+            delay_a_site,
+            ..Shape::calm(5, 1, VEHICLES)
+        },
+    );
     world.run_until_whole(60 * SECOND);
     (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 100));
     world.run_until_acked(60 * SECOND);
     world.command(server::Request::Cut);
     world.run_for(10 * SECOND);
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::SlowReads(id, Duration::from_millis(3))));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::SlowReads(id, Duration::from_millis(3))));
     world
 }
 
@@ -37,8 +47,14 @@ fn query(world: &mut World, per_s: u32, seconds: u32) -> Queries {
 fn a_burst_of_queries_and_a_restart_leave_no_lasting_collapse() {
     let mut world = with_history(1);
     let burst = query(&mut world, 6000, 3);
-    assert!(burst.refused > burst.answered, "that was no overload: {burst:?}");
-    assert!(burst.answered > 3 * 400 && burst.timed_out == 0, "{burst:?}");
+    assert!(
+        burst.refused > burst.answered,
+        "that was no overload: {burst:?}"
+    );
+    assert!(
+        burst.answered > 3 * 400 && burst.timed_out == 0,
+        "{burst:?}"
+    );
 
     world.inflict(Fault::Terminate(ServerId(2)));
     query(&mut world, 6000, 3);
@@ -46,19 +62,28 @@ fn a_burst_of_queries_and_a_restart_leave_no_lasting_collapse() {
     query(&mut world, 200, 3);
 
     let after = query(&mut world, 200, 5);
-    assert!(after.answered > 950 && after.refused + after.timed_out == 0, "{after:?}");
+    assert!(
+        after.answered > 950 && after.refused + after.timed_out == 0,
+        "{after:?}"
+    );
 }
 
 #[test]
 fn queries_are_decoded_round_a_holder_that_is_paused_or_whose_reads_hang() {
     let hung_reads = DiskFault::of(Calls::Reads, "shards/", Effect::Hang);
-    for fault in [Fault::Pause(ServerId(3)), Fault::FailDisk(ServerId(3), hung_reads)] {
+    for fault in [
+        Fault::Pause(ServerId(3)),
+        Fault::FailDisk(ServerId(3), hung_reads),
+    ] {
         let mut world = with_history(2);
         world.inflict(fault.clone());
         query(&mut world, 100, 8);
 
         let during = query(&mut world, 100, 5);
-        assert!(during.answered > 350 && during.refused == 0, "with {fault:?}: {during:?}");
+        assert!(
+            during.answered > 350 && during.refused == 0,
+            "with {fault:?}: {during:?}"
+        );
     }
 }
 
@@ -67,11 +92,17 @@ fn a_few_queries_are_answered_though_one_server_is_dead_and_anothers_reads_hang(
     let mut world = with_history(4);
     world.inflict(Fault::CutPower(ServerId(1)));
     world.run_for(5 * SECOND);
-    world.inflict(Fault::FailDisk(ServerId(3), DiskFault::of(Calls::Reads, "shards/", Effect::Hang)));
+    world.inflict(Fault::FailDisk(
+        ServerId(3),
+        DiskFault::of(Calls::Reads, "shards/", Effect::Hang),
+    ));
     query(&mut world, 50, 10);
 
     let during = query(&mut world, 50, 5);
-    assert!(during.answered > 200 && during.refused + during.timed_out == 0, "{during:?}");
+    assert!(
+        during.answered > 200 && during.refused + during.timed_out == 0,
+        "{during:?}"
+    );
 }
 
 #[test]
@@ -86,14 +117,24 @@ fn a_burst_of_queries_for_the_archive_leaves_none_either() {
     query(&mut world, 400, 5);
 
     let after = query(&mut world, 400, 5);
-    assert!(after.answered > 1900 && after.refused + after.timed_out == 0, "{after:?}");
+    assert!(
+        after.answered > 1900 && after.refused + after.timed_out == 0,
+        "{after:?}"
+    );
 }
 
 /// A lone reader is sent back to the start every six seconds or so, and this feed takes far longer to read.
 #[test]
 fn the_audit_lets_a_reader_finish_a_long_feed() {
     let (cut_bytes, delay_a_site) = (32 << 10, Duration::from_millis(20));
-    let mut world = World::new(1, Shape { cut_bytes, delay_a_site, ..Shape::calm(5, 1, 1) });
+    let mut world = World::new(
+        1,
+        Shape {
+            cut_bytes,
+            delay_a_site,
+            ..Shape::calm(5, 1, 1)
+        },
+    );
     world.run_until_whole(60 * SECOND);
     world.is_reading = false;
     for _ in 0..200 {

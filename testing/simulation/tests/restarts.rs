@@ -18,7 +18,9 @@ fn restart_two(seed: u64, stop: fn(ServerId) -> Fault) -> (World, ServerId) {
     world.run_for(10 * SECOND);
     others.into_iter().for_each(|id| world.inflict(stop(id)));
     world.run_for(SECOND);
-    others.into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    others
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     (0..8).for_each(|vehicle| world.push_reports(vehicle, 1));
     (world, away)
 }
@@ -33,7 +35,11 @@ fn after_a_crash_or_a_planned_stop_acks_resume_without_the_one_that_is_away() {
 #[test]
 fn after_a_power_cut_they_wait_for_it() {
     let (mut world, away) = restart_two(0, Fault::CutPower);
-    let acked = |world: &World| (0..8).map(|vehicle| world.acceptances(vehicle)).sum::<usize>();
+    let acked = |world: &World| {
+        (0..8)
+            .map(|vehicle| world.acceptances(vehicle))
+            .sum::<usize>()
+    };
     let before = acked(&world);
     world.run_for(20 * SECOND);
     assert_eq!(acked(&world), before);

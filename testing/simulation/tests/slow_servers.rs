@@ -14,8 +14,16 @@ const fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
 }
 
-const LATE: SlowNet = SlowNet { delay: ms(300), bytes_per_s: None, loss: 0.0 };
-const LOSSY: SlowNet = SlowNet { delay: Duration::ZERO, bytes_per_s: None, loss: 0.2 };
+const LATE: SlowNet = SlowNet {
+    delay: ms(300),
+    bytes_per_s: None,
+    loss: 0.0,
+};
+const LOSSY: SlowNet = SlowNet {
+    delay: Duration::ZERO,
+    bytes_per_s: None,
+    loss: 0.2,
+};
 /// It leads a shard and not the control group, in a site at one end of the row.
 const VICTIM: ServerId = ServerId(1);
 
@@ -37,7 +45,11 @@ fn running_as(shape: Shape) -> World {
 }
 
 fn out_of_routes(world: &World) -> Vec<ServerId> {
-    world.servers().into_iter().filter(|&id| world.health_of(id) != Some(Health::Healthy)).collect()
+    world
+        .servers()
+        .into_iter()
+        .filter(|&id| world.health_of(id) != Some(Health::Healthy))
+        .collect()
 }
 
 /// Runs for `span`, and holds the world to `check` ten times a second.
@@ -56,25 +68,38 @@ fn are_routed_round(
     why: Health,
     fault: impl Fn(ServerId, bool) -> Fault,
 ) {
-    servers.iter().for_each(|&id| world.inflict(fault(id, true)));
+    servers
+        .iter()
+        .for_each(|&id| world.inflict(fault(id, true)));
     world.run_for(seconds(3));
     let settled = world.now() + seconds(2);
     throughout(&mut world, seconds(45), |world| {
         assert_eq!(out_of_routes(world), servers, "at {:?}", world.now());
         for &id in servers {
             assert_eq!(world.health_of(id), Some(why));
-            assert!(world.now() < settled || world.logs_led_by(id) == 0, "{id} leads at {:?}", world.now());
+            assert!(
+                world.now() < settled || world.logs_led_by(id) == 0,
+                "{id} leads at {:?}",
+                world.now()
+            );
         }
     });
     let waits = world.p99_by_second(settled);
     assert!(waits.iter().all(|&p99| p99 <= ms(250)), "{waits:?}");
 
-    servers.iter().for_each(|&id| world.inflict(fault(id, false)));
+    servers
+        .iter()
+        .for_each(|&id| world.inflict(fault(id, false)));
     world.run_until(seconds(30), |world| {
         let is_back = |&id: &ServerId| world.is_healthy(id) && world.logs_led_by(id) > 0;
-        servers.iter().find(|id| !is_back(id)).map(|id| format!("server {id} is not back"))
+        servers
+            .iter()
+            .find(|id| !is_back(id))
+            .map(|id| format!("server {id} is not back"))
     });
-    throughout(&mut world, seconds(10), |world| assert_eq!(out_of_routes(world), []));
+    throughout(&mut world, seconds(10), |world| {
+        assert_eq!(out_of_routes(world), [])
+    });
     world.run_until_acked(seconds(5));
     world.audit();
 }
@@ -100,7 +125,10 @@ fn a_server_on_a_narrow_link_is_routed_round_and_does_not_come_back_to_it() {
     world.take_traffic();
     world.run_for(seconds(10));
     let needs = world.take_traffic()[&VICTIM].bytes_sent / 10;
-    let narrow = SlowNet { bytes_per_s: Some(needs as u32 * 3 / 4), ..SlowNet::default() };
+    let narrow = SlowNet {
+        bytes_per_s: Some(needs as u32 * 3 / 4),
+        ..SlowNet::default()
+    };
     are_routed_round(world, &[VICTIM], Health::SlowNetwork, network(narrow));
 }
 
@@ -111,7 +139,10 @@ fn a_server_whose_way_in_is_choked_leaves_the_routes_before_it_can_be_told() {
     for tenths in 1..=50 {
         world.inflict(Fault::SlowInbound(VICTIM, ms(200) * tenths));
         world.run_for(ms(100));
-        assert!(tenths < 8 || out_of_routes(&world) == [VICTIM], "after {tenths} tenths of a second");
+        assert!(
+            tenths < 8 || out_of_routes(&world) == [VICTIM],
+            "after {tenths} tenths of a second"
+        );
     }
 }
 
@@ -129,32 +160,55 @@ fn a_server_starved_of_cpu_is_routed_round() {
 
 #[test]
 fn a_whole_slow_site_is_routed_round() {
-    are_routed_round(running(), &[7, 8, 9].map(ServerId), Health::SlowNetwork, network(LATE));
+    are_routed_round(
+        running(),
+        &[7, 8, 9].map(ServerId),
+        Health::SlowNetwork,
+        network(LATE),
+    );
 }
 
 /// Each of its shards has two voters there, and needs all three others.
 #[test]
 fn a_slow_site_is_routed_round_in_a_group_of_only_three_sites() {
     let world = running_as(Shape::calm(3, 2, 60));
-    are_routed_round(world, &[1, 2].map(ServerId), Health::SlowNetwork, network(LATE));
+    are_routed_round(
+        world,
+        &[1, 2].map(ServerId),
+        Health::SlowNetwork,
+        network(LATE),
+    );
 }
 
 /// Servers behind one uplink are prompt among themselves, so to them it is all the others that lag.
 #[test]
 fn a_site_behind_a_slow_uplink_is_named_and_nobody_else_is() {
     let mut wrong = Vec::new();
-    for sites in [&[3, 2, 1][..], &[2, 2, 1], &[2, 2, 2], &[4, 2, 2], &[3, 1, 2, 1], &[3; 5]] {
+    for sites in [
+        &[3, 2, 1][..],
+        &[2, 2, 1],
+        &[2, 2, 2],
+        &[4, 2, 2],
+        &[3, 1, 2, 1],
+        &[3; 5],
+    ] {
         for (seed, delay) in [(1, ms(60)), (2, ms(150)), (3, ms(150)), (4, ms(400))] {
-            let mut world =
-                World::new(seed, Shape { servers_in_sites: sites.into(), ..Shape::calm(0, 0, 8) });
+            let mut world = World::new(
+                seed,
+                Shape {
+                    servers_in_sites: sites.into(),
+                    ..Shape::calm(0, 0, 8)
+                },
+            );
             world.run_until_whole(seconds(20));
             world.is_reporting = seed % 2 == 0;
             world.run_for(seconds(5));
             world.inflict(Fault::SlowSite(SiteId(1), delay));
 
             let is_behind_it = |id: &ServerId| id.0 <= sites[0];
-            let named =
-                |world: &World| Vec::from_iter(world.servers().into_iter().filter(|&id| world.is_slow(id)));
+            let named = |world: &World| {
+                Vec::from_iter(world.servers().into_iter().filter(|&id| world.is_slow(id)))
+            };
             let mut blamed = BTreeSet::new();
             throughout(&mut world, seconds(20), |world| {
                 blamed.extend(named(world).into_iter().filter(|id| !is_behind_it(id)))
@@ -172,9 +226,14 @@ fn a_site_behind_a_slow_uplink_is_named_and_nobody_else_is() {
 
 /// Nobody leaves the routes, and every server goes on leading what it led.
 fn nothing_moves(mut world: World, fault: impl Fn(ServerId) -> Option<Fault>) {
-    let leads = |world: &World| Vec::from_iter(world.servers().into_iter().map(|id| world.logs_led_by(id)));
+    let leads =
+        |world: &World| Vec::from_iter(world.servers().into_iter().map(|id| world.logs_led_by(id)));
     let before = leads(&world);
-    world.servers().into_iter().filter_map(fault).for_each(|fault| world.inflict(fault));
+    world
+        .servers()
+        .into_iter()
+        .filter_map(fault)
+        .for_each(|fault| world.inflict(fault));
     throughout(&mut world, seconds(20), |world| {
         assert_eq!(out_of_routes(world), [], "at {:?}", world.now());
         assert_eq!(leads(world), before, "at {:?}", world.now());
@@ -183,7 +242,15 @@ fn nothing_moves(mut world: World, fault: impl Fn(ServerId) -> Option<Fault>) {
 
 #[test]
 fn servers_that_are_all_slow_alike_are_left_alone() {
-    nothing_moves(running(), |id| Some(Fault::SlowNet(id, SlowNet { delay: ms(120), ..LATE })));
+    nothing_moves(running(), |id| {
+        Some(Fault::SlowNet(
+            id,
+            SlowNet {
+                delay: ms(120),
+                ..LATE
+            },
+        ))
+    });
     nothing_moves(running(), |id| Some(Fault::SlowDisk(id, ms(500))));
     nothing_moves(running(), |id| Some(Fault::SlowCpu(id, ms(100))));
 }
@@ -192,7 +259,9 @@ fn servers_that_are_all_slow_alike_are_left_alone() {
 fn a_server_that_is_late_because_it_is_busy_keeps_its_work() {
     let mut world = running();
     world.inflict(Fault::Busy(VICTIM, true));
-    nothing_moves(world, |id| (id == VICTIM).then_some(Fault::SlowCpu(id, ms(200))));
+    nothing_moves(world, |id| {
+        (id == VICTIM).then_some(Fault::SlowCpu(id, ms(200)))
+    });
 }
 
 /// It shares its core, so it never gets enough of it to look busy by that measure.
@@ -213,7 +282,13 @@ fn a_server_that_is_late_under_a_heavy_load_keeps_its_work() {
 
 #[test]
 fn a_far_site_is_not_slow() {
-    nothing_moves(running_as(Shape { far_site_delay: ms(70), ..Shape::calm(5, 3, 150) }), |_| None);
+    nothing_moves(
+        running_as(Shape {
+            far_site_delay: ms(70),
+            ..Shape::calm(5, 3, 150)
+        }),
+        |_| None,
+    );
 }
 
 #[test]
@@ -227,7 +302,9 @@ fn one_short_stall_or_long_outage_is_not_slowness_but_stalls_that_keep_coming_ar
     let is_slow = |world: &World| world.health_of(VICTIM) == Some(Health::SlowCpu);
     for lasts in [ms(200), seconds(5)] {
         stall(&mut world, lasts);
-        throughout(&mut world, seconds(10), |world| assert!(!is_slow(world), "after {lasts:?}"));
+        throughout(&mut world, seconds(10), |world| {
+            assert!(!is_slow(world), "after {lasts:?}")
+        });
     }
 
     for _ in 0..4 {
@@ -244,12 +321,18 @@ fn no_more_than_the_cap_leave_the_routes_but_all_are_named() {
     let slow = [1, 5, 9, 10, 14].map(ServerId);
     for id in slow {
         world.inflict(Fault::SlowNet(id, LATE));
-        throughout(&mut world, seconds(4), |world| assert!(out_of_routes(world).len() <= 3));
+        throughout(&mut world, seconds(4), |world| {
+            assert!(out_of_routes(world).len() <= 3)
+        });
     }
     world.run_for(seconds(2));
 
     assert_eq!(out_of_routes(&world), slow[..3]);
-    let named = world.status().servers.into_iter().filter(|(_, it)| it.slow == Some(Slowness::Network));
+    let named = world
+        .status()
+        .servers
+        .into_iter()
+        .filter(|(_, it)| it.slow == Some(Slowness::Network));
     assert_eq!(Vec::from_iter(named.map(|(id, _)| id)), slow);
 }
 
@@ -260,7 +343,9 @@ fn a_server_that_keeps_falling_slow_stays_out_for_longer_each_time() {
         world.inflict(Fault::SlowNet(VICTIM, LATE));
         world.run_for(seconds(2));
         world.inflict(Fault::SlowNet(VICTIM, SlowNet::default()));
-        world.run_until(seconds(60), |world| (!world.is_healthy(VICTIM)).then(|| "it is out".into()))
+        world.run_until(seconds(60), |world| {
+            (!world.is_healthy(VICTIM)).then(|| "it is out".into())
+        })
     });
     assert!(
         stays_out[0] + seconds(3) < stays_out[1] && stays_out[1] + seconds(6) < stays_out[2],

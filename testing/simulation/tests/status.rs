@@ -21,7 +21,12 @@ fn running() -> World {
 /// The status of vehicle 0's shard.
 fn shard_status(world: &mut World) -> LogStatus {
     let log = LogId::Shard(world.session_of(0).shard());
-    world.status().logs.into_iter().find_map(|(it, seen)| seen.filter(|_| it == log)).unwrap()
+    world
+        .status()
+        .logs
+        .into_iter()
+        .find_map(|(it, seen)| seen.filter(|_| it == log))
+        .unwrap()
 }
 
 #[test]
@@ -29,16 +34,22 @@ fn a_shard_whose_voters_answer_but_cannot_commit_is_stalled_and_names_them() {
     let mut world = running();
     let mut hung: Vec<ServerId> = world.founders_of(0)[2..].into();
     hung.sort();
-    hung.iter().for_each(|&server| world.inflict(Fault::SlowDisk(server, seconds(20))));
+    hung.iter()
+        .for_each(|&server| world.inflict(Fault::SlowDisk(server, seconds(20))));
     world.push_reports(0, 1);
     world.run_for(seconds(5));
 
     let status = shard_status(&mut world);
-    assert_eq!(world.acceptances(0), 1, "the second report was acknowledged");
+    assert_eq!(
+        world.acceptances(0),
+        1,
+        "the second report was acknowledged"
+    );
     assert!(!status.is_leading());
     assert_eq!(status.replica.waiting_for, hung);
 
-    hung.iter().for_each(|&server| world.inflict(Fault::SlowDisk(server, Duration::ZERO)));
+    hung.iter()
+        .for_each(|&server| world.inflict(Fault::SlowDisk(server, Duration::ZERO)));
     world.run_until_acked(seconds(30));
     assert!(shard_status(&mut world).is_leading());
 }
@@ -50,7 +61,9 @@ fn a_shard_that_is_idle_or_has_a_minority_hung_is_not_stalled() {
     assert!(shard_status(&mut world).is_leading());
 
     let [.., fourth, fifth] = world.founders_of(0);
-    [fourth, fifth].into_iter().for_each(|server| world.inflict(Fault::SlowDisk(server, seconds(20))));
+    [fourth, fifth]
+        .into_iter()
+        .for_each(|server| world.inflict(Fault::SlowDisk(server, seconds(20))));
     world.push_reports(0, 1);
     world.run_for(seconds(5));
     assert!(shard_status(&mut world).is_leading());

@@ -32,8 +32,14 @@ fn a_report_sprayed_to_fifty_servers_is_accepted_once_and_written_once() {
     }
 
     assert_eq!(world.acceptances(0), 2);
-    assert_eq!(world.count(|counters| counters.entries_proposed), entries + 1);
-    assert!(world.count(|counters| counters.acks) > 50, "the copies were never judged");
+    assert_eq!(
+        world.count(|counters| counters.entries_proposed),
+        entries + 1
+    );
+    assert!(
+        world.count(|counters| counters.acks) > 50,
+        "the copies were never judged"
+    );
     world.audit();
 }
 
@@ -55,10 +61,16 @@ fn a_server_that_reaches_none_of_a_far_shards_replicas_goes_through_a_neighbour(
     let site_of = |server| world.directory().layout.members[&server].site;
     let is_far = |&vehicle: &usize| {
         let receiver = world.route_of(vehicle).unwrap();
-        world.shard_servers(vehicle).into_iter().all(|replica| site_of(replica) != site_of(receiver))
+        world
+            .shard_servers(vehicle)
+            .into_iter()
+            .all(|replica| site_of(replica) != site_of(receiver))
     };
     let vehicle = (0..8).find(is_far).unwrap();
-    let (receiver, to) = (world.route_of(vehicle).unwrap(), world.shard_servers(vehicle));
+    let (receiver, to) = (
+        world.route_of(vehicle).unwrap(),
+        world.shard_servers(vehicle),
+    );
 
     world.inflict(Fault::Partition {
         from: vec![receiver],
@@ -72,7 +84,11 @@ fn a_server_that_reaches_none_of_a_far_shards_replicas_goes_through_a_neighbour(
     world.push_reports(vehicle, 1);
     world.run_until_acked(seconds(1));
 
-    assert_eq!(world.route_of(vehicle), Some(receiver), "the route moved, so nothing was shown");
+    assert_eq!(
+        world.route_of(vehicle),
+        Some(receiver),
+        "the route moved, so nothing was shown"
+    );
     world.run_for(seconds(40));
     world.audit();
 }
@@ -99,12 +115,18 @@ fn a_vehicle_that_waits_for_each_ack_is_not_held_to_a_quiet_groups_slowest_beat(
         world.run_for(Duration::from_millis(1));
     }
     // The slowest beat allows ten a second. Distance alone holds some of these vehicles to that.
-    assert!(sent.iter().any(|sent| *sent > 4 * 15), "only {sent:?} reports in four simulated seconds");
+    assert!(
+        sent.iter().any(|sent| *sent > 4 * 15),
+        "only {sent:?} reports in four simulated seconds"
+    );
 }
 
 #[test]
 fn routes_that_move_with_every_packet_cause_no_handshake() {
-    let mut world = running(Shape { route_churn: 1.0, ..Shape::calm(5, 3, 16) });
+    let mut world = running(Shape {
+        route_churn: 1.0,
+        ..Shape::calm(5, 3, 16)
+    });
     let hellos = world.hellos_sent();
 
     world.is_reporting = true;
@@ -117,7 +139,10 @@ fn routes_that_move_with_every_packet_cause_no_handshake() {
 #[test]
 fn rekeys_cause_no_handshake_from_active_vehicles() {
     // The first four report at least every 7.5 s, and most of them far more often.
-    let mut world = running(Shape { rekey_period: seconds(30), ..Shape::calm(3, 2, 4) });
+    let mut world = running(Shape {
+        rekey_period: seconds(30),
+        ..Shape::calm(3, 2, 4)
+    });
     let hellos = world.hellos_sent();
 
     world.is_reporting = true;
@@ -135,17 +160,30 @@ fn reports_are_acknowledged_while_the_control_group_is_down() {
     let control = world.holders(LogId::Control);
     // Shards that share those servers are down too, so only the other vehicles can be served.
     let served: Vec<_> = (0..30)
-        .filter(|&vehicle| world.shard_servers(vehicle).iter().all(|id| !control.contains(id)))
+        .filter(|&vehicle| {
+            world
+                .shard_servers(vehicle)
+                .iter()
+                .all(|id| !control.contains(id))
+        })
         .collect();
     assert!(!served.is_empty());
 
-    control.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
+    control
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Kill(id)));
     let restarted = world.shard_servers(served[0])[0];
     world.inflict(Fault::Restart(restarted, OnDisk::Empty));
-    served.iter().for_each(|&vehicle| world.push_reports(vehicle, 1));
+    served
+        .iter()
+        .for_each(|&vehicle| world.push_reports(vehicle, 1));
     world.run_for(seconds(15));
 
-    assert!(served.iter().all(|&vehicle| world.acceptances(vehicle) == 2));
+    assert!(
+        served
+            .iter()
+            .all(|&vehicle| world.acceptances(vehicle) == 2)
+    );
     assert!(world.is_healthy(restarted));
 }
 
@@ -154,7 +192,10 @@ fn a_shard_waits_for_a_dead_server_after_a_blackout_until_it_is_removed() {
     let mut world = running(Shape::calm(5, 1, 1));
     let dead = ServerId(3);
 
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
     world
         .servers()
         .into_iter()
@@ -162,7 +203,11 @@ fn a_shard_waits_for_a_dead_server_after_a_blackout_until_it_is_removed() {
         .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.push_reports(0, 1);
     world.run_for(seconds(120));
-    assert_eq!(world.acceptances(0), 1, "no timeout may stand in for the operator");
+    assert_eq!(
+        world.acceptances(0),
+        1,
+        "no timeout may stand in for the operator"
+    );
 
     world.inflict(Fault::Remove(dead));
     world.run_until_acked(seconds(10));
@@ -171,7 +216,10 @@ fn a_shard_waits_for_a_dead_server_after_a_blackout_until_it_is_removed() {
 
 #[test]
 fn a_server_that_stays_away_is_replaced_by_itself() {
-    let mut world = running(Shape { cut_bytes: 16 << 10, ..Shape::calm(5, 2, 8) });
+    let mut world = running(Shape {
+        cut_bytes: 16 << 10,
+        ..Shape::calm(5, 2, 8)
+    });
     world.is_reporting = true;
     world.run_for(seconds(20));
     let away = world.shard_servers(0)[0];
@@ -187,13 +235,21 @@ fn a_server_that_stays_away_is_replaced_by_itself() {
 
 #[test]
 fn a_quiet_shard_is_cut_before_it_holds_up_the_log_that_it_shares_with_a_busy_one() {
-    let mut world = running(Shape { cut_bytes: 32 << 10, ..Shape::calm(5, 1, 8) });
-    let busy = (1..8).find(|&vehicle| world.founders_of(vehicle) != world.founders_of(0)).unwrap();
+    let mut world = running(Shape {
+        cut_bytes: 32 << 10,
+        ..Shape::calm(5, 1, 8)
+    });
+    let busy = (1..8)
+        .find(|&vehicle| world.founders_of(vehicle) != world.founders_of(0))
+        .unwrap();
     world.push_reports(0, 20);
     world.run_until_acked(seconds(5));
 
     while world.cuts_of(busy) < 10 {
-        assert!(world.cuts_of(busy) > 4 || world.cuts_of(0) == 0, "it was cut before it was in the way");
+        assert!(
+            world.cuts_of(busy) > 4 || world.cuts_of(0) == 0,
+            "it was cut before it was in the way"
+        );
         world.push_reports(busy, 50);
         world.run_until_acked(seconds(5));
     }
@@ -205,11 +261,17 @@ fn a_quiet_shard_is_cut_before_it_holds_up_the_log_that_it_shares_with_a_busy_on
 
 #[test]
 fn retention_frees_the_disks_but_one_wrong_clock_cannot_hurry_it() {
-    let mut world = running(Shape { retention: Some(seconds(60)), ..Shape::calm(5, 1, 8) });
+    let mut world = running(Shape {
+        retention: Some(seconds(60)),
+        ..Shape::calm(5, 1, 8)
+    });
     let control_leader = world.holders(LogId::Control)[0];
     world.inflict(Fault::WallClock(control_leader, 10 * 365 * 86_400));
     // A blackout is the one time that wall clocks set the group's.
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_until_whole(seconds(15));
     world.inflict(Fault::ClockLeap(control_leader, seconds(90)));
 
@@ -238,8 +300,11 @@ fn idle_and_then_lose_the_time(world: &mut World) {
 
 #[test]
 fn an_idle_group_that_loses_the_time_does_not_go_back_to_keys_that_it_has_erased() {
-    let mut world =
-        running(Shape { rekey_period: seconds(30), seed_period: seconds(2), ..Shape::calm(5, 1, 1) });
+    let mut world = running(Shape {
+        rekey_period: seconds(30),
+        seed_period: seconds(2),
+        ..Shape::calm(5, 1, 1)
+    });
 
     idle_and_then_lose_the_time(&mut world);
 
@@ -248,22 +313,35 @@ fn an_idle_group_that_loses_the_time_does_not_go_back_to_keys_that_it_has_erased
 
 #[test]
 fn an_idle_group_that_loses_the_time_does_not_take_new_reports_for_old() {
-    let mut world = running(Shape { retention: Some(seconds(60)), ..Shape::calm(5, 1, 1) });
+    let mut world = running(Shape {
+        retention: Some(seconds(60)),
+        ..Shape::calm(5, 1, 1)
+    });
 
     idle_and_then_lose_the_time(&mut world);
 
     world.run_for(seconds(30));
     world.audit();
-    assert_eq!(world.expired(0), 1, "only the report from before the blackout is old");
+    assert_eq!(
+        world.expired(0),
+        1,
+        "only the report from before the blackout is old"
+    );
 }
 
 /// The blackout hides the end of a period, so that group time has yet to reach keys that are already old.
 #[test]
 fn a_key_derived_ahead_does_not_outlive_its_period_when_a_blackout_sets_the_time_back() {
-    let mut world = running(Shape { rekey_period: seconds(30), ..Shape::calm(5, 1, 1) });
+    let mut world = running(Shape {
+        rekey_period: seconds(30),
+        ..Shape::calm(5, 1, 1)
+    });
     world.push_reports(0, 1);
     world.run_until_acked(seconds(1));
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
     // The vehicle moves on to the next period's key by its own clock, and is heard by nobody.
     world.run_for(seconds(35));
     world.push_reports(0, 1);
@@ -285,7 +363,10 @@ fn a_key_derived_ahead_does_not_outlive_its_period_when_a_blackout_sets_the_time
 /// The period outlasts the ticket here, so only the ticket's own age can end the captured packet.
 #[test]
 fn servers_refuse_a_ticket_that_has_outlived_its_seed() {
-    let mut world = running(Shape { seed_period: seconds(1), ..Shape::calm(5, 1, 1) });
+    let mut world = running(Shape {
+        seed_period: seconds(1),
+        ..Shape::calm(5, 1, 1)
+    });
     world.push_reports(0, 1);
     world.run_until_acked(seconds(1));
 
@@ -310,7 +391,8 @@ fn rekeys_repeated_for_a_shard_that_is_down_do_not_use_up_the_others_steps() {
     }
     world.run_for(seconds(20));
 
-    down.iter().for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    down.iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_until_whole(seconds(15));
 }
 
@@ -328,13 +410,20 @@ fn a_drain_is_done_only_when_the_server_that_says_so_would_show_it() {
 
 #[test]
 fn a_server_that_wakes_from_a_pause_does_not_hand_out_the_time_from_before_it() {
-    let mut world = running(Shape { rekey_period: seconds(30), ..Shape::calm(5, 1, 1) });
+    let mut world = running(Shape {
+        rekey_period: seconds(30),
+        ..Shape::calm(5, 1, 1)
+    });
     let (keeper, others) = (ServerId(1), [2, 3, 4, 5].map(ServerId));
 
     world.inflict(Fault::Pause(keeper));
-    others.into_iter().for_each(|id| world.inflict(Fault::Kill(id)));
+    others
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Kill(id)));
     world.run_for(seconds(60));
-    others.into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    others
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     world.run_for(Duration::from_millis(50));
     // It answers the questions that are waiting, and dies before it can correct itself.
     world.inflict(Fault::Resume(keeper));
@@ -364,14 +453,22 @@ fn a_deposed_leader_gets_no_quorum_from_a_replica_that_forgot_electing_its_succe
 
     // The leader gets a report onto one follower, and then sleeps through its own replacement.
     world.inflict(cut(&[leader, loyal], &[b, c], seconds(20)));
-    world.inflict(cut(&[leader, loyal], &[forgetful], Duration::from_millis(8200)));
+    world.inflict(cut(
+        &[leader, loyal],
+        &[forgetful],
+        Duration::from_millis(8200),
+    ));
     world.push_reports(0, 1);
     world.inflict(Fault::Spray(0));
     world.run_for(Duration::from_millis(200));
     world.inflict(Fault::Pause(leader));
     world.push_reports(0, 3);
     world.run_for(seconds(8));
-    assert_eq!(world.acceptances(0), 5, "the other three should have carried on");
+    assert_eq!(
+        world.acceptances(0),
+        5,
+        "the other three should have carried on"
+    );
 
     // With the forgetful one it has three of five again. Readers keep asking all the while.
     world.inflict(cut(&[b, c], &[forgetful], seconds(10)));
@@ -386,8 +483,11 @@ fn a_deposed_leader_gets_no_quorum_from_a_replica_that_forgot_electing_its_succe
 #[test]
 fn a_vehicle_over_its_quota_goes_at_that_rate_through_replays_and_a_rekey() {
     let mut world = running(Shape::calm(3, 2, 2));
-    let quota =
-        directory::Quota { reports_per_s: 20.try_into().unwrap(), backlog: 100, ..Default::default() };
+    let quota = directory::Quota {
+        reports_per_s: 20.try_into().unwrap(),
+        backlog: 100,
+        ..Default::default()
+    };
     world.command(server::Request::SetQuota(quota));
     world.run_for(seconds(3));
 
@@ -399,7 +499,11 @@ fn a_vehicle_over_its_quota_goes_at_that_rate_through_replays_and_a_rekey() {
         world.run_for(seconds(5));
     }
     // The backlog and 30 seconds' worth, give or take a packet or a wait.
-    assert!((600..800).contains(&world.acceptances(0)), "{} were saved", world.acceptances(0));
+    assert!(
+        (600..800).contains(&world.acceptances(0)),
+        "{} were saved",
+        world.acceptances(0)
+    );
     assert_eq!(world.acceptances(1), 7);
     world.run_until_acked(seconds(35));
     world.audit();

@@ -6,11 +6,26 @@ use wrenfield_simulation::{Trace, storm, storms};
 fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
     let (tally, failures) = storms(0..40, Trace::default());
 
-    assert!(failures.is_empty(), "replay one with `--first SEED --seeds 1 --trace`: {failures:#?}");
-    assert!(tally.faults > 0 && tally.reports > 0 && tally.queries > 0, "nothing was tested: {tally:?}");
-    assert!(tally.healthy_looks > 0, "`status` was never held to its word: {tally:?}");
-    assert!(tally.former_voters > 0, "no former voter came back: {tally:?}");
-    assert!(tally.reports_fed > 0 && tally.expiries_seen > 0, "the data calls were not tested: {tally:?}");
+    assert!(
+        failures.is_empty(),
+        "replay one with `--first SEED --seeds 1 --trace`: {failures:#?}"
+    );
+    assert!(
+        tally.faults > 0 && tally.reports > 0 && tally.queries > 0,
+        "nothing was tested: {tally:?}"
+    );
+    assert!(
+        tally.healthy_looks > 0,
+        "`status` was never held to its word: {tally:?}"
+    );
+    assert!(
+        tally.former_voters > 0,
+        "no former voter came back: {tally:?}"
+    );
+    assert!(
+        tally.reports_fed > 0 && tally.expiries_seen > 0,
+        "the data calls were not tested: {tally:?}"
+    );
 }
 
 #[test]

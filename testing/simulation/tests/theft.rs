@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use keys::{GroupSecret, GroupTime, HandshakeSeed, Seeds};
 use directory::{Directory, LogId, LogPosition, Placement, Quota, Retention, ServerId, SiteId};
+use keys::{GroupSecret, GroupTime, HandshakeSeed, Seeds};
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use wire::RootKey;
@@ -34,21 +34,42 @@ const LIES: [Lie; 10] = [
     |it| it.version = Directory::first_version_of(1) - 1,
     |it| it.layout.removed.extend((1..=3).map(ServerId)),
     |it| it.layout.removed.extend((1..=7).map(ServerId)),
-    |it| it.layout.members.values_mut().for_each(|member| member.draining = true),
+    |it| {
+        it.layout
+            .members
+            .values_mut()
+            .for_each(|member| member.draining = true)
+    },
     |it| {
         each_log(it, |log| {
-            log.settled_at = LogPosition { generation: u32::MAX, term: u64::MAX, index: u64::MAX }
+            log.settled_at = LogPosition {
+                generation: u32::MAX,
+                term: u64::MAX,
+                index: u64::MAX,
+            }
         })
     },
     |it| each_log(it, |log| log.revision = Directory::first_revision_of(1) - 1),
     // Every log is said to be on the five servers that do not hold it.
     |it| {
         each_log(it, |log| {
-            log.holders = (1..=10).map(ServerId).filter(|id| !log.founders.contains(id)).collect();
-            log.target = Vec::from_iter(log.holders.iter().copied()).try_into().unwrap();
+            log.holders = (1..=10)
+                .map(ServerId)
+                .filter(|id| !log.founders.contains(id))
+                .collect();
+            log.target = Vec::from_iter(log.holders.iter().copied())
+                .try_into()
+                .unwrap();
         })
     },
-    |it| it.seeds = Seeds::new(it.seeds.handshake().clone(), &it.schedule, GroupTime(u64::MAX), &mut rng()),
+    |it| {
+        it.seeds = Seeds::new(
+            it.seeds.handshake().clone(),
+            &it.schedule,
+            GroupTime(u64::MAX),
+            &mut rng(),
+        )
+    },
     // Servers recall the time from the oldest seed.
     |it| {
         it.seeds = Seeds::new(
@@ -61,8 +82,13 @@ const LIES: [Lie; 10] = [
     |it| {
         let mut retention = Retention::new(0);
         (retention.expire_before.0, retention.dated_before.0) = (u64::MAX, u64::MAX);
-        (it.retention, it.quota) =
-            (Some(retention), Quota { reports_per_s: 1.try_into().unwrap(), ..it.quota });
+        (it.retention, it.quota) = (
+            Some(retention),
+            Quota {
+                reports_per_s: 1.try_into().unwrap(),
+                ..it.quota
+            },
+        );
     },
 ];
 
@@ -71,12 +97,23 @@ fn rng() -> ChaCha8Rng {
 }
 
 fn each_log(directory: &mut Directory, change: impl Fn(&mut Placement)) {
-    directory.layout.shards.iter_mut().chain([&mut directory.layout.control]).for_each(change);
+    directory
+        .layout
+        .shards
+        .iter_mut()
+        .chain([&mut directory.layout.control])
+        .for_each(change);
 }
 
 fn seeds_of_the_thief(directory: &Directory, series: u16, time: GroupTime) -> Seeds {
-    let (secret, root) = (GroupSecret::random(&mut rng()), RootKey::from_seed(&[6; 32]));
-    let id = wire::KeyId { series, date: u32::MAX };
+    let (secret, root) = (
+        GroupSecret::random(&mut rng()),
+        RootKey::from_seed(&[6; 32]),
+    );
+    let id = wire::KeyId {
+        series,
+        date: u32::MAX,
+    };
     Seeds::new(
         HandshakeSeed::new(id, &secret, &root, directory.successor, &mut rng()),
         &directory.schedule,
@@ -113,7 +150,10 @@ fn assert_serves_through_a_blackout(world: &mut World) {
         world.run_until_whole(TIMEOUT);
         report(world);
         world.audit();
-        world.servers().into_iter().for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     }
 }
 
@@ -140,12 +180,18 @@ fn recovery_undoes_any_lie_and_any_mixture_even_after_the_control_group_has_adop
     for seed in 0..3 * LIES.len() {
         let lies = match LIES.get(seed) {
             Some(lie) => vec![*lie],
-            None => LIES.choose_multiple(&mut ChaCha8Rng::seed_from_u64(seed as u64), 3).copied().collect(),
+            None => LIES
+                .choose_multiple(&mut ChaCha8Rng::seed_from_u64(seed as u64), 3)
+                .copied()
+                .collect(),
         };
         println!("seed {seed}");
         let mut world = running(seed as u64);
         steal(&mut world, &lies);
-        assert!(world.directory().version > 1000, "it did not spread, so this shows nothing");
+        assert!(
+            world.directory().version > 1000,
+            "it did not spread, so this shows nothing"
+        );
         if seed % 2 == 1 {
             let control = world.directory().layout.control.founders;
             control
@@ -177,7 +223,9 @@ fn no_leader_can_take_its_shard_to_a_position_that_group_time_will_not_reach() {
     for years in [49, 50, 51, 560] {
         println!("{years} years");
         let mut world = running(1);
-        let thief = world.status_of(LogId::Shard(world.session_of(0).shard())).seen_by;
+        let thief = world
+            .status_of(LogId::Shard(world.session_of(0).shard()))
+            .seen_by;
         world.inflict(Fault::ClockLeap(thief, YEAR * years));
         world.push_reports(0, 2);
         world.run_for(Duration::from_secs(4));
@@ -194,7 +242,10 @@ fn assert_a_fresh_rekey_cures_the_clock_of(thief: ServerId, world: &mut World) {
     world.run_until_whole(TIMEOUT);
     let before = world.status().time.unwrap();
     world.run_for(TIMEOUT);
-    assert!(world.status().time.unwrap().since(before) >= TIMEOUT, "time stands still, so no key ends");
+    assert!(
+        world.status().time.unwrap().since(before) >= TIMEOUT,
+        "time stands still, so no key ends"
+    );
 }
 
 /// Any vehicle is told the new series' signed key, and a server on an empty disk knows of no removal.
@@ -214,7 +265,13 @@ fn a_removed_thief_cannot_undo_the_cure_through_a_server_that_starts_empty() {
         world.run_until_whole(TIMEOUT);
 
         let (to, lasts) = (world.servers(), Duration::from_secs(4));
-        world.inflict(Fault::Partition { from: vec![empty], to, lasts, one_way: false, stalls: false });
+        world.inflict(Fault::Partition {
+            from: vec![empty],
+            to,
+            lasts,
+            one_way: false,
+            stalls: false,
+        });
         world.inflict(Fault::Add(SiteId(1)));
         world.steal(THIEF, |directory| {
             directory.seeds = old_seeds;

@@ -12,8 +12,14 @@ const fn seconds(seconds: u64) -> Duration {
 
 /// Five servers, and one vehicle that has some history.
 fn healthy() -> World {
-    let mut world =
-        World::new(1, Shape { cut_bytes: 16 << 10, log_file_bytes: 16 << 20, ..Shape::calm(5, 1, 1) });
+    let mut world = World::new(
+        1,
+        Shape {
+            cut_bytes: 16 << 10,
+            log_file_bytes: 16 << 20,
+            ..Shape::calm(5, 1, 1)
+        },
+    );
     world.check_verdicts();
     world.push_reports(0, 500);
     world.run_until_acked(seconds(20));
@@ -26,11 +32,14 @@ fn healthy() -> World {
 fn damage_two_disks(world: &mut World, damage: Damage) -> [directory::ServerId; 2] {
     let ([.., fourth, fifth], shard) = (world.founders_of(0), world.session_of(0).shard());
     for server in [fourth, fifth] {
-        let is_piece =
-            |(path, _): &(String, _)| path.starts_with(&format!("shards/{shard}/")) && path.contains(".par");
+        let is_piece = |(path, _): &(String, _)| {
+            path.starts_with(&format!("shards/{shard}/")) && path.contains(".par")
+        };
         let pieces = Vec::from_iter(world.files_on(server).into_iter().filter(is_piece));
         assert!(!pieces.is_empty());
-        pieces.into_iter().for_each(|(path, _)| world.inflict(Fault::DamageFile(server, path, damage)));
+        pieces
+            .into_iter()
+            .for_each(|(path, _)| world.inflict(Fault::DamageFile(server, path, damage)));
     }
     [fourth, fifth]
 }
@@ -49,7 +58,13 @@ fn healthy_waits_for_the_disks_of_crashed_servers_to_be_read() {
     let mut world = healthy();
     // So that each disk has been verified, and has saved that. A start reads only headers, which are shorter than this offset.
     world.run_for(seconds(20));
-    for server in damage_two_disks(&mut world, Damage::Flip { offset: 1000, bit: 0 }) {
+    for server in damage_two_disks(
+        &mut world,
+        Damage::Flip {
+            offset: 1000,
+            bit: 0,
+        },
+    ) {
         world.inflict(Fault::Restart(server, OnDisk::Kept));
     }
 
@@ -61,7 +76,10 @@ fn healthy_waits_for_the_disks_of_crashed_servers_to_be_read() {
 fn a_disk_that_cannot_be_read_back_after_a_crash_leaves_redundancy_unproven() {
     let mut world = healthy();
     let [.., server] = world.founders_of(0);
-    world.inflict(Fault::FailDisk(server, DiskFault::of(Calls::Names, "scrubbed", Effect::Hang)));
+    world.inflict(Fault::FailDisk(
+        server,
+        DiskFault::of(Calls::Names, "scrubbed", Effect::Hang),
+    ));
     world.inflict(Fault::Restart(server, OnDisk::Kept));
     world.run_for(seconds(15));
 
@@ -82,7 +100,10 @@ fn a_disk_that_cannot_be_read_back_after_a_crash_leaves_redundancy_unproven() {
 #[test]
 fn a_surge_that_the_disks_cannot_keep_up_with_is_not_a_stall() {
     let mut world = healthy();
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::SlowDisk(id, Duration::from_millis(350))));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::SlowDisk(id, Duration::from_millis(350))));
     world.push_reports(0, 40_000);
 
     let mut has_delayed_backlogs = false;
@@ -90,17 +111,30 @@ fn a_surge_that_the_disks_cannot_keep_up_with_is_not_a_stall() {
         world.run_for(seconds(1));
         let verdict = world.verdict();
         assert_ne!(verdict.condition(), Condition::Stalled, "{verdict:?}");
-        has_delayed_backlogs |= verdict.doubts.iter().any(|it| it.reason == Reason::BacklogsDelayed);
+        has_delayed_backlogs |= verdict
+            .doubts
+            .iter()
+            .any(|it| it.reason == Reason::BacklogsDelayed);
     }
-    assert!(has_delayed_backlogs && world.count(|it| it.dropped.get(&Dropped::Busy).map_or(0, |it| *it)) > 0);
-    assert!((1000..40_000).contains(&world.acceptances(0)), "{} were saved", world.acceptances(0));
+    assert!(
+        has_delayed_backlogs
+            && world.count(|it| it.dropped.get(&Dropped::Busy).map_or(0, |it| *it)) > 0
+    );
+    assert!(
+        (1000..40_000).contains(&world.acceptances(0)),
+        "{} were saved",
+        world.acceptances(0)
+    );
 }
 
 #[test]
 fn a_shard_whose_flushes_all_hang_is_stalled_although_it_commits() {
     let mut world = healthy();
     let hang = DiskFault::of(Calls::Syncs, "shards/", Effect::Hang);
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::FailDisk(id, hang)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::FailDisk(id, hang)));
     world.push_reports(0, 2000);
 
     world.run_for(seconds(10));
@@ -109,6 +143,9 @@ fn a_shard_whose_flushes_all_hang_is_stalled_although_it_commits() {
     let verdict = world.verdict();
     assert_eq!(verdict.condition(), Condition::Stalled, "{verdict:?}");
 
-    world.servers().into_iter().for_each(|id| world.inflict(Fault::MendDisk(id)));
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::MendDisk(id)));
     world.run_until_called_healthy(seconds(60));
 }

@@ -27,8 +27,18 @@ fn report(world: &mut World) {
 }
 
 fn cut_off(world: &mut World, from: &[ServerId], lasts: Duration) {
-    let to = world.servers().into_iter().filter(|id| !from.contains(id)).collect();
-    world.inflict(Fault::Partition { from: from.into(), to, lasts, one_way: false, stalls: false });
+    let to = world
+        .servers()
+        .into_iter()
+        .filter(|id| !from.contains(id))
+        .collect();
+    world.inflict(Fault::Partition {
+        from: from.into(),
+        to,
+        lasts,
+        one_way: false,
+        stalls: false,
+    });
 }
 
 fn add_three(world: &mut World) {
@@ -41,12 +51,15 @@ fn lose_after(world: &mut World, in_secret: impl FnOnce(&mut World)) {
     cut_off(world, &KEPT, 5 * TIMEOUT);
     in_secret(world);
     finish_commands(world);
-    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    LOST.into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
     world.run_for(until - world.now());
 }
 
 fn finish_commands(world: &mut World) {
-    world.run_until(TIMEOUT, |world| (!world.has_done_all_commands()).then(|| "a command waits".into()));
+    world.run_until(TIMEOUT, |world| {
+        (!world.has_done_all_commands()).then(|| "a command waits".into())
+    });
 }
 
 fn write_off_and_repair(world: &mut World) {
@@ -58,13 +71,15 @@ fn write_off_and_repair(world: &mut World) {
 #[test]
 fn a_third_removal_from_across_a_partition_stops_the_shards_until_the_loss_is_accepted() {
     let mut world = running(1);
-    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    LOST.into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
     cut_off(&mut world, &KEPT[..1], Duration::from_secs(20));
     // Each server allows two, and neither hears what the other was asked.
     for (id, asked) in LOST.into_iter().zip([KEPT[0], KEPT[1], KEPT[1]]) {
         world.command_once_at(asked, Request::Remove { id });
     }
-    LOST.into_iter().for_each(|id| world.inflict(Fault::Remove(id)));
+    LOST.into_iter()
+        .for_each(|id| world.inflict(Fault::Remove(id)));
     add_three(&mut world);
     world.push_reports(0, 1);
     world.run_for(Duration::from_secs(300));
@@ -80,7 +95,8 @@ fn a_third_removal_from_across_a_partition_stops_the_shards_until_the_loss_is_ac
 #[test]
 fn two_replicas_acknowledge_nothing_even_after_a_write_off() {
     let mut world = running(1);
-    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    LOST.into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
     world.inflict(Fault::WriteOff(LOST.into()));
     world.push_reports(0, 1);
     world.run_for(TIMEOUT);
@@ -104,7 +120,8 @@ fn nonces_that_only_the_lost_servers_knew_to_be_granted_are_not_granted_again() 
         // Each new server seals an "already saved" from its range.
         world.inflict(Fault::Spray(0));
         world.run_for(Duration::from_millis(500));
-        LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+        LOST.into_iter()
+            .for_each(|id| world.inflict(Fault::CutPower(id)));
         world.run_for(outage);
 
         world.inflict(Fault::WriteOff(LOST.into()));
@@ -127,7 +144,8 @@ fn a_key_that_only_the_lost_servers_knew_to_be_dead_stays_dead() {
     world.inflict(Fault::Rekey);
     world.run_for(TIMEOUT - Duration::from_secs(1));
     assert!(world.has_done_all_commands());
-    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    LOST.into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
     world.run_for(Duration::from_secs(2));
 
     world.inflict(Fault::WriteOff(LOST.into()));
@@ -142,8 +160,15 @@ fn a_key_that_only_the_lost_servers_knew_to_be_dead_stays_dead() {
 #[test]
 fn a_key_for_the_next_period_does_not_outlive_a_write_off() {
     let period = Duration::from_secs(100);
-    let mut world = running_as(1, Shape { rekey_period: period, ..Shape::calm(5, 1, 4) });
-    LOST.into_iter().for_each(|id| world.inflict(Fault::CutPower(id)));
+    let mut world = running_as(
+        1,
+        Shape {
+            rekey_period: period,
+            ..Shape::calm(5, 1, 4)
+        },
+    );
+    LOST.into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
     write_off_and_repair(&mut world);
     assert!(world.now() < period / 2);
     world.run_for(period);
@@ -158,8 +183,16 @@ fn a_key_for_the_next_period_does_not_outlive_a_write_off() {
 #[test]
 fn reports_do_not_expire_by_an_age_that_only_the_lost_servers_knew_to_be_lifted() {
     let age = 10 * TIMEOUT;
-    let mut world = running_as(1, Shape { retention: Some(age), ..Shape::calm(5, 1, 4) });
-    lose_after(&mut world, |world| world.command(Request::Retain { age_s: None }));
+    let mut world = running_as(
+        1,
+        Shape {
+            retention: Some(age),
+            ..Shape::calm(5, 1, 4)
+        },
+    );
+    lose_after(&mut world, |world| {
+        world.command(Request::Retain { age_s: None })
+    });
     write_off_and_repair(&mut world);
 
     world.run_for(age);
@@ -183,7 +216,9 @@ fn a_server_that_only_the_lost_knew_of_cannot_bring_their_directory_back() {
         world.inflict(Fault::Add(SiteId(1)));
         // Enough versions that the repair does not overtake them.
         for days in 1..=40 {
-            world.command(Request::Retain { age_s: Some(days * 24 * 3600) });
+            world.command(Request::Retain {
+                age_s: Some(days * 24 * 3600),
+            });
             finish_commands(world);
         }
         world.run_for(Duration::from_secs(3));

@@ -25,7 +25,12 @@ impl Archive {
     pub const DEFAULT_AFTER_S: u64 = 24 * 3600;
 
     pub fn new(url: String, after_s: u64) -> Self {
-        Self { url, after_s, paused: false, epoch: 0 }
+        Self {
+            url,
+            after_s,
+            paused: false,
+            epoch: 0,
+        }
     }
 
     pub fn after(&self) -> Duration {

@@ -53,7 +53,9 @@ impl CredentialList {
 
     /// The keys of all that there have been.
     pub fn enrollers(&self) -> impl Iterator<Item = VerifyingKey> {
-        self.iter().filter(|it| matches!(it.holder, Identity::Enroller(_))).map(|it| it.key)
+        self.iter()
+            .filter(|it| matches!(it.holder, Identity::Enroller(_)))
+            .map(|it| it.key)
     }
 
     pub fn insert(&mut self, record: Signed<Credential>) {
@@ -63,7 +65,10 @@ impl CredentialList {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        other.0.values().for_each(|record| self.insert(record.clone()));
+        other
+            .0
+            .values()
+            .for_each(|record| self.insert(record.clone()));
     }
 
     /// Whether merging `other` would change nothing.
@@ -72,14 +77,15 @@ impl CredentialList {
     }
 
     fn has_reached(&self, credential: &Credential) -> bool {
-        self.get(&credential.holder).is_some_and(|ours| ours.rank() >= credential.rank())
+        self.get(&credential.holder)
+            .is_some_and(|ours| ours.rank() >= credential.rank())
     }
 
     /// The records that are in `known` are not checked again.
     pub fn is_from(&self, group: u64, root: &RootPublic, known: &Self) -> bool {
-        self.0
-            .iter()
-            .all(|(holder, record)| known.0.get(holder) == Some(record) || record.is_from(group, root))
+        self.0.iter().all(|(holder, record)| {
+            known.0.get(holder) == Some(record) || record.is_from(group, root)
+        })
     }
 }
 

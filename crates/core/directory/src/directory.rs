@@ -54,7 +54,9 @@ impl Directory {
 
     /// Whether `issuer` is a root whose word alone is enough for a vehicle: one that has not been retired.
     pub fn takes_the_word_of(&self, issuer: Issuer) -> bool {
-        self.roots().so_far().any(|(number, root)| root.issuer() == issuer && !self.signed.is_retired(number))
+        self.roots()
+            .so_far()
+            .any(|(number, root)| root.issuer() == issuer && !self.signed.is_retired(number))
     }
 
     /// The series of the seeds or, just after a fresh rekey, the one that they are about to move to.
@@ -64,7 +66,10 @@ impl Directory {
 
     /// The handshake key of that series.
     pub fn latest_key(&self) -> &SignedHandshakeKey {
-        self.signed.series.as_ref().unwrap_or(self.seeds.handshake_key())
+        self.signed
+            .series
+            .as_ref()
+            .unwrap_or(self.seeds.handshake_key())
     }
 
     /// What is known from this one and a valid `other`: the later version, and all that spreads without a
@@ -74,9 +79,26 @@ impl Directory {
         let mut merged = self.clone();
         merged.learn_without_quorum(other);
         if other.recency() > self.recency() && other.latest_series() >= self.latest_series() {
-            let Directory { signed, layout: Layout { removed, write_offs, .. }, .. } = merged;
-            let layout = Layout { removed, write_offs, ..other.layout.clone() };
-            merged = Directory { signed, layout, ..other.clone() };
+            let Directory {
+                signed,
+                layout:
+                    Layout {
+                        removed,
+                        write_offs,
+                        ..
+                    },
+                ..
+            } = merged;
+            let layout = Layout {
+                removed,
+                write_offs,
+                ..other.layout.clone()
+            };
+            merged = Directory {
+                signed,
+                layout,
+                ..other.clone()
+            };
             merged.keep_to_the_key_in_use();
         }
         merged
@@ -85,7 +107,11 @@ impl Directory {
     /// Orders directories. Former voters of the control group that had elected a leader could make any number of
     /// versions, but theirs would still lack the control group's last move.
     fn recency(&self) -> (u64, u32, u64) {
-        (self.version >> VERSION_BITS, self.layout.control.settled_at.generation, self.version)
+        (
+            self.version >> VERSION_BITS,
+            self.layout.control.settled_at.generation,
+            self.version,
+        )
     }
 
     /// Takes on what the root has signed in a valid `other`, and its removals.
@@ -109,7 +135,12 @@ impl Directory {
 
     /// Shards and tickets know a series only by its number, so once it has seeds no other key may claim it.
     fn keep_to_the_key_in_use(&mut self) {
-        if let Some(latest) = self.signed.series.as_mut().filter(|key| key.series == self.seeds.series()) {
+        if let Some(latest) = self
+            .signed
+            .series
+            .as_mut()
+            .filter(|key| key.series == self.seeds.series())
+        {
             *latest = *self.seeds.handshake_key();
         }
     }

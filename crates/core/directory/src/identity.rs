@@ -80,7 +80,8 @@ impl TryFrom<String> for Identity {
     type Error = String;
 
     fn try_from(dns_name: String) -> Result<Self, String> {
-        Self::from_dns_name(&dns_name).ok_or_else(|| format!("{dns_name} is not NAME.ROLE.wrenfield"))
+        Self::from_dns_name(&dns_name)
+            .ok_or_else(|| format!("{dns_name} is not NAME.ROLE.wrenfield"))
     }
 }
 
@@ -92,7 +93,12 @@ mod tests {
     fn only_the_label_before_the_suffix_gives_the_role() {
         let sly = Identity::Reader("eve.admin".into());
         assert_eq!(Identity::from_dns_name(&sly.to_string()), Some(sly));
-        for name in ["admin.wrenfield", "x.server.wrenfield", "a.admin.wrenfield.org", "a.van.wrenfield"] {
+        for name in [
+            "admin.wrenfield",
+            "x.server.wrenfield",
+            "a.admin.wrenfield.org",
+            "a.van.wrenfield",
+        ] {
             assert_eq!(Identity::from_dns_name(name), None, "{name}");
         }
     }

@@ -68,7 +68,9 @@ impl Layout {
     ) -> Result<Self, LayoutError> {
         let mut by_site = BTreeMap::<SiteId, Vec<ServerId>>::new();
         for (&id, member) in &members {
-            sites.get(&member.site).ok_or(LayoutError::UnknownSite(member.site))?;
+            sites
+                .get(&member.site)
+                .ok_or(LayoutError::UnknownSite(member.site))?;
             by_site.entry(member.site).or_default().push(id);
         }
         check_size(members.values())?;
@@ -77,16 +79,27 @@ impl Layout {
         // server then replicates with only a few peers, and each frame carries several shards' entries.
         let place = |home: SiteId, column: usize| {
             let mut nearest: Vec<_> = by_site.iter().collect();
-            nearest.sort_by_key(|(site, _)| (**site != home, sites[&home].remoteness(&sites[site])));
+            nearest
+                .sort_by_key(|(site, _)| (**site != home, sites[&home].remoteness(&sites[site])));
             let mut voters = (0..MAX_PER_SITE).flat_map(|round| {
-                let with_room = nearest.iter().filter(move |(_, servers)| servers.len() > round);
+                let with_room = nearest
+                    .iter()
+                    .filter(move |(_, servers)| servers.len() > round);
                 with_room.map(move |(_, servers)| servers[(column + round) % servers.len()])
             });
-            Placement::found(home, std::array::from_fn(|_| voters.next().expect("the size was checked")))
+            Placement::found(
+                home,
+                std::array::from_fn(|_| voters.next().expect("the size was checked")),
+            )
         };
-        let columns = by_site.iter().flat_map(|(&site, servers)| (0..servers.len()).map(move |k| (site, k)));
+        let columns = by_site
+            .iter()
+            .flat_map(|(&site, servers)| (0..servers.len()).map(move |k| (site, k)));
         let shards = columns.map(|(site, column)| place(site, column)).collect();
-        let middle = *by_site.keys().nth(by_site.len() / 2).expect("the size was checked");
+        let middle = *by_site
+            .keys()
+            .nth(by_site.len() / 2)
+            .expect("the size was checked");
         let control = place(middle, by_site[&middle].len() - 1);
         Ok(Self {
             sites,
@@ -129,22 +142,32 @@ impl Layout {
 
     /// The members that have not been removed.
     pub fn servers(&self) -> impl Iterator<Item = (ServerId, &Member)> {
-        self.members.iter().filter(|(id, _)| !self.removed.contains(id)).map(|(&id, member)| (id, member))
+        self.members
+            .iter()
+            .filter(|(id, _)| !self.removed.contains(id))
+            .map(|(&id, member)| (id, member))
     }
 
     /// Those of them that hold a replica. A dead server that has been replaced is a member until it is removed,
     /// but is not among these, so majorities of the group are counted from here.
     pub fn holders(&self) -> BTreeSet<ServerId> {
-        let holders = self.placements().flat_map(|(_, placement)| &placement.holders);
-        holders.filter(|id| !self.removed.contains(id)).copied().collect()
+        let holders = self
+            .placements()
+            .flat_map(|(_, placement)| &placement.holders);
+        holders
+            .filter(|id| !self.removed.contains(id))
+            .copied()
+            .collect()
     }
 
     /// The shards whose home is nearest to `site`: where a vehicle based there is best enrolled.
     pub fn shards_near(&self, site: SiteId) -> Vec<ShardId> {
         let remoteness = |placement: &Placement| self.remoteness(site, placement.home);
         let least = self.shards.iter().map(remoteness).min();
-        let near =
-            self.shard_ids().zip(&self.shards).filter(|(_, placement)| Some(remoteness(placement)) == least);
+        let near = self
+            .shard_ids()
+            .zip(&self.shards)
+            .filter(|(_, placement)| Some(remoteness(placement)) == least);
         near.map(|(shard, _)| shard).collect()
     }
 
@@ -158,15 +181,28 @@ impl Layout {
 
     /// A site is nearer to itself than to another at the same location.
     pub(crate) fn remoteness(&self, a: SiteId, b: SiteId) -> u64 {
-        let apart = self.sites.get(&a).zip(self.sites.get(&b)).map_or(u64::MAX, |(a, b)| a.remoteness(b));
+        let apart = self
+            .sites
+            .get(&a)
+            .zip(self.sites.get(&b))
+            .map_or(u64::MAX, |(a, b)| a.remoteness(b));
         apart.saturating_add(u64::from(a != b))
     }
 
     /// Adds a server, and with `site` the site that it is the first in. Repeating it changes nothing.
-    pub fn add(&mut self, id: ServerId, member: Member, site: Option<Site>) -> Result<(), LayoutError> {
+    pub fn add(
+        &mut self,
+        id: ServerId,
+        member: Member,
+        site: Option<Site>,
+    ) -> Result<(), LayoutError> {
         // A drain may overtake a repeat, and must neither refuse it nor be undone by it.
-        let member = Member { draining: self.members.get(&id).is_some_and(|known| known.draining), ..member };
-        if self.removed.contains(&id) || self.members.get(&id).is_some_and(|known| *known != member) {
+        let member = Member {
+            draining: self.members.get(&id).is_some_and(|known| known.draining),
+            ..member
+        };
+        if self.removed.contains(&id) || self.members.get(&id).is_some_and(|known| *known != member)
+        {
             return Err(LayoutError::IdTaken(id));
         }
         if let Entry::Vacant(new) = self.sites.entry(member.site) {
@@ -177,22 +213,32 @@ impl Layout {
     }
 
     pub fn drain(&mut self, id: ServerId) -> Result<(), LayoutError> {
-        let staying = self.servers().filter(|(other, member)| *other != id && !member.draining);
+        let staying = self
+            .servers()
+            .filter(|(other, member)| *other != id && !member.draining);
         check_size(staying.map(|(_, member)| member))?;
-        self.members.get_mut(&id).ok_or(LayoutError::UnknownServer(id))?.draining = true;
+        self.members
+            .get_mut(&id)
+            .ok_or(LayoutError::UnknownServer(id))?
+            .draining = true;
         Ok(())
     }
 
     /// The replicas that have left it come back only as the planner evens out the load.
     pub fn cancel_drain(&mut self, id: ServerId) -> Result<(), LayoutError> {
-        let member = self.members.get_mut(&id).filter(|_| !self.removed.contains(&id));
+        let member = self
+            .members
+            .get_mut(&id)
+            .filter(|_| !self.removed.contains(&id));
         member.ok_or(LayoutError::UnknownServer(id))?.draining = false;
         Ok(())
     }
 
     /// Declares a server gone for good. Its copies count as lost, and a log can spare only two.
     pub fn remove(&mut self, id: ServerId) -> Result<(), LayoutError> {
-        self.members.get(&id).ok_or(LayoutError::UnknownServer(id))?;
+        self.members
+            .get(&id)
+            .ok_or(LayoutError::UnknownServer(id))?;
         let at_risk = self.placements().find(|(_, placement)| {
             placement.holders.contains(&id)
                 && placement.holders.intersection(&self.removed).count() >= SPARE_REPLICAS
@@ -214,13 +260,18 @@ impl Layout {
             return Err(LayoutError::UnknownServer(unknown));
         }
         let removed = &self.removed | servers;
-        if let Some((log, _)) = self.placements().find(|(_, placement)| placement.holders.is_subset(&removed))
+        if let Some((log, _)) = self
+            .placements()
+            .find(|(_, placement)| placement.holders.is_subset(&removed))
         {
             return Err(LayoutError::NothingLeft(log));
         }
         if !servers.is_subset(&self.write_offs.servers) {
-            self.write_offs.count =
-                self.write_offs.count.checked_add(1).ok_or(LayoutError::TooManyWriteOffs)?;
+            self.write_offs.count = self
+                .write_offs
+                .count
+                .checked_add(1)
+                .ok_or(LayoutError::TooManyWriteOffs)?;
             self.write_offs.servers.extend(servers);
             self.removed = removed;
         }
@@ -229,12 +280,16 @@ impl Layout {
 
     /// The removed holders of `log`, if there are more than it can spare.
     pub fn lost_holders(&self, log: LogId) -> Option<BTreeSet<ServerId>> {
-        Some(&self.placement(log)?.holders & &self.removed).filter(|lost| lost.len() > SPARE_REPLICAS)
+        Some(&self.placement(log)?.holders & &self.removed)
+            .filter(|lost| lost.len() > SPARE_REPLICAS)
     }
 
     pub fn knows_removals_of(&self, other: &Layout) -> bool {
         self.removed.is_superset(&other.removed)
-            && self.write_offs.servers.is_superset(&other.write_offs.servers)
+            && self
+                .write_offs
+                .servers
+                .is_superset(&other.write_offs.servers)
             && self.write_offs.count >= other.write_offs.count
     }
 }

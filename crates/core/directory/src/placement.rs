@@ -68,7 +68,14 @@ pub struct Milestone {
 impl Placement {
     pub(crate) fn found(home: SiteId, founders: [ServerId; REPLICAS]) -> Self {
         let settled_at = LogPosition::default();
-        Self { home, founders, target: founders, holders: founders.into(), revision: 0, settled_at }
+        Self {
+            home,
+            founders,
+            target: founders,
+            holders: founders.into(),
+            revision: 0,
+            settled_at,
+        }
     }
 
     pub(crate) fn aim(&mut self, target: [ServerId; REPLICAS]) {

@@ -10,7 +10,8 @@ use std::{
 };
 
 use crate::{
-    DiskLevel, DiskSpace, DiskUsage, Layout, LogId, MAX_PER_SITE, Placement, REPLICAS, ServerId, SiteId,
+    DiskLevel, DiskSpace, DiskUsage, Layout, LogId, MAX_PER_SITE, Placement, REPLICAS, ServerId,
+    SiteId,
 };
 
 type Target = [ServerId; REPLICAS];
@@ -31,13 +32,18 @@ impl Layout {
         let mut placements = Vec::from_iter(self.placements());
         placements.sort_by_key(|(log, _)| Reverse(planner.bytes_of(*log)));
         for (log, placement) in placements {
-            if let Some(target) = planner.repair(log, placement).or_else(|| planner.improve(log, placement)) {
+            if let Some(target) = planner
+                .repair(log, placement)
+                .or_else(|| planner.improve(log, placement))
+            {
                 planner.note_move(log, placement, target);
                 moves.push((log, target));
             }
         }
         for (log, target) in moves {
-            self.placement_mut(log).expect("it was listed above").aim(target);
+            self.placement_mut(log)
+                .expect("it was listed above")
+                .aim(target);
         }
     }
 }
@@ -68,7 +74,10 @@ impl<'a> Planner<'a> {
         disks: &'a BTreeMap<ServerId, DiskUsage>,
     ) -> Self {
         let mut takers = BTreeMap::<_, Vec<_>>::new();
-        for (id, member) in layout.servers().filter(|(id, member)| present.contains(id) && !member.draining) {
+        for (id, member) in layout
+            .servers()
+            .filter(|(id, member)| present.contains(id) && !member.draining)
+        {
             takers.entry(member.site).or_default().push(id);
         }
         let nearest_to = |&home: &SiteId| {
@@ -81,11 +90,18 @@ impl<'a> Planner<'a> {
         for id in layout.shards.iter().flat_map(|placement| placement.target) {
             *load.entry(id).or_default() += 1;
         }
-        let moving = layout.placements().filter(|(_, placement)| placement.is_moving());
-        let busy = moving.flat_map(|(_, placement)| placement.holders.iter().copied()).collect();
+        let moving = layout
+            .placements()
+            .filter(|(_, placement)| placement.is_moving());
+        let busy = moving
+            .flat_map(|(_, placement)| placement.holders.iter().copied())
+            .collect();
         let mut log_bytes = BTreeMap::<_, u64>::new();
         for (&log, &bytes) in disks.values().flat_map(|disk| &disk.replica_bytes) {
-            log_bytes.entry(log).and_modify(|most| *most = bytes.max(*most)).or_insert(bytes);
+            log_bytes
+                .entry(log)
+                .and_modify(|most| *most = bytes.max(*most))
+                .or_insert(bytes);
         }
         let mut planner = Self {
             layout,
@@ -98,8 +114,14 @@ impl<'a> Planner<'a> {
             log_bytes,
             incoming_bytes: BTreeMap::new(),
         };
-        for (log, placement) in layout.placements().filter(|(_, placement)| placement.is_moving()) {
-            placement.target.into_iter().for_each(|id| planner.expect_copy(log, id));
+        for (log, placement) in layout
+            .placements()
+            .filter(|(_, placement)| placement.is_moving())
+        {
+            placement
+                .target
+                .into_iter()
+                .for_each(|id| planner.expect_copy(log, id));
         }
         planner
     }
@@ -112,11 +134,16 @@ impl<'a> Planner<'a> {
             if self.layout.removed.contains(&id)
                 || self.layout.members[&id].draining
                 || self.away.contains(&id)
-                || self.disks.get(&id).is_some_and(|disk| disk.space.level() == DiskLevel::Full)
+                || self
+                    .disks
+                    .get(&id)
+                    .is_some_and(|disk| disk.space.level() == DiskLevel::Full)
                 || placement.is_moving() && self.cannot_finish_copy(log, id)
             {
                 let fits = |to| self.space_with(log, to).is_none_or(DiskSpace::has_headroom);
-                target[slot] = self.best_for(placement.home, &target, slot, fits).unwrap_or(id);
+                target[slot] = self
+                    .best_for(placement.home, &target, slot, fits)
+                    .unwrap_or(id);
             }
         }
         (target != placement.target).then(|| self.nearest_first(placement.home, target))
@@ -126,14 +153,20 @@ impl<'a> Planner<'a> {
     /// server in its own site.
     fn improve(&self, log: LogId, placement: &Placement) -> Option<Target> {
         let (home, target) = (placement.home, placement.target);
-        let is_present =
-            |id: &ServerId| self.takers.get(&self.site(*id)).is_some_and(|here| here.contains(id));
+        let is_present = |id: &ServerId| {
+            self.takers
+                .get(&self.site(*id))
+                .is_some_and(|here| here.contains(id))
+        };
         if target.iter().any(|id| self.busy.contains(id)) || !target.iter().all(is_present) {
             return None;
         }
         (0..REPLICAS).rev().find_map(|slot| {
             let from = target[slot];
-            let is_crowded = self.disks.get(&from).is_some_and(|disk| disk.space.is_crowded());
+            let is_crowded = self
+                .disks
+                .get(&from)
+                .is_some_and(|disk| disk.space.is_crowded());
             let stays_roomy = |to| self.space_with(log, to).is_none_or(DiskSpace::is_roomy);
             let relief = self
                 .best_for(home, &target, slot, stays_roomy)
@@ -144,8 +177,10 @@ impl<'a> Planner<'a> {
                     .is_none_or(|space| !space.is_crowded() || is_crowded && space.has_headroom())
             };
             let to = relief.or_else(|| self.best_for(home, &target, slot, fits))?;
-            let [was, would_be] = [from, to].map(|id| self.site_cost(home, &target, slot, self.site(id)));
-            let evens_out = self.site(from) == self.site(to) && self.load[&from] >= self.load[&to] + 2;
+            let [was, would_be] =
+                [from, to].map(|id| self.site_cost(home, &target, slot, self.site(id)));
+            let evens_out =
+                self.site(from) == self.site(to) && self.load[&from] >= self.load[&to] + 2;
             let better = relief.is_some() || would_be < was || evens_out && log != LogId::Control;
             (better && !self.busy.contains(&to)).then(|| {
                 let mut moved = target;
@@ -164,11 +199,18 @@ impl<'a> Planner<'a> {
         fits: impl Fn(ServerId) -> bool,
     ) -> Option<ServerId> {
         (0..MAX_PER_SITE).find_map(|sharing| {
-            let sites =
-                self.nearest[&home].iter().filter(|&&site| self.sharing(target, slot, site) == sharing);
-            let free =
-                |site| self.takers[site].iter().copied().filter(|id| !target.contains(id) && fits(*id));
-            sites.map(free).find_map(|free| free.min_by_key(|id| self.load[id]))
+            let sites = self.nearest[&home]
+                .iter()
+                .filter(|&&site| self.sharing(target, slot, site) == sharing);
+            let free = |site| {
+                self.takers[site]
+                    .iter()
+                    .copied()
+                    .filter(|id| !target.contains(id) && fits(*id))
+            };
+            sites
+                .map(free)
+                .find_map(|free| free.min_by_key(|id| self.load[id]))
         })
     }
 
@@ -177,14 +219,19 @@ impl<'a> Planner<'a> {
     }
 
     fn bytes_to_copy(&self, log: LogId, to: ServerId) -> u64 {
-        let held = self.disks.get(&to).and_then(|disk| disk.replica_bytes.get(&log));
+        let held = self
+            .disks
+            .get(&to)
+            .and_then(|disk| disk.replica_bytes.get(&log));
         self.bytes_of(log) - held.copied().unwrap_or(0)
     }
 
     /// A shard may have grown since it was aimed at a disk, and the move would then never end.
     fn cannot_finish_copy(&self, log: LogId, to: ServerId) -> bool {
         let bytes = self.bytes_to_copy(log, to);
-        self.disks.get(&to).is_some_and(|disk| !disk.space.after(bytes).has_headroom())
+        self.disks
+            .get(&to)
+            .is_some_and(|disk| !disk.space.after(bytes).has_headroom())
     }
 
     fn expect_copy(&mut self, log: LogId, to: ServerId) {
@@ -194,17 +241,27 @@ impl<'a> Planner<'a> {
     /// The space that server `to` would have with a replica of `log`, and all that it is copying already.
     fn space_with(&self, log: LogId, to: ServerId) -> Option<DiskSpace> {
         let incoming = self.incoming_bytes.get(&to).copied().unwrap_or(0);
-        Some(self.disks.get(&to)?.space.after(incoming + self.bytes_to_copy(log, to)))
+        Some(
+            self.disks
+                .get(&to)?
+                .space
+                .after(incoming + self.bytes_to_copy(log, to)),
+        )
     }
 
     /// A site of its own matters more to a replica than a near one.
     fn site_cost(&self, home: SiteId, target: &Target, slot: usize, site: SiteId) -> (usize, u64) {
-        (self.sharing(target, slot, site), self.layout.remoteness(home, site))
+        (
+            self.sharing(target, slot, site),
+            self.layout.remoteness(home, site),
+        )
     }
 
     /// How many of the other slots are in `site`.
     fn sharing(&self, target: &Target, slot: usize, site: SiteId) -> usize {
-        (0..REPLICAS).filter(|&other| other != slot && self.site(target[other]) == site).count()
+        (0..REPLICAS)
+            .filter(|&other| other != slot && self.site(target[other]) == site)
+            .count()
     }
 
     /// The first of a target leads, and should be where the vehicles are.
@@ -215,10 +272,15 @@ impl<'a> Planner<'a> {
 
     fn note_move(&mut self, log: LogId, from: &Placement, to: Target) {
         self.busy.extend(from.target.into_iter().chain(to));
-        to.into_iter().filter(|id| !from.target.contains(id)).for_each(|id| self.expect_copy(log, id));
+        to.into_iter()
+            .filter(|id| !from.target.contains(id))
+            .for_each(|id| self.expect_copy(log, id));
         if log != LogId::Control {
-            from.target.iter().for_each(|id| *self.load.entry(*id).or_default() -= 1);
-            to.iter().for_each(|id| *self.load.entry(*id).or_default() += 1);
+            from.target
+                .iter()
+                .for_each(|id| *self.load.entry(*id).or_default() -= 1);
+            to.iter()
+                .for_each(|id| *self.load.entry(*id).or_default() += 1);
         }
     }
 

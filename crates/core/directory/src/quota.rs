@@ -19,19 +19,29 @@ impl Default for Quota {
     /// A thousand times a usual vehicle's rate, and three days of its reports, all of the longest size.
     fn default() -> Self {
         let rate = |per_s| NonZeroU32::new(per_s).expect("it is not zero");
-        Self { reports_per_s: rate(200), bytes_per_s: rate(200 * 1024), backlog: 50_000 }
+        Self {
+            reports_per_s: rate(200),
+            bytes_per_s: rate(200 * 1024),
+            backlog: 50_000,
+        }
     }
 }
 
 impl Quota {
     /// More than a fleet could send, for a tool that fills a group as fast as it can.
-    pub const UNLIMITED: Self =
-        Self { reports_per_s: NonZeroU32::MAX, bytes_per_s: NonZeroU32::MAX, backlog: u32::MAX };
+    pub const UNLIMITED: Self = Self {
+        reports_per_s: NonZeroU32::MAX,
+        bytes_per_s: NonZeroU32::MAX,
+        backlog: u32::MAX,
+    };
 
     pub fn cost(&self, reports: u32, bytes: u32) -> Duration {
-        let time_for =
-            |count: u32, per_s: NonZeroU32| u64::from(count) * 1_000_000_000 / u64::from(per_s.get());
-        Duration::from_nanos(time_for(reports, self.reports_per_s).max(time_for(bytes, self.bytes_per_s)))
+        let time_for = |count: u32, per_s: NonZeroU32| {
+            u64::from(count) * 1_000_000_000 / u64::from(per_s.get())
+        };
+        Duration::from_nanos(
+            time_for(reports, self.reports_per_s).max(time_for(bytes, self.bytes_per_s)),
+        )
     }
 
     /// How far ahead of its rates a vehicle may get: the size of the bucket.

@@ -20,7 +20,11 @@ pub struct ReplicaState {
 impl Layout {
     /// Takes a layout whose servers are right and whose placements are the founding ones, and puts each log
     /// where its replicas say that it is. `series` is the one that the recovery begins.
-    pub fn place_as_found(&mut self, replicas: &BTreeMap<ServerId, Vec<ReplicaState>>, series: u16) {
+    pub fn place_as_found(
+        &mut self,
+        replicas: &BTreeMap<ServerId, Vec<ReplicaState>>,
+        series: u16,
+    ) {
         let logs: Vec<_> = self.placements().map(|(log, _)| log).collect();
         for log in logs {
             let held = || {
@@ -48,12 +52,20 @@ impl Layout {
         if let Some(mut target) = voters.filter(|voters| self.is_spread(voters)) {
             let rank = |id: &ServerId| placement.founders.iter().position(|founder| founder == id);
             target.sort_by_key(|id| {
-                (self.remoteness(placement.home, self.members[id].site), rank(id).unwrap_or(usize::MAX))
+                (
+                    self.remoteness(placement.home, self.members[id].site),
+                    rank(id).unwrap_or(usize::MAX),
+                )
             });
             placement.target = target;
         }
-        placement.holders =
-            state.voters.iter().chain(&state.others).chain(&placement.target).copied().collect();
+        placement.holders = state
+            .voters
+            .iter()
+            .chain(&state.others)
+            .chain(&placement.target)
+            .copied()
+            .collect();
         placement.settled_at = state.applied;
     }
 }

@@ -21,12 +21,17 @@ pub struct Retention {
 
 impl Retention {
     pub fn new(age_s: u64) -> Self {
-        Self { age_s, expire_before: GroupTime::default(), dated_before: WallTime::default() }
+        Self {
+            age_s,
+            expire_before: GroupTime::default(),
+            dated_before: WallTime::default(),
+        }
     }
 
     /// When it last advanced, if it ever has.
     pub(crate) fn time_reached(self) -> Option<GroupTime> {
-        (self.expire_before > GroupTime(0)).then(|| self.expire_before + Duration::from_secs(self.age_s))
+        (self.expire_before > GroupTime(0))
+            .then(|| self.expire_before + Duration::from_secs(self.age_s))
     }
 
     /// `date` is what most wall clocks say at `time`.

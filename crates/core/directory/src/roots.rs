@@ -9,7 +9,12 @@ pub struct Roots(Vec<RootPublic>);
 impl Roots {
     /// `rollovers` has a key from each root after the first. Check them with [`Roots::have_signed`].
     pub fn new(first: RootPublic, second: RootPublic, rollovers: &[SignedHandshakeKey]) -> Self {
-        Self([first, second].into_iter().chain(rollovers.iter().map(|key| key.successor)).collect())
+        Self(
+            [first, second]
+                .into_iter()
+                .chain(rollovers.iter().map(|key| key.successor))
+                .collect(),
+        )
     }
 
     /// The same group's, as someone with these `rollovers` sees them.
@@ -33,7 +38,10 @@ impl Roots {
 
     /// Whether one continues the other. If not, a stolen root has named a successor of its own.
     pub fn agree_with(&self, other: &Self) -> bool {
-        self.0.iter().zip(&other.0).all(|(ours, theirs)| ours == theirs)
+        self.0
+            .iter()
+            .zip(&other.0)
+            .all(|(ours, theirs)| ours == theirs)
     }
 
     /// Whether `key` is from the root whose number it bears, and names that root's true successor.

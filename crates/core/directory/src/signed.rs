@@ -24,11 +24,15 @@ pub struct Signed<T> {
 
 impl<T: Statement> Signed<T> {
     pub fn new(value: T, group: u64, root: &RootKey) -> Self {
-        Self { signature: root.sign_statement(&encode(&value, group)), value }
+        Self {
+            signature: root.sign_statement(&encode(&value, group)),
+            value,
+        }
     }
 
     pub fn is_from(&self, group: u64, root: &RootPublic) -> bool {
-        root.verify_statement(&encode(&self.value, group), &self.signature).is_ok()
+        root.verify_statement(&encode(&self.value, group), &self.signature)
+            .is_ok()
     }
 }
 
@@ -66,11 +70,15 @@ pub struct Statements {
 impl Statements {
     /// Of the root that has signed them.
     pub fn root_number(&self) -> u8 {
-        self.rollovers.last().map_or(0, |key| key.id().root_number())
+        self.rollovers
+            .last()
+            .map_or(0, |key| key.id().root_number())
     }
 
     pub fn is_retired(&self, root_number: u8) -> bool {
-        self.credentials.get(&Identity::Root(root_number)).is_some_and(|it| it.revoked)
+        self.credentials
+            .get(&Identity::Root(root_number))
+            .is_some_and(|it| it.revoked)
     }
 
     /// Of the latest series, or zeros during the first.
@@ -84,11 +92,16 @@ impl Statements {
 
     /// The series with which the layout was last rebuilt, or 0.
     pub fn recovered_in(&self) -> u16 {
-        self.recovery.as_ref().map_or(0, |recovery| recovery.value.series)
+        self.recovery
+            .as_ref()
+            .map_or(0, |recovery| recovery.value.series)
     }
 
     pub fn write_offs(&self) -> WriteOffs {
-        self.write_offs.as_ref().map(|signed| signed.value.clone()).unwrap_or_default()
+        self.write_offs
+            .as_ref()
+            .map(|signed| signed.value.clone())
+            .unwrap_or_default()
     }
 
     /// A later root has signed again all that it stands by, so its statements replace an earlier one's.
@@ -125,7 +138,11 @@ impl Statements {
             return false;
         }
         let (root, nothing) = (&theirs.current(), Self::default());
-        let known = if known.root_number() == number { known } else { &nothing };
+        let known = if known.root_number() == number {
+            known
+        } else {
+            &nothing
+        };
         self.key_id().root_number() == number
             && (self.series == known.series || self.series.is_none_or(|key| theirs.have_signed(&key)))
             && (self.write_offs == known.write_offs

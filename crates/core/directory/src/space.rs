@@ -53,7 +53,10 @@ impl DiskSpace {
     /// As it will be once `bytes` more have been written.
     #[must_use]
     pub fn after(self, bytes: u64) -> Self {
-        Self { free_bytes: self.free_bytes.saturating_sub(bytes), ..self }
+        Self {
+            free_bytes: self.free_bytes.saturating_sub(bytes),
+            ..self
+        }
     }
 
     /// Whether work that can wait may write `bytes`, and leave the server well clear of refusing reports.
@@ -83,7 +86,8 @@ impl DiskSpace {
     pub fn level_after(self, previous: DiskLevel) -> DiskLevel {
         // A full replica that is taken back is sent all that it has missed, at once.
         let halves = if previous == DiskLevel::Full { 3 } else { 1 };
-        self.level().max(previous.min(self.after(halves * self.reserve_bytes() / 2).level()))
+        self.level()
+            .max(previous.min(self.after(halves * self.reserve_bytes() / 2).level()))
     }
 
     /// Whether the server must stop, so that it seldom learns of a full disk from a failed write.
@@ -118,11 +122,16 @@ mod as_pairs {
 
     use super::*;
 
-    pub fn serialize<S: Serializer>(map: &BTreeMap<LogId, u64>, serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer>(
+        map: &BTreeMap<LogId, u64>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(map)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<LogId, u64>, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<BTreeMap<LogId, u64>, D::Error> {
         Vec::<(LogId, u64)>::deserialize(from).map(BTreeMap::from_iter)
     }
 }

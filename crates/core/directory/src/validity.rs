@@ -23,7 +23,9 @@ pub enum Invalid {
     Forged,
     #[error("one of its counters is beyond what its series allows")]
     OverCeiling,
-    #[error("it names a server or a site that it does not list, or places a log where it would not be safe")]
+    #[error(
+        "it names a server or a site that it does not list, or places a log where it would not be safe"
+    )]
     Malformed,
 }
 
@@ -41,24 +43,42 @@ impl Directory {
     /// Judges `other`, taking this one to be valid.
     pub fn check(&self, other: &Directory) -> Result<(), Invalid> {
         let require = |holds: bool, or_else| if holds { Ok(()) } else { Err(or_else) };
-        let fixed = |it: &Directory| (it.format, it.group, it.root, it.successor, it.schedule, it.cut_bytes);
-        let founders = |layout: &Layout| Vec::from_iter(layout.placements().map(|(_, it)| it.founders));
+        let fixed = |it: &Directory| {
+            (
+                it.format,
+                it.group,
+                it.root,
+                it.successor,
+                it.schedule,
+                it.cut_bytes,
+            )
+        };
+        let founders =
+            |layout: &Layout| Vec::from_iter(layout.placements().map(|(_, it)| it.founders));
         require(
             fixed(other) == fixed(self) && founders(&other.layout) == founders(&self.layout),
             Invalid::Foreign,
         )?;
 
         let (series, key) = (other.signed.series(), other.seeds.handshake_key());
-        let is_signed = other.signed.are_from(self.group, &self.roots(), &self.signed)
+        let is_signed = other
+            .signed
+            .are_from(self.group, &self.roots(), &self.signed)
             && (key == self.seeds.handshake_key() || other.roots().have_signed(key))
             && key.series <= series
             && other.layout.write_offs == other.signed.write_offs();
         require(is_signed, Invalid::Forged)?;
 
         let is_within = other.version >> VERSION_BITS <= series.into()
-            && other.layout.placements().all(|(_, it)| it.revision >> REVISION_BITS <= series.into())
+            && other
+                .layout
+                .placements()
+                .all(|(_, it)| it.revision >> REVISION_BITS <= series.into())
             && other.redundancy.version >> VERSION_BITS <= series.into()
-            && other.archive.iter().all(|archive| archive.epoch >> VERSION_BITS <= series.into());
+            && other
+                .archive
+                .iter()
+                .all(|archive| archive.epoch >> VERSION_BITS <= series.into());
         require(is_within, Invalid::OverCeiling)?;
         require(other.layout.is_well_formed(), Invalid::Malformed)
     }
@@ -66,7 +86,12 @@ impl Directory {
 
 impl Layout {
     fn is_well_formed(&self) -> bool {
-        let is_sound = |Placement { home, target, holders, .. }: &Placement| {
+        let is_sound = |Placement {
+                            home,
+                            target,
+                            holders,
+                            ..
+                        }: &Placement| {
             self.sites.contains_key(home)
                 && self.is_spread(target)
                 && target
@@ -75,8 +100,13 @@ impl Layout {
                     .all(|(nth, id)| holders.contains(id) && !target[..nth].contains(id))
                 && holders.iter().all(|id| self.members.contains_key(id))
         };
-        self.sites.values().all(|site| site.location.iter().all(|axis| axis.is_finite()))
-            && self.members.values().all(|member| self.sites.contains_key(&member.site))
+        self.sites
+            .values()
+            .all(|site| site.location.iter().all(|axis| axis.is_finite()))
+            && self
+                .members
+                .values()
+                .all(|member| self.sites.contains_key(&member.site))
             && self.placements().all(|(_, placement)| is_sound(placement))
     }
 }

@@ -3,31 +3,53 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wrenfield_directory::{
-    Addresses, DiskSpace, DiskUsage, Layout, LayoutError, LogId, LogPosition, Member, Placement, ServerId,
-    Site, SiteId,
+    Addresses, DiskSpace, DiskUsage, Layout, LayoutError, LogId, LogPosition, Member, Placement,
+    ServerId, Site, SiteId,
 };
 
 /// Sites stand on a line, in order.
 fn site(id: u16) -> Site {
-    Site { name: id.to_string(), location: [id.into(), 0.0] }
+    Site {
+        name: id.to_string(),
+        location: [id.into(), 0.0],
+    }
 }
 
 fn member(site: u16) -> Member {
-    let addresses = Addresses { vehicles: String::new(), peers: String::new(), api: String::new() };
-    Member { name: String::new(), site: SiteId(site), addresses, draining: false }
+    let addresses = Addresses {
+        vehicles: String::new(),
+        peers: String::new(),
+        api: String::new(),
+    };
+    Member {
+        name: String::new(),
+        site: SiteId(site),
+        addresses,
+        draining: false,
+    }
 }
 
 /// `shape` has the number of servers in each site.
 fn found(shape: &[u16]) -> Result<Layout, LayoutError> {
     let sites = (1..).zip(shape).map(|(id, _)| (SiteId(id), site(id)));
-    let members = (1..).zip(shape).flat_map(|(site, &servers)| (0..servers).map(move |_| member(site)));
+    let members = (1..)
+        .zip(shape)
+        .flat_map(|(site, &servers)| (0..servers).map(move |_| member(site)));
     Layout::found(sites.collect(), (1..).map(ServerId).zip(members).collect())
 }
 
 /// Every way to put up to 3 servers in each of 6 sites, with the number of them that a log can use.
 fn shapes() -> impl Iterator<Item = ([u16; 6], usize)> {
     let shapes = (0..1 << 12).map(|digits| std::array::from_fn(|site| digits >> (2 * site) & 3));
-    shapes.map(|shape: [u16; 6]| (shape, shape.iter().map(|&servers| usize::from(servers.min(2))).sum()))
+    shapes.map(|shape: [u16; 6]| {
+        (
+            shape,
+            shape
+                .iter()
+                .map(|&servers| usize::from(servers.min(2)))
+                .sum(),
+        )
+    })
 }
 
 fn add(layout: &mut Layout, to: u16) -> ServerId {
@@ -50,9 +72,19 @@ fn assert_any_majority_is_three_servers_in_two_sites(layout: &Layout) {
     for (log, placement) in layout.placements() {
         let mut sites = sites_of(layout, placement);
         sites.sort_unstable();
-        assert!(sites.windows(3).all(|three| three[0] != three[2]), "{log} is in sites {sites:?}");
-        assert_eq!(BTreeSet::from(placement.target).len(), 5, "{log} is {placement:?}");
-        assert!(placement.holders.is_superset(&placement.target.into()), "{log} is {placement:?}");
+        assert!(
+            sites.windows(3).all(|three| three[0] != three[2]),
+            "{log} is in sites {sites:?}"
+        );
+        assert_eq!(
+            BTreeSet::from(placement.target).len(),
+            5,
+            "{log} is {placement:?}"
+        );
+        assert!(
+            placement.holders.is_superset(&placement.target.into()),
+            "{log} is {placement:?}"
+        );
     }
 }
 
@@ -69,7 +101,9 @@ fn settle(layout: &mut Layout, away: &BTreeSet<ServerId>) -> usize {
             return moves;
         }
         moves += moving.len();
-        moving.into_iter().for_each(|placement| placement.settle(placement.revision, LogPosition::default()));
+        moving
+            .into_iter()
+            .for_each(|placement| placement.settle(placement.revision, LogPosition::default()));
         assert!(moves < 1000, "the planner never rests");
     }
 }
@@ -84,7 +118,10 @@ fn a_group_of_any_shape_is_founded_by_the_site_rule_or_refused() {
         let layout = found(&shape).unwrap();
         assert_any_majority_is_three_servers_in_two_sites(&layout);
         let leaders = layout.shards.iter().map(|placement| placement.target[0]);
-        assert!(leaders.eq(everyone(&layout)), "in {shape:?}, each server should lead one shard");
+        assert!(
+            leaders.eq(everyone(&layout)),
+            "in {shape:?}, each server should lead one shard"
+        );
     }
 }
 
@@ -92,7 +129,10 @@ fn a_group_of_any_shape_is_founded_by_the_site_rule_or_refused() {
 fn the_full_group_is_founded_at_rest_with_each_shard_in_the_five_nearest_sites() {
     let mut layout = found(&[8; 60]).unwrap();
 
-    assert_eq!(sites_of(&layout, &layout.shards[29 * 8]), [30, 29, 31, 28, 32]);
+    assert_eq!(
+        sites_of(&layout, &layout.shards[29 * 8]),
+        [30, 29, 31, 28, 32]
+    );
     assert_eq!(settle(&mut layout, &BTreeSet::new()), 0);
 }
 
@@ -111,7 +151,11 @@ fn a_server_that_is_away_draining_or_removed_is_replaced_whenever_five_others_ca
 
         settle(&mut layout, &away);
 
-        assert_eq!(layout.logs_held_by(leaver).count() == 0, can_be_spared, "server {leaver} of {shape:?}");
+        assert_eq!(
+            layout.logs_held_by(leaver).count() == 0,
+            can_be_spared,
+            "server {leaver} of {shape:?}"
+        );
     }
 }
 
@@ -122,7 +166,11 @@ fn nothing_moves_onto_or_off_a_server_that_has_only_just_gone_quiet() {
     let before = layout.clone();
 
     for quiet in [ServerId(1), newcomer] {
-        layout.plan(&(&everyone(&layout) - &[quiet].into()), &BTreeSet::new(), &Default::default());
+        layout.plan(
+            &(&everyone(&layout) - &[quiet].into()),
+            &BTreeSet::new(),
+            &Default::default(),
+        );
         assert_eq!(layout, before);
     }
 }
@@ -135,9 +183,18 @@ fn a_new_server_takes_an_even_share_of_its_sites_shards() {
 
         settle(&mut layout, &BTreeSet::new());
 
-        let load = |id| layout.shards.iter().filter(|placement| placement.target.contains(&id)).count();
+        let load = |id| {
+            layout
+                .shards
+                .iter()
+                .filter(|placement| placement.target.contains(&id))
+                .count()
+        };
         let loads = [ServerId(2 * home - 1), ServerId(2 * home), newcomer].map(load);
-        assert!(loads.iter().all(|load| load.abs_diff(loads[2]) <= 1), "site {home} has {loads:?}");
+        assert!(
+            loads.iter().all(|load| load.abs_diff(loads[2]) <= 1),
+            "site {home} has {loads:?}"
+        );
     }
 }
 
@@ -151,14 +208,21 @@ fn logs_spread_to_new_sites_but_are_still_led_from_home() {
 
     for (log, placement) in layout.placements() {
         let sites = sites_of(&layout, placement);
-        assert_eq!((sites[0], BTreeSet::from(sites).len()), (placement.home.0, 5), "{log} is in {sites:?}");
+        assert_eq!(
+            (sites[0], BTreeSet::from(sites).len()),
+            (placement.home.0, 5),
+            "{log} is in {sites:?}"
+        );
     }
 }
 
 #[test]
 fn a_leader_is_replaced_from_home_even_if_other_sites_share_its_location() {
     let mut layout = found(&[2; 6]).unwrap();
-    layout.sites.values_mut().for_each(|site| site.location = [0.0; 2]);
+    layout
+        .sites
+        .values_mut()
+        .for_each(|site| site.location = [0.0; 2]);
     layout.remove(ServerId(11)).unwrap();
 
     settle(&mut layout, &BTreeSet::new());
@@ -173,20 +237,35 @@ fn holders_are_let_go_only_when_the_latest_target_has_been_reached() {
         layout.remove(ServerId(gone)).unwrap();
         layout.plan(&everyone(&layout), &BTreeSet::new(), &Default::default());
     }
-    let (placement, at) = (&mut layout.shards[0], LogPosition { generation: 4, term: 1, index: 9 });
+    let (placement, at) = (
+        &mut layout.shards[0],
+        LogPosition {
+            generation: 4,
+            term: 1,
+            index: 9,
+        },
+    );
 
     placement.settle(1, at);
     assert_eq!(placement.holders.len(), 7);
     placement.settle(2, at);
-    assert_eq!((&placement.holders, placement.settled_at), (&(3..=7).map(ServerId).collect(), at));
+    assert_eq!(
+        (&placement.holders, placement.settled_at),
+        (&(3..=7).map(ServerId).collect(), at)
+    );
 }
 
 #[test]
 fn a_logs_third_holder_is_not_removed_until_it_has_been_repaired() {
     let mut layout = found(&[1; 8]).unwrap();
     let [first, second, third, ..] = layout.control.target;
-    [first, second, second].into_iter().for_each(|id| layout.remove(id).unwrap());
-    let refusal = Err(LayoutError::WouldLoseData { server: third, log: LogId::Control });
+    [first, second, second]
+        .into_iter()
+        .for_each(|id| layout.remove(id).unwrap());
+    let refusal = Err(LayoutError::WouldLoseData {
+        server: third,
+        log: LogId::Control,
+    });
 
     assert_eq!(layout.remove(third), refusal);
     layout.plan(&everyone(&layout), &BTreeSet::new(), &Default::default());
@@ -206,7 +285,10 @@ fn a_write_off_is_counted_once_and_must_leave_a_replica() {
     assert_eq!(layout, elsewhere);
 
     (0..2).for_each(|_| layout.write_off(&lost).unwrap());
-    assert_eq!((layout.write_offs.count, layout.lost_holders(LogId::Control)), (1, Some(lost.clone())));
+    assert_eq!(
+        (layout.write_offs.count, layout.lost_holders(LogId::Control)),
+        (1, Some(lost.clone()))
+    );
 
     elsewhere.removed = lost;
     assert!(!elsewhere.knows_removals_of(&layout));
@@ -221,13 +303,35 @@ fn a_change_that_is_refused_or_repeated_changes_nothing() {
 
     assert_eq!(layout.drain(ServerId(1)), Ok(()));
     assert_eq!(layout.add(ServerId(2), member(1), None), Ok(()));
-    assert_eq!(layout.add(ServerId(1), member(1), None), Ok(()), "a drain overtook the repeat");
-    assert_eq!(layout.drain(ServerId(3)), Err(LayoutError::TooSmall { usable: 4 }));
-    assert_eq!(layout.drain(ServerId(9)), Err(LayoutError::UnknownServer(ServerId(9))));
-    assert_eq!(layout.remove(ServerId(9)), Err(LayoutError::UnknownServer(ServerId(9))));
-    assert_eq!(layout.add(ServerId(8), member(5), None), Err(LayoutError::UnknownSite(SiteId(5))));
-    assert_eq!(layout.add(ServerId(2), member(5), Some(site(5))), Err(LayoutError::IdTaken(ServerId(2))));
-    assert_eq!(layout.add(ServerId(7), member(4), None), Err(LayoutError::IdTaken(ServerId(7))));
+    assert_eq!(
+        layout.add(ServerId(1), member(1), None),
+        Ok(()),
+        "a drain overtook the repeat"
+    );
+    assert_eq!(
+        layout.drain(ServerId(3)),
+        Err(LayoutError::TooSmall { usable: 4 })
+    );
+    assert_eq!(
+        layout.drain(ServerId(9)),
+        Err(LayoutError::UnknownServer(ServerId(9)))
+    );
+    assert_eq!(
+        layout.remove(ServerId(9)),
+        Err(LayoutError::UnknownServer(ServerId(9)))
+    );
+    assert_eq!(
+        layout.add(ServerId(8), member(5), None),
+        Err(LayoutError::UnknownSite(SiteId(5)))
+    );
+    assert_eq!(
+        layout.add(ServerId(2), member(5), Some(site(5))),
+        Err(LayoutError::IdTaken(ServerId(2)))
+    );
+    assert_eq!(
+        layout.add(ServerId(7), member(4), None),
+        Err(LayoutError::IdTaken(ServerId(7)))
+    );
     assert_eq!(layout, before);
 }
 
@@ -238,17 +342,28 @@ fn disks(layout: &Layout, total_gib: impl Fn(ServerId) -> u64) -> BTreeMap<Serve
     let usage = |id| {
         let shards = layout.logs_held_by(id).filter(|log| *log != LogId::Control);
         let replica_bytes = BTreeMap::from_iter(shards.map(|log| (log, 100 * GIB)));
-        let empty = DiskSpace { total_bytes: total_gib(id) * GIB, free_bytes: total_gib(id) * GIB };
+        let empty = DiskSpace {
+            total_bytes: total_gib(id) * GIB,
+            free_bytes: total_gib(id) * GIB,
+        };
         (
             id,
-            DiskUsage { space: empty.after(replica_bytes.values().sum()), seconds_left: None, replica_bytes },
+            DiskUsage {
+                space: empty.after(replica_bytes.values().sum()),
+                seconds_left: None,
+                replica_bytes,
+            },
         )
     };
     everyone(layout).into_iter().map(usage).collect()
 }
 
 fn shards_aimed_at(layout: &Layout, id: ServerId) -> usize {
-    layout.shards.iter().filter(|placement| placement.target.contains(&id)).count()
+    layout
+        .shards
+        .iter()
+        .filter(|placement| placement.target.contains(&id))
+        .count()
 }
 
 #[test]

@@ -106,14 +106,25 @@ pub enum Reason {
 }
 
 impl Claim {
-    pub const ALL: [Self; 5] = [Self::Acks, Self::Reads, Self::Redundancy, Self::Room, Self::Service];
+    pub const ALL: [Self; 5] = [
+        Self::Acks,
+        Self::Reads,
+        Self::Redundancy,
+        Self::Room,
+        Self::Service,
+    ];
 }
 
 impl Standing {
     pub const ALL: [Self; 3] = [Self::Holds, Self::Unproven, Self::Fails];
 
     pub fn of(claim: Claim, doubts: &[Doubt]) -> Self {
-        doubts.iter().filter(|it| it.claim == claim).map(|it| it.standing).max().unwrap_or(Self::Holds)
+        doubts
+            .iter()
+            .filter(|it| it.claim == claim)
+            .map(|it| it.standing)
+            .max()
+            .unwrap_or(Self::Holds)
     }
 }
 
@@ -121,14 +132,23 @@ impl Doubt {
     pub(crate) fn new(claim: Claim, subject: Subject, reason: Reason) -> Self {
         let standing = match reason {
             // Its history may be perfectly safe, but there is nobody to say.
-            Reason::NoLeader if !matches!(claim, Claim::Acks | Claim::Service) => Standing::Unproven,
-            Reason::Unverified(_) | Reason::Unchecked | Reason::DiskUnmeasured | Reason::NoCheckIns => {
+            Reason::NoLeader if !matches!(claim, Claim::Acks | Claim::Service) => {
                 Standing::Unproven
             }
+            Reason::Unverified(_)
+            | Reason::Unchecked
+            | Reason::DiskUnmeasured
+            | Reason::NoCheckIns => Standing::Unproven,
             _ => Standing::Fails,
         };
         let known_within_s = (reason == Reason::Unchecked).then_some(NEXT_CHECK_S);
-        Self { claim, subject, reason, standing, known_within_s }
+        Self {
+            claim,
+            subject,
+            reason,
+            standing,
+            known_within_s,
+        }
     }
 
     pub(crate) fn condition(&self) -> Condition {

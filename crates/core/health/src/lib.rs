@@ -62,34 +62,93 @@ impl Verdict {
     pub fn of(status: &GroupStatus, outside: &Outside) -> Self {
         let mut doubts = Vec::new();
         for (log, seen) in &status.logs {
-            doubts.extend(judge_log(*log, seen.as_ref(), &status.layout, &status.servers));
+            doubts.extend(judge_log(
+                *log,
+                seen.as_ref(),
+                &status.layout,
+                &status.servers,
+            ));
         }
         let knows_of_all = outside.has_asked_each_server || has_heard_from_control(status);
         for (id, _) in status.layout.servers() {
             let doubt = |claim, reason| Doubt::new(claim, Subject::Server(id), reason);
             let Some(server) = status.servers.get(&id) else {
-                let reason = if knows_of_all { Reason::Silent } else { Reason::NoCheckIns };
-                doubts.extend([doubt(Claim::Service, reason), doubt(Claim::Room, Reason::DiskUnmeasured)]);
+                let reason = if knows_of_all {
+                    Reason::Silent
+                } else {
+                    Reason::NoCheckIns
+                };
+                doubts.extend([
+                    doubt(Claim::Service, reason),
+                    doubt(Claim::Room, Reason::DiskUnmeasured),
+                ]);
                 continue;
             };
             doubts.extend(judge_server(id, server, status.clock_skew_ms(id)));
-            let is_routed = outside.routed.as_ref().is_none_or(|routed| routed.contains(&id));
+            let is_routed = outside
+                .routed
+                .as_ref()
+                .is_none_or(|routed| routed.contains(&id));
             let is_missed = !is_routed && server.health == Health::Healthy;
             doubts.extend(is_missed.then(|| doubt(Claim::Service, Reason::Unrouted)));
         }
 
-        let keys_last = status.keys_until.zip(status.time).map(|(until, now)| until.since(now));
-        let no_receiver = if knows_of_all { Reason::NoReceiver } else { Reason::NoCheckIns };
-        let is_paused = status.archive.as_ref().is_some_and(|archive| archive.paused);
-        let mut epochs = status.logs.iter().flat_map(|(_, seen)| seen).map(|seen| seen.archive.epoch);
-        let is_outdated = status.archive.as_ref().is_some_and(|it| epochs.any(|epoch| epoch > it.epoch));
+        let keys_last = status
+            .keys_until
+            .zip(status.time)
+            .map(|(until, now)| until.since(now));
+        let no_receiver = if knows_of_all {
+            Reason::NoReceiver
+        } else {
+            Reason::NoCheckIns
+        };
+        let is_paused = status
+            .archive
+            .as_ref()
+            .is_some_and(|archive| archive.paused);
+        let mut epochs = status
+            .logs
+            .iter()
+            .flat_map(|(_, seen)| seen)
+            .map(|seen| seen.archive.epoch);
+        let is_outdated = status
+            .archive
+            .as_ref()
+            .is_some_and(|it| epochs.any(|epoch| epoch > it.epoch));
         let of_the_group = [
-            (servers::receivers(status).next().is_some(), Claim::Acks, no_receiver),
-            (outside.routed.as_ref().is_none_or(|routed| !routed.is_empty()), Claim::Acks, Reason::Unrouted),
-            (!is_paused && !is_outdated, Claim::Room, Reason::ArchiveHeldUp),
-            (keys_last.is_none_or(|left| left >= KEYS_RUNNING_LOW), Claim::Service, Reason::KeysRunningLow),
-            (!outside.date_skew_ms.is_some_and(is_skewed), Claim::Service, Reason::ClockWrong),
-            (status.layout.servers().count() >= REPLICAS, Claim::Service, Reason::TooFewServers),
+            (
+                servers::receivers(status).next().is_some(),
+                Claim::Acks,
+                no_receiver,
+            ),
+            (
+                outside
+                    .routed
+                    .as_ref()
+                    .is_none_or(|routed| !routed.is_empty()),
+                Claim::Acks,
+                Reason::Unrouted,
+            ),
+            (
+                !is_paused && !is_outdated,
+                Claim::Room,
+                Reason::ArchiveHeldUp,
+            ),
+            (
+                keys_last.is_none_or(|left| left >= KEYS_RUNNING_LOW),
+                Claim::Service,
+                Reason::KeysRunningLow,
+            ),
+            (
+                !outside.date_skew_ms.is_some_and(is_skewed),
+                Claim::Service,
+                Reason::ClockWrong,
+            ),
+            (
+                status.layout.servers().count() >= REPLICAS,
+                Claim::Service,
+                Reason::TooFewServers,
+            ),
         ];
         let failed = of_the_group.into_iter().filter(|(holds, ..)| !holds);
         doubts.extend(failed.map(|(_, claim, reason)| Doubt::new(claim, Subject::Group, reason)));
@@ -97,19 +156,28 @@ impl Verdict {
     }
 
     pub fn condition(&self) -> Condition {
-        self.doubts.iter().map(Doubt::condition).max().unwrap_or(Condition::Healthy)
+        self.doubts
+            .iter()
+            .map(Doubt::condition)
+            .max()
+            .unwrap_or(Condition::Healthy)
     }
 
     /// A shard acknowledges nothing, however well it is, if no server can take its vehicles' packets.
     pub fn condition_of(&self, log: LogId) -> Condition {
-        let conditions = self.doubts.iter().filter_map(|doubt| match (doubt.subject, doubt.claim) {
-            (Subject::Log(it), _) if it == log && doubt.reason == Reason::NoLeader => {
-                Some(Condition::Stalled)
-            }
-            (Subject::Log(it), _) if it == log => Some(doubt.condition()),
-            (Subject::Group, Claim::Acks) if log != LogId::Control => Some(doubt.condition()),
-            _ => None,
-        });
+        let conditions =
+            self.doubts
+                .iter()
+                .filter_map(|doubt| match (doubt.subject, doubt.claim) {
+                    (Subject::Log(it), _) if it == log && doubt.reason == Reason::NoLeader => {
+                        Some(Condition::Stalled)
+                    }
+                    (Subject::Log(it), _) if it == log => Some(doubt.condition()),
+                    (Subject::Group, Claim::Acks) if log != LogId::Control => {
+                        Some(doubt.condition())
+                    }
+                    _ => None,
+                });
         conditions.max().unwrap_or(Condition::Healthy)
     }
 
@@ -128,20 +196,28 @@ pub fn age_of_verdict(status: &GroupStatus) -> Duration {
 
 /// Likewise for [`objections`], which do not depend on the archive or, for a stop, on listings of the disks.
 pub fn age_of_objections(status: &GroupStatus, removal: Removal) -> Duration {
-    let checks =
-        evidence_of_shards(status).filter(|it| (it.probe, it.local_read) == (Check::Passed, Check::Passed));
-    let servers =
-        status.servers.values().filter(|it| it.scrub != Scrub::Unlisted && removal == Removal::Wipe);
+    let checks = evidence_of_shards(status)
+        .filter(|it| (it.probe, it.local_read) == (Check::Passed, Check::Passed));
+    let servers = status
+        .servers
+        .values()
+        .filter(|it| it.scrub != Scrub::Unlisted && removal == Removal::Wipe);
     let listings = servers.filter_map(|server| {
         Some(Duration::from_millis(server.listed_ms_ago?) + status.time?.since(server.time?))
     });
-    let ages = checks.map(|it| Duration::from_millis(it.age_ms)).chain(listings);
+    let ages = checks
+        .map(|it| Duration::from_millis(it.age_ms))
+        .chain(listings);
     // A follower counts as caught up for a second after a probe that it has missed.
-    ages.map(|age| age + Duration::from_secs(1)).fold(MIN_EVIDENCE_AGE, Duration::max)
+    ages.map(|age| age + Duration::from_secs(1))
+        .fold(MIN_EVIDENCE_AGE, Duration::max)
 }
 
 fn evidence_of_shards(status: &GroupStatus) -> impl Iterator<Item = &ShardEvidence> {
-    status.logs.iter().filter_map(|(_, seen)| seen.as_ref()?.evidence.as_ref())
+    status
+        .logs
+        .iter()
+        .filter_map(|(_, seen)| seen.as_ref()?.evidence.as_ref())
 }
 
 /// Whether a clock that is this far ahead is wrong enough to matter.
@@ -152,5 +228,7 @@ pub fn is_skewed(skew_ms: i64) -> bool {
 /// If so, a server that the status leaves out has not checked in lately.
 fn has_heard_from_control(status: &GroupStatus) -> bool {
     let control = status.logs.iter().find(|(log, _)| *log == LogId::Control);
-    control.and_then(|(_, seen)| seen.as_ref()).is_some_and(|seen| seen.is_leading())
+    control
+        .and_then(|(_, seen)| seen.as_ref())
+        .is_some_and(|seen| seen.is_leading())
 }

@@ -19,9 +19,16 @@ type Shown = Result<(), Reason>;
 
 /// `seen` is `None` if no replica has answered. `servers` need list none, but shows what a leader cannot know: who
 /// gets no answer from it, who has restarted since it last heard, and how soon a scrub will end.
-pub fn judge_log(log: LogId, seen: Option<&LogStatus>, layout: &Layout, servers: &Servers) -> Vec<Doubt> {
+pub fn judge_log(
+    log: LogId,
+    seen: Option<&LogStatus>,
+    layout: &Layout,
+    servers: &Servers,
+) -> Vec<Doubt> {
     let judge = |claim| {
-        let seen = seen.filter(|seen| seen.is_leading()).ok_or(Reason::NoLeader)?;
+        let seen = seen
+            .filter(|seen| seen.is_leading())
+            .ok_or(Reason::NoLeader)?;
         let evidence = || seen.evidence.as_ref().ok_or(Reason::Unchecked);
         match claim {
             Claim::Acks => takes_reports(seen, evidence()?).and_then(|()| is_reached(log, servers)),
@@ -35,7 +42,8 @@ pub fn judge_log(log: LogId, seen: Option<&LogStatus>, layout: &Layout, servers:
         }
     };
     let claims = Claim::ALL.into_iter().filter(|claim| claim.is_made_of(log));
-    let doubts = claims.filter_map(|claim| Some(Doubt::new(claim, Subject::Log(log), judge(claim).err()?)));
+    let doubts =
+        claims.filter_map(|claim| Some(Doubt::new(claim, Subject::Log(log), judge(claim).err()?)));
     doubts.map(|doubt| with_forecast(doubt, servers)).collect()
 }
 
@@ -48,8 +56,14 @@ impl Claim {
 
 fn takes_reports(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
     require(!seen.out_of_space, Reason::OutOfSpace)?;
-    require(evidence.flushes_stuck_ms <= MAX_FLUSH_STUCK_MS, Reason::Overloaded)?;
-    match evidence.probe_refusal.filter(|_| evidence.probe != Check::Passed) {
+    require(
+        evidence.flushes_stuck_ms <= MAX_FLUSH_STUCK_MS,
+        Reason::Overloaded,
+    )?;
+    match evidence
+        .probe_refusal
+        .filter(|_| evidence.probe != Check::Passed)
+    {
         Some(ProbeRefusal::OutOfSpace) => Err(Reason::OutOfSpace),
         Some(ProbeRefusal::Overloaded) => Err(Reason::Overloaded),
         Some(ProbeRefusal::NoKeys) => Err(Reason::SeriesUnminted),
@@ -59,34 +73,57 @@ fn takes_reports(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
 
 fn is_reached(log: LogId, servers: &Servers) -> Shown {
     let misses_it = |server: &ServerStatus| {
-        server.health == Health::Healthy && server.unreached.iter().any(|shard| LogId::Shard(*shard) == log)
+        server.health == Health::Healthy
+            && server
+                .unreached
+                .iter()
+                .any(|shard| LogId::Shard(*shard) == log)
     };
-    servers.iter().find(|(_, server)| misses_it(server)).map_or(Ok(()), |(id, _)| Err(Reason::Unreached(*id)))
+    servers
+        .iter()
+        .find(|(_, server)| misses_it(server))
+        .map_or(Ok(()), |(id, _)| Err(Reason::Unreached(*id)))
 }
 
 fn can_be_read(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
     require(seen.archive.damaged.is_empty(), Reason::ObjectDamaged)?;
     require(seen.history.unreadable.is_empty(), Reason::HistoryLost)?;
     let census = census_of(evidence).and_then(|census| {
-        require(census.unreadable_segments == 0 || census.silent.is_empty(), Reason::HoldersSilent)
+        require(
+            census.unreadable_segments == 0 || census.silent.is_empty(),
+            Reason::HoldersSilent,
+        )
     });
     let reads = [
         passed(evidence.local_read, Reason::ReadFailed),
         passed(evidence.archive_read, Reason::ArchiveUnreadable),
     ];
-    reads.into_iter().chain([census]).filter_map(Result::err).min().map_or(Ok(()), Err)
+    reads
+        .into_iter()
+        .chain([census])
+        .filter_map(Result::err)
+        .min()
+        .map_or(Ok(()), Err)
 }
 
 fn has_every_voter(seen: &LogStatus, layout: &Layout) -> Shown {
-    let is_whole =
-        |voters: &[ServerId]| voters.iter().filter(|it| is_sound(**it, seen, layout)).count() == REPLICAS;
+    let is_whole = |voters: &[ServerId]| {
+        voters
+            .iter()
+            .filter(|it| is_sound(**it, seen, layout))
+            .count()
+            == REPLICAS
+    };
     require(halves(seen).all(is_whole), Reason::VotersLagging)
 }
 
 fn can_lose_two(seen: &LogStatus, evidence: &ShardEvidence, servers: &Servers) -> Shown {
     let census = census_of(evidence)?;
     let survives_on = |counts: &dyn Fn(ServerId) -> bool| {
-        census.spreads.iter().all(|spread| spread.spare_disks(counts) == Some(SPARE_REPLICAS as u8))
+        census
+            .spreads
+            .iter()
+            .all(|spread| spread.spare_disks(counts) == Some(SPARE_REPLICAS as u8))
     };
     require(survives_on(&|_| true), Reason::PiecesMissing)?;
     let is_heard = |server: ServerId| is_current(server, census, servers);
@@ -97,7 +134,11 @@ fn can_lose_two(seen: &LogStatus, evidence: &ShardEvidence, servers: &Servers) -
     if survives_on(&|server| is_heard(server) && is_verified(server, census)) {
         return Ok(());
     }
-    let unverified = census.heard.iter().filter(|it| !it.is_verified).map(|it| it.server);
+    let unverified = census
+        .heard
+        .iter()
+        .filter(|it| !it.is_verified)
+        .map(|it| it.server);
     let slowest = unverified.max_by_key(|server| seconds_until_verified(*server, servers));
     Err(slowest.map_or(Reason::Unchecked, Reason::Unverified))
 }
@@ -107,12 +148,18 @@ fn can_lose_two(seen: &LogStatus, evidence: &ShardEvidence, servers: &Servers) -
 fn can_lose_a_site(evidence: &ShardEvidence, layout: &Layout) -> Shown {
     let site_of = |server| layout.members.get(&server).map(|member| member.site);
     let mut spreads = census_of(evidence)?.spreads.iter();
-    require(spreads.all(|spread| spread.survives_any_site(site_of)), Reason::PiecesMissing)
+    require(
+        spreads.all(|spread| spread.survives_any_site(site_of)),
+        Reason::PiecesMissing,
+    )
 }
 
 fn is_being_archived(seen: &LogStatus) -> Shown {
     let is_late = Duration::from_secs(seen.archive.behind_s) > MAX_ARCHIVE_LAG;
-    require(seen.archive.obstacle.is_none() && !is_late, Reason::ArchiveHeldUp)
+    require(
+        seen.archive.obstacle.is_none() && !is_late,
+        Reason::ArchiveHeldUp,
+    )
 }
 
 fn is_in_service(log: LogId, seen: &LogStatus, layout: &Layout) -> Shown {
@@ -121,8 +168,13 @@ fn is_in_service(log: LogId, seen: &LogStatus, layout: &Layout) -> Shown {
         it.backlogs_refused_ms > MAX_BACKLOG_DELAY_MS && it.flushes_stuck_ms <= MAX_FLUSH_STUCK_MS
     });
     require(!is_delaying, Reason::BacklogsDelayed)?;
-    let is_settled = layout.placement(log).is_some_and(|placement| !placement.is_moving());
-    require(is_settled && seen.history.segments_to_repair == 0, Reason::Moving)
+    let is_settled = layout
+        .placement(log)
+        .is_some_and(|placement| !placement.is_moving());
+    require(
+        is_settled && seen.history.segments_to_repair == 0,
+        Reason::Moving,
+    )
 }
 
 /// While the membership changes, a commit needs a quorum of the old voters too.
@@ -133,7 +185,11 @@ pub(crate) fn halves(seen: &LogStatus) -> impl Iterator<Item = &[ServerId]> {
 
 /// Whether a voter is live, is trusted, and has synced what was committed a second ago.
 pub(crate) fn is_sound(voter: ServerId, seen: &LogStatus, layout: &Layout) -> bool {
-    let mut followers = seen.replica.followers.iter().filter(|it| it.server == voter);
+    let mut followers = seen
+        .replica
+        .followers
+        .iter()
+        .filter(|it| it.server == voter);
     let is_the_leader = voter == seen.seen_by && seen.replica.trusted;
     (is_the_leader || followers.any(|it| it.live && it.trusted && it.caught_up))
         && !layout.removed.contains(&voter)
@@ -142,11 +198,17 @@ pub(crate) fn is_sound(voter: ServerId, seen: &LogStatus, layout: &Layout) -> bo
 /// Whether the leader has heard from the process that is running now, as far as can be told.
 pub(crate) fn is_current(server: ServerId, census: &Census, servers: &Servers) -> bool {
     let run = servers.get(&server).map(|status| status.run);
-    census.heard.iter().any(|it| it.server == server && run.is_none_or(|run| run == it.run))
+    census
+        .heard
+        .iter()
+        .any(|it| it.server == server && run.is_none_or(|run| run == it.run))
 }
 
 pub(crate) fn is_verified(server: ServerId, census: &Census) -> bool {
-    census.heard.iter().any(|it| it.server == server && it.is_verified)
+    census
+        .heard
+        .iter()
+        .any(|it| it.server == server && it.is_verified)
 }
 
 fn seconds_until_verified(server: ServerId, servers: &Servers) -> Option<u64> {
@@ -159,9 +221,10 @@ fn seconds_until_verified(server: ServerId, servers: &Servers) -> Option<u64> {
 
 fn with_forecast(doubt: Doubt, servers: &Servers) -> Doubt {
     match doubt.reason {
-        Reason::Unverified(server) => {
-            Doubt { known_within_s: seconds_until_verified(server, servers), ..doubt }
-        }
+        Reason::Unverified(server) => Doubt {
+            known_within_s: seconds_until_verified(server, servers),
+            ..doubt
+        },
         _ => doubt,
     }
 }

@@ -66,12 +66,26 @@ pub fn objections(
     removal: Removal,
     spare: u8,
 ) -> Vec<Objection> {
-    let own_health = status.servers.get(&status.seen_by).map(|server| server.health);
-    if matches!(own_health, None | Some(Health::NoTime | Health::CutOff | Health::Removed)) {
+    let own_health = status
+        .servers
+        .get(&status.seen_by)
+        .map(|server| server.health);
+    if matches!(
+        own_health,
+        None | Some(Health::NoTime | Health::CutOff | Health::Removed)
+    ) {
         return vec![Objection::OutOfTouch(status.seen_by)];
     }
-    let question = Question { status, going, removal, spare };
-    let concerned = status.logs.iter().filter(|(log, seen)| question.concerns(*log, seen.as_ref()));
+    let question = Question {
+        status,
+        going,
+        removal,
+        spare,
+    };
+    let concerned = status
+        .logs
+        .iter()
+        .filter(|(log, seen)| question.concerns(*log, seen.as_ref()));
     let of_logs = concerned.filter_map(|(log, seen)| question.of_log(*log, seen.as_ref()).err());
     of_logs.chain(question.of_receivers().err()).collect()
 }
@@ -79,19 +93,35 @@ pub fn objections(
 impl Question<'_> {
     /// The directory may be behind the log, or ahead of it.
     fn concerns(&self, log: LogId, seen: Option<&LogStatus>) -> bool {
-        let holders = self.status.layout.placement(log).into_iter().flat_map(|it| it.holders.iter().copied());
+        let holders = self
+            .status
+            .layout
+            .placement(log)
+            .into_iter()
+            .flat_map(|it| it.holders.iter().copied());
         let voters = seen.into_iter().flat_map(halves).flatten().copied();
-        let heard = seen.and_then(census_of).into_iter().flat_map(|it| &it.heard).map(|it| it.server);
-        holders.chain(voters).chain(heard).any(|server| self.going.contains(&server))
+        let heard = seen
+            .and_then(census_of)
+            .into_iter()
+            .flat_map(|it| &it.heard)
+            .map(|it| it.server);
+        holders
+            .chain(voters)
+            .chain(heard)
+            .any(|server| self.going.contains(&server))
     }
 
     fn of_log(&self, log: LogId, seen: Option<&LogStatus>) -> Result<(), Objection> {
-        let seen = seen.filter(|seen| seen.is_leading()).ok_or(Objection::Unknown(log))?;
+        let seen = seen
+            .filter(|seen| seen.is_leading())
+            .ok_or(Objection::Unknown(log))?;
         let census = match log {
             LogId::Control => None,
             LogId::Shard(_) => Some(census_of(seen).ok_or(Objection::Unknown(log))?),
         };
-        let GroupStatus { layout, servers, .. } = self.status;
+        let GroupStatus {
+            layout, servers, ..
+        } = self.status;
         let counts = |voter: &ServerId| {
             is_sound(*voter, seen, layout)
                 && (log == LogId::Control || servers.get(voter).is_none_or(can_keep_flushing))
@@ -101,38 +131,52 @@ impl Question<'_> {
             self.leaves_enough(voters.iter().copied().filter(counts), QUORUM)
                 .map_err(|spare| Objection::Voters { spare, log })?;
         }
-        census
-            .iter()
-            .try_for_each(|census| census.spreads.iter().try_for_each(|it| self.of_spread(log, it, census)))
+        census.iter().try_for_each(|census| {
+            census
+                .spreads
+                .iter()
+                .try_for_each(|it| self.of_spread(log, it, census))
+        })
     }
 
     fn of_spread(&self, log: LogId, spread: &Spread, census: &Census) -> Result<(), Objection> {
         let is_heard = |server| is_current(server, census, &self.status.servers);
         let leaves_enough = |counts: &dyn Fn(ServerId) -> bool| {
-            let before = spread.spare_disks(|it| is_heard(it) && (counts(it) || self.going.contains(&it)));
-            let after = spread.spare_disks(|it| is_heard(it) && counts(it) && !self.going.contains(&it));
+            let before =
+                spread.spare_disks(|it| is_heard(it) && (counts(it) || self.going.contains(&it)));
+            let after =
+                spread.spare_disks(|it| is_heard(it) && counts(it) && !self.going.contains(&it));
             // A restart may be what brings an unreadable segment back, but a wipe could be the end of it.
             let is_past_harm = before.is_none() && self.removal == Removal::Stop;
-            if is_past_harm { Ok(()) } else { self.is_enough(before, after) }
+            if is_past_harm {
+                Ok(())
+            } else {
+                self.is_enough(before, after)
+            }
         };
         leaves_enough(&|_| true).map_err(|spare| Objection::Pieces { spare, log })?;
         if self.removal == Removal::Stop {
             return Ok(());
         }
         leaves_enough(&|server| is_verified(server, census)).map_err(|spare| {
-            let mut unverified = census.heard.iter().filter(|it| !it.is_verified).map(|it| it.server);
+            let mut unverified = census
+                .heard
+                .iter()
+                .filter(|it| !it.is_verified)
+                .map(|it| it.server);
             let server = unverified.find(|server| !self.going.contains(server));
-            server.map_or(Objection::Pieces { spare, log }, |server| Objection::Unverified { server, log })
+            server.map_or(Objection::Pieces { spare, log }, |server| {
+                Objection::Unverified { server, log }
+            })
         })
     }
 
     fn of_receivers(&self) -> Result<(), Objection> {
-        self.leaves_enough(receivers(self.status), 1).map_err(|spare| {
-            match has_heard_from_control(self.status) {
+        self.leaves_enough(receivers(self.status), 1)
+            .map_err(|spare| match has_heard_from_control(self.status) {
                 true => Objection::Receivers { spare },
                 false => Objection::Unknown(LogId::Control),
-            }
-        })
+            })
     }
 
     fn leaves_enough(
@@ -140,20 +184,32 @@ impl Question<'_> {
         servers: impl Iterator<Item = ServerId>,
         needed: usize,
     ) -> Result<(), Option<u8>> {
-        let (going, staying): (Vec<_>, Vec<_>) = servers.partition(|server| self.going.contains(server));
-        let spare = |count: usize| count.checked_sub(needed).map(|spare| spare.min(SPARE_REPLICAS) as u8);
+        let (going, staying): (Vec<_>, Vec<_>) =
+            servers.partition(|server| self.going.contains(server));
+        let spare = |count: usize| {
+            count
+                .checked_sub(needed)
+                .map(|spare| spare.min(SPARE_REPLICAS) as u8)
+        };
         self.is_enough(spare(going.len() + staying.len()), spare(staying.len()))
     }
 
     fn is_enough(&self, before: Option<u8>, after: Option<u8>) -> Result<(), Option<u8>> {
         let changes_nothing = self.removal == Removal::Stop && after.is_some() && after == before;
-        if after >= Some(self.spare) || changes_nothing { Ok(()) } else { Err(after) }
+        if after >= Some(self.spare) || changes_nothing {
+            Ok(())
+        } else {
+            Err(after)
+        }
     }
 }
 
 /// One that cannot is caught up only until its memory is full. A disk that is called slow may have hung.
 fn can_keep_flushing(server: &ServerStatus) -> bool {
-    let has_room = server.disk.as_ref().is_none_or(|disk| disk.space.level() == DiskLevel::Ample);
+    let has_room = server
+        .disk
+        .as_ref()
+        .is_none_or(|disk| disk.space.level() == DiskLevel::Ample);
     has_room && server.slow != Some(Slowness::Disk)
 }
 

@@ -15,21 +15,53 @@ const MAX_SHEDDING_MS: u64 = 3_000;
 /// `clock_skew_ms` is how far its wall clock is ahead of the dates that reports are given.
 pub fn judge_server(id: ServerId, server: &ServerStatus, clock_skew_ms: Option<i64>) -> Vec<Doubt> {
     let disk = server.disk.as_ref();
-    let lasts = disk.and_then(|disk| disk.seconds_left).map(Duration::from_secs);
+    let lasts = disk
+        .and_then(|disk| disk.seconds_left)
+        .map(Duration::from_secs);
     let conditions = [
         (disk.is_some(), Claim::Room, Reason::DiskUnmeasured),
-        (disk.is_none_or(|disk| disk.space.can_spare(0)), Claim::Room, Reason::DiskNearlyFull),
-        (lasts.is_none_or(|lasts| lasts >= MIN_ROOM), Claim::Room, Reason::DiskFillingUp),
-        (server.health == Health::Healthy, Claim::Service, Reason::OutOfService),
+        (
+            disk.is_none_or(|disk| disk.space.can_spare(0)),
+            Claim::Room,
+            Reason::DiskNearlyFull,
+        ),
+        (
+            lasts.is_none_or(|lasts| lasts >= MIN_ROOM),
+            Claim::Room,
+            Reason::DiskFillingUp,
+        ),
+        (
+            server.health == Health::Healthy,
+            Claim::Service,
+            Reason::OutOfService,
+        ),
         (server.forked.is_empty(), Claim::Service, Reason::Forked),
         (server.slow.is_none(), Claim::Service, Reason::Slow),
-        (server.shedding_ms <= MAX_SHEDDING_MS, Claim::Service, Reason::Shedding),
-        (server.serves_queries, Claim::Service, Reason::RefusesQueries),
-        (server.can_use_archive, Claim::Service, Reason::CannotUseArchive),
-        (!clock_skew_ms.is_some_and(is_skewed), Claim::Service, Reason::ClockWrong),
+        (
+            server.shedding_ms <= MAX_SHEDDING_MS,
+            Claim::Service,
+            Reason::Shedding,
+        ),
+        (
+            server.serves_queries,
+            Claim::Service,
+            Reason::RefusesQueries,
+        ),
+        (
+            server.can_use_archive,
+            Claim::Service,
+            Reason::CannotUseArchive,
+        ),
+        (
+            !clock_skew_ms.is_some_and(is_skewed),
+            Claim::Service,
+            Reason::ClockWrong,
+        ),
     ];
     let failed = conditions.into_iter().filter(|(holds, ..)| !holds);
-    failed.map(|(_, claim, reason)| Doubt::new(claim, Subject::Server(id), reason)).collect()
+    failed
+        .map(|(_, claim, reason)| Doubt::new(claim, Subject::Server(id), reason))
+        .collect()
 }
 
 /// Whether it could answer a vehicle. Routes fall back on the unhealthy servers if there is no other.
@@ -43,6 +75,11 @@ pub fn can_receive(health: Health) -> bool {
 }
 
 pub(crate) fn receivers(status: &GroupStatus) -> impl Iterator<Item = ServerId> {
-    let members = status.servers.iter().filter(|(id, _)| !status.layout.removed.contains(id));
-    members.filter(|(_, server)| can_receive(server.health)).map(|(id, _)| *id)
+    let members = status
+        .servers
+        .iter()
+        .filter(|(id, _)| !status.layout.removed.contains(id));
+    members
+        .filter(|(_, server)| can_receive(server.health))
+        .map(|(id, _)| *id)
 }

@@ -55,20 +55,37 @@ pub fn proposal_in(entry: &Entry) -> Option<&Bytes> {
 }
 
 fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data always serializes").into()
+    postcard::to_stdvec(value)
+        .expect("plain data always serializes")
+        .into()
 }
 
 impl Kind {
     pub fn of(entry: &Entry) -> Option<Self> {
-        let kinds = [Self::Application, Self::Nothing, Self::Vouch, Self::Reconfigure];
-        kinds.into_iter().find(|kind| kind.context() == entry.context)
+        let kinds = [
+            Self::Application,
+            Self::Nothing,
+            Self::Vouch,
+            Self::Reconfigure,
+        ];
+        kinds
+            .into_iter()
+            .find(|kind| kind.context() == entry.context)
     }
 
     pub fn entry(self, data: Bytes) -> Entry {
         // `raft` never reads a change's data from the log, but must know where the changes are.
-        let entry_type =
-            if self == Self::Reconfigure { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
-        Entry { entry_type, context: Bytes::from_static(self.context()), data, ..Entry::default() }
+        let entry_type = if self == Self::Reconfigure {
+            EntryType::EntryConfChangeV2
+        } else {
+            EntryType::EntryNormal
+        };
+        Entry {
+            entry_type,
+            context: Bytes::from_static(self.context()),
+            data,
+            ..Entry::default()
+        }
     }
 
     fn context(self) -> &'static [u8] {

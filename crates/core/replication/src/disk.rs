@@ -69,7 +69,10 @@ impl SavedLog {
             None => {}
         }
         if let Some(first) = write.entries.first() {
-            self.entries.truncate(self.entries.partition_point(|entry| entry.index < first.index));
+            self.entries.truncate(
+                self.entries
+                    .partition_point(|entry| entry.index < first.index),
+            );
             self.entries.extend_from_slice(&write.entries);
         }
         self.hard_state = write.hard_state.unwrap_or(self.hard_state);
@@ -78,13 +81,24 @@ impl SavedLog {
 
 impl fmt::Debug for LogWrite {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "LogWrite({:?}, {:?}, {:?})", self.discard, Span(&self.entries), self.hard_state)
+        write!(
+            f,
+            "LogWrite({:?}, {:?}, {:?})",
+            self.discard,
+            Span(&self.entries),
+            self.hard_state
+        )
     }
 }
 
 impl fmt::Debug for SavedLog {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "SavedLog({:?}, {:?})", Span(&self.entries), self.hard_state)
+        write!(
+            f,
+            "SavedLog({:?}, {:?})",
+            Span(&self.entries),
+            self.hard_state
+        )
     }
 }
 

@@ -32,7 +32,10 @@ pub struct Lineage {
 
 impl Lineage {
     pub fn of(root: Vouch) -> Self {
-        Self { root, heirs: [None; MAX_HEIRS] }
+        Self {
+            root,
+            heirs: [None; MAX_HEIRS],
+        }
     }
 
     #[must_use]

@@ -8,7 +8,9 @@
 use std::collections::BTreeSet;
 
 use directory::ServerId;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +23,10 @@ pub(crate) struct Membership {
 
 impl Membership {
     pub fn of(voters: [ServerId; 5]) -> Self {
-        Self { voters: voters.into(), ..Self::default() }
+        Self {
+            voters: voters.into(),
+            ..Self::default()
+        }
     }
 
     pub fn is_joint(&self) -> bool {
@@ -30,7 +35,9 @@ impl Membership {
 
     /// The voters and, while the membership is joint, the previous ones. Each must have a quorum.
     pub fn halves(&self) -> impl Iterator<Item = &BTreeSet<ServerId>> {
-        [&self.voters, &self.outgoing].into_iter().filter(|half| !half.is_empty())
+        [&self.voters, &self.outgoing]
+            .into_iter()
+            .filter(|half| !half.is_empty())
     }
 
     pub fn has_voter(&self, server: ServerId) -> bool {
@@ -42,21 +49,34 @@ impl Membership {
     }
 
     pub fn members(&self) -> impl Iterator<Item = ServerId> {
-        self.voters.union(&self.outgoing).chain(&self.learners).copied()
+        self.voters
+            .union(&self.outgoing)
+            .chain(&self.learners)
+            .copied()
     }
 
     /// The next step towards `target`, or `None` if we are there or a newcomer is not yet `ready`.
     pub fn towards(&self, target: [ServerId; 5], ready: impl Fn(ServerId) -> bool) -> Option<Self> {
         if self.is_joint() {
             let learners = &self.learners | &(&self.outgoing - &self.voters);
-            return Some(Self { voters: self.voters.clone(), outgoing: BTreeSet::new(), learners });
+            return Some(Self {
+                voters: self.voters.clone(),
+                outgoing: BTreeSet::new(),
+                learners,
+            });
         }
         let newcomers = &BTreeSet::from(target) - &self.voters;
         if self.learners != newcomers {
-            return Some(Self { learners: newcomers, ..self.clone() });
+            return Some(Self {
+                learners: newcomers,
+                ..self.clone()
+            });
         }
         let can_swap = !newcomers.is_empty() && newcomers.into_iter().all(ready);
-        can_swap.then(|| Self { outgoing: self.voters.clone(), ..Self::of(target) })
+        can_swap.then(|| Self {
+            outgoing: self.voters.clone(),
+            ..Self::of(target)
+        })
     }
 
     /// What to tell `raft`, in order, to take it to `next`, which is one step from here.
@@ -72,12 +92,18 @@ impl Membership {
         } else if next.is_joint() {
             let promoted = each(AddNode, &next.voters, &self.voters);
             let demoted = each(AddLearnerNode, &self.voters, &next.voters);
-            vec![change(ConfChangeTransition::Explicit, promoted.chain(demoted).collect())]
+            vec![change(
+                ConfChangeTransition::Explicit,
+                promoted.chain(demoted).collect(),
+            )]
         } else {
             // One at a time: `raft` takes several at once to mean a joint change.
             let added = each(AddLearnerNode, &next.learners, &self.learners);
             let dropped = each(RemoveNode, &self.learners, &next.learners);
-            added.chain(dropped).map(|one| change(ConfChangeTransition::Auto, vec![one])).collect()
+            added
+                .chain(dropped)
+                .map(|one| change(ConfChangeTransition::Auto, vec![one]))
+                .collect()
         }
     }
 
@@ -110,5 +136,9 @@ pub(crate) fn raft_id(server: ServerId) -> u64 {
 }
 
 pub(crate) fn server_id(raft_id: u64) -> ServerId {
-    ServerId(raft_id.try_into().expect("raft names only the servers that we named to it"))
+    ServerId(
+        raft_id
+            .try_into()
+            .expect("raft names only the servers that we named to it"),
+    )
 }

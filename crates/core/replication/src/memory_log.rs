@@ -38,11 +38,24 @@ impl MemoryLog {
     /// The log that follows `checkpoint`: those of `entries` that are beyond it, or none if
     /// `entries` stop short of it, start after it, or belong to a history that was overruled.
     pub fn after(checkpoint: &Checkpointed, entries: impl IntoIterator<Item = Entry>) -> Self {
-        let base = EntryId { index: checkpoint.index, term: checkpoint.entry_term };
-        let mut log = Self { base, base_generation: checkpoint.generation, ..Self::default() };
+        let base = EntryId {
+            index: checkpoint.index,
+            term: checkpoint.entry_term,
+        };
+        let mut log = Self {
+            base,
+            base_generation: checkpoint.generation,
+            ..Self::default()
+        };
         log.initial_state.conf_state = checkpoint.membership.conf_state();
-        let mut entries = entries.into_iter().skip_while(|entry| entry.index < base.index).peekable();
-        if entries.next_if(|entry| entry.index == base.index).is_some_and(|entry| entry.term != base.term) {
+        let mut entries = entries
+            .into_iter()
+            .skip_while(|entry| entry.index < base.index)
+            .peekable();
+        if entries
+            .next_if(|entry| entry.index == base.index)
+            .is_some_and(|entry| entry.term != base.term)
+        {
             return log;
         }
         for entry in entries {
@@ -68,7 +81,8 @@ impl MemoryLog {
     }
 
     fn generation_at(&self, index: Index) -> u32 {
-        self.slot(index).map_or(self.base_generation, |slot| slot.generation)
+        self.slot(index)
+            .map_or(self.base_generation, |slot| slot.generation)
     }
 
     pub fn get(&self, index: Index) -> Option<&Entry> {
@@ -76,7 +90,10 @@ impl MemoryLog {
     }
 
     pub fn id_at(&self, index: Index) -> Option<EntryId> {
-        let held = self.get(index).map(|entry| EntryId { index, term: entry.term });
+        let held = self.get(index).map(|entry| EntryId {
+            index,
+            term: entry.term,
+        });
         held.or((index == self.base.index).then_some(self.base))
     }
 
@@ -86,20 +103,26 @@ impl MemoryLog {
     }
 
     pub fn bytes_after(&self, index: Index) -> usize {
-        self.slot(index.max(self.base()) + 1).map_or(0, |slot| (self.end_bytes - slot.start_bytes) as usize)
+        self.slot(index.max(self.base()) + 1)
+            .map_or(0, |slot| (self.end_bytes - slot.start_bytes) as usize)
     }
 
     /// Adds `entry`, in place of any at its index and beyond.
     pub fn push(&mut self, entry: Entry) {
         if let Some(replaced) = self.slot(entry.index) {
             self.end_bytes = replaced.start_bytes;
-            self.slots.truncate((entry.index - self.base() - 1) as usize);
+            self.slots
+                .truncate((entry.index - self.base() - 1) as usize);
         }
         assert_eq!(entry.index, self.last() + 1, "a log has no gaps");
         let start_bytes = self.end_bytes;
         self.end_bytes += size_bytes(&entry);
         let generation = self.generation() + u32::from(Kind::of(&entry) == Some(Kind::Reconfigure));
-        self.slots.push_back(Slot { entry, start_bytes, generation });
+        self.slots.push_back(Slot {
+            entry,
+            start_bytes,
+            generation,
+        });
     }
 
     pub fn forget_through(&mut self, index: Index) {
@@ -145,7 +168,11 @@ impl Storage for MemoryLog {
     }
 
     fn term(&self, index: Index) -> raft::Result<u64> {
-        let missing = if index < self.base() { StorageError::Compacted } else { StorageError::Unavailable };
+        let missing = if index < self.base() {
+            StorageError::Compacted
+        } else {
+            StorageError::Unavailable
+        };
         Ok(self.id_at(index).ok_or(missing)?.term)
     }
 

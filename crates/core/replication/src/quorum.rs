@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) const MAJORITY: usize = 3;
 
 /// How far a replica's memory can be relied on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum Trust {
     /// It began with no log, or a damaged one, and has never been vouched for since. Entries alone do
     /// not change that, because a deposed leader may have sent them.
@@ -62,7 +64,10 @@ pub fn reached<'a>(
         let claims = half.difference(&roster.removed).map(|&id| claim_of(id));
         if !roster.leaves_short(half) {
             reached_among(claims)
-        } else if half.intersection(&roster.removed).all(|id| roster.written_off.contains(id)) {
+        } else if half
+            .intersection(&roster.removed)
+            .all(|id| roster.written_off.contains(id))
+        {
             claims.map(|claim| claim.reached).min().unwrap_or(0)
         } else {
             0
@@ -87,7 +92,11 @@ fn reached_among(claims: impl Iterator<Item = Claim>) -> u64 {
             best_trusted.sort_unstable();
         }
     }
-    if not_blank < MAJORITY { 0 } else { by_all.max(best_trusted[0]) }
+    if not_blank < MAJORITY {
+        0
+    } else {
+        by_all.max(best_trusted[0])
+    }
 }
 
 #[cfg(test)]
@@ -97,14 +106,28 @@ mod tests {
 
     /// Server `n` claims `claims[n - 1]`, and is doubtful if that is negative.
     fn reached_by(membership: &Membership, removed: &[u16], claims: &[i64]) -> u64 {
-        reached_despite(membership, &Roster { removed: servers(removed), ..Roster::default() }, claims)
+        reached_despite(
+            membership,
+            &Roster {
+                removed: servers(removed),
+                ..Roster::default()
+            },
+            claims,
+        )
     }
 
     fn reached_despite(membership: &Membership, roster: &Roster, claims: &[i64]) -> u64 {
         reached(membership.halves(), roster, |id| {
             let claim = claims[usize::from(id.0) - 1];
-            let trust = if claim > 0 { Trust::Trusted } else { Trust::Doubtful };
-            Claim { reached: claim.unsigned_abs(), trust }
+            let trust = if claim > 0 {
+                Trust::Trusted
+            } else {
+                Trust::Doubtful
+            };
+            Claim {
+                reached: claim.unsigned_abs(),
+                trust,
+            }
         })
     }
 
@@ -134,19 +157,36 @@ mod tests {
     #[test]
     fn blank_and_removed_voters_together_may_number_two() {
         let is_quorum = |blank: &[u16], removed| {
-            let roster = Roster { removed: servers(removed), ..Roster::default() };
-            let trust = |id: ServerId| if blank.contains(&id.0) { Trust::Blank } else { Trust::Trusted };
-            reached(five().halves(), &roster, |id| Claim { reached: 1, trust: trust(id) }) > 0
+            let roster = Roster {
+                removed: servers(removed),
+                ..Roster::default()
+            };
+            let trust = |id: ServerId| {
+                if blank.contains(&id.0) {
+                    Trust::Blank
+                } else {
+                    Trust::Trusted
+                }
+            };
+            reached(five().halves(), &roster, |id| Claim {
+                reached: 1,
+                trust: trust(id),
+            }) > 0
         };
         assert!(is_quorum(&[1, 2], &[]) && is_quorum(&[1], &[2]));
-        assert!(!is_quorum(&[1, 2, 3], &[]) && !is_quorum(&[1, 2], &[3]) && !is_quorum(&[1], &[2, 3]));
+        assert!(
+            !is_quorum(&[1, 2, 3], &[]) && !is_quorum(&[1, 2], &[3]) && !is_quorum(&[1], &[2, 3])
+        );
     }
 
     #[test]
     fn fewer_than_three_are_a_quorum_only_if_all_the_rest_are_written_off() {
         let reached = |removed, written_off| {
-            let roster =
-                Roster { removed: servers(removed), written_off: servers(written_off), ..Roster::default() };
+            let roster = Roster {
+                removed: servers(removed),
+                written_off: servers(written_off),
+                ..Roster::default()
+            };
             reached_despite(&five(), &roster, &[9, -8, 7, 7, 7])
         };
         assert_eq!(reached(&[3, 4, 5], &[3, 4, 5]), 8);
@@ -157,7 +197,10 @@ mod tests {
 
     #[test]
     fn a_joint_membership_needs_a_quorum_of_each_half() {
-        let joint = Membership { outgoing: five().voters, ..Membership::of([3, 4, 5, 6, 7].map(ServerId)) };
+        let joint = Membership {
+            outgoing: five().voters,
+            ..Membership::of([3, 4, 5, 6, 7].map(ServerId))
+        };
         assert_eq!(reached_by(&joint, &[], &[0, 2, 9, 9, -9, 9, 9]), 2);
         assert_eq!(reached_by(&joint, &[], &[9, 9, 9, 9, -9, 3, 0]), 3);
     }

@@ -51,8 +51,16 @@ struct Tempo {
 }
 
 const fn tempo(near_us: u64, far_us: u64, propose_us: u64, rests: bool) -> Tempo {
-    let (forward_near, forward_far) = (Duration::from_micros(near_us), Duration::from_micros(far_us));
-    Tempo { forward_near, forward_far, propose: Duration::from_micros(propose_us), rests }
+    let (forward_near, forward_far) = (
+        Duration::from_micros(near_us),
+        Duration::from_micros(far_us),
+    );
+    Tempo {
+        forward_near,
+        forward_far,
+        propose: Duration::from_micros(propose_us),
+        rests,
+    }
 }
 
 /// By load, in reports a second. A busier server fills a batch sooner, so it can spare its reports some
@@ -106,8 +114,10 @@ impl Beat {
     /// Which of the reports that are `waiting` to forward now. They are taken to have gone.
     pub fn forwards(&mut self, waiting: Reach, local: &Local) -> Reach {
         let now = local.now;
-        let going =
-            Reach { near: waiting.near && now >= self.near_from, far: waiting.far && now >= self.far_from };
+        let going = Reach {
+            near: waiting.near && now >= self.near_from,
+            far: waiting.far && now >= self.far_from,
+        };
         if going.near {
             self.near_from = next(self.tempo.forward_near, Duration::ZERO, local);
         }
@@ -123,7 +133,9 @@ impl Beat {
     /// Whether to propose now what is waiting. The first ask of a beat waits for the others.
     pub fn proposes(&mut self, is_waiting: bool, local: &Local) -> bool {
         self.plan_proposal(is_waiting, local);
-        self.propose_at.take_if(|at| self.is_idle || local.now >= *at).is_some()
+        self.propose_at
+            .take_if(|at| self.is_idle || local.now >= *at)
+            .is_some()
     }
 
     /// Sets a time for what is waiting to be proposed, unless it has one.
@@ -145,7 +157,10 @@ impl Beat {
 
     /// When the next turn is due if nothing arrives, with these reports waiting.
     pub fn next_turn(&self, waiting: Reach) -> Duration {
-        let forwards = [waiting.near.then_some(self.near_from), waiting.far.then_some(self.far_from)];
+        let forwards = [
+            waiting.near.then_some(self.near_from),
+            waiting.far.then_some(self.far_from),
+        ];
         forwards
             .into_iter()
             .chain([self.propose_at, self.write_by])
@@ -165,7 +180,11 @@ impl Beat {
     }
 
     pub fn takes_datagrams_at(&self, now: Duration) -> Duration {
-        if now < self.far_until { self.far_from } else { self.near_from }
+        if now < self.far_until {
+            self.far_from
+        } else {
+            self.near_from
+        }
     }
 
     /// Whether a tick is due. If so, it is taken to have been made.
@@ -175,7 +194,11 @@ impl Beat {
         }
         // Never two ticks close together, after a late one: they count towards timeouts.
         let next = next(TICK, PROPOSE_AFTER, local);
-        self.next_tick = if next < local.now + TICK / 2 { next + TICK } else { next };
+        self.next_tick = if next < local.now + TICK / 2 {
+            next + TICK
+        } else {
+            next
+        };
         self.adapt(local);
         true
     }
@@ -184,12 +207,24 @@ impl Beat {
         // Each report is applied by five servers. Counting those makes a shard's servers agree.
         let reports = local.reports_applied / directory::REPLICAS as u64;
         let (since, reports_then) = mem::replace(&mut self.measured, (local.now, reports));
-        let a_second = (reports - reports_then) * 1000 / (local.now - since).as_millis().max(1) as u64;
+        let a_second =
+            (reports - reports_then) * 1000 / (local.now - since).as_millis().max(1) as u64;
         self.is_idle = a_second == 0;
         // A tick holds few reports at a low load, and one late batch must not change the tempo.
-        self.load = if a_second >= SUDDEN_LOAD { a_second } else { (3 * self.load + a_second) / 4 };
-        self.tempo = TEMPOS.iter().rfind(|(load, _)| self.load >= *load).expect("the first is for no load").1;
-        if local.pressed_at.is_some_and(|at| local.now < at + PRESSED_LATELY) {
+        self.load = if a_second >= SUDDEN_LOAD {
+            a_second
+        } else {
+            (3 * self.load + a_second) / 4
+        };
+        self.tempo = TEMPOS
+            .iter()
+            .rfind(|(load, _)| self.load >= *load)
+            .expect("the first is for no load")
+            .1;
+        if local
+            .pressed_at
+            .is_some_and(|at| local.now < at + PRESSED_LATELY)
+        {
             self.tempo.propose = self.tempo.propose.min(PRESSED_PROPOSE);
         }
     }

@@ -14,8 +14,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use keys::{GroupTime, WallTime};
 use directory::{Directory, LogId, ServerId};
+use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::{cold_start::ColdStart, wall_clocks::Reading};
@@ -97,34 +97,47 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn new(random: u64) -> Self {
-        Self { salt_ns: random % MAX_CLOCK_ERROR.as_nanos() as u64, ..Self::default() }
+        Self {
+            salt_ns: random % MAX_CLOCK_ERROR.as_nanos() as u64,
+            ..Self::default()
+        }
     }
 
     pub fn read(&self, now: Duration) -> Option<Stamp> {
-        self.era.map(|era| Stamp { era, since_1970_ns: self.nanos(now) })
+        self.era.map(|era| Stamp {
+            era,
+            since_1970_ns: self.nanos(now),
+        })
     }
 
     pub fn date(&self, now: Duration) -> Option<WallTime> {
         self.date.map(|(date, set_at)| {
-            WallTime(date.0.saturating_add(now.saturating_sub(set_at).as_millis() as u64))
+            WallTime(
+                date.0
+                    .saturating_add(now.saturating_sub(set_at).as_millis() as u64),
+            )
         })
     }
 
     /// Takes the date on which most wall clocks have agreed.
     pub fn set_date(&mut self, agreed: Reading, now: Duration) {
-        if let Some(date) = self.read(now).and_then(|stamp| agreed.date_at(stamp.time())) {
+        if let Some(date) = self
+            .read(now)
+            .and_then(|stamp| agreed.date_at(stamp.time()))
+        {
             self.date = Some((date, now));
         }
     }
 
     fn nanos(&self, now: Duration) -> u64 {
-        self.reached_ns.saturating_add(now.saturating_sub(self.reached_at).as_nanos() as u64)
+        self.reached_ns
+            .saturating_add(now.saturating_sub(self.reached_at).as_nanos() as u64)
     }
 
     pub fn set_ceiling(&mut self, directory: &Directory, wall: Duration) {
         let base = wall.max(directory.schedule.founded.since(GroupTime(0)));
-        let ceiling =
-            base.saturating_add(DAY * (365 * MAX_YEARS_AHEAD + u32::from(directory.latest_series())));
+        let ceiling = base
+            .saturating_add(DAY * (365 * MAX_YEARS_AHEAD + u32::from(directory.latest_series())));
         self.ceiling_ns = ceiling.as_nanos().try_into().unwrap_or(u64::MAX);
     }
 
@@ -159,7 +172,10 @@ impl Clock {
     }
 
     fn enter(&mut self, era: Era) {
-        self.era.replace(era).into_iter().for_each(|former| self.former_eras.push_front(former));
+        self.era
+            .replace(era)
+            .into_iter()
+            .for_each(|former| self.former_eras.push_front(former));
         self.former_eras.truncate(ERAS_REMEMBERED);
     }
 
@@ -170,7 +186,10 @@ impl Clock {
 
     pub fn answer(&self, wall: Duration, now: Duration) -> TimeAnswer {
         match self.read(now).zip(self.date(now)) {
-            Some((stamp, date)) => TimeAnswer::Known { stamp, date: date.since(WallTime(0)) },
+            Some((stamp, date)) => TimeAnswer::Known {
+                stamp,
+                date: date.since(WallTime(0)),
+            },
             None => TimeAnswer::Unknown { wall },
         }
     }
@@ -187,7 +206,9 @@ impl Clock {
         let round_trip = now.saturating_sub(asked_at);
         match answer {
             _ if round_trip > LONGEST_ROUND_TRIP => {}
-            TimeAnswer::Known { stamp, date } if self.era < Some(stamp.era) && self.believes(stamp) => {
+            TimeAnswer::Known { stamp, date }
+                if self.era < Some(stamp.era) && self.believes(stamp) =>
+            {
                 // The date has aged by anything up to the round trip. If our own clock agrees, it knows how much.
                 let date = wall.clamp(date, date.saturating_add(round_trip));
                 self.enter(stamp.era);
@@ -198,7 +219,9 @@ impl Clock {
                 self.heard_ns = stamp.since_1970_ns;
                 self.end_turn(now);
             }
-            TimeAnswer::Unknown { wall } if self.era.is_none() => self.cold_start.answered(by, wall, now),
+            TimeAnswer::Unknown { wall } if self.era.is_none() => {
+                self.cold_start.answered(by, wall, now)
+            }
             _ => {}
         }
     }
@@ -217,12 +240,16 @@ impl Clock {
 
     /// Starts an era if enough servers have lately said that they have no time. We lead the logs in `led`.
     pub fn try_to_found(&mut self, directory: &Directory, led: &[LogId], now: Duration) {
-        let Some(walls) = self.cold_start.decide(&directory.layout, led, now) else { return };
+        let Some(walls) = self.cold_start.decide(&directory.layout, led, now) else {
+            return;
+        };
         // Before the founding, the first period would last until time got there.
         let earliest = directory.schedule.founded.since(GroupTime(0));
         let latest = earliest + YEAR * MAX_YEARS_FROM_WALL_CLOCKS;
         let start = walls.cautious.unwrap_or(earliest).clamp(earliest, latest);
-        self.heard_ns = self.heard_ns.max(start.as_nanos().try_into().unwrap_or(u64::MAX));
+        self.heard_ns = self
+            .heard_ns
+            .max(start.as_nanos().try_into().unwrap_or(u64::MAX));
         self.end_turn(now);
         self.enter(Era(self.reached_ns.saturating_add(self.salt_ns)));
         self.date = Some((WallTime::from_unix(walls.median), now));
@@ -237,7 +264,11 @@ mod tests {
     #[test]
     fn two_processes_that_jump_to_the_same_time_begin_different_eras() {
         let era_after_jump = |random| {
-            let mut clock = Clock { era: Some(Era(1)), ceiling_ns: u64::MAX, ..Clock::new(random) };
+            let mut clock = Clock {
+                era: Some(Era(1)),
+                ceiling_ns: u64::MAX,
+                ..Clock::new(random)
+            };
             clock.recall(GroupTime(60_000));
             clock.end_turn(Duration::ZERO);
             clock.era

@@ -50,21 +50,30 @@ impl ColdStart {
 
     /// Call on every tick until the time is known. `led` are the logs that this server leads.
     pub fn decide(&mut self, layout: &Layout, led: &[LogId], now: Duration) -> Option<Walls> {
-        self.walls.retain(|_, (_, read_at)| now < *read_at + ANSWER_LASTS);
+        self.walls
+            .retain(|_, (_, read_at)| now < *read_at + ANSWER_LASTS);
         let read = |servers: &BTreeSet<ServerId>| {
             let readings = servers.iter().filter_map(|id| self.walls.get(id));
-            let mut walls = Vec::from_iter(readings.map(|&(wall, at)| wall.saturating_add(now - at)));
+            let mut walls =
+                Vec::from_iter(readings.map(|&(wall, at)| wall.saturating_add(now - at)));
             walls.sort_unstable();
             walls
         };
         let timekeepers = timekeepers(layout);
         let (mut walls, majority) = (read(&timekeepers), timekeepers.len() / 2 + 1);
         let mut quorums = led.iter().map(|&log| holders_of(log, layout));
-        let quorum = quorums.find(|holders| read(holders).len() >= holders.len().clamp(1, REPLICAS / 2 + 1));
+        let quorum =
+            quorums.find(|holders| read(holders).len() >= holders.len().clamp(1, REPLICAS / 2 + 1));
 
-        let has_most = held_for(&mut self.timekeepers_since, walls.len() >= majority && !led.is_empty(), now);
+        let has_most = held_for(
+            &mut self.timekeepers_since,
+            walls.len() >= majority && !led.is_empty(),
+            now,
+        );
         let has_quorum = held_for(&mut self.quorum_since, quorum.is_some(), now);
-        if has_most.is_some_and(|held| held >= WAIT_FOR_STRAGGLERS || walls.len() == timekeepers.len()) {
+        if has_most
+            .is_some_and(|held| held >= WAIT_FOR_STRAGGLERS || walls.len() == timekeepers.len())
+        {
             return Some(Walls {
                 cautious: Some(walls[walls.len() - majority]),
                 median: walls[walls.len() / 2],
@@ -72,7 +81,10 @@ impl ColdStart {
         }
         let holders = quorum.filter(|_| has_quorum >= Some(WAIT_FOR_TIMEKEEPERS))?;
         walls = read(&(&timekeepers | &holders));
-        Some(Walls { cautious: None, median: walls[walls.len() / 2] })
+        Some(Walls {
+            cautious: None,
+            median: walls[walls.len() / 2],
+        })
     }
 }
 
@@ -84,7 +96,9 @@ fn held_for(since: &mut Option<Duration>, holds: bool, now: Duration) -> Option<
 
 /// Whom `me` asks for the time.
 pub(crate) fn servers_to_ask(me: ServerId, layout: &Layout) -> BTreeSet<ServerId> {
-    let neighbours = layout.logs_held_by(me).flat_map(|log| holders_of(log, layout));
+    let neighbours = layout
+        .logs_held_by(me)
+        .flat_map(|log| holders_of(log, layout));
     neighbours.chain(timekeepers(layout)).collect()
 }
 
@@ -92,9 +106,14 @@ pub(crate) fn servers_to_ask(me: ServerId, layout: &Layout) -> BTreeSet<ServerId
 fn timekeepers(layout: &Layout) -> BTreeSet<ServerId> {
     let servers = Vec::from_iter(layout.holders());
     let count = servers.len().min(MAX_TIMEKEEPERS);
-    (0..count).map(|nth| servers[nth * servers.len() / count]).collect()
+    (0..count)
+        .map(|nth| servers[nth * servers.len() / count])
+        .collect()
 }
 
 fn holders_of(log: LogId, layout: &Layout) -> BTreeSet<ServerId> {
-    layout.placement(log).map(|placement| &placement.holders - &layout.removed).unwrap_or_default()
+    layout
+        .placement(log)
+        .map(|placement| &placement.holders - &layout.removed)
+        .unwrap_or_default()
 }

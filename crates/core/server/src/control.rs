@@ -9,8 +9,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use directory::{
+    Archive, Directory, DiskSpace, LogId, REPLICAS, RedundancySetting, Retention, ServerId,
+};
 use keys::{GroupTime, Seeds};
-use directory::{Archive, Directory, DiskSpace, LogId, REPLICAS, RedundancySetting, Retention, ServerId};
 use replication::{Index, Replica};
 
 use crate::{
@@ -49,11 +51,24 @@ struct Leader {
     planned_for: Option<PlanInputs>,
 }
 
-type PlanInputs = (u64, BTreeSet<ServerId>, BTreeSet<ServerId>, Vec<(u64, Option<u32>, bool)>);
+type PlanInputs = (
+    u64,
+    BTreeSet<ServerId>,
+    BTreeSet<ServerId>,
+    Vec<(u64, Option<u32>, bool)>,
+);
 
 impl Control {
-    pub fn new(checkpoint: Option<&Checkpoint>, replace_after: Duration, local: &mut Local) -> Self {
-        let mut control = Self { committed: None, leader: None, replace_after };
+    pub fn new(
+        checkpoint: Option<&Checkpoint>,
+        replace_after: Duration,
+        local: &mut Local,
+    ) -> Self {
+        let mut control = Self {
+            committed: None,
+            leader: None,
+            replace_after,
+        };
         if let Some(checkpoint) = checkpoint {
             control.learn(checkpoint.state.clone(), local);
         }
@@ -67,7 +82,9 @@ impl Control {
             format == Some(Directory::FORMAT),
             "the directory is of an unknown format; upgrade this server"
         );
-        match encoding::take(&mut encoded).filter(|read| local.gossip.learn(read, Vec::new()).is_ok()) {
+        match encoding::take(&mut encoded)
+            .filter(|read| local.gossip.learn(read, Vec::new()).is_ok())
+        {
             Some(directory) => self.committed = Some(directory),
             None => local.counters.count(Dropped::InvalidDirectory),
         }
@@ -76,9 +93,16 @@ impl Control {
     /// Each entry is checkpointed at once, so that the log lets go of seeds that have been erased.
     pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local, out: &mut Outbox) {
         self.learn(entry.clone(), local);
-        let checkpoint =
-            Checkpoint { at: replica.checkpoint(), cuts: 0, state: entry.clone(), roll: Bytes::new() };
-        out.jobs.push(Job::SaveCheckpoint { log: LogId::Control, checkpoint });
+        let checkpoint = Checkpoint {
+            at: replica.checkpoint(),
+            cuts: 0,
+            state: entry.clone(),
+            roll: Bytes::new(),
+        };
+        out.jobs.push(Job::SaveCheckpoint {
+            log: LogId::Control,
+            checkpoint,
+        });
     }
 
     pub fn follow_role(&mut self, replica: &Replica, local: &Local) {
@@ -110,19 +134,35 @@ impl Control {
         replica: &Replica,
         local: &mut Local,
     ) -> Result<(), Asked> {
-        let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else { return Err(asked) };
+        let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else {
+            return Err(asked);
+        };
         if !local.holds_lease(replica) {
             return Err(asked);
         }
-        let Asked::Call { id, call, .. } = asked else { return Ok(()) };
+        let Asked::Call { id, call, .. } = asked else {
+            return Ok(());
+        };
         let reply = match call {
             Call::CheckIn(status) => {
                 let may_leave_routes =
-                    leader.slow_cap.admits(asker.origin.server, &status, &committed.layout);
-                leader.check_ins.insert(asker.origin.server, (local.now, *status));
-                Reply::CheckedIn { directory_version: committed.version, may_leave_routes, date: leader.date }
+                    leader
+                        .slow_cap
+                        .admits(asker.origin.server, &status, &committed.layout);
+                leader
+                    .check_ins
+                    .insert(asker.origin.server, (local.now, *status));
+                Reply::CheckedIn {
+                    directory_version: committed.version,
+                    may_leave_routes,
+                    date: leader.date,
+                }
             }
-            Call::Settled { shard, revision, at } => {
+            Call::Settled {
+                shard,
+                revision,
+                at,
+            } => {
                 if let Some(placement) = leader.draft.layout.placement_mut(LogId::Shard(shard)) {
                     placement.settle(revision, at);
                 }
@@ -139,7 +179,9 @@ impl Control {
     }
 
     pub fn tick(&mut self, replica: &mut Replica, local: &mut Local) {
-        let Some(leader) = self.leader.as_mut().filter(|_| local.holds_lease(replica)) else { return };
+        let Some(leader) = self.leader.as_mut().filter(|_| local.holds_lease(replica)) else {
+            return;
+        };
         let draft = &mut leader.draft;
         if local.directory().signed.recovered_in() > draft.signed.recovered_in() {
             *draft = draft.merged(local.directory());
@@ -153,28 +195,49 @@ impl Control {
             if draft.latest_series() > draft.seeds.series()
                 && let Some(secret) = local.gossip.secret_of(draft.latest_key())
             {
-                draft.seeds =
-                    Seeds::new(secret.handshake.clone(), &draft.schedule, stamp.time(), &mut local.rng);
+                draft.seeds = Seeds::new(
+                    secret.handshake.clone(),
+                    &draft.schedule,
+                    stamp.time(),
+                    &mut local.rng,
+                );
             }
-            draft.seeds.mint_ahead(&draft.schedule, stamp.time(), &mut local.rng);
+            draft
+                .seeds
+                .mint_ahead(&draft.schedule, stamp.time(), &mut local.rng);
             draft.seeds.erase_ended(&draft.schedule, stamp.time());
         }
         if local.now >= leader.next_plan {
             leader.next_plan = local.now + PLAN_EVERY;
             leader.plan(self.replace_after, local.now);
-            let present = leader.check_ins.iter().filter(|(_, (at, _))| local.now < *at + PRESENT_WITHIN);
-            leader.slow_cap.review(present.map(|(&id, (_, status))| (id, status)), &leader.draft.layout);
+            let present = leader
+                .check_ins
+                .iter()
+                .filter(|(_, (at, _))| local.now < *at + PRESENT_WITHIN);
+            leader.slow_cap.review(
+                present.map(|(&id, (_, status))| (id, status)),
+                &leader.draft.layout,
+            );
             leader.hail_the_absent(local);
-            local.stamp().into_iter().for_each(|stamp| leader.poll_wall_clocks(stamp.time(), local.now));
+            local
+                .stamp()
+                .into_iter()
+                .for_each(|stamp| leader.poll_wall_clocks(stamp.time(), local.now));
         }
         if replica.applied() >= leader.proposed && self.committed.as_ref() != Some(&leader.draft) {
             let series = leader.draft.latest_series();
-            let is_new_series = self.committed.as_ref().is_some_and(|last| series > last.latest_series());
+            let is_new_series = self
+                .committed
+                .as_ref()
+                .is_some_and(|last| series > last.latest_series());
             if is_new_series && !leader.is_secret_saved(series, replica.is_short(), local.now) {
                 return;
             }
             let version = (leader.draft.version + 1).max(Directory::first_version_of(series));
-            let next = Directory { version, ..leader.draft.clone() };
+            let next = Directory {
+                version,
+                ..leader.draft.clone()
+            };
             // It is not valid if a thief has left a counter at its ceiling. A fresh rekey raises that.
             if local.directory().check(&next).is_ok()
                 && let Some(index) = replica.propose(encoding::to_bytes(&next))
@@ -186,7 +249,9 @@ impl Control {
 
     /// Moves the control group's own membership towards the committed target, as a shard does.
     pub fn steer(&mut self, replica: &mut Replica) {
-        let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else { return };
+        let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else {
+            return;
+        };
         let (aim, drafted) = (&committed.layout.control, &mut leader.draft.layout.control);
         // A later target is on its way, and a step towards this one could land after that was reached.
         if aim.revision != drafted.revision {
@@ -201,44 +266,72 @@ impl Control {
 
     /// The servers that have checked in lately, if this replica leads.
     pub fn servers(&self, now: Duration) -> Option<Vec<(ServerId, ServerStatus)>> {
-        Some(self.leader.as_ref()?.present(now).map(|(id, status)| (id, status.clone())).collect())
+        Some(
+            self.leader
+                .as_ref()?
+                .present(now)
+                .map(|(id, status)| (id, status.clone()))
+                .collect(),
+        )
     }
 }
 
 impl Leader {
     fn present(&self, now: Duration) -> impl Iterator<Item = (ServerId, &ServerStatus)> {
-        let lately = self.check_ins.iter().filter(move |(_, (at, _))| now < *at + PRESENT_WITHIN);
+        let lately = self
+            .check_ins
+            .iter()
+            .filter(move |(_, (at, _))| now < *at + PRESENT_WITHIN);
         lately.map(|(&id, (_, status))| (id, status))
     }
 
     /// The servers of which a majority speaks for the group: all but those that are absent and hold nothing.
     fn counted(&self, now: Duration) -> BTreeSet<ServerId> {
         let layout = &self.draft.layout;
-        let is_member = |id: &ServerId| layout.members.contains_key(id) && !layout.removed.contains(id);
-        self.present(now).map(|(id, _)| id).filter(is_member).chain(layout.holders()).collect()
+        let is_member =
+            |id: &ServerId| layout.members.contains_key(id) && !layout.removed.contains(id);
+        self.present(now)
+            .map(|(id, _)| id)
+            .filter(is_member)
+            .chain(layout.holders())
+            .collect()
     }
 
     /// The secret is in no log, so a series must not begin until it would survive what an entry would.
     fn is_secret_saved(&self, series: u16, is_short: bool, now: Duration) -> bool {
-        let saved = self.present(now).filter(|(_, status)| status.saved_series >= series).count();
+        let saved = self
+            .present(now)
+            .filter(|(_, status)| status.saved_series >= series)
+            .count();
         saved > REPLICAS / 2 || is_short && saved >= self.present(now).count().max(1)
     }
 
     fn plan(&mut self, replace_after: Duration, now: Duration) {
-        let staying = self.present(now).filter(|(_, status)| status.health != Health::Stopping);
+        let staying = self
+            .present(now)
+            .filter(|(_, status)| status.health != Health::Stopping);
         let present: BTreeSet<_> = staying.map(|(id, _)| id).collect();
         let last_heard = |id: &ServerId| self.check_ins.get(id).map_or(self.since, |(at, _)| *at);
         let servers = || self.draft.layout.servers().map(|(id, _)| id);
-        let mut away: BTreeSet<_> = servers().filter(|id| now >= last_heard(id) + replace_after).collect();
+        let mut away: BTreeSet<_> = servers()
+            .filter(|id| now >= last_heard(id) + replace_after)
+            .collect();
         // If most servers seem to be away, it is more likely we who are, and their shards are fine.
         let counted = self.counted(now);
         if counted.intersection(&away).count() * 2 > counted.len() {
             away.clear();
         }
         // Planning holds up this server's reports, for 10 ms in a group of 1,000.
-        let disks = || self.present(now).filter_map(|(id, status)| Some((id, status.disk.as_ref()?)));
-        let inputs =
-            (self.draft.version, present, away, disks().map(|(_, disk)| roughly(disk.space)).collect());
+        let disks = || {
+            self.present(now)
+                .filter_map(|(id, status)| Some((id, status.disk.as_ref()?)))
+        };
+        let inputs = (
+            self.draft.version,
+            present,
+            away,
+            disks().map(|(_, disk)| roughly(disk.space)).collect(),
+        );
         if self.planned_for.as_ref() != Some(&inputs) {
             let disks = disks().map(|(id, disk)| (id, disk.clone())).collect();
             self.draft.layout.plan(&inputs.1, &inputs.2, &disks);
@@ -250,7 +343,12 @@ impl Leader {
     /// it that there is a later directory, and whom to ask for it.
     fn hail_the_absent(&self, local: &mut Local) {
         let present: BTreeSet<_> = self.present(local.now).map(|(id, _)| id).collect();
-        for (id, _) in self.draft.layout.servers().filter(|(id, _)| !present.contains(id)) {
+        for (id, _) in self
+            .draft
+            .layout
+            .servers()
+            .filter(|(id, _)| !present.contains(id))
+        {
             local.post.send(id, Message::Hail);
         }
     }
@@ -259,7 +357,12 @@ impl Leader {
     fn poll_wall_clocks(&mut self, time: GroupTime, now: Duration) {
         let counted = self.counted(now);
         let members = self.present(now).filter(|(id, _)| counted.contains(id));
-        let readings = members.filter_map(|(_, it)| Some(Reading { time: it.time?, date: it.wall_clock }));
+        let readings = members.filter_map(|(_, it)| {
+            Some(Reading {
+                time: it.time?,
+                date: it.wall_clock,
+            })
+        });
         self.date = wall_clocks::agreed(readings, counted.len(), time);
         if let Some((retention, agreed)) = self.draft.retention.as_mut().zip(self.date) {
             retention.advance(time, agreed.date);
@@ -270,7 +373,9 @@ impl Leader {
     fn change(&mut self, change: &Change) -> Result<(), Refusal> {
         let draft = &mut self.draft;
         match change {
-            Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
+            Change::Add { id, member, site } => {
+                draft.layout.add(*id, member.clone(), site.clone())?
+            }
             Change::Drain(id) => draft.layout.drain(*id)?,
             Change::CancelDrain(id) => draft.layout.cancel_drain(*id)?,
             Change::Remove(id) => draft.layout.remove(*id)?,
@@ -280,17 +385,24 @@ impl Leader {
             Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
             Change::Redundancy(scheme) if draft.redundancy.scheme == *scheme => {}
             Change::Redundancy(scheme) => {
-                draft.redundancy = RedundancySetting { scheme: *scheme, version: draft.version + 1 };
+                draft.redundancy = RedundancySetting {
+                    scheme: *scheme,
+                    version: draft.version + 1,
+                };
             }
             Change::Quota(quota) => draft.quota = *quota,
             Change::Archive(archive) if has_archive(draft, archive.as_ref()) => {}
             Change::Archive(archive) => {
                 let url = archive.as_ref().map(|archive| &archive.url);
-                if draft.archive.as_ref().is_some_and(|present| !present.paused && Some(&present.url) != url)
+                if draft
+                    .archive
+                    .as_ref()
+                    .is_some_and(|present| !present.paused && Some(&present.url) != url)
                 {
                     return Err(Refusal::ArchiveNotPaused);
                 }
-                let epoch = (draft.version + 1).max(Directory::first_version_of(draft.seeds.series()));
+                let epoch =
+                    (draft.version + 1).max(Directory::first_version_of(draft.seeds.series()));
                 draft.archive = archive.clone().map(|archive| Archive { epoch, ..archive });
             }
         }
@@ -326,7 +438,12 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Drain(id) if layout.members.get(id).is_some_and(|member| member.draining) => {
             layout.logs_held_by(*id).collect()
         }
-        Change::CancelDrain(id) if layout.members.get(id).is_some_and(|member| !member.draining) => {
+        Change::CancelDrain(id)
+            if layout
+                .members
+                .get(id)
+                .is_some_and(|member| !member.draining) =>
+        {
             Vec::new()
         }
         Change::Remove(id) if layout.removed.contains(id) => layout.logs_held_by(*id).collect(),
@@ -334,8 +451,9 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
             if servers.is_subset(&layout.write_offs.servers)
                 && committed.seeds.series() == committed.latest_series() =>
         {
-            let unrepaired =
-                layout.placements().filter(|(_, placement)| !placement.holders.is_disjoint(servers));
+            let unrepaired = layout
+                .placements()
+                .filter(|(_, placement)| !placement.holders.is_disjoint(servers));
             unrepaired.map(|(log, _)| log).collect()
         }
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),

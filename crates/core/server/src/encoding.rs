@@ -51,7 +51,10 @@ mod tests {
 
     #[test]
     fn varints_of_every_length_are_read_back_whatever_follows_them() {
-        for value in (0..64).flat_map(|bits| [1 << bits, u64::MAX >> bits]).chain([0]) {
+        for value in (0..64)
+            .flat_map(|bits| [1 << bits, u64::MAX >> bits])
+            .chain([0])
+        {
             for after in [&[][..], &[0], &[0xff]] {
                 let mut bytes = Vec::new();
                 put_varint(value, &mut bytes);

@@ -67,10 +67,17 @@ enum Machine {
 }
 
 impl Machine {
-    fn new(log: LogId, checkpoint: Option<&Checkpoint>, replace_after: Duration, local: &mut Local) -> Self {
+    fn new(
+        log: LogId,
+        checkpoint: Option<&Checkpoint>,
+        replace_after: Duration,
+        local: &mut Local,
+    ) -> Self {
         match log {
             LogId::Shard(shard) => Self::Shard(Box::new(Shard::new(shard, checkpoint, local))),
-            LogId::Control => Self::Control(Box::new(Control::new(checkpoint, replace_after, local))),
+            LogId::Control => {
+                Self::Control(Box::new(Control::new(checkpoint, replace_after, local)))
+            }
         }
     }
 }
@@ -93,7 +100,11 @@ impl Hosted {
         let checkpoint = saved.checkpoint.as_ref();
         let mut hosted = Self {
             log,
-            replica: Replica::new(setup, checkpoint.map(|checkpoint| &checkpoint.at), saved.log),
+            replica: Replica::new(
+                setup,
+                checkpoint.map(|checkpoint| &checkpoint.at),
+                saved.log,
+            ),
             machine: Machine::new(log, checkpoint, replace_after, local),
             replace_after,
             fetch: Fetch::Idle,
@@ -109,10 +120,20 @@ impl Hosted {
             next_expiry_poll: local.now,
         };
         if let Machine::Shard(shard) = &mut hosted.machine {
-            shard.holding.change(saved.pieces.into_iter().map(|(id, description)| (id, Some(description))));
+            shard.holding.change(
+                saved
+                    .pieces
+                    .into_iter()
+                    .map(|(id, description)| (id, Some(description))),
+            );
         }
-        saved.proof.into_iter().for_each(|proof| hosted.replica.resume(proof));
-        hosted.replica.campaign_soon(placement.target[0] == local.me);
+        saved
+            .proof
+            .into_iter()
+            .for_each(|proof| hosted.replica.resume(proof));
+        hosted
+            .replica
+            .campaign_soon(placement.target[0] == local.me);
         hosted.follow_layout(local.layout());
         hosted
     }
@@ -167,9 +188,13 @@ impl Hosted {
         let is_working = |leader: &ServerId| {
             *leader != local.me || local.holds_lease(&self.replica) && self.replica.can_propose()
         };
-        let working = leader.filter(is_working).map(|leader| (leader, self.replica.term()));
+        let working = leader
+            .filter(is_working)
+            .map(|leader| (leader, self.replica.term()));
         if mem::replace(&mut self.working_leader, working) != working {
-            working.into_iter().for_each(|(leader, term)| self.announce(leader, term, local));
+            working
+                .into_iter()
+                .for_each(|(leader, term)| self.announce(leader, term, local));
         }
     }
 
@@ -179,13 +204,26 @@ impl Hosted {
         let mut receivers = mem::take(&mut self.askers);
         receivers.insert(local.me);
         if leader == local.me {
-            let home = local.layout().placement(self.log).map(|placement| placement.home);
-            let at_home = local.layout().servers().filter(|(_, member)| Some(member.site) == home);
+            let home = local
+                .layout()
+                .placement(self.log)
+                .map(|placement| placement.home);
+            let at_home = local
+                .layout()
+                .servers()
+                .filter(|(_, member)| Some(member.site) == home);
             receivers.extend(at_home.map(|(id, _)| id));
         }
-        receivers
-            .into_iter()
-            .for_each(|to| local.post.send(to, Message::Leader { log: self.log, leader, term }));
+        receivers.into_iter().for_each(|to| {
+            local.post.send(
+                to,
+                Message::Leader {
+                    log: self.log,
+                    leader,
+                    term,
+                },
+            )
+        });
     }
 
     /// Gives the question back if it is for another replica, or none can answer it now.
@@ -198,12 +236,26 @@ impl Hosted {
     ) -> Result<(), Asked> {
         self.catch_up(local, out);
         self.askers.insert(asker.origin.server);
-        if let (Asked::Call { id, call: Call::Status, .. }, None) = (&asked, self.other_leader(local)) {
+        if let (
+            Asked::Call {
+                id,
+                call: Call::Status,
+                ..
+            },
+            None,
+        ) = (&asked, self.other_leader(local))
+        {
             self.tell_status(asker, *id, local);
             return Ok(());
         }
-        if let (Asked::Call { id, call: Call::MayDiscard, .. }, true) =
-            (&asked, local.holds_lease(&self.replica))
+        if let (
+            Asked::Call {
+                id,
+                call: Call::MayDiscard,
+                ..
+            },
+            true,
+        ) = (&asked, local.holds_lease(&self.replica))
         {
             let ReplicaState { voters, others, .. } = self.state(local.now);
             let keeps_history = match &mut self.machine {
@@ -252,10 +304,23 @@ impl Hosted {
             Machine::Control(control) => control.servers(local.now),
         };
         // This says nothing of whether the log can take a report, so it must not count as an answer.
-        local.tell_leaderless(self.log, asker, Told::Reply { id, reply: Reply::Status { log, servers } });
+        local.tell_leaderless(
+            self.log,
+            asker,
+            Told::Reply {
+                id,
+                reply: Reply::Status { log, servers },
+            },
+        );
     }
 
-    pub fn tick(&mut self, stopping: bool, slow: &SlowServers, local: &mut Local, out: &mut Outbox) {
+    pub fn tick(
+        &mut self,
+        stopping: bool,
+        slow: &SlowServers,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
         self.replica.tick(local.now);
         self.catch_up(local, out);
         match &mut self.machine {
@@ -288,7 +353,9 @@ impl Hosted {
     }
 
     fn hand_over_to_any(&mut self, voters: Vec<ServerId>) {
-        voters.into_iter().any(|to| !self.is_left_behind(to) && self.replica.hand_over(Some(to)));
+        voters
+            .into_iter()
+            .any(|to| !self.is_left_behind(to) && self.replica.hand_over(Some(to)));
     }
 
     fn is_left_behind(&self, server: ServerId) -> bool {
@@ -304,17 +371,27 @@ impl Hosted {
             && let Some(from) = self.other_leader(local).filter(|_| !self.is_fetching())
         {
             (self.fetch, self.next_expiry_poll) = (Fetch::Asking, local.now + EXPIRY_POLL_INTERVAL);
-            out.jobs.push(Job::Fetch { log: self.log, from, after: self.replica.applied() });
+            out.jobs.push(Job::Fetch {
+                log: self.log,
+                from,
+                after: self.replica.applied(),
+            });
         }
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
-        if let Machine::Shard(shard) = &self.machine { shard.unflushed_bytes() } else { 0 }
+        if let Machine::Shard(shard) = &self.machine {
+            shard.unflushed_bytes()
+        } else {
+            0
+        }
     }
 
     /// Returns the lead to the server nearest the vehicles, which also spreads leaders evenly.
     fn hand_back(&mut self, local: &Local) {
-        let Some(placement) = local.layout().placement(self.log) else { return };
+        let Some(placement) = local.layout().placement(self.log) else {
+            return;
+        };
         let (preferred, steady_for) = (placement.target[0], local.now - self.steady_since);
         if steady_for > 2 * LONGEST_HAND_BACK {
             self.hand_back_after = HAND_BACK_AFTER;
@@ -351,7 +428,8 @@ impl Hosted {
     ) -> Option<LogChange> {
         self.save_any_fetched(local, out);
         self.replica.drain(local.now, batch, output);
-        let may_detour = !output.messages.is_empty() && self.replica.may_need_every_voter(local.now);
+        let may_detour =
+            !output.messages.is_empty() && self.replica.may_need_every_voter(local.now);
         for (to, message) in output.messages.drain(..) {
             if !(message.has_entries() && self.is_left_behind(to)) {
                 local.send_raft(to, self.log, &message, may_detour);
@@ -364,7 +442,11 @@ impl Hosted {
                 }
                 (Event::NeedsCheckpoint { from }, _) if matches!(self.fetch, Fetch::Idle) => {
                     self.fetch = Fetch::Asking;
-                    out.jobs.push(Job::Fetch { log: self.log, from, after: self.replica.applied() });
+                    out.jobs.push(Job::Fetch {
+                        log: self.log,
+                        from,
+                        after: self.replica.applied(),
+                    });
                 }
                 _ => {}
             }
@@ -382,26 +464,37 @@ impl Hosted {
     /// Our log may be one of only three copies of a flush that the fetched checkpoint lists, and goes once
     /// that checkpoint is saved. So any such flush is first applied and written here in full.
     fn save_any_fetched(&mut self, local: &mut Local, out: &mut Outbox) {
-        let Fetch::Arrived(checkpoint) = &self.fetch else { return };
+        let Fetch::Arrived(checkpoint) = &self.fetch else {
+            return;
+        };
         let checkpoint = Checkpoint::clone(checkpoint);
         if let Machine::Shard(_) = self.machine {
-            Shard::unsealed_in(&checkpoint).into_iter().for_each(|end| self.replica.commit_if_held(end));
+            Shard::unsealed_in(&checkpoint)
+                .into_iter()
+                .for_each(|end| self.replica.commit_if_held(end));
         }
         self.catch_up(local, out);
         self.fetch = Fetch::Idle;
-        if checkpoint.at.index > self.replica.applied() && !self.replica.is_of_a_fork(&checkpoint.at) {
+        if checkpoint.at.index > self.replica.applied()
+            && !self.replica.is_of_a_fork(&checkpoint.at)
+        {
             let jobs = out.jobs.len();
             if let Machine::Shard(shard) = &mut self.machine {
                 shard.spill_before(&checkpoint, out);
             }
             self.fetch = Fetch::Saving(checkpoint.at.index);
-            out.jobs.push(Job::SaveCheckpoint { log: self.log, checkpoint });
+            out.jobs.push(Job::SaveCheckpoint {
+                log: self.log,
+                checkpoint,
+            });
             self.note_writes(&out.jobs[jobs..], local.now);
         }
     }
 
     fn note_writes(&mut self, jobs: &[Job], now: Duration) {
-        let writes = jobs.iter().filter(|job| matches!(job, Job::Flush { .. } | Job::SaveCheckpoint { .. }));
+        let writes = jobs
+            .iter()
+            .filter(|job| matches!(job, Job::Flush { .. } | Job::SaveCheckpoint { .. }));
         self.writes_in_flight.extend(writes.map(|_| now));
     }
 
@@ -415,8 +508,9 @@ impl Hosted {
         }
         match (done, &mut self.machine) {
             (Done::Fetched { checkpoint, .. }, _) if matches!(self.fetch, Fetch::Asking) => {
-                self.fetch =
-                    checkpoint.map_or(Fetch::Idle, |checkpoint| Fetch::Arrived(Box::new(checkpoint)));
+                self.fetch = checkpoint.map_or(Fetch::Idle, |checkpoint| {
+                    Fetch::Arrived(Box::new(checkpoint))
+                });
             }
             (Done::Checkpointed { checkpoint, .. }, _) => self.checkpointed(&checkpoint, local),
             (Done::Flushed { checkpoint, .. }, Machine::Shard(shard)) => {
@@ -426,13 +520,26 @@ impl Hosted {
             (Done::Transferred { id, outcome, .. }, _) => {
                 local.notify(self.log, Call::Transferred { id, outcome })
             }
-            (Done::Swept { as_of, damaged, intact, undeleted, .. }, Machine::Shard(shard)) => {
+            (
+                Done::Swept {
+                    as_of,
+                    damaged,
+                    intact,
+                    undeleted,
+                    ..
+                },
+                Machine::Shard(shard),
+            ) => {
                 if let Some(archiver) = &mut shard.archiver {
                     archiver.on_swept(as_of, damaged, &intact, undeleted);
                 }
             }
-            (Done::Sampled { object, fault, .. }, Machine::Shard(shard)) => shard.on_sampled(object, fault),
-            (Done::Read { id, found }, Machine::Shard(shard)) => shard.read_from_disk(id, found, local),
+            (Done::Sampled { object, fault, .. }, Machine::Shard(shard)) => {
+                shard.on_sampled(object, fault)
+            }
+            (Done::Read { id, found }, Machine::Shard(shard)) => {
+                shard.read_from_disk(id, found, local)
+            }
             _ => {}
         }
     }
@@ -470,11 +577,19 @@ impl Hosted {
     }
 
     pub fn memtables_flushing(&self) -> usize {
-        if let Machine::Shard(shard) = &self.machine { shard.memtables_flushing() } else { 0 }
+        if let Machine::Shard(shard) = &self.machine {
+            shard.memtables_flushing()
+        } else {
+            0
+        }
     }
 
     pub fn bytes_flushing(&self) -> usize {
-        if let Machine::Shard(shard) = &self.machine { shard.bytes_flushing() } else { 0 }
+        if let Machine::Shard(shard) = &self.machine {
+            shard.bytes_flushing()
+        } else {
+            0
+        }
     }
 
     /// The disk owes it no answer that a successor in this process could take for its own. A fetch's could
@@ -486,7 +601,11 @@ impl Hosted {
     /// Whether both the directory and the log's own leader say that this replica is no longer needed, so that
     /// no false directory can delete anything. Until the leader has said so, this asks it.
     pub fn may_be_discarded(&mut self, local: &mut Local) -> bool {
-        if local.layout().placement(self.log).is_some_and(|placement| placement.holders.contains(&local.me)) {
+        if local
+            .layout()
+            .placement(self.log)
+            .is_some_and(|placement| placement.holders.contains(&local.me))
+        {
             self.has_left = false;
         } else if !self.has_left && local.now >= self.next_discard_ask {
             self.next_discard_ask = local.now + ASK_TO_DISCARD_EVERY;
@@ -496,8 +615,21 @@ impl Hosted {
     }
 
     pub fn state(&self, now: Duration) -> ReplicaState {
-        let Status { voters, outgoing, learners, .. } = self.replica.status(now);
-        let (voters, others) = (voters.into_iter().collect(), outgoing.into_iter().chain(learners).collect());
-        ReplicaState { log: self.log, applied: self.replica.position(), voters, others }
+        let Status {
+            voters,
+            outgoing,
+            learners,
+            ..
+        } = self.replica.status(now);
+        let (voters, others) = (
+            voters.into_iter().collect(),
+            outgoing.into_iter().chain(learners).collect(),
+        );
+        ReplicaState {
+            log: self.log,
+            applied: self.replica.position(),
+            voters,
+            others,
+        }
     }
 }

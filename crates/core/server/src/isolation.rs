@@ -11,9 +11,15 @@ use wire::ShardId;
 use crate::{local::Local, peers::Message};
 
 /// Heartbeats come every tick. If they stop, the first probe has 300 ms to be answered.
-const SILENCE: Limits = Limits { probe_from_ticks: 2, isolated_from_ticks: 5 };
+const SILENCE: Limits = Limits {
+    probe_from_ticks: 2,
+    isolated_from_ticks: 5,
+};
 /// Hearing others does not show that they hear us. This allows for round trips of 700 ms.
-const NO_REPLY: Limits = Limits { probe_from_ticks: 5, isolated_from_ticks: 12 };
+const NO_REPLY: Limits = Limits {
+    probe_from_ticks: 5,
+    isolated_from_ticks: 12,
+};
 /// Beside the peer that was heard last, which may be the very one that has failed.
 const OTHERS_PROBED: usize = 2;
 
@@ -53,15 +59,22 @@ impl Isolation {
             || self.unanswered_ticks > NO_REPLY.probe_from_ticks;
         if is_overdue {
             let layout = local.layout();
-            let placements = nearby.iter().filter_map(|&shard| layout.placement(LogId::Shard(shard)));
+            let placements = nearby
+                .iter()
+                .filter_map(|&shard| layout.placement(LogId::Shard(shard)));
             let holders = placements.flat_map(|placement| placement.holders.iter().copied());
             let remote = Vec::from_iter(holders.filter(|&id| is_in_another_site(id, local)));
-            for peer in remote.into_iter().choose_multiple(&mut local.rng, OTHERS_PROBED) {
+            for peer in remote
+                .into_iter()
+                .choose_multiple(&mut local.rng, OTHERS_PROBED)
+            {
                 local.post.send(peer, Message::Probe);
             }
         }
         if is_overdue || self.unanswered_ticks >= NO_REPLY.probe_from_ticks {
-            self.last_heard.into_iter().for_each(|peer| local.post.send(peer, Message::Probe));
+            self.last_heard
+                .into_iter()
+                .for_each(|peer| local.post.send(peer, Message::Probe));
         }
     }
 }

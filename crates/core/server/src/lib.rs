@@ -34,4 +34,6 @@ mod wall_clocks;
 pub use interface::*;
 pub use receiver::{Handshake, WorkedHandshake};
 pub use server::{Server, Setup};
-pub use shard::{Cut, LoggedReport, decompress, manifest_at, positions_at, released_by, reports_in};
+pub use shard::{
+    Cut, LoggedReport, decompress, manifest_at, positions_at, released_by, reports_in,
+};

@@ -12,8 +12,8 @@ use crate::{
     clock::{Clock, Stamp},
     overload::Shedder,
     peers::{
-        Ask, Asked, Asker, Call, Detoured, Detours, DiskLevels, Gossip, Leaders, Message, Origin, Post,
-        Reply, Tell, Told,
+        Ask, Asked, Asker, Call, Detoured, Detours, DiskLevels, Gossip, Leaders, Message, Origin,
+        Post, Reply, Tell, Told,
     },
     scrubbed::Scrubbed,
 };
@@ -71,16 +71,29 @@ impl Local {
     }
 
     pub fn holds_lease(&self, replica: &Replica) -> bool {
-        replica.leading().is_some() && replica.confirmed_at().is_some_and(|sent| self.now < sent + LEASE)
+        replica.leading().is_some()
+            && replica
+                .confirmed_at()
+                .is_some_and(|sent| self.now < sent + LEASE)
     }
 
     pub fn origin(&self) -> Origin {
-        Origin { server: self.me, run: self.run }
+        Origin {
+            server: self.me,
+            run: self.run,
+        }
     }
 
     pub fn ask(&mut self, log: LogId, asked: Asked) {
         if let Some(to) = self.route(log) {
-            self.post.send(to, Message::Ask(Ask { log, origin: self.origin(), asked }));
+            self.post.send(
+                to,
+                Message::Ask(Ask {
+                    log,
+                    origin: self.origin(),
+                    asked,
+                }),
+            );
         }
     }
 
@@ -89,25 +102,51 @@ impl Local {
         let layout = &self.gossip.directory().layout;
         let neighbour = || {
             let site = layout.members.get(&self.me)?.site;
-            let others = layout.servers().filter(|(id, member)| member.site == site && *id != self.me);
+            let others = layout
+                .servers()
+                .filter(|(id, member)| member.site == site && *id != self.me);
             others.map(|(id, _)| id).choose(&mut self.rng)
         };
-        Some(self.leaders.route(log, layout.placement(log)?, self.now, neighbour))
+        Some(
+            self.leaders
+                .route(log, layout.placement(log)?, self.now, neighbour),
+        )
     }
 
-    pub fn send_raft(&mut self, to: ServerId, log: LogId, message: &replication::Message, may_detour: bool) {
+    pub fn send_raft(
+        &mut self,
+        to: ServerId,
+        log: LogId,
+        message: &replication::Message,
+        may_detour: bool,
+    ) {
         let placement = self.layout().placement(log).filter(|_| may_detour);
-        let Some(through) = placement.and_then(|it| self.detours.way_round(to, it, self.now)) else {
+        let Some(through) = placement.and_then(|it| self.detours.way_round(to, it, self.now))
+        else {
             return self.post.send_raft(to, log, message);
         };
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
-        self.post
-            .send(through, Message::Detoured(Detoured { log, from: self.me, to, message: bytes.into() }));
+        self.post.send(
+            through,
+            Message::Detoured(Detoured {
+                log,
+                from: self.me,
+                to,
+                message: bytes.into(),
+            }),
+        );
     }
 
     pub fn call(&mut self, log: LogId, id: u64, call: Call) {
-        self.ask(log, Asked::Call { id, call, time_left: None });
+        self.ask(
+            log,
+            Asked::Call {
+                id,
+                call,
+                time_left: None,
+            },
+        );
     }
 
     /// Makes a call whose reply, if any, says all by itself.
@@ -117,8 +156,15 @@ impl Local {
 
     /// Answers as `log`'s leader.
     pub fn tell(&mut self, log: LogId, to: Asker, told: Told) {
-        self.post
-            .send(to.through, Message::Tell(Tell { log, origin: to.origin, leader: Some(self.me), told }));
+        self.post.send(
+            to.through,
+            Message::Tell(Tell {
+                log,
+                origin: to.origin,
+                leader: Some(self.me),
+                told,
+            }),
+        );
     }
 
     pub fn reply(&mut self, log: LogId, to: Asker, id: u64, reply: Reply) {
@@ -127,7 +173,15 @@ impl Local {
 
     /// Answers in a way that tells the asker to look elsewhere for a leader.
     pub fn tell_leaderless(&mut self, log: LogId, to: Asker, told: Told) {
-        self.post.send(to.through, Message::Tell(Tell { log, origin: to.origin, leader: None, told }));
+        self.post.send(
+            to.through,
+            Message::Tell(Tell {
+                log,
+                origin: to.origin,
+                leader: None,
+                told,
+            }),
+        );
     }
 
     /// Brings the header of the frames yet to be begun up to date.

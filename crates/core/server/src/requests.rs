@@ -8,13 +8,13 @@ use std::{
     time::Duration,
 };
 
-use keys::SeriesSecret;
 use directory::{Directory, Invalid, LogId, ServerId};
+use keys::SeriesSecret;
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Answer, GroupStatus, HistoryRead, LogStatus, Outbox, Refusal, Request, RequestId, ServerStatus, Start,
-    control,
+    Answer, GroupStatus, HistoryRead, LogStatus, Outbox, Refusal, Request, RequestId, ServerStatus,
+    Start, control,
     local::Local,
     overload::{RetryBudget, Throttle},
     peers::{Asked, Call, Change, Gossip, Reply},
@@ -51,8 +51,14 @@ impl ReadKind {
     fn of(call: &Call) -> Option<Self> {
         match call {
             Call::Summary { .. } | Call::Find { .. } => Some(Self::Session),
-            Call::Reports { start: Start::Last(_), .. } => Some(Self::Latest),
-            Call::Reports { start: Start::From(_), .. } => Some(Self::Older),
+            Call::Reports {
+                start: Start::Last(_),
+                ..
+            } => Some(Self::Latest),
+            Call::Reports {
+                start: Start::From(_),
+                ..
+            } => Some(Self::Older),
             Call::Feed { .. } => Some(Self::Feed),
             _ => None,
         }
@@ -85,9 +91,17 @@ impl Requests {
             Ok(planned) => planned,
             Err(refusal) => return out.answers.push((request, Err(refusal))),
         };
-        let patience = if matches!(call, Call::Status) { GIVE_UP_ON_STATUS_AFTER } else { GIVE_UP_AFTER };
+        let patience = if matches!(call, Call::Status) {
+            GIVE_UP_ON_STATUS_AFTER
+        } else {
+            GIVE_UP_AFTER
+        };
         // A command is carried out even if its caller has gone.
-        let patience = if ReadKind::of(&call).is_some() { patience.min(time_left) } else { patience };
+        let patience = if ReadKind::of(&call).is_some() {
+            patience.min(time_left)
+        } else {
+            patience
+        };
         let (retry_at, give_up_at) = (local.now, local.now + patience);
         let mut open = Open {
             request,
@@ -104,14 +118,21 @@ impl Requests {
     }
 
     fn admit(&mut self, call: &Call, logs: &BTreeSet<LogId>, now: Duration) -> Result<(), Refusal> {
-        let Some(&log) = logs.first() else { return Ok(()) };
-        let Some(kind) = ReadKind::of(call) else {
-            return (self.open.len() < MAX_OPEN).then_some(()).ok_or(Refusal::Unavailable(log));
+        let Some(&log) = logs.first() else {
+            return Ok(());
         };
-        if self.open.len() >= MAX_OPEN / 2 || !self.throttles.entry((log, kind)).or_default().admits(now) {
+        let Some(kind) = ReadKind::of(call) else {
+            return (self.open.len() < MAX_OPEN)
+                .then_some(())
+                .ok_or(Refusal::Unavailable(log));
+        };
+        if self.open.len() >= MAX_OPEN / 2
+            || !self.throttles.entry((log, kind)).or_default().admits(now)
+        {
             return Err(Refusal::OVERLOADED);
         }
-        logs.iter().for_each(|log| self.retries.entry(*log).or_default().on_first_try());
+        logs.iter()
+            .for_each(|log| self.retries.entry(*log).or_default().on_first_try());
         Ok(())
     }
 
@@ -124,13 +145,19 @@ impl Requests {
         out: &mut Outbox,
     ) {
         self.begin(request, Request::Status, Duration::MAX, local, out);
-        if let Some(open) = self.open.get_mut(&self.last_call).filter(|open| open.request == request) {
+        if let Some(open) = self
+            .open
+            .get_mut(&self.last_call)
+            .filter(|open| open.request == request)
+        {
             open.servers.insert(local.me, own);
         }
     }
 
     pub fn on_reply(&mut self, log: LogId, id: u64, reply: Reply, local: &Local, out: &mut Outbox) {
-        let Some(open) = self.open.get_mut(&id) else { return };
+        let Some(open) = self.open.get_mut(&id) else {
+            return;
+        };
         open.unanswered.remove(&log);
         if let Some(kind) = ReadKind::of(&open.call) {
             let throttle = self.throttles.entry((log, kind)).or_default();
@@ -148,16 +175,25 @@ impl Requests {
                 })))
             }
             Reply::Answer(answer) => Some(answer),
-            Reply::Status { log: status, servers } => {
+            Reply::Status {
+                log: status,
+                servers,
+            } => {
                 open.logs.insert(log, *status);
-                open.servers.extend(servers.into_iter().flatten().filter(|(id, _)| *id != local.me));
+                open.servers.extend(
+                    servers
+                        .into_iter()
+                        .flatten()
+                        .filter(|(id, _)| *id != local.me),
+                );
                 None
             }
             _ => None,
         };
         if answer.is_some() || open.unanswered.is_empty() {
             let open = self.open.remove(&id).expect("it was found above");
-            out.answers.push((open.request, answer.unwrap_or_else(|| open.conclude(local))));
+            out.answers
+                .push((open.request, answer.unwrap_or_else(|| open.conclude(local))));
         }
     }
 
@@ -166,15 +202,22 @@ impl Requests {
         for (_, open) in self.open.extract_if(.., |_, open| now >= open.give_up_at) {
             out.answers.push((open.request, open.conclude(local)));
         }
-        for (&id, open) in self.open.iter_mut().filter(|(_, open)| now >= open.retry_at) {
+        for (&id, open) in self
+            .open
+            .iter_mut()
+            .filter(|(_, open)| now >= open.retry_at)
+        {
             let is_read = ReadKind::of(&open.call).is_some();
-            open.send(id, local, |log| !is_read || self.retries.entry(log).or_default().spend(now));
+            open.send(id, local, |log| {
+                !is_read || self.retries.entry(log).or_default().spend(now)
+            });
         }
     }
 
     /// For when `log`'s leader has changed. That is rare, and these were lost, so they need no budget.
     pub fn resend_reads(&mut self, log: LogId, local: &mut Local) {
-        let is_lost = |open: &Open| ReadKind::of(&open.call).is_some() && open.unanswered.contains(&log);
+        let is_lost =
+            |open: &Open| ReadKind::of(&open.call).is_some() && open.unanswered.contains(&log);
         for (&id, open) in self.open.iter_mut().filter(|(_, open)| is_lost(open)) {
             open.send(id, local, |to| to == log);
         }
@@ -193,38 +236,70 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
     let to_all_shards = |call| Ok((call, layout.shard_ids().map(LogId::Shard).collect()));
     let to_control = |change| Ok((Call::Change(Box::new(change)), [LogId::Control].into()));
     match request {
-        Request::Reports { session, start, limit } => {
-            to_shard(session, Call::Reports { session, start, limit })
-        }
+        Request::Reports {
+            session,
+            start,
+            limit,
+        } => to_shard(
+            session,
+            Call::Reports {
+                session,
+                start,
+                limit,
+            },
+        ),
         Request::Summary { session } => to_shard(session, Call::Summary { session }),
         // A name gives all of a session's id but its shard. Enrolment keeps those bits unique.
-        Request::Find { name } => {
-            to_all_shards(Call::Find { within_shard: SessionId::of_name(ShardId(0), &name).0 })
-        }
+        Request::Find { name } => to_all_shards(Call::Find {
+            within_shard: SessionId::of_name(ShardId(0), &name).0,
+        }),
         Request::Feed { cursor, most_bytes } => {
             let call = Call::Feed { cursor, most_bytes };
             to_shard(SessionId::new(cursor.shard, 0), call).map_err(|_| Refusal::ForeignCursor)
         }
         Request::Register { vehicles, by_admin } => {
-            let logs = vehicles.iter().map(|&(session, _)| log_of(session)).collect::<Result<_, _>>()?;
+            let logs = vehicles
+                .iter()
+                .map(|&(session, _)| log_of(session))
+                .collect::<Result<_, _>>()?;
             Ok((Call::Register { vehicles, by_admin }, logs))
         }
-        Request::ReplaceKey { session, public_key } => {
-            to_shard(session, Call::ReplaceKey { session, public_key })
-        }
+        Request::ReplaceKey {
+            session,
+            public_key,
+        } => to_shard(
+            session,
+            Call::ReplaceKey {
+                session,
+                public_key,
+            },
+        ),
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
-        Request::Founders | Request::Bootstrap { .. } => unreachable!("a server answers these by itself"),
-        Request::Status => Ok((Call::Status, layout.placements().map(|(log, _)| log).collect())),
+        Request::Founders | Request::Bootstrap { .. } => {
+            unreachable!("a server answers these by itself")
+        }
+        Request::Status => Ok((
+            Call::Status,
+            layout.placements().map(|(log, _)| log).collect(),
+        )),
         Request::Rekey { id } => to_all_shards(Call::Rekey { id }),
         Request::Cut => to_all_shards(Call::Cut),
         Request::Compact { id } => to_all_shards(Call::Compact { id }),
         Request::WriteOffHistory => to_all_shards(Call::WriteOffHistory),
-        Request::FreshRekey { secret, signed, removed } => begin_series(local, *secret, |directory| {
+        Request::FreshRekey {
+            secret,
+            signed,
+            removed,
+        } => begin_series(local, *secret, |directory| {
             directory.signed.merge(&signed);
             directory.layout.write_offs = directory.signed.write_offs();
             directory.layout.removed.extend(removed);
         }),
-        Request::Recover { secret, recovery, layout } => {
+        Request::Recover {
+            secret,
+            recovery,
+            layout,
+        } => {
             let version = Directory::first_version_of(secret.series());
             begin_series(local, *secret, |directory| {
                 (directory.layout, directory.signed.recovery) = (*layout, Some(recovery));
@@ -298,7 +373,9 @@ fn change_by_gossip(
 ) -> Result<(), Refusal> {
     let mut directory = Directory::clone(local.directory());
     change(&mut directory)?;
-    Ok(local.gossip.learn(&directory, secret.into_iter().collect())?)
+    Ok(local
+        .gossip
+        .learn(&directory, secret.into_iter().collect())?)
 }
 
 /// Makes `change` together with the step to a later series, unless that step has been taken. It may skip some:
@@ -308,7 +385,11 @@ fn begin_series(
     secret: SeriesSecret,
     change: impl FnOnce(&mut Directory),
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
-    let (key, series, after) = (*secret.handshake_key(), secret.series(), local.directory().latest_series());
+    let (key, series, after) = (
+        *secret.handshake_key(),
+        secret.series(),
+        local.directory().latest_series(),
+    );
     let latest = *local.directory().latest_key();
     if key != latest {
         // Servers go by the series, and vehicles by the date.
@@ -324,8 +405,14 @@ fn begin_series(
     }
     // It is the control group's business until our own directory has the new seeds, and then the shards'.
     Ok(match local.directory().seeds.series() == series {
-        true => (Call::ReachSeries(series), local.layout().shard_ids().map(LogId::Shard).collect()),
-        false => (Call::Change(Box::new(Change::FreshRekey)), [LogId::Control].into()),
+        true => (
+            Call::ReachSeries(series),
+            local.layout().shard_ids().map(LogId::Shard).collect(),
+        ),
+        false => (
+            Call::Change(Box::new(Change::FreshRekey)),
+            [LogId::Control].into(),
+        ),
     })
 }
 
@@ -334,7 +421,14 @@ impl Open {
         self.retry_at = local.now + RETRY_AFTER;
         let time_left = ReadKind::of(&self.call).map(|_| self.give_up_at.saturating_sub(local.now));
         for &log in self.unanswered.iter().filter(|log| may_send(**log)) {
-            local.ask(log, Asked::Call { id, call: self.call.clone(), time_left });
+            local.ask(
+                log,
+                Asked::Call {
+                    id,
+                    call: self.call.clone(),
+                    time_left,
+                },
+            );
         }
     }
 
@@ -350,7 +444,11 @@ impl Open {
                 layout: directory.layout.clone(),
                 archive: directory.archive.clone(),
                 servers: self.servers,
-                logs: directory.layout.placements().map(|(log, _)| (log, self.logs.remove(&log))).collect(),
+                logs: directory
+                    .layout
+                    .placements()
+                    .map(|(log, _)| (log, self.logs.remove(&log)))
+                    .collect(),
             }))),
             (
                 Call::Reports { .. } | Call::Summary { .. } | Call::Find { .. } | Call::Feed { .. },

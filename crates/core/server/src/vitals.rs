@@ -61,7 +61,10 @@ impl Vitals {
     }
 
     pub fn watch(&mut self, me: ServerId, layout: &Layout) {
-        self.nearby = layout.members.get(&me).map_or_else(Vec::new, |member| layout.shards_near(member.site));
+        self.nearby = layout
+            .members
+            .get(&me)
+            .map_or_else(Vec::new, |member| layout.shards_near(member.site));
         self.nearby.truncate(MAX_SHARDS_WATCHED);
     }
 
@@ -72,7 +75,8 @@ impl Vitals {
             _ => 0,
         };
         let now = local.now;
-        let is_due = |next: &mut Duration, every| (now >= *next).then(|| *next = now + every).is_some();
+        let is_due =
+            |next: &mut Duration, every| (now >= *next).then(|| *next = now + every).is_some();
         // The answers also show whether our list of revocations is current.
         if local.stamp().is_none() || !local.gossip.may_serve_data() {
             let mut peers = cold_start::servers_to_ask(local.me, local.layout());
@@ -82,18 +86,32 @@ impl Vitals {
         self.isolation.tick(&self.nearby, local);
         self.awaited.retain(|&shard, since| {
             let log = LogId::Shard(shard);
-            local.layout().placement(log).is_some() && !local.leaders.answered_within(log, now - *since, now)
+            local.layout().placement(log).is_some()
+                && !local.leaders.answered_within(log, now - *since, now)
         });
         // Routes wait for the first answers, and after a blackout the first pings find no leaders.
-        let is_starting = status.health != Health::Healthy && now < self.started + UNREACHABLE_AFTER;
+        let is_starting =
+            status.health != Health::Healthy && now < self.started + UNREACHABLE_AFTER;
         if is_due(&mut self.next_ping, PING_EVERY) || is_starting {
-            let is_quiet =
-                |shard: &ShardId| !local.leaders.answered_within(LogId::Shard(*shard), PING_EVERY / 2, now);
-            self.await_answers(Vec::from_iter(self.nearby.iter().copied().filter(is_quiet)), now);
-            self.awaited.keys().for_each(|&shard| local.notify(LogId::Shard(shard), Call::Ping));
+            let is_quiet = |shard: &ShardId| {
+                !local
+                    .leaders
+                    .answered_within(LogId::Shard(*shard), PING_EVERY / 2, now)
+            };
+            self.await_answers(
+                Vec::from_iter(self.nearby.iter().copied().filter(is_quiet)),
+                now,
+            );
+            self.awaited
+                .keys()
+                .for_each(|&shard| local.notify(LogId::Shard(shard), Call::Ping));
         }
         // The first answer lets this server give out reports.
-        let every = if self.current_version.is_some() { CHECK_IN_EVERY } else { ASK_TIME_EVERY };
+        let every = if self.current_version.is_some() {
+            CHECK_IN_EVERY
+        } else {
+            ASK_TIME_EVERY
+        };
         // The control group must hear of slowness at once, to keep to its cap.
         let is_news = std::mem::replace(&mut self.was_slow, status.slow.is_some()) != self.was_slow;
         if is_due(&mut self.next_check_in, every) || is_news {
@@ -103,12 +121,20 @@ impl Vitals {
 
     /// They are pinged until they answer.
     pub fn await_answers(&mut self, shards: impl IntoIterator<Item = ShardId>, now: Duration) {
-        shards.into_iter().for_each(|shard| _ = self.awaited.entry(shard).or_insert(now));
+        shards
+            .into_iter()
+            .for_each(|shard| _ = self.awaited.entry(shard).or_insert(now));
     }
 
     pub fn unreached(&self, now: Duration) -> Vec<ShardId> {
-        let unreached = self.awaited.iter().filter(|(_, since)| now >= **since + UNREACHABLE_AFTER);
-        unreached.map(|(shard, _)| *shard).take(MAX_SHARDS_WATCHED).collect()
+        let unreached = self
+            .awaited
+            .iter()
+            .filter(|(_, since)| now >= **since + UNREACHABLE_AFTER);
+        unreached
+            .map(|(shard, _)| *shard)
+            .take(MAX_SHARDS_WATCHED)
+            .collect()
     }
 
     /// Does nothing if the time has only just been asked for.
@@ -116,27 +142,46 @@ impl Vitals {
         if local.now >= self.next_time_ask {
             self.next_time_ask = local.now + ASK_TIME_EVERY;
             let (run, asked_at) = (local.run, local.now);
-            peers.into_iter().for_each(|peer| local.post.send(peer, Message::WhatTime { run, asked_at }));
+            peers
+                .into_iter()
+                .for_each(|peer| local.post.send(peer, Message::WhatTime { run, asked_at }));
         }
     }
 
     pub fn health(&self, has_nonces: bool, local: &Local) -> Health {
         let directory = local.directory();
         let is_reachable = |shard: &&ShardId| {
-            local.leaders.answered_within(LogId::Shard(**shard), UNREACHABLE_AFTER, local.now)
+            local
+                .leaders
+                .answered_within(LogId::Shard(**shard), UNREACHABLE_AFTER, local.now)
         };
         match local.stamp() {
             _ if directory.layout.removed.contains(&local.me) => Health::Removed,
             None => Health::NoTime,
-            Some(stamp) if !directory.seeds.covers(&directory.schedule, stamp.time()) => Health::NoKeys,
-            _ if local.gossip.secret_of(directory.seeds.handshake_key()).is_none() => Health::NoKeys,
+            Some(stamp) if !directory.seeds.covers(&directory.schedule, stamp.time()) => {
+                Health::NoKeys
+            }
+            _ if local
+                .gossip
+                .secret_of(directory.seeds.handshake_key())
+                .is_none() =>
+            {
+                Health::NoKeys
+            }
             _ if !has_nonces => Health::NoNonces,
             _ if self.isolation.is_isolated() => Health::CutOff,
             _ if self.nearby.iter().filter(is_reachable).count() * 2 < self.nearby.len().max(1) => {
                 Health::CutOff
             }
             _ if self.catch_up_ticks > 0 => Health::CatchingUp,
-            _ if directory.layout.members.get(&local.me).is_some_and(|me| me.draining) => Health::Draining,
+            _ if directory
+                .layout
+                .members
+                .get(&local.me)
+                .is_some_and(|me| me.draining) =>
+            {
+                Health::Draining
+            }
             _ => Health::Healthy,
         }
     }
@@ -145,6 +190,8 @@ impl Vitals {
     /// on. An older one, off an old disk, might not list a replica that is in fact a voter.
     pub fn directory_is_current(&self, local: &Local) -> bool {
         local.now >= self.started + SETTLE_AFTER_START
-            && self.current_version.is_some_and(|version| version <= local.directory().version)
+            && self
+                .current_version
+                .is_some_and(|version| version <= local.directory().version)
     }
 }

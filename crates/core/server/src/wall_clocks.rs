@@ -34,11 +34,16 @@ pub(crate) fn agreed(
     servers: usize,
     now: GroupTime,
 ) -> Option<Reading> {
-    let mut dates: Vec<_> = readings.filter_map(|reading| reading.date_at(now)).collect();
+    let mut dates: Vec<_> = readings
+        .filter_map(|reading| reading.date_at(now))
+        .collect();
     dates.sort_unstable();
     let spread = |majority: &&[WallTime]| majority[majority.len() - 1].since(majority[0]);
     let closest = dates.windows(servers / 2 + 1).min_by_key(spread)?;
-    (spread(&closest) <= AGREE_WITHIN).then(|| Reading { time: now, date: closest[closest.len() / 2] })
+    (spread(&closest) <= AGREE_WITHIN).then(|| Reading {
+        time: now,
+        date: closest[closest.len() / 2],
+    })
 }
 
 #[cfg(test)]
@@ -48,20 +53,29 @@ mod tests {
     const NOW: GroupTime = GroupTime(1_000_000);
 
     fn agreed_by_five(time: GroupTime, dates: &[u64]) -> Option<u64> {
-        let readings = dates.iter().map(|&date| Reading { time, date: WallTime(date) });
+        let readings = dates.iter().map(|&date| Reading {
+            time,
+            date: WallTime(date),
+        });
         agreed(readings, 5, NOW).map(|reading| reading.date.0)
     }
 
     #[test]
     fn only_a_majority_of_all_servers_sets_the_date() {
-        assert_eq!(agreed_by_five(NOW, &[90_000, 5_002, 90_000, 5_001, 5_000]), Some(5_001));
+        assert_eq!(
+            agreed_by_five(NOW, &[90_000, 5_002, 90_000, 5_001, 5_000]),
+            Some(5_001)
+        );
         assert_eq!(agreed_by_five(NOW, &[90_000, 5_000, 90_000, 5_000]), None);
         assert_eq!(agreed_by_five(NOW, &[90_000, 90_000]), None);
     }
 
     #[test]
     fn a_delayed_reading_is_brought_up_to_date_unless_group_time_may_have_leapt() {
-        assert_eq!(agreed_by_five(GroupTime(NOW.0 - 900), &[5_000; 5]), Some(5_900));
+        assert_eq!(
+            agreed_by_five(GroupTime(NOW.0 - 900), &[5_000; 5]),
+            Some(5_900)
+        );
         assert_eq!(agreed_by_five(GroupTime(NOW.0 - 90_000), &[5_000; 5]), None);
     }
 }

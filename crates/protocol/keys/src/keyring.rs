@@ -8,10 +8,12 @@
 //! A ticket has no tag of its own. An altered one yields another secret, so the packet's tag fails, and
 //! the ticket is not so much as decrypted until that tag has verified.
 
-use aws_lc_rs::cipher::{AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey};
+use aws_lc_rs::cipher::{
+    AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey,
+};
 use wire::{
-    Body, Buffer, Epoch, Generation, Grant, KeyId, Malformed, Position, SealedPacket, Secret, SessionId,
-    Ticket, Unreadable,
+    Body, Buffer, Epoch, Generation, Grant, KeyId, Malformed, Position, SealedPacket, Secret,
+    SessionId, Ticket, Unreadable,
 };
 
 use crate::{GroupSecret, GroupTime, Schedule, Seeds};
@@ -68,7 +70,12 @@ pub enum Unopened {
 
 impl Keyring {
     pub fn new(secret: &GroupSecret, seeds: &Seeds, schedule: Schedule) -> Self {
-        Self { secret: secret.clone(), seeds: seeds.clone(), schedule, cached: Default::default() }
+        Self {
+            secret: secret.clone(),
+            seeds: seeds.clone(),
+            schedule,
+            cached: Default::default(),
+        }
     }
 
     pub fn series(&self) -> u16 {
@@ -87,19 +94,37 @@ impl Keyring {
         now: GroupTime,
         scratch: &'b mut Buffer,
     ) -> Result<Opened<'b>, Unopened> {
-        let period = latest_up_to(self.schedule.period_at(now) + PERIODS_AHEAD, packet.period_bits, 16);
-        let epoch = Epoch { series: self.series(), step: packet.step_bits.into(), period };
+        let period = latest_up_to(
+            self.schedule.period_at(now) + PERIODS_AHEAD,
+            packet.period_bits,
+            16,
+        );
+        let epoch = Epoch {
+            series: self.series(),
+            step: packet.step_bits.into(),
+            period,
+        };
         let (seed_now, numbers) = (self.schedule.seed_at(now), u32::from(Ticket::SEED_NUMBERS));
-        let seed = latest_up_to(seed_now + numbers - Schedule::TICKET_SEEDS - 1, packet.ticket.seed, numbers);
-        if seed.checked_add(Schedule::TICKET_SEEDS).is_none_or(|dead_from| dead_from <= seed_now) {
+        let seed = latest_up_to(
+            seed_now + numbers - Schedule::TICKET_SEEDS - 1,
+            packet.ticket.seed,
+            numbers,
+        );
+        if seed
+            .checked_add(Schedule::TICKET_SEEDS)
+            .is_none_or(|dead_from| dead_from <= seed_now)
+        {
             return Err(Unopened::Expired);
         }
         let keys = self.keys_of(seed)?;
         let secret = keys.ticket_secret(packet.ticket);
-        let body = packet.open(&epoch.packet_key(&secret), scratch).map_err(|error| match error {
-            Unreadable::Forged => Unopened::Forged,
-            Unreadable::Malformed(how) => Unopened::Malformed(how),
-        })?;
+        let body =
+            packet
+                .open(&epoch.packet_key(&secret), scratch)
+                .map_err(|error| match error {
+                    Unreadable::Forged => Unopened::Forged,
+                    Unreadable::Malformed(how) => Unopened::Malformed(how),
+                })?;
         let (session, generation, first_step) = keys.read_ticket(packet.ticket);
         let step = first_step + epoch.step.wrapping_sub(first_step) % 16;
         Ok(Opened {
@@ -123,7 +148,9 @@ impl Keyring {
         let (schedule, seed) = (self.schedule, self.schedule.seed_at(now));
         let keys = self.keys_of(seed).ok()?;
         let ticket = keys.issue_ticket(session, generation, step);
-        let expires_in = schedule.seed_starts(seed + Schedule::TICKET_SEEDS).since(now);
+        let expires_in = schedule
+            .seed_starts(seed + Schedule::TICKET_SEEDS)
+            .since(now);
         Some(Grant {
             ticket,
             secret: keys.ticket_secret(ticket),
@@ -138,7 +165,11 @@ impl Keyring {
         let slot = &mut self.cached[(number % u32::from(Ticket::SEED_NUMBERS)) as usize];
         if slot.as_ref().is_none_or(|keys| keys.number != number) {
             let seed = self.seeds.seed(number).ok_or_else(|| {
-                if Some(number) > self.seeds.last() { Unopened::NotYetKnown } else { Unopened::Expired }
+                if Some(number) > self.seeds.last() {
+                    Unopened::NotYetKnown
+                } else {
+                    Unopened::Expired
+                }
             })?;
             *slot = Some(Box::new(SeedKeys::derive(&self.secret, seed, number)));
         }
@@ -163,7 +194,8 @@ struct SeedKeys {
 impl SeedKeys {
     fn derive(secret: &GroupSecret, seed: &Secret, number: u32) -> Self {
         let ticket_key = secret.derive("ticket", seed, &number.to_be_bytes());
-        let aes = || UnboundCipherKey::new(&AES_256, ticket_key.expose()).expect("the key is 32 bytes");
+        let aes =
+            || UnboundCipherKey::new(&AES_256, ticket_key.expose()).expect("the key is 32 bytes");
         Self {
             number,
             session_root: secret.derive("session", seed, &number.to_be_bytes()),
@@ -175,15 +207,26 @@ impl SeedKeys {
     fn issue_ticket(&self, session: SessionId, generation: Generation, step: u16) -> Ticket {
         let rest = u64::from(step % STEPS_IN_TICKET) << Generation::BITS | generation.0;
         let mut sealed = (u128::from(session.0) << 64 | u128::from(rest)).to_be_bytes();
-        self.ticket_sealer.encrypt(&mut sealed).expect("a ticket is one block");
-        Ticket { seed: self.number as u8 % Ticket::SEED_NUMBERS, sealed }
+        self.ticket_sealer
+            .encrypt(&mut sealed)
+            .expect("a ticket is one block");
+        Ticket {
+            seed: self.number as u8 % Ticket::SEED_NUMBERS,
+            sealed,
+        }
     }
 
     fn read_ticket(&self, Ticket { mut sealed, .. }: Ticket) -> (SessionId, Generation, u16) {
-        self.ticket_opener.decrypt(&mut sealed, DecryptionContext::None).expect("a ticket is one block");
+        self.ticket_opener
+            .decrypt(&mut sealed, DecryptionContext::None)
+            .expect("a ticket is one block");
         let contents = u128::from_be_bytes(sealed);
         let (session, rest) = (SessionId((contents >> 64) as u64), contents as u64);
-        (session, Generation(rest % (1 << Generation::BITS)), (rest >> Generation::BITS) as u16)
+        (
+            session,
+            Generation(rest % (1 << Generation::BITS)),
+            (rest >> Generation::BITS) as u16,
+        )
     }
 
     fn ticket_secret(&self, ticket: Ticket) -> Secret {

@@ -27,7 +27,10 @@ impl AckSealer {
     /// Ownership ends at a crash, so `range` must have been committed for a request that this very
     /// process made, and must be given to no other sealer.
     pub fn new(range: NonceRange) -> Self {
-        Self { range, unused: 0..AckNonce::COUNTERS }
+        Self {
+            range,
+            unused: 0..AckNonce::COUNTERS,
+        }
     }
 
     /// A range lasts 10 minutes at 27,000 acks a second. Ask for the next well before it ends.
@@ -38,7 +41,15 @@ impl AckSealer {
     /// Answers a packet that carried this many `reports`, under its epoch's ack key.
     pub fn seal(&mut self, key: &Secret, ack: &Ack, reports: u8) -> Result<Reply, NoncesSpent> {
         let counter = self.unused.next().ok_or(NoncesSpent)?;
-        Ok(ack.seal(reports, key, AckNonce { shard: self.range.shard, grant: self.range.grant, counter }))
+        Ok(ack.seal(
+            reports,
+            key,
+            AckNonce {
+                shard: self.range.shard,
+                grant: self.range.grant,
+                counter,
+            },
+        ))
     }
 }
 
@@ -50,9 +61,19 @@ mod tests {
 
     #[test]
     fn a_spent_range_seals_nothing_rather_than_wrap() {
-        let range = NonceRange { shard: ShardId(1), grant: 1 };
-        let mut sealer = AckSealer { range, unused: AckNonce::COUNTERS - 2..AckNonce::COUNTERS };
-        let ack = Ack { packet_number: 0, outcome: Outcome::Revoked, clock: None };
+        let range = NonceRange {
+            shard: ShardId(1),
+            grant: 1,
+        };
+        let mut sealer = AckSealer {
+            range,
+            unused: AckNonce::COUNTERS - 2..AckNonce::COUNTERS,
+        };
+        let ack = Ack {
+            packet_number: 0,
+            outcome: Outcome::Revoked,
+            clock: None,
+        };
         let mut seal = || sealer.seal(&Secret::new([7; 32]), &ack, 0);
 
         assert_ne!(seal().unwrap(), seal().unwrap());

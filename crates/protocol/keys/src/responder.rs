@@ -72,18 +72,29 @@ impl Responder {
     /// randomness each time.
     pub fn greet(&self, hello: &Hello, ephemeral: Secret) -> Result<Greeted, Refusal> {
         self.check_series(hello)?;
-        let signer = |issuer| self.0.issuers.iter().copied().find(|key| key.issuer() == issuer);
+        let signer = |issuer| {
+            self.0
+                .issuers
+                .iter()
+                .copied()
+                .find(|key| key.issuer() == issuer)
+        };
         Ok(hello.greet(&self.0.private, signer, ephemeral)?)
     }
 
     /// The reply to a hello of an older series. A vehicle knows only the root that follows its own, so one
     /// that has slept through several rollovers is led through them in turn.
     pub fn new_key(&self, hello: &Hello) -> Reply {
-        let Keys { public, rollovers, .. } = &*self.0;
+        let Keys {
+            public, rollovers, ..
+        } = &*self.0;
         let between = hello.key.root_number().saturating_add(1)..public.id().root_number();
         Reply::new_key(
             hello.tag(),
-            rollovers.iter().find(|key| between.contains(&key.id().root_number())).unwrap_or(public),
+            rollovers
+                .iter()
+                .find(|key| between.contains(&key.id().root_number()))
+                .unwrap_or(public),
         )
     }
 
@@ -95,9 +106,15 @@ impl Responder {
     /// Whether the sender has shown that it receives at `from`.
     pub fn has_cookie(&self, hello: &Hello, from: SocketAddr, now: GroupTime) -> bool {
         let minute = now.0 / COOKIE_MS;
-        [minute, minute.wrapping_sub(1), minute + 1].into_iter().any(|minute| {
-            constant_time::verify_slices_are_equal(&self.cookie(from, minute).0, &hello.cookie.0).is_ok()
-        })
+        [minute, minute.wrapping_sub(1), minute + 1]
+            .into_iter()
+            .any(|minute| {
+                constant_time::verify_slices_are_equal(
+                    &self.cookie(from, minute).0,
+                    &hello.cookie.0,
+                )
+                .is_ok()
+            })
     }
 
     fn cookie(&self, from: SocketAddr, minute: u64) -> Cookie {
@@ -108,7 +125,10 @@ impl Responder {
         };
         let mut cookie = Cookie::default();
         let mut hasher = blake3::Hasher::new_keyed(self.0.cookie.expose());
-        hasher.update(&minute.to_be_bytes()).update(&ip.octets()).update(&from.port().to_be_bytes());
+        hasher
+            .update(&minute.to_be_bytes())
+            .update(&ip.octets())
+            .update(&from.port().to_be_bytes());
         hasher.finalize_xof().fill(&mut cookie.0);
         cookie
     }

@@ -10,7 +10,9 @@ use wire::Clock;
 
 /// The time that the group agrees on, in milliseconds. It starts from the date but never goes back, so
 /// after wrong clocks it may stay far ahead of [`WallTime`](crate::WallTime).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct GroupTime(pub u64);
 
 impl GroupTime {
@@ -54,7 +56,11 @@ impl Schedule {
     const LAST_NUMBER: u64 = 1 << 31;
 
     pub const fn new(founded: GroupTime, period_ms: u64) -> Self {
-        Self { founded, period_ms, seed_ms: 3_600_000 }
+        Self {
+            founded,
+            period_ms,
+            seed_ms: 3_600_000,
+        }
     }
 
     pub fn period_at(&self, time: GroupTime) -> u32 {
@@ -76,9 +82,17 @@ impl Schedule {
     /// What to tell a vehicle whose shard is on `step`.
     pub fn clock(&self, step: u16, now: GroupTime) -> Clock {
         let period = self.period_at(now);
-        let ends_in_ms = self.period_starts(period + 1).0.saturating_sub(now.0).min(self.period_ms);
+        let ends_in_ms = self
+            .period_starts(period + 1)
+            .0
+            .saturating_sub(now.0)
+            .min(self.period_ms);
         let ends_in_ms = ends_in_ms.try_into().unwrap_or(u32::MAX);
-        Clock { step, period, ends_in_ms }
+        Clock {
+            step,
+            period,
+            ends_in_ms,
+        }
     }
 
     fn count(&self, each_ms: u64, time: GroupTime) -> u32 {

@@ -29,7 +29,11 @@ impl GroupSecret {
     /// `label` names the purpose, so that no two purposes share a key.
     pub(crate) fn derive(&self, label: &str, seed: &Secret, detail: &[u8]) -> Secret {
         let mut hasher = blake3::Hasher::new_keyed(self.0.expose());
-        hasher.update(seed.expose()).update(label.as_bytes()).update(&[0]).update(detail);
+        hasher
+            .update(seed.expose())
+            .update(label.as_bytes())
+            .update(&[0])
+            .update(detail);
         Secret::new(hasher.finalize().into())
     }
 
@@ -57,7 +61,10 @@ impl HandshakeSeed {
         let seed = Secret::random(rng);
         let handshake_key =
             root.sign_handshake_key(id, PublicKey::of(&secret.handshake_key(&seed)), successor);
-        Self { seed, handshake_key }
+        Self {
+            seed,
+            handshake_key,
+        }
     }
 
     pub fn series(&self) -> u16 {
@@ -85,7 +92,10 @@ impl Seeds {
         now: GroupTime,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let mut seeds = Self { handshake, hours: BTreeMap::new() };
+        let mut seeds = Self {
+            handshake,
+            hours: BTreeMap::new(),
+        };
         seeds.mint_ahead(schedule, now, rng);
         seeds
     }
@@ -121,7 +131,12 @@ impl Seeds {
 
     /// Mints seeds if they no longer reach the horizon, and says whether it did. It goes an eighth
     /// further than it must, because each change has to reach every server.
-    pub fn mint_ahead(&mut self, schedule: &Schedule, now: GroupTime, rng: &mut impl CryptoRng) -> bool {
+    pub fn mint_ahead(
+        &mut self,
+        schedule: &Schedule,
+        now: GroupTime,
+        rng: &mut impl CryptoRng,
+    ) -> bool {
         let current = schedule.seed_at(now);
         let ahead = HORIZON_SEEDS.max(schedule.seed_at(now + MIN_HORIZON) - current) + 1;
         if self.last().is_some_and(|last| last >= current + ahead) {
@@ -129,7 +144,9 @@ impl Seeds {
         }
         // Only ever beyond the last seed: an hour minted twice would have two keys.
         let first = self.last().map_or(current, |last| current.max(last + 1));
-        self.hours.extend((first..=current + ahead + ahead / 8).map(|number| (number, Secret::random(rng))));
+        self.hours.extend(
+            (first..=current + ahead + ahead / 8).map(|number| (number, Secret::random(rng))),
+        );
         true
     }
 

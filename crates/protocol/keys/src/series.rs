@@ -36,13 +36,19 @@ impl SeriesSecret {
 
     /// Whether its handshake key derives from its two secrets. The root's signature on that key then covers them.
     pub fn matches_its_key(&self) -> bool {
-        PublicKey::of(&self.secret.handshake_key(&self.handshake.seed)) == self.handshake_key().public
+        PublicKey::of(&self.secret.handshake_key(&self.handshake.seed))
+            == self.handshake_key().public
     }
 
     pub fn wrap(&self, key: &Secret) -> WrappedSecret {
         let mut wrapped = vec![0; 40];
-        kek(key).wrap(self.secret.0.expose(), &mut wrapped).expect("wrapping adds 8 bytes");
-        WrappedSecret { handshake: self.handshake.clone(), wrapped }
+        kek(key)
+            .wrap(self.secret.0.expose(), &mut wrapped)
+            .expect("wrapping adds 8 bytes");
+        WrappedSecret {
+            handshake: self.handshake.clone(),
+            wrapped,
+        }
     }
 }
 
@@ -55,7 +61,10 @@ impl WrappedSecret {
     pub fn unwrap(&self, key: &Secret) -> Option<SeriesSecret> {
         let mut secret = [0; 32];
         kek(key).unwrap(&self.wrapped, &mut secret).ok()?;
-        Some(SeriesSecret { handshake: self.handshake.clone(), secret: GroupSecret(Secret::new(secret)) })
+        Some(SeriesSecret {
+            handshake: self.handshake.clone(),
+            secret: GroupSecret(Secret::new(secret)),
+        })
     }
 }
 

@@ -8,7 +8,9 @@ use crate::GroupTime;
 
 /// Milliseconds since 1970 by wall clocks. Unlike group time it steps back when they are put right,
 /// so nothing may be ordered by it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct WallTime(pub u64);
 
 /// How far the date is ahead of group time, in milliseconds. It is 0 until some clock goes wrong.

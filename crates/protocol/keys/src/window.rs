@@ -28,7 +28,13 @@ impl Window {
     /// Holds at most twice `capacity` packets, in memory that grows only as they come.
     pub fn new(capacity: usize, span: Duration) -> Self {
         let (newer, older) = Default::default();
-        Self { newer, older, capacity, span, newer_since: Duration::ZERO }
+        Self {
+            newer,
+            older,
+            capacity,
+            span,
+            newer_since: Duration::ZERO,
+        }
     }
 
     /// Looks a packet up, and if it is unknown remembers it as `request`. Call this only once its tag

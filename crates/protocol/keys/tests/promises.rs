@@ -34,7 +34,13 @@ impl Group {
             FOUNDED,
             &mut rng,
         );
-        Self { root, secret, schedule, seeds, rng }
+        Self {
+            root,
+            secret,
+            schedule,
+            seeds,
+            rng,
+        }
     }
 
     fn start_fresh_series(&mut self) {
@@ -59,15 +65,27 @@ impl Group {
     }
 
     fn grant(&self, now: GroupTime) -> Grant {
-        self.cold_keyring().grant(SESSION, GENERATION, Position::default(), STEP, now).unwrap()
+        self.cold_keyring()
+            .grant(SESSION, GENERATION, Position::default(), STEP, now)
+            .unwrap()
     }
 
     fn enroll(&mut self) -> Credentials {
-        self.root.enroll(SESSION, Secret::random(&mut self.rng), *self.seeds.handshake_key())
+        self.root.enroll(
+            SESSION,
+            Secret::random(&mut self.rng),
+            *self.seeds.handshake_key(),
+        )
     }
 
     fn hello(&mut self, credentials: &Credentials) -> Hello {
-        Initiator::new(credentials, &credentials.handshake_key, Secret::random(&mut self.rng)).unwrap().hello
+        Initiator::new(
+            credentials,
+            &credentials.handshake_key,
+            Secret::random(&mut self.rng),
+        )
+        .unwrap()
+        .hello
     }
 
     fn greet(&mut self, hello: &Hello) -> Result<Greeted, Refusal> {
@@ -79,7 +97,15 @@ fn packet_under(grant: &Grant, period: u32, step: u16) -> Vec<u8> {
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     let mut writer = PacketWriter::new(&mut buffer, 0);
     assert!(writer.push(b"report"));
-    let header = Header { epoch: Epoch { series: 0, step, period }, ticket: grant.ticket, packet_number: 0 };
+    let header = Header {
+        epoch: Epoch {
+            series: 0,
+            step,
+            period,
+        },
+        ticket: grant.ticket,
+        packet_number: 0,
+    };
     let (length, _) = writer.seal(header, false, &header.epoch.packet_key(&grant.secret));
     buffer[..length].to_vec()
 }
@@ -89,7 +115,9 @@ fn first_packet(grant: &Grant) -> Vec<u8> {
 }
 
 fn open(keyring: &mut Keyring, bytes: &[u8], now: GroupTime) -> Result<(Epoch, Secret), Unopened> {
-    let Ok(Datagram::Packet(packet)) = Datagram::parse(bytes) else { return Err(Unopened::Forged) };
+    let Ok(Datagram::Packet(packet)) = Datagram::parse(bytes) else {
+        return Err(Unopened::Forged);
+    };
     let mut scratch = [0; MAX_DATAGRAM_BYTES];
     let opened = keyring.open(&packet, now, &mut scratch)?;
     assert_eq!((opened.session, opened.generation), (SESSION, GENERATION));
@@ -100,11 +128,20 @@ fn open(keyring: &mut Keyring, bytes: &[u8], now: GroupTime) -> Result<(Epoch, S
 fn a_cold_server_opens_a_packet_of_any_period_or_forced_step_and_no_two_share_a_key() {
     let group = Group::new(HOUR);
     let (mut cold, mut keys, grant) = (group.cold_keyring(), HashSet::new(), group.grant(FOUNDED));
-    for (period, step) in (0..28).flat_map(|period| (STEP..STEP + 16).map(move |step| (period, step))) {
-        let (epoch, key) =
-            open(&mut cold, &packet_under(&grant, period, step), FOUNDED + period * HOUR).unwrap();
+    for (period, step) in
+        (0..28).flat_map(|period| (STEP..STEP + 16).map(move |step| (period, step)))
+    {
+        let (epoch, key) = open(
+            &mut cold,
+            &packet_under(&grant, period, step),
+            FOUNDED + period * HOUR,
+        )
+        .unwrap();
 
-        assert_eq!((epoch.period, steps_behind(epoch, STEP + 20)), (period, STEP + 20 - step));
+        assert_eq!(
+            (epoch.period, steps_behind(epoch, STEP + 20)),
+            (period, STEP + 20 - step)
+        );
         assert!(keys.insert(*key.expose()));
     }
 }
@@ -119,17 +156,34 @@ fn a_ticket_dies_within_28_hours_whatever_its_holder_does_and_though_its_seed_is
     for now in (1..400).map(|quarter| issued + quarter * HOUR / 4) {
         group.seeds.mint_ahead(&group.schedule, now, &mut group.rng);
         let packet = packet_under(&grant, group.schedule.period_at(now), STEP);
-        assert_eq!(open(&mut group.cold_keyring(), &packet, now).is_ok(), now < expires, "at {now:?}");
+        assert_eq!(
+            open(&mut group.cold_keyring(), &packet, now).is_ok(),
+            now < expires,
+            "at {now:?}"
+        );
     }
 }
 
 #[test]
 fn a_replay_from_a_whole_wrap_of_the_period_does_not_open() {
     let group = Group::new(Duration::from_secs(1));
-    let (mut keyring, packet) = (group.cold_keyring(), packet_under(&group.grant(FOUNDED), 20, STEP));
-    let opens = |period: &u64| open(&mut keyring, &packet, FOUNDED + Duration::from_secs(*period)).is_ok();
+    let (mut keyring, packet) = (
+        group.cold_keyring(),
+        packet_under(&group.grant(FOUNDED), 20, STEP),
+    );
+    let opens = |period: &u64| {
+        open(
+            &mut keyring,
+            &packet,
+            FOUNDED + Duration::from_secs(*period),
+        )
+        .is_ok()
+    };
 
-    assert_eq!(Vec::from_iter((0..100).filter(opens)), Vec::from_iter(16..=31));
+    assert_eq!(
+        Vec::from_iter((0..100).filter(opens)),
+        Vec::from_iter(16..=31)
+    );
 }
 
 #[test]
@@ -147,31 +201,56 @@ fn a_packet_with_any_bit_flipped_is_not_opened() {
 fn one_vehicles_key_does_not_work_with_anothers_ticket() {
     let group = Group::new(HOUR);
     let mut keyring = group.cold_keyring();
-    let thief = keyring.grant(SessionId(1), GENERATION, Position::default(), STEP, FOUNDED).unwrap();
+    let thief = keyring
+        .grant(SessionId(1), GENERATION, Position::default(), STEP, FOUNDED)
+        .unwrap();
 
-    let forged = first_packet(&Grant { ticket: group.grant(FOUNDED).ticket, ..thief });
+    let forged = first_packet(&Grant {
+        ticket: group.grant(FOUNDED).ticket,
+        ..thief
+    });
     assert_eq!(open(&mut keyring, &forged, FOUNDED), Err(Unopened::Forged));
 }
 
 #[test]
 fn the_seeds_on_a_stolen_disk_open_nothing_without_the_group_secret() {
     let group = Group::new(HOUR);
-    let mut thief = Keyring::new(&GroupSecret(Secret::new([0; 32])), &group.seeds, group.schedule);
+    let mut thief = Keyring::new(
+        &GroupSecret(Secret::new([0; 32])),
+        &group.seeds,
+        group.schedule,
+    );
 
-    assert_eq!(open(&mut thief, &first_packet(&group.grant(FOUNDED)), FOUNDED), Err(Unopened::Forged));
+    assert_eq!(
+        open(&mut thief, &first_packet(&group.grant(FOUNDED)), FOUNDED),
+        Err(Unopened::Forged)
+    );
 }
 
 #[test]
 fn a_fresh_series_locks_out_a_server_that_kept_all_it_knew() {
     let mut group = Group::new(HOUR);
-    let (mut thief, old_responder, old) = (group.cold_keyring(), group.responder(), group.grant(FOUNDED));
+    let (mut thief, old_responder, old) = (
+        group.cold_keyring(),
+        group.responder(),
+        group.grant(FOUNDED),
+    );
     group.start_fresh_series();
     let credentials = group.enroll();
     let hello = group.hello(&credentials);
 
-    assert_eq!(open(&mut thief, &first_packet(&group.grant(FOUNDED)), FOUNDED), Err(Unopened::Forged));
-    assert_eq!(open(&mut group.cold_keyring(), &first_packet(&old), FOUNDED), Err(Unopened::Forged));
-    assert_eq!(old_responder.check_series(&hello), Err(Refusal::NewerSeries));
+    assert_eq!(
+        open(&mut thief, &first_packet(&group.grant(FOUNDED)), FOUNDED),
+        Err(Unopened::Forged)
+    );
+    assert_eq!(
+        open(&mut group.cold_keyring(), &first_packet(&old), FOUNDED),
+        Err(Unopened::Forged)
+    );
+    assert_eq!(
+        old_responder.check_series(&hello),
+        Err(Refusal::NewerSeries)
+    );
 }
 
 #[test]
@@ -179,14 +258,32 @@ fn a_seed_is_erased_with_its_last_ticket_and_an_unminted_one_is_not_yet_known() 
     let mut group = Group::new(HOUR);
     let (mut behind, first) = (group.cold_keyring(), first_packet(&group.grant(FOUNDED)));
 
-    assert!(!group.seeds.erase_ended(&group.schedule, FOUNDED + 28 * HOUR - Duration::from_millis(1)));
-    assert!(group.seeds.erase_ended(&group.schedule, FOUNDED + 28 * HOUR));
-    group.seeds.mint_ahead(&group.schedule, FOUNDED + 28 * HOUR, &mut group.rng);
+    assert!(!group.seeds.erase_ended(
+        &group.schedule,
+        FOUNDED + 28 * HOUR - Duration::from_millis(1)
+    ));
+    assert!(
+        group
+            .seeds
+            .erase_ended(&group.schedule, FOUNDED + 28 * HOUR)
+    );
+    group
+        .seeds
+        .mint_ahead(&group.schedule, FOUNDED + 28 * HOUR, &mut group.rng);
 
     let later = FOUNDED + 48 * HOUR;
-    assert_eq!(open(&mut group.cold_keyring(), &first, FOUNDED), Err(Unopened::Expired));
-    assert_eq!(open(&mut behind, &first_packet(&group.grant(later)), later), Err(Unopened::NotYetKnown));
-    assert_eq!(behind.grant(SESSION, GENERATION, Position::default(), STEP, later), None);
+    assert_eq!(
+        open(&mut group.cold_keyring(), &first, FOUNDED),
+        Err(Unopened::Expired)
+    );
+    assert_eq!(
+        open(&mut behind, &first_packet(&group.grant(later)), later),
+        Err(Unopened::NotYetKnown)
+    );
+    assert_eq!(
+        behind.grant(SESSION, GENERATION, Position::default(), STEP, later),
+        None
+    );
 }
 
 #[test]
@@ -210,9 +307,16 @@ fn minting_resumes_at_the_present_after_the_seeds_ran_out() {
     group.seeds.erase_ended(&group.schedule, now);
 
     // A clock that then reads too early must not give an erased hour a second key.
-    assert!(!group.seeds.mint_ahead(&group.schedule, FOUNDED, &mut group.rng));
+    assert!(
+        !group
+            .seeds
+            .mint_ahead(&group.schedule, FOUNDED, &mut group.rng)
+    );
     assert!(group.seeds.mint_ahead(&group.schedule, now, &mut group.rng));
-    assert!(group.seeds.covers(&group.schedule, now) && !group.seeds.covers(&group.schedule, now - HOUR));
+    assert!(
+        group.seeds.covers(&group.schedule, now)
+            && !group.seeds.covers(&group.schedule, now - HOUR)
+    );
 }
 
 #[test]
@@ -229,10 +333,14 @@ fn a_replayed_hello_is_welcomed_under_a_new_key_each_time() {
 fn a_certificate_works_only_with_its_own_key_session_and_root() {
     let mut group = Group::new(HOUR);
     let good = group.enroll();
-    let other_key = Credentials { private_key: Secret::new([9; 32]), ..good.clone() };
+    let other_key = Credentials {
+        private_key: Secret::new([9; 32]),
+        ..good.clone()
+    };
     let mut other_session = good.clone();
     other_session.certificate.session = SessionId(1);
-    let other_root = RootKey::from_seed(&[2; 32]).enroll(SESSION, Secret::new([9; 32]), good.handshake_key);
+    let other_root =
+        RootKey::from_seed(&[2; 32]).enroll(SESSION, Secret::new([9; 32]), good.handshake_key);
 
     for bad in [other_key, other_session, other_root] {
         let hello = group.hello(&bad);
@@ -250,7 +358,9 @@ fn an_altered_hello_is_refused_even_with_a_key_of_low_order() {
     for (at, length) in [(18, 32), (50, 8), (100, 8), (182, 8)] {
         let mut altered = bytes[..HELLO_BYTES].to_vec();
         altered[at..at + length].fill(0);
-        let Ok(Datagram::Hello(hello)) = Datagram::parse(&altered) else { panic!("not a hello") };
+        let Ok(Datagram::Hello(hello)) = Datagram::parse(&altered) else {
+            panic!("not a hello")
+        };
 
         assert_eq!(group.greet(&hello).err(), Some(Unwelcome::Forged.into()));
     }
@@ -262,29 +372,57 @@ fn a_cookie_is_good_at_any_server_but_only_from_its_address_and_not_for_long() {
     let credentials = group.enroll();
     let mut hello = group.hello(&credentials);
     let from: SocketAddr = "192.0.2.1:4000".parse().unwrap();
-    let is_good =
-        |hello: &Hello, from: &str, now| group.responder().has_cookie(hello, from.parse().unwrap(), now);
+    let is_good = |hello: &Hello, from: &str, now| {
+        group
+            .responder()
+            .has_cookie(hello, from.parse().unwrap(), now)
+    };
     assert!(!is_good(&hello, "192.0.2.1:4000", FOUNDED));
 
     let demand = group.responder().demand_cookie(&hello, from, FOUNDED);
-    let Ok(Datagram::Cookie { cookie, .. }) = Datagram::parse(&demand) else { panic!("not a cookie") };
+    let Ok(Datagram::Cookie { cookie, .. }) = Datagram::parse(&demand) else {
+        panic!("not a cookie")
+    };
     hello.cookie = cookie;
 
-    assert!(is_good(&hello, "192.0.2.1:4000", FOUNDED + Duration::from_secs(60)));
-    assert!(is_good(&hello, "[::ffff:192.0.2.1]:4000", FOUNDED - Duration::from_secs(1)));
-    assert!(!is_good(&hello, "192.0.2.1:4000", FOUNDED + Duration::from_secs(120)));
-    assert!(!is_good(&hello, "192.0.2.2:4000", FOUNDED) && !is_good(&hello, "192.0.2.1:4001", FOUNDED));
+    assert!(is_good(
+        &hello,
+        "192.0.2.1:4000",
+        FOUNDED + Duration::from_secs(60)
+    ));
+    assert!(is_good(
+        &hello,
+        "[::ffff:192.0.2.1]:4000",
+        FOUNDED - Duration::from_secs(1)
+    ));
+    assert!(!is_good(
+        &hello,
+        "192.0.2.1:4000",
+        FOUNDED + Duration::from_secs(120)
+    ));
+    assert!(
+        !is_good(&hello, "192.0.2.2:4000", FOUNDED) && !is_good(&hello, "192.0.2.1:4001", FOUNDED)
+    );
 }
 
 #[test]
 fn servers_that_send_the_same_ack_never_use_the_same_nonce() {
-    let ack = Ack { packet_number: 0, outcome: Outcome::Superseded, clock: None };
+    let ack = Ack {
+        packet_number: 0,
+        outcome: Outcome::Superseded,
+        clock: None,
+    };
     let mut nonces = HashSet::new();
     for (shard, grant) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-        let mut sealer = AckSealer::new(NonceRange { shard: ShardId(shard), grant });
+        let mut sealer = AckSealer::new(NonceRange {
+            shard: ShardId(shard),
+            grant,
+        });
         for _ in 0..100 {
             let reply = sealer.seal(&Secret::new([1; 32]), &ack, 0).unwrap();
-            let Ok(Datagram::Ack(sealed)) = Datagram::parse(&reply) else { panic!("not an ack") };
+            let Ok(Datagram::Ack(sealed)) = Datagram::parse(&reply) else {
+                panic!("not an ack")
+            };
             assert!(nonces.insert(sealed.nonce.to_bytes()));
         }
     }
@@ -293,7 +431,8 @@ fn servers_that_send_the_same_ack_never_use_the_same_nonce() {
 #[test]
 fn the_window_knows_a_copy_for_at_least_its_span_and_at_most_two() {
     let mut window = Window::new(100, Duration::from_secs(1));
-    let mut sight = |request, at_ms| window.sight(Tag([1; 16]), request, Duration::from_millis(at_ms));
+    let mut sight =
+        |request, at_ms| window.sight(Tag([1; 16]), request, Duration::from_millis(at_ms));
 
     assert_eq!(sight(1, 900), Sighting::Unknown);
     assert_eq!([sight(2, 901), sight(3, 1900)], [Sighting::CopyOf(1); 2]);
@@ -307,5 +446,8 @@ fn a_full_window_forgets_the_oldest_rather_than_grow() {
     let mut sight = |number: u8| window.sight(Tag([number; 16]), number.into(), Duration::ZERO);
     (0..25).for_each(|number| assert_eq!(sight(number), Sighting::Unknown));
 
-    assert_eq!([sight(10), sight(9)], [Sighting::CopyOf(10), Sighting::Unknown]);
+    assert_eq!(
+        [sight(10), sight(9)],
+        [Sighting::CopyOf(10), Sighting::Unknown]
+    );
 }

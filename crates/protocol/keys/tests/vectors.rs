@@ -33,22 +33,40 @@ fn row(name: &str, bytes: &[u8]) -> String {
 
 #[test]
 fn the_documents_vectors_are_what_the_code_makes() {
-    let (root, secret) = (RootKey::from_seed(&[1; 32]), GroupSecret(Secret::new([2; 32])));
+    let (root, secret) = (
+        RootKey::from_seed(&[1; 32]),
+        GroupSecret(Secret::new([2; 32])),
+    );
     let schedule = Schedule::new(GroupTime(0), 3_600_000);
     let now = schedule.period_starts(258) + std::time::Duration::from_secs(600);
     let [successor, third] = [9, 10].map(|byte| RootKey::from_seed(&[byte; 32]));
     let signed = |root: &RootKey, series, date, successor: &RootKey| {
-        HandshakeSeed::new(KeyId { series, date }, &secret, root, successor.public(), &mut Repeat(3))
+        HandshakeSeed::new(
+            KeyId { series, date },
+            &secret,
+            root,
+            successor.public(),
+            &mut Repeat(3),
+        )
     };
-    let seeds = Seeds::new(signed(&root, 2, 1_800_000_000, &successor), &schedule, now, &mut Repeat(4));
+    let seeds = Seeds::new(
+        signed(&root, 2, 1_800_000_000, &successor),
+        &schedule,
+        now,
+        &mut Repeat(4),
+    );
     let session = SessionId::of_name(ShardId(7), "van-17");
     let credentials = root.enroll(session, Secret::new([5; 32]), *seeds.handshake_key());
     let generation = Generation::default().successor(0x0808_0808);
     let mut keyring = Keyring::new(&secret, &seeds, schedule);
-    let grant = keyring.grant(session, generation, Position::default(), 17, now).unwrap();
+    let grant = keyring
+        .grant(session, generation, Position::default(), 17, now)
+        .unwrap();
 
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
-    let hello = Initiator::new(&credentials, seeds.handshake_key(), Secret::new([6; 32])).unwrap().hello;
+    let hello = Initiator::new(&credentials, seeds.handshake_key(), Secret::new([6; 32]))
+        .unwrap()
+        .hello;
     let responder = Responder::new(&secret, &seeds, root.public());
     let greeted = responder.greet(&hello, Secret::new([7; 32])).unwrap();
     let length = hello.write(&mut buffer);
@@ -60,21 +78,36 @@ fn the_documents_vectors_are_what_the_code_makes() {
         row("handshake key", &seeds.handshake_key().to_bytes()),
         row(
             "new key",
-            &Reply::new_key(hello.tag(), signed(&successor, 257, 1_700_000_000, &third).handshake_key()),
+            &Reply::new_key(
+                hello.tag(),
+                signed(&successor, 257, 1_700_000_000, &third).handshake_key(),
+            ),
         ),
         row("hello", &buffer[..length]),
-        row("welcome", &greeted.welcome(&Welcome::Granted(grant.clone()))),
+        row(
+            "welcome",
+            &greeted.welcome(&Welcome::Granted(grant.clone())),
+        ),
         row("ticket", &grant.ticket.sealed),
         row("ticket secret", grant.secret.expose()),
     ];
 
-    let (after_rekey, mut saved) = (Clock { step: 18, ..grant.clock }, Position::default());
+    let (after_rekey, mut saved) = (
+        Clock {
+            step: 18,
+            ..grant.clock
+        },
+        Position::default(),
+    );
     let north = saved.after(b"north");
     let south = north.after(b"east").after(b"south");
     let extras = |list: &[(u8, &[u8])]| {
         ExtrasBuf::new(list.iter().map(|&(kind, value)| Extra { kind, value })).unwrap()
     };
-    let (up, down) = (extras(&[(64, b"ready for a command")]), extras(&[(65, b"honk"), (66, b"")]));
+    let (up, down) = (
+        extras(&[(64, b"ready for a command")]),
+        extras(&[(65, b"honk"), (66, b"")]),
+    );
     let declared = ExtrasBuf::new([Extra::supports(&[0, 5])]).unwrap();
     // The step, where it starts, its reports, whether it is a retry, and the clock in its ack.
     let exchanges: [(_, _, &[&str], _, _); 7] = [
@@ -84,7 +117,13 @@ fn the_documents_vectors_are_what_the_code_makes() {
         (17, north, &["east", "south"], false, Some(after_rekey)),
         (17, north, &["east", "south"], true, Some(after_rekey)),
         (18, south, &["west"], false, None),
-        (18, south.after(b"west"), &["home"], false, Some(after_rekey)),
+        (
+            18,
+            south.after(b"west"),
+            &["home"],
+            false,
+            Some(after_rekey),
+        ),
     ];
     for (packet_number, (step, start, reports, is_retry, clock)) in (0..).zip(exchanges) {
         let mut writer = PacketWriter::new(&mut buffer, start.next);
@@ -95,17 +134,48 @@ fn the_documents_vectors_are_what_the_code_makes() {
             _ => Default::default(),
         };
         writer.attach(&up);
-        let epoch = Epoch { series: 2, step, period: 258 };
-        let (key, ack_key) = (epoch.packet_key(&grant.secret), epoch.ack_key(&grant.secret));
-        let (length, _) = writer.seal(Header { epoch, ticket: grant.ticket, packet_number }, is_retry, &key);
+        let epoch = Epoch {
+            series: 2,
+            step,
+            period: 258,
+        };
+        let (key, ack_key) = (
+            epoch.packet_key(&grant.secret),
+            epoch.ack_key(&grant.secret),
+        );
+        let (length, _) = writer.seal(
+            Header {
+                epoch,
+                ticket: grant.ticket,
+                packet_number,
+            },
+            is_retry,
+            &key,
+        );
 
-        let position = reports.iter().fold(start, |at, report| at.after(report.as_bytes()));
+        let position = reports
+            .iter()
+            .fold(start, |at, report| at.after(report.as_bytes()));
         let saved_now = (position.next - std::mem::replace(&mut saved, position).next) as u8;
-        let outcome =
-            if is_retry && clock.is_some() { Outcome::Stale } else { Outcome::Saved { position, saved_now } };
-        let nonce = AckNonce { shard: ShardId(3), grant: 9, counter: packet_number.into() };
-        let ack =
-            Ack { packet_number, outcome, clock }.seal_with(&down, reports.len() as u8, &ack_key, nonce);
+        let outcome = if is_retry && clock.is_some() {
+            Outcome::Stale
+        } else {
+            Outcome::Saved {
+                position,
+                saved_now,
+            }
+        };
+        let nonce = AckNonce {
+            shard: ShardId(3),
+            grant: 9,
+            counter: packet_number.into(),
+        };
+        let ack = Ack {
+            packet_number,
+            outcome,
+            clock,
+        }
+        .seal_with(&down, reports.len() as u8, &ack_key, nonce);
         if [0, 5].contains(&packet_number) {
             rows.push(row(&format!("packet key {step}"), key.expose()));
             rows.push(row(&format!("ack key {step}"), ack_key.expose()));
@@ -118,5 +188,8 @@ fn the_documents_vectors_are_what_the_code_makes() {
     }
 
     let vectors = rows.concat();
-    assert!(DOCUMENT.contains(&vectors), "the format has changed, and now gives:\n{vectors}");
+    assert!(
+        DOCUMENT.contains(&vectors),
+        "the format has changed, and now gives:\n{vectors}"
+    );
 }

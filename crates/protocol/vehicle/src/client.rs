@@ -31,7 +31,11 @@ pub enum ClientError {
         "{unacknowledged} reports are still unacknowledged, as {group} has saved none for {patience:?}; \
          check that the group is running there, and that these credentials are from that group"
     )]
-    Stalled { group: SocketAddr, unacknowledged: usize, patience: Duration },
+    Stalled {
+        group: SocketAddr,
+        unacknowledged: usize,
+        patience: Duration,
+    },
     #[error(
         "the path drops datagrams of {bytes} bytes while shorter ones pass, and the oldest report needs one \
          that long; it is kept, and the rest wait behind it until the vehicle is on a wider path"
@@ -57,12 +61,25 @@ pub enum ClientError {
 }
 
 impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
-    pub fn new(group: SocketAddr, credentials: Credentials<K>, outbox: O) -> Result<Self, ClientError> {
+    pub fn new(
+        group: SocketAddr,
+        credentials: Credentials<K>,
+        outbox: O,
+    ) -> Result<Self, ClientError> {
         credentials.check()?;
-        let any = if group.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let any = if group.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
         // Not connected, so that it follows the vehicle from one network to the next.
         let socket = UdpSocket::bind(SocketAddr::new(any, 0)).map_err(ClientError::Socket)?;
-        Ok(Self { vehicle: Vehicle::new(credentials, outbox), socket, group, started: Instant::now() })
+        Ok(Self {
+            vehicle: Vehicle::new(credentials, outbox),
+            socket,
+            group,
+            started: Instant::now(),
+        })
     }
 
     pub fn vehicle(&self) -> &Vehicle<O, K> {
@@ -93,7 +110,11 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
                     return Err(ClientError::Revoked);
                 }
                 let unacknowledged = self.vehicle.outbox().len();
-                return Err(ClientError::Stalled { group: self.group, unacknowledged, patience });
+                return Err(ClientError::Stalled {
+                    group: self.group,
+                    unacknowledged,
+                    patience,
+                });
             };
             if matches!(self.step(left)?, Some(Event::Acked(acked)) if !acked.released.is_empty()) {
                 progressed = Instant::now();
@@ -114,24 +135,43 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     /// Sends what is due, then waits at most `wait` for one datagram, and says what that meant.
     pub fn step(&mut self, wait: Duration) -> Result<Option<Event>, ClientError> {
         let (rng, mut buffer) = (&mut rand::rng(), [0; MAX_DATAGRAM_BYTES]);
-        while let Some(transmit) = self.vehicle.poll_transmit(self.started.elapsed(), rng, &mut buffer) {
+        while let Some(transmit) =
+            self.vehicle
+                .poll_transmit(self.started.elapsed(), rng, &mut buffer)
+        {
             // No route is what being out of coverage looks like. It is a loss, and is retried as one.
             let _ = self.socket.send_to(&buffer[..transmit.len], self.group);
         }
 
-        let until_due = self.vehicle.next_deadline().map(|at| at.saturating_sub(self.started.elapsed()));
+        let until_due = self
+            .vehicle
+            .next_deadline()
+            .map(|at| at.saturating_sub(self.started.elapsed()));
         // A timeout of zero is an error to the socket.
-        let wait = until_due.map_or(wait, |due| due.min(wait)).max(Duration::from_micros(1));
-        self.socket.set_read_timeout(Some(wait)).map_err(ClientError::Socket)?;
+        let wait = until_due
+            .map_or(wait, |due| due.min(wait))
+            .max(Duration::from_micros(1));
+        self.socket
+            .set_read_timeout(Some(wait))
+            .map_err(ClientError::Socket)?;
         match self.socket.recv(&mut buffer) {
             Ok(len) => {
-                let event = self.vehicle.handle_datagram(self.started.elapsed(), rng, &buffer[..len]);
+                let event =
+                    self.vehicle
+                        .handle_datagram(self.started.elapsed(), rng, &buffer[..len]);
                 match event.map_err(ClientError::Outbox)? {
-                    Event::Acked(Acked { renumbered: Some(it), .. }) => Err(ClientError::Renumbered(it)),
-                    Event::Acked(Acked { lost: count @ 1.., .. }) => Err(ClientError::Lost(count)),
-                    Event::Revoked | Event::Acked(Acked { outcome: Outcome::Revoked, .. }) => {
-                        Err(ClientError::Revoked)
-                    }
+                    Event::Acked(Acked {
+                        renumbered: Some(it),
+                        ..
+                    }) => Err(ClientError::Renumbered(it)),
+                    Event::Acked(Acked {
+                        lost: count @ 1.., ..
+                    }) => Err(ClientError::Lost(count)),
+                    Event::Revoked
+                    | Event::Acked(Acked {
+                        outcome: Outcome::Revoked,
+                        ..
+                    }) => Err(ClientError::Revoked),
                     Event::Acked(_) if let Some(bytes) = self.vehicle.too_long_for_path() => {
                         Err(ClientError::TooLongForPath { bytes })
                     }
@@ -146,5 +186,8 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
 
 fn is_passing(error: &io::Error) -> bool {
     use ErrorKind::{ConnectionRefused, ConnectionReset, Interrupted, TimedOut, WouldBlock};
-    matches!(error.kind(), WouldBlock | TimedOut | Interrupted | ConnectionRefused | ConnectionReset)
+    matches!(
+        error.kind(),
+        WouldBlock | TimedOut | Interrupted | ConnectionRefused | ConnectionReset
+    )
 }

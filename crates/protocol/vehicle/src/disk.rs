@@ -12,13 +12,16 @@ use std::{
 
 use wire::{MAX_REPORT_BYTES, Position, SignedHandshakeKey, VehicleCertificate};
 
-use crate::{Damage, Flash, FlashError, FlashOutbox, Geometry, Outbox, PushError, flash::OVERHEAD_BYTES};
+use crate::{
+    Damage, Flash, FlashError, FlashOutbox, Geometry, Outbox, PushError, flash::OVERHEAD_BYTES,
+};
 
 const FILE: &str = "reports";
 /// How the files of versions 1 and 2 began.
 const OLD_HEADER: [u8; 16] = *b"wrenfield outbox";
 const SECTOR_BYTES: u32 = 16 << 10;
-const LONGEST_REPORTS_PER_SECTOR: usize = (SECTOR_BYTES as usize - 256) / (MAX_REPORT_BYTES + OVERHEAD_BYTES);
+const LONGEST_REPORTS_PER_SECTOR: usize =
+    (SECTOR_BYTES as usize - 256) / (MAX_REPORT_BYTES + OVERHEAD_BYTES);
 /// Two hold checkpoints, one at each end is part used, and two may be bad.
 const SPARE_SECTORS: usize = 6;
 /// The file is addressed with 32 bits.
@@ -32,7 +35,9 @@ pub struct DiskOutbox {
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("another process is using the outbox in {0}; stop it, or give this one its own directory")]
+    #[error(
+        "another process is using the outbox in {0}; stop it, or give this one its own directory"
+    )]
     InUse(PathBuf),
     #[error("cannot use the outbox in {0}: {1}")]
     Refused(PathBuf, FlashError),
@@ -52,8 +57,12 @@ impl DiskOutbox {
         let failed = |error| OpenError::Storage(directory.into(), error);
         let refused = |error| OpenError::Refused(directory.into(), error);
         create_directory(&std::path::absolute(directory).map_err(failed)?).map_err(failed)?;
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(directory.join(FILE));
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(directory.join(FILE));
         let file = file.map_err(failed)?;
         file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => OpenError::InUse(directory.into()),
@@ -64,8 +73,13 @@ impl DiskOutbox {
             return Err(refused(FlashError::UnknownFormat));
         }
         let flash = FileFlash::new(file, capacity).map_err(failed)?;
-        File::open(directory).and_then(|directory| directory.sync_all()).map_err(failed)?;
-        Ok(Self { outbox: FlashOutbox::open(flash, owner).map_err(refused)?, capacity })
+        File::open(directory)
+            .and_then(|directory| directory.sync_all())
+            .map_err(failed)?;
+        Ok(Self {
+            outbox: FlashOutbox::open(flash, owner).map_err(refused)?,
+            capacity,
+        })
     }
 
     pub fn damage(&self) -> Damage {
@@ -74,7 +88,11 @@ impl DiskOutbox {
 
     /// The system's own error says more than ours, such as that the disk is full.
     fn explain(&mut self, error: FlashError) -> io::Error {
-        self.outbox.flash().last_error.take().unwrap_or_else(|| io::Error::other(error))
+        self.outbox
+            .flash()
+            .last_error
+            .take()
+            .unwrap_or_else(|| io::Error::other(error))
     }
 }
 
@@ -99,7 +117,9 @@ impl Outbox for DiskOutbox {
     }
 
     fn discard_holes(&mut self) -> io::Result<usize> {
-        self.outbox.discard_holes().map_err(|error| self.explain(error))
+        self.outbox
+            .discard_holes()
+            .map_err(|error| self.explain(error))
     }
 
     fn countable(&self) -> usize {
@@ -111,11 +131,15 @@ impl Outbox for DiskOutbox {
     }
 
     fn number_from(&mut self, position: Position) -> io::Result<()> {
-        self.outbox.number_from(position).map_err(|error| self.explain(error))
+        self.outbox
+            .number_from(position)
+            .map_err(|error| self.explain(error))
     }
 
     fn release(&mut self, count: usize, position: Position) -> io::Result<()> {
-        self.outbox.release(count, position).map_err(|error| self.explain(error))
+        self.outbox
+            .release(count, position)
+            .map_err(|error| self.explain(error))
     }
 
     fn handshake_key(&self) -> Option<SignedHandshakeKey> {
@@ -123,7 +147,9 @@ impl Outbox for DiskOutbox {
     }
 
     fn save_handshake_key(&mut self, key: SignedHandshakeKey) -> io::Result<()> {
-        self.outbox.save_handshake_key(key).map_err(|error| self.explain(error))
+        self.outbox
+            .save_handshake_key(key)
+            .map_err(|error| self.explain(error))
     }
 }
 
@@ -143,13 +169,21 @@ impl FileFlash {
         file.set_len((sectors * SECTOR_BYTES).into())?;
         // The last process may have died between a write and its sync, and what is read here will be sent.
         file.sync_all()?;
-        Ok(Self { file, sectors, last_error: None })
+        Ok(Self {
+            file,
+            sectors,
+            last_error: None,
+        })
     }
 }
 
 impl Flash for FileFlash {
     fn geometry(&self) -> Geometry {
-        Geometry { sector_bytes: SECTOR_BYTES, sectors: self.sectors, write_bytes: 1 }
+        Geometry {
+            sector_bytes: SECTOR_BYTES,
+            sectors: self.sectors,
+            write_bytes: 1,
+        }
     }
 
     fn read(&self, address: u32, bytes: &mut [u8]) {
@@ -171,13 +205,18 @@ impl Flash for FileFlash {
     }
 
     fn sync(&mut self) -> bool {
-        self.file.sync_data().map_err(|error| self.last_error = Some(error)).is_ok()
+        self.file
+            .sync_data()
+            .map_err(|error| self.last_error = Some(error))
+            .is_ok()
     }
 }
 
 /// Like `create_dir_all`, but what it makes survives a power cut.
 fn create_directory(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
+        return Ok(());
+    };
     create_directory(parent)?;
     fs::create_dir(path)?;
     File::open(parent)?.sync_all()

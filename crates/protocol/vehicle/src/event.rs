@@ -60,7 +60,10 @@ impl Acked {
     /// What else the group had to say. The library gives no type a meaning. An ack may be lost or
     /// replayed, so each extra may come twice or never.
     pub fn extras(&self) -> Extras<'_> {
-        self.extras.as_ref().map(|extras| extras.iter()).unwrap_or_default()
+        self.extras
+            .as_ref()
+            .map(|extras| extras.iter())
+            .unwrap_or_default()
     }
 }
 

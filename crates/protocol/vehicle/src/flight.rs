@@ -88,8 +88,9 @@ impl Flight {
             return Some(self.timer.max(self.retry_at));
         }
         // Until a packet gets through, a second would only add to whatever stopped the first.
-        let probing =
-            self.silence != Backoff::NONE || self.refusals != Backoff::NONE || self.path.is_testing();
+        let probing = self.silence != Backoff::NONE
+            || self.refusals != Backoff::NONE
+            || self.path.is_testing();
         let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window_bytes;
         (!probing && !full).then_some(self.retry_at)
     }
@@ -105,7 +106,11 @@ impl Flight {
     /// The sequence number that the next packet should start at, if any is in flight.
     pub fn resume_at(&self) -> Option<u64> {
         let last = self.in_flight().next_back()?.expected.span().range();
-        Some(if self.twin_is_due { last.start } else { last.end })
+        Some(if self.twin_is_due {
+            last.start
+        } else {
+            last.end
+        })
     }
 
     pub fn remembered(&self) -> &[Packet] {
@@ -115,7 +120,8 @@ impl Flight {
     /// The furthest position among `seqs` at which some packet ends.
     pub fn last_end_within(&self, seqs: RangeInclusive<u64>) -> Option<Position> {
         let ends = self.packets.iter().map(|packet| packet.expected.end);
-        ends.filter(|end| seqs.contains(&end.next)).max_by_key(|end| end.next)
+        ends.filter(|end| seqs.contains(&end.next))
+            .max_by_key(|end| end.next)
     }
 
     pub fn round_trip(&self) -> RoundTrip {
@@ -127,7 +133,8 @@ impl Flight {
         self.twin_is_due = !is_twin && has_backlog && self.twins_left > 0;
         self.twins_left -= u8::from(self.twin_is_due);
         if self.is_empty() {
-            self.timer = packet.sent_at + self.silence.wait_in_silence(self.round_trip.timeout(), rng);
+            self.timer =
+                packet.sent_at + self.silence.wait_in_silence(self.round_trip.timeout(), rng);
         }
         if self.packets.len() == MAX_REMEMBERED {
             self.remove(0);
@@ -157,18 +164,32 @@ impl Flight {
         open: impl Fn(&Packet) -> Option<T>,
         now: Duration,
     ) -> Option<(T, Answered)> {
-        let (index, ack) =
-            self.packets.iter().enumerate().rev().find_map(|(at, it)| Some((at, open(it)?)))?;
-        let answered =
-            Answered { packet: self.packets[index], index, was_in_flight: index >= self.abandoned };
-        self.round_trip.sample(now.saturating_sub(answered.packet.sent_at));
+        let (index, ack) = self
+            .packets
+            .iter()
+            .enumerate()
+            .rev()
+            .find_map(|(at, it)| Some((at, open(it)?)))?;
+        let answered = Answered {
+            packet: self.packets[index],
+            index,
+            was_in_flight: index >= self.abandoned,
+        };
+        self.round_trip
+            .sample(now.saturating_sub(answered.packet.sent_at));
         self.silence = Backoff::NONE;
         Some((ack, answered))
     }
 
     /// Learns what an answer says of the path, and obeys a time to retry. An overloaded server answers late,
     /// so a Busy counts even if the packet has since been sent again.
-    pub fn heed(&mut self, answered: &Answered, outcome: Outcome, now: Duration, rng: &mut impl Rng) {
+    pub fn heed(
+        &mut self,
+        answered: &Answered,
+        outcome: Outcome,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) {
         if let Outcome::Busy { retry_ms, reason } = outcome
             && !mem::replace(&mut self.packets[answered.index].was_refused, true)
         {
@@ -185,7 +206,9 @@ impl Flight {
 
     /// The number of the packet in flight that ended in `echo`.
     pub fn find(&self, echo: u64) -> Option<u16> {
-        self.in_flight().find(|packet| packet.echo == echo).map(|packet| packet.expected.packet_number)
+        self.in_flight()
+            .find(|packet| packet.echo == echo)
+            .map(|packet| packet.expected.packet_number)
     }
 
     /// Forgets the packets that have nothing left to say, now that all before `next` is saved.

@@ -42,7 +42,11 @@ struct Pending {
 
 impl Handshakes {
     pub fn new() -> Self {
-        Self { pending: None, not_before: Duration::ZERO, fruitless: Backoff::NONE }
+        Self {
+            pending: None,
+            not_before: Duration::ZERO,
+            fruitless: Backoff::NONE,
+        }
     }
 
     pub fn due_at(&self) -> Option<Duration> {
@@ -76,12 +80,17 @@ impl Handshakes {
 
     /// An ack for the hinted packet, or a later one, shows that the hint was false or is out of date.
     pub fn key_worked(&mut self, packet_number: u16) {
-        self.pending.take_if(|pending| pending.hinted.is_some_and(|hinted| hinted <= packet_number));
+        self.pending
+            .take_if(|pending| pending.hinted.is_some_and(|hinted| hinted <= packet_number));
     }
 
     /// Cuts short a wait that silence earned, but not one that a server asked for.
     pub fn link_is_back(&mut self) {
-        if let Some(pending) = self.pending.as_mut().filter(|pending| pending.silence != Backoff::NONE) {
+        if let Some(pending) = self
+            .pending
+            .as_mut()
+            .filter(|pending| pending.silence != Backoff::NONE)
+        {
             (pending.due, pending.silence) = (Duration::ZERO, Backoff::NONE);
         }
     }
@@ -114,13 +123,23 @@ impl Handshakes {
 
     /// The handshake that awaits a welcome, if any does.
     pub fn initiator(&self) -> Option<&Initiator> {
-        self.pending.as_ref()?.initiator.as_ref().map(Borrow::borrow)
+        self.pending
+            .as_ref()?
+            .initiator
+            .as_ref()
+            .map(Borrow::borrow)
     }
 
     /// Says whether the cookie was for this handshake.
     pub fn on_cookie(&mut self, echo: Tag, cookie: Cookie, now: Duration) -> bool {
-        let Some(pending) = &mut self.pending else { return false };
-        let Some(initiator) = pending.initiator.as_mut().filter(|it| it.hello.tag() == echo) else {
+        let Some(pending) = &mut self.pending else {
+            return false;
+        };
+        let Some(initiator) = pending
+            .initiator
+            .as_mut()
+            .filter(|it| it.hello.tag() == echo)
+        else {
             return false;
         };
         initiator.hello.cookie = cookie;

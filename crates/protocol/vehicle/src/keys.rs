@@ -4,7 +4,8 @@ use core::{cmp::Ordering, time::Duration};
 
 use rand::Rng;
 use wire::{
-    Clock, Epoch, Grant, Header, KeyId, MAX_REPORTS_PER_TICKET, MAX_STEPS_PER_TICKET, Secret, Ticket,
+    Clock, Epoch, Grant, Header, KeyId, MAX_REPORTS_PER_TICKET, MAX_STEPS_PER_TICKET, Secret,
+    Ticket,
 };
 
 use crate::timing::up_to;
@@ -40,13 +41,25 @@ fn ms(time: Duration) -> u64 {
 }
 
 /// A period cannot have more left than its length.
-fn time_ms(Clock { period, ends_in_ms, .. }: Clock, period_ms: u32) -> u64 {
+fn time_ms(
+    Clock {
+        period, ends_in_ms, ..
+    }: Clock,
+    period_ms: u32,
+) -> u64 {
     u64::from(period) * u64::from(period_ms) + u64::from(period_ms.saturating_sub(ends_in_ms))
 }
 
 impl Keys {
     pub fn new(grant: Grant, handshake_key: KeyId, now: Duration, rng: &mut impl Rng) -> Self {
-        let Grant { ticket, secret, expires_in_ms, period_ms, clock, position } = grant;
+        let Grant {
+            ticket,
+            secret,
+            expires_in_ms,
+            period_ms,
+            clock,
+            position,
+        } = grant;
         let life = Duration::from_millis(expires_in_ms.into());
         Self {
             ticket,
@@ -80,13 +93,20 @@ impl Keys {
     }
 
     pub fn epoch(&self, now: Duration) -> Epoch {
-        let period = (self.time_ms(now) / u64::from(self.period_ms)).try_into().unwrap_or(u32::MAX);
-        Epoch { series: self.handshake_key.series, step: self.step, period }
+        let period = (self.time_ms(now) / u64::from(self.period_ms))
+            .try_into()
+            .unwrap_or(u32::MAX);
+        Epoch {
+            series: self.handshake_key.series,
+            step: self.step,
+            period,
+        }
     }
 
     fn time_ms(&self, now: Duration) -> u64 {
         let elapsed_ms = ms(now).saturating_sub(self.time_at_ms);
-        self.time_ms.saturating_add(elapsed_ms - elapsed_ms / SLOW_BY_ONE_PART_IN)
+        self.time_ms
+            .saturating_add(elapsed_ms - elapsed_ms / SLOW_BY_ONE_PART_IN)
     }
 
     /// An ack's clock only ever moves the epoch forward, so a late ack does no harm, and whoever has the keys
@@ -102,13 +122,18 @@ impl Keys {
     }
 
     pub fn header(&self, epoch: Epoch, packet_number: u16) -> Header {
-        Header { epoch, ticket: self.ticket, packet_number }
+        Header {
+            epoch,
+            ticket: self.ticket,
+            packet_number,
+        }
     }
 
     /// The header for one more packet, or `None` if the ticket can carry no more.
     pub fn next_header(&mut self, now: Duration) -> Option<Header> {
-        let packet_number =
-            self.packet_number.filter(|_| ms(now) < self.expires_at_ms && !self.is_outrun())?;
+        let packet_number = self
+            .packet_number
+            .filter(|_| ms(now) < self.expires_at_ms && !self.is_outrun())?;
         self.packet_number = packet_number.checked_add(1);
         Some(self.header(self.epoch(now), packet_number))
     }
@@ -130,7 +155,9 @@ impl Keys {
     pub fn wants_renewal(&self, sent_end: u64, now: Duration) -> bool {
         self.renew_at_ms <= ms(now)
             || self.steps() >= self.renew_after_steps
-            || self.packet_number.is_none_or(|number| number > u16::MAX - SPARE_NUMBERS)
+            || self
+                .packet_number
+                .is_none_or(|number| number > u16::MAX - SPARE_NUMBERS)
             || sent_end + u64::from(SPARE_NUMBERS) > self.seq_limit
     }
 

@@ -64,6 +64,6 @@ pub use memory::MemoryOutbox;
 pub use outbox::{Outbox, PushError};
 pub use vehicle::Vehicle;
 pub use wire::{
-    BadCredentials, BadExtras, BusyReason, Credentials, Extra, Extras, MAX_EXTRAS_BYTES, MAX_REPORT_BYTES,
-    Outcome, Position, PrivateKey, PublicKey, Secret, VehicleCertificate,
+    BadCredentials, BadExtras, BusyReason, Credentials, Extra, Extras, MAX_EXTRAS_BYTES,
+    MAX_REPORT_BYTES, Outcome, Position, PrivateKey, PublicKey, Secret, VehicleCertificate,
 };

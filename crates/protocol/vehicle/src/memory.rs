@@ -18,7 +18,12 @@ pub struct MemoryOutbox {
 impl MemoryOutbox {
     /// Holds at most `capacity` reports.
     pub fn new(capacity: usize) -> Self {
-        Self { reports: VecDeque::new(), capacity, position: None, handshake_key: None }
+        Self {
+            reports: VecDeque::new(),
+            capacity,
+            position: None,
+            handshake_key: None,
+        }
     }
 }
 

@@ -70,6 +70,10 @@ impl<E> PushError<E> {
         if !(1..=MAX_REPORT_BYTES).contains(&report.len()) {
             return Err(Self::Length(report.len()));
         }
-        if held < capacity { Ok(()) } else { Err(Self::Full) }
+        if held < capacity {
+            Ok(())
+        } else {
+            Err(Self::Full)
+        }
     }
 }

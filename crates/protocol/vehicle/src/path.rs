@@ -82,14 +82,26 @@ impl Path {
             return self.doubt(now);
         }
         let is_in_doubt = seconds(now) < self.doubt_until_s;
-        if let Some(guess) = self.guess.as_mut().filter(|guess| bytes > guess.limit && reports > 1) {
+        if let Some(guess) = self
+            .guess
+            .as_mut()
+            .filter(|guess| bytes > guess.limit && reports > 1)
+        {
             // While short packets are lost too, the loss of a long one says little.
-            let longer = if is_in_doubt { guess.probe_after_s + 1 } else { 2 * guess.probe_after_s };
+            let longer = if is_in_doubt {
+                guess.probe_after_s + 1
+            } else {
+                2 * guess.probe_after_s
+            };
             guess.probe_after_s = longer.min(MAX_PROBE_AFTER_S);
             guess.probe_at_s = seconds(now).saturating_add(guess.probe_after_s.into());
             return;
         }
-        let needed = if is_in_doubt { LOSSES_BEFORE_TEST_IN_DOUBT } else { LOSSES_BEFORE_TEST };
+        let needed = if is_in_doubt {
+            LOSSES_BEFORE_TEST_IN_DOUBT
+        } else {
+            LOSSES_BEFORE_TEST
+        };
         let evidence = &mut self.evidence;
         (evidence.bytes, evidence.is_lone) = (bytes, reports == 1);
         evidence.losses = evidence.losses.saturating_add(1);
@@ -108,7 +120,8 @@ impl Path {
                 self.doubt(now);
             }
             self.evidence = Evidence::default();
-        } else if self.evidence.losses >= LOSSES_BEFORE_TEST && usize::from(bytes) <= MIN_PATH_BYTES {
+        } else if self.evidence.losses >= LOSSES_BEFORE_TEST && usize::from(bytes) <= MIN_PATH_BYTES
+        {
             self.test_passed(now);
         }
     }
@@ -129,12 +142,33 @@ impl Path {
     }
 
     fn test_passed(&mut self, now: Duration) {
-        let Evidence { bytes, is_lone, tests, lone_tests, .. } = self.evidence;
-        let (tests, lone_tests) =
-            (tests.saturating_add(1), if is_lone { lone_tests.saturating_add(1) } else { 0 });
-        self.evidence = Evidence { bytes, is_lone, tests, lone_tests, ..Evidence::default() };
+        let Evidence {
+            bytes,
+            is_lone,
+            tests,
+            lone_tests,
+            ..
+        } = self.evidence;
+        let (tests, lone_tests) = (
+            tests.saturating_add(1),
+            if is_lone {
+                lone_tests.saturating_add(1)
+            } else {
+                0
+            },
+        );
+        self.evidence = Evidence {
+            bytes,
+            is_lone,
+            tests,
+            lone_tests,
+            ..Evidence::default()
+        };
         if tests >= TESTS_BEFORE_NARROWING {
-            let limit = self.guess.map_or(u16::MAX, |guess| guess.limit).min(bytes / 2);
+            let limit = self
+                .guess
+                .map_or(u16::MAX, |guess| guess.limit)
+                .min(bytes / 2);
             self.guess = Some(Guess {
                 limit: limit.max(MIN_PATH_BYTES as u16),
                 too_long: bytes,

@@ -33,7 +33,10 @@ impl RoundTrip {
         // One ack that sat out a failover must not slow a vehicle's retries for minutes afterwards.
         let took_us = took.min(2 * self.timeout()).as_micros().max(1) as u32;
         if self.mean_us == 0 {
-            *self = Self { mean_us: took_us, deviation_us: took_us / 2 };
+            *self = Self {
+                mean_us: took_us,
+                deviation_us: took_us / 2,
+            };
         } else {
             self.deviation_us = (3 * self.deviation_us + self.mean_us.abs_diff(took_us)) / 4;
             self.mean_us = (7 * self.mean_us + took_us) / 8;

@@ -4,9 +4,9 @@ use core::{ops::Range, time::Duration};
 
 use rand::CryptoRng;
 use wire::{
-    BadExtras, Buffer, Credentials, Datagram, Expected, Extra, ExtrasBuf, Header, Initiator, KeyId, Outcome,
-    PACKET_OVERHEAD_BYTES, PacketWriter, Position, PrivateKey, SealedAck, SealedWelcome, Secret, SessionId,
-    SignedHandshakeKey, Tag, Welcome,
+    BadExtras, Buffer, Credentials, Datagram, Expected, Extra, ExtrasBuf, Header, Initiator, KeyId,
+    Outcome, PACKET_OVERHEAD_BYTES, PacketWriter, Position, PrivateKey, SealedAck, SealedWelcome,
+    Secret, SessionId, SignedHandshakeKey, Tag, Welcome,
 };
 
 use crate::{
@@ -64,7 +64,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// Sends nothing until there is a report, or [`connect`](Self::connect) is called.
     pub fn new(credentials: Credentials<K>, outbox: O) -> Self {
         let mut vehicle = Self {
-            sent_end: outbox.position().map_or(0, |position| position.next + outbox.len() as u64),
+            sent_end: outbox
+                .position()
+                .map_or(0, |position| position.next + outbox.len() as u64),
             hole: NO_HOLE,
             outbox,
             stage: Stage::Closed,
@@ -120,7 +122,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
 
     /// Puts `extras` in every packet that has room for them, until they are replaced. They are not saved or
     /// acknowledged. No ack is longer than its packet, so they also make room for those of an ack.
-    pub fn set_extras<'a>(&mut self, extras: impl IntoIterator<Item = Extra<'a>>) -> Result<(), BadExtras> {
+    pub fn set_extras<'a>(
+        &mut self,
+        extras: impl IntoIterator<Item = Extra<'a>>,
+    ) -> Result<(), BadExtras> {
         self.extras = kept(ExtrasBuf::new(extras)?);
         Ok(())
     }
@@ -157,14 +162,29 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
 
     /// The packets whose acks it can still open, oldest first. Also for test rigs.
     pub fn remembered(&self) -> impl Iterator<Item = (Header, Expected)> {
-        let header =
-            |packet: &Packet| Some(self.keys.as_ref()?.header(packet.epoch, packet.expected.packet_number));
-        self.flight.remembered().iter().filter_map(move |packet| Some((header(packet)?, packet.expected)))
+        let header = |packet: &Packet| {
+            Some(
+                self.keys
+                    .as_ref()?
+                    .header(packet.epoch, packet.expected.packet_number),
+            )
+        };
+        self.flight
+            .remembered()
+            .iter()
+            .filter_map(move |packet| Some((header(packet)?, packet.expected)))
     }
 
     /// When `poll_transmit` may next have something. `None` while there is nothing to do.
     pub fn next_deadline(&self) -> Option<Duration> {
-        [self.handshakes.due_at(), self.flight.timeout_at(), self.packet_due_at()].into_iter().flatten().min()
+        [
+            self.handshakes.due_at(),
+            self.flight.timeout_at(),
+            self.packet_due_at(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Writes the next datagram that is due into `out`.
@@ -181,8 +201,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 Initiator::new(&self.credentials, &key, ephemeral).ok()
             };
             let round_trip = self.flight.round_trip();
-            let len = self.handshakes.poll_hello(initiate, round_trip, now, rng, out)?;
-            Some(Transmit { len, sent: Sent::Hello })
+            let len = self
+                .handshakes
+                .poll_hello(initiate, round_trip, now, rng, out)?;
+            Some(Transmit {
+                len,
+                sent: Sent::Hello,
+            })
         })
     }
 
@@ -198,7 +223,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             Ok(Datagram::Expired { echo, key }) => self.on_hint(echo, key, now, rng),
             Ok(Datagram::Welcome(welcome)) => self.on_welcome(&welcome, now, rng),
             Ok(Datagram::NewKey { echo, key }) => self.on_new_key(echo, key, now)?,
-            Ok(Datagram::Cookie { echo, cookie }) if self.handshakes.on_cookie(echo, cookie, now) => {
+            Ok(Datagram::Cookie { echo, cookie })
+                if self.handshakes.on_cookie(echo, cookie, now) =>
+            {
                 Event::Deferred
             }
             Ok(_) => Event::Ignored(Ignored::Unexpected),
@@ -215,7 +242,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// The reports that are neither acknowledged nor in flight, and may be sent.
     fn unsent(&self) -> Range<u64> {
         let held = self.held();
-        let first = self.flight.resume_at().map_or(held.start, |first| first.max(held.start));
+        let first = self
+            .flight
+            .resume_at()
+            .map_or(held.start, |first| first.max(held.start));
         let keys = self.keys.as_ref().filter(|_| self.stage == Stage::Open);
         first..keys.map_or(first, |keys| held.end.min(keys.seq_limit()).min(self.hole))
     }
@@ -224,25 +254,39 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// they end, so each report is usually hashed just once. `None` if there is a hole on the way.
     fn position_at(&self, next: u64) -> Option<Position> {
         let front = self.outbox.position().unwrap_or_default();
-        let known = self.flight.last_end_within(front.next + 1..=next).unwrap_or(front);
-        let after =
-            |at: Position, seq| self.outbox.with_report((seq - front.next) as usize, |it| at.after(it));
+        let known = self
+            .flight
+            .last_end_within(front.next + 1..=next)
+            .unwrap_or(front);
+        let after = |at: Position, seq| {
+            self.outbox
+                .with_report((seq - front.next) as usize, |it| at.after(it))
+        };
         (known.next..next).try_fold(known, after)
     }
 
     fn packet_due_at(&self) -> Option<Duration> {
-        let is_wanted =
-            if self.stage == Stage::Opening { self.flight.is_empty() } else { !self.unsent().is_empty() };
+        let is_wanted = if self.stage == Stage::Opening {
+            self.flight.is_empty()
+        } else {
+            !self.unsent().is_empty()
+        };
         self.flight.room_at().filter(|_| is_wanted)
     }
 
     #[inline(never)] // Firmware's stack is deepest while the caller checks a signature.
-    fn poll_packet(&mut self, now: Duration, rng: &mut impl CryptoRng, out: &mut Buffer) -> Option<Transmit> {
+    fn poll_packet(
+        &mut self,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+        out: &mut Buffer,
+    ) -> Option<Transmit> {
         self.packet_due_at().filter(|at| *at <= now)?;
         let (front, unsent) = (self.held().start, self.unsent());
-        let (Some(header), Some(mut end)) =
-            (self.keys.as_mut()?.next_header(now), self.position_at(unsent.start))
-        else {
+        let (Some(header), Some(mut end)) = (
+            self.keys.as_mut()?.next_header(now),
+            self.position_at(unsent.start),
+        ) else {
             self.close(now);
             return None;
         };
@@ -250,15 +294,17 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let (limit, must_be_short) = (self.flight.path.limit(now), self.flight.path.is_testing());
         let mut writer = PacketWriter::new(out, unsent.start).within(limit);
         let mut add = |report: &[u8]| {
-            let fits =
-                !(must_be_short && PACKET_OVERHEAD_BYTES + report.len() > limit) && writer.push(report);
+            let fits = !(must_be_short && PACKET_OVERHEAD_BYTES + report.len() > limit)
+                && writer.push(report);
             fits.then(|| end = end.after(report)).is_some()
         };
         let fits = |seq: &u64| {
-            self.outbox.with_report((seq - front) as usize, &mut add).unwrap_or_else(|| {
-                self.hole = *seq;
-                false
-            })
+            self.outbox
+                .with_report((seq - front) as usize, &mut add)
+                .unwrap_or_else(|| {
+                    self.hole = *seq;
+                    false
+                })
         };
         let reports = unsent.clone().take_while(fits).count() as u8;
         if self.hole == unsent.start && self.stage == Stage::Open {
@@ -270,16 +316,37 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         }
         let keys = self.keys.as_ref()?;
         if self.stage == Stage::Opening && self.supports != 0 {
-            writer.attach(&ExtrasBuf::new([Extra::supports(&self.supports.to_be_bytes())]).ok()?.iter());
+            writer.attach(
+                &ExtrasBuf::new([Extra::supports(&self.supports.to_be_bytes())])
+                    .ok()?
+                    .iter(),
+            );
         } else if let Some(extras) = &self.extras {
             writer.attach(&extras.iter());
         }
-        let (len, tag) = writer.seal(header, unsent.start < self.sent_end, &keys.packet_key(header.epoch));
+        let (len, tag) = writer.seal(
+            header,
+            unsent.start < self.sent_end,
+            &keys.packet_key(header.epoch),
+        );
 
-        let expected = Expected { packet_number: header.packet_number, reports, end };
-        let (epoch, echo, bytes, leads) = (header.epoch, tag.short(), len as u16, unsent.start == front);
+        let expected = Expected {
+            packet_number: header.packet_number,
+            reports,
+            end,
+        };
+        let (epoch, echo, bytes, leads) =
+            (header.epoch, tag.short(), len as u16, unsent.start == front);
         self.flight.sent(
-            Packet { epoch, expected, echo, bytes, sent_at: now, leads, was_refused: false },
+            Packet {
+                epoch,
+                expected,
+                echo,
+                bytes,
+                sent_at: now,
+                leads,
+                was_refused: false,
+            },
             end.next < unsent.end,
             rng,
         );
@@ -287,7 +354,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if self.stage == Stage::Open && keys.wants_renewal(end.next, now) {
             self.handshakes.request(now);
         }
-        Some(Transmit { len, sent: Sent::Packet { header, expected } })
+        Some(Transmit {
+            len,
+            sent: Sent::Packet { header, expected },
+        })
     }
 
     #[inline(never)] // As for `poll_packet`.
@@ -298,11 +368,18 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         rng: &mut impl CryptoRng,
     ) -> Result<Event, O::Error> {
         let unreadable = Ok(Event::Ignored(Ignored::Unreadable));
-        let Some(keys) = &mut self.keys else { return unreadable };
+        let Some(keys) = &mut self.keys else {
+            return unreadable;
+        };
         let open = |packet: &Packet| {
             let header = keys.header(packet.epoch, packet.expected.packet_number);
-            let key = sealed.may_answer(header.packet_number).then(|| keys.ack_key(&header))??;
-            Some((sealed.open_with_extras(&key, &packet.expected).ok()?, header))
+            let key = sealed
+                .may_answer(header.packet_number)
+                .then(|| keys.ack_key(&header))??;
+            Some((
+                sealed.open_with_extras(&key, &packet.expected).ok()?,
+                header,
+            ))
         };
         let Some((((ack, extras), answers), answered)) = self.flight.answered(open, now) else {
             return unreadable;
@@ -311,7 +388,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         if let Some(clock) = ack.clock {
             keys.advance(clock, now);
         }
-        let was_early = ack.clock.is_some_and(|clock| clock.is_before(answers.epoch));
+        let was_early = ack
+            .clock
+            .is_some_and(|clock| clock.is_before(answers.epoch));
         let (is_outrun, has_moved_on) = (keys.is_outrun(), keys.epoch(now) != answers.epoch);
 
         let (front, outcome) = (self.held().start, ack.outcome);
@@ -357,7 +436,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         match (self.release_up_to(position)?, self.stage) {
             (Some(released), _) => acked.released = released,
             (None, Stage::Opening) => {
-                acked.renumbered = self.outbox.position().map(|from| Renumbered { from, to: position });
+                acked.renumbered = self
+                    .outbox
+                    .position()
+                    .map(|from| Renumbered { from, to: position });
                 self.outbox.number_from(position)?;
                 acked.released = position.next..position.next;
             }
@@ -383,7 +465,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             if self.hole <= position.next {
                 self.hole = NO_HOLE; // Now that it is at the front, it is read again.
             }
-            self.flight.saved(position.next, !acked.released.is_empty(), now, rng);
+            self.flight
+                .saved(position.next, !acked.released.is_empty(), now, rng);
         }
         Ok(())
     }
@@ -394,16 +477,21 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// No hash can be taken across a hole. An opening position beyond one is believed by its count, which is
     /// wrong only if the storage was also rolled back or cloned. To doubt it would save every report twice.
     fn release_up_to(&mut self, position: Position) -> Result<Option<Range<u64>>, O::Error> {
-        let Some(front) = self.outbox.position() else { return Ok(None) };
-        let is_countable =
-            self.stage == Stage::Opening && position.next <= front.next + self.outbox.countable() as u64;
+        let Some(front) = self.outbox.position() else {
+            return Ok(None);
+        };
+        let is_countable = self.stage == Stage::Opening
+            && position.next <= front.next + self.outbox.countable() as u64;
         if !(front.next..=self.sent_end).contains(&position.next)
-            || !self.position_at(position.next).map_or(is_countable, |own| own == position)
+            || !self
+                .position_at(position.next)
+                .map_or(is_countable, |own| own == position)
         {
             return Ok(None);
         }
         if position != front {
-            self.outbox.release((position.next - front.next) as usize, position)?;
+            self.outbox
+                .release((position.next - front.next) as usize, position)?;
             self.handshakes.reports_saved();
         }
         Ok(Some(front.next..position.next))
@@ -412,7 +500,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// A hint is not authenticated, so the ticket is kept, and retries go on under it.
     fn on_hint(&mut self, echo: u64, key: KeyId, now: Duration, rng: &mut impl CryptoRng) -> Event {
         // A server that has yet to hear of the ticket's series cannot open it either.
-        let is_informed = self.keys.as_ref().is_some_and(|keys| !keys.handshake_key().is_after(key));
+        let is_informed = self
+            .keys
+            .as_ref()
+            .is_some_and(|keys| !keys.handshake_key().is_after(key));
         let Some(packet_number) = self.flight.find(echo).filter(|_| is_informed) else {
             return Event::Ignored(Ignored::Unexpected);
         };
@@ -423,17 +514,30 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     #[inline(never)] // As for `poll_packet`.
-    fn on_welcome(&mut self, sealed: &SealedWelcome<'_>, now: Duration, rng: &mut impl CryptoRng) -> Event {
-        let Some(initiator) = self.handshakes.initiator() else { return Event::Ignored(Ignored::Unexpected) };
+    fn on_welcome(
+        &mut self,
+        sealed: &SealedWelcome<'_>,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> Event {
+        let Some(initiator) = self.handshakes.initiator() else {
+            return Event::Ignored(Ignored::Unexpected);
+        };
         let key = initiator.hello.key;
         match initiator.open(sealed, &self.credentials.private_key) {
             Ok(Welcome::Granted(grant)) => {
                 self.handshakes.succeeded(now, rng);
-                let is_as_expected =
-                    self.outbox.position() == Some(grant.position) && self.hole != grant.position.next;
-                self.stage = if is_as_expected && self.supports == 0 { Stage::Open } else { Stage::Opening };
+                let is_as_expected = self.outbox.position() == Some(grant.position)
+                    && self.hole != grant.position.next;
+                self.stage = if is_as_expected && self.supports == 0 {
+                    Stage::Open
+                } else {
+                    Stage::Opening
+                };
                 self.flight.restart();
-                Event::Welcomed { epoch: self.keys.insert(Keys::new(grant, key, now, rng)).epoch(now) }
+                Event::Welcomed {
+                    epoch: self.keys.insert(Keys::new(grant, key, now, rng)).epoch(now),
+                }
             }
             Ok(Welcome::Busy { retry_ms, .. }) => {
                 self.handshakes.refused(retry_ms, now, rng);
@@ -448,12 +552,20 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     /// The echo comes first, so that nobody off the path can have a key saved, or even a signature checked.
-    fn on_new_key(&mut self, echo: Tag, key: SignedHandshakeKey, now: Duration) -> Result<Event, O::Error> {
+    fn on_new_key(
+        &mut self,
+        echo: Tag,
+        key: SignedHandshakeKey,
+        now: Duration,
+    ) -> Result<Event, O::Error> {
         let answers = |it: &Initiator| it.hello.tag() == echo && key.id().is_after(it.hello.key);
         if !self.handshakes.initiator().is_some_and(answers) {
             return Ok(Event::Ignored(Ignored::Unexpected));
         }
-        if key.verify_after(&Self::handshake_key(&self.credentials, &self.outbox)).is_err() {
+        if key
+            .verify_after(&Self::handshake_key(&self.credentials, &self.outbox))
+            .is_err()
+        {
             return Ok(Event::Ignored(Ignored::Unreadable));
         }
         self.outbox.save_handshake_key(key)?;
@@ -466,9 +578,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let enrolled = credentials.handshake_key;
         let is_better = |saved: &SignedHandshakeKey| {
             // The keys that led to a root further on were checked as they came, and are not kept.
-            let is_further_on = saved.id().root_number() > enrolled.id().root_number().saturating_add(1);
-            let signed =
-                if is_further_on { saved.verify(&saved.root) } else { saved.verify_after(&enrolled) };
+            let is_further_on =
+                saved.id().root_number() > enrolled.id().root_number().saturating_add(1);
+            let signed = if is_further_on {
+                saved.verify(&saved.root)
+            } else {
+                saved.verify_after(&enrolled)
+            };
             saved.id().is_after(enrolled.id()) && signed.is_ok()
         };
         outbox.handshake_key().filter(is_better).unwrap_or(enrolled)
@@ -484,7 +600,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     fn revoke(&mut self, now: Duration, rng: &mut impl CryptoRng) {
         (self.stage, self.keys) = (Stage::Revoked, None);
         (self.flight, self.handshakes) = (Flight::new(), Handshakes::new());
-        self.handshakes.request(now + REVOKED_RETRY + up_to(REVOKED_RETRY / 4, rng));
+        self.handshakes
+            .request(now + REVOKED_RETRY + up_to(REVOKED_RETRY / 4, rng));
     }
 }
 

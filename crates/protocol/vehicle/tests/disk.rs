@@ -11,7 +11,9 @@ fn key() -> SignedHandshakeKey {
 }
 
 fn owner() -> VehicleCertificate {
-    RootKey::from_seed(&[1; 32]).enroll(SessionId(7), Secret::new([3; _]), key()).certificate
+    RootKey::from_seed(&[1; 32])
+        .enroll(SessionId(7), Secret::new([3; _]), key())
+        .certificate
 }
 
 fn open(directory: impl AsRef<Path>, capacity: usize) -> Result<DiskOutbox, OpenError> {
@@ -27,7 +29,9 @@ fn reports<const N: usize>(numbers: [u8; N]) -> Vec<Option<Vec<u8>>> {
 }
 
 fn contents(outbox: &DiskOutbox) -> Vec<Option<Vec<u8>>> {
-    (0..outbox.len()).map(|index| outbox.with_report(index, <[u8]>::to_vec)).collect()
+    (0..outbox.len())
+        .map(|index| outbox.with_report(index, <[u8]>::to_vec))
+        .collect()
 }
 
 fn file_in(directory: &Path) -> Vec<u8> {
@@ -53,7 +57,9 @@ fn files() -> [Vec<u8>; 3] {
 }
 
 fn changed(before: &[u8], after: &[u8]) -> Vec<usize> {
-    (0..after.len()).filter(|at| before[*at] != after[*at]).collect()
+    (0..after.len())
+        .filter(|at| before[*at] != after[*at])
+        .collect()
 }
 
 #[test]
@@ -73,7 +79,10 @@ fn reports_position_and_handshake_key_outlive_the_process() {
 
     let outbox = open(&directory, 10).unwrap();
     assert_eq!(contents(&outbox), reports([1, 2, 3]));
-    assert_eq!((outbox.position(), outbox.handshake_key()), (Some(position), Some(key())));
+    assert_eq!(
+        (outbox.position(), outbox.handshake_key()),
+        (Some(position), Some(key()))
+    );
 }
 
 #[test]
@@ -83,7 +92,10 @@ fn a_push_torn_at_any_byte_from_either_end_loses_no_earlier_report() {
         for torn in [[&after[..at], &before[at..]], [&before[..at], &after[at..]]] {
             let outbox = boot(&torn.concat()).unwrap();
             let found = contents(&outbox);
-            assert_eq!((&found[..2], outbox.position()), (&reports([1, 2])[..], Some(Position::default())));
+            assert_eq!(
+                (&found[..2], outbox.position()),
+                (&reports([1, 2])[..], Some(Position::default()))
+            );
             assert!([&[][..], &[None], &reports([3])].contains(&&found[2..]));
         }
     }
@@ -96,9 +108,15 @@ fn a_flipped_bit_in_any_record_costs_nothing_and_is_made_known() {
         let mut file = file.clone();
         file[at] ^= 1 << (at % 8);
         let outbox = boot(&file).unwrap();
-        assert_eq!((contents(&outbox), outbox.position()), (reports([1, 2, 3]), Some(Position::default())));
+        assert_eq!(
+            (contents(&outbox), outbox.position()),
+            (reports([1, 2, 3]), Some(Position::default()))
+        );
         // Nothing needs the empty body of the record that begins a sector.
-        assert!(outbox.damage().corrected_reads > 0 || (12..20).contains(&(at % (16 << 10))), "{at}");
+        assert!(
+            outbox.damage().corrected_reads > 0 || (12..20).contains(&(at % (16 << 10))),
+            "{at}"
+        );
     }
 }
 
@@ -111,8 +129,16 @@ fn worse_damage_leaves_a_hole_that_is_counted() {
         let mut outbox = boot(&file).unwrap();
         assert_eq!(contents(&outbox), [Some(report(1)), None, Some(report(3))]);
 
-        outbox.release(1, Position::default().after(&report(1))).unwrap();
-        assert_eq!((outbox.discard_holes().unwrap(), outbox.damage().lost_reports), (1, 1));
+        outbox
+            .release(1, Position::default().after(&report(1)))
+            .unwrap();
+        assert_eq!(
+            (
+                outbox.discard_holes().unwrap(),
+                outbox.damage().lost_reports
+            ),
+            (1, 1)
+        );
         assert_eq!(contents(&outbox), reports([3]));
     }
 }
@@ -125,7 +151,10 @@ fn a_full_outbox_says_so_and_drops_nothing() {
 
     assert!(matches!(outbox.push(&report(2)), Err(PushError::Full)));
     outbox.release(1, Position::default()).unwrap();
-    assert!(matches!(outbox.push(&[0; 1025]), Err(PushError::Length(1025))));
+    assert!(matches!(
+        outbox.push(&[0; 1025]),
+        Err(PushError::Length(1025))
+    ));
     outbox.push(&report(3)).unwrap();
     assert_eq!(contents(&outbox), reports([1, 3]));
 }
@@ -137,7 +166,15 @@ fn the_file_holds_its_capacity_and_does_not_grow_with_the_reports_that_have_pass
     (0..29).for_each(|_| outbox.push(&[0; 1024]).unwrap());
     for number in 1..=2000_u32 {
         outbox.push(&[number as u8; 1024]).unwrap();
-        outbox.release(1, Position { next: number.into(), hash: [0; 16] }).unwrap();
+        outbox
+            .release(
+                1,
+                Position {
+                    next: number.into(),
+                    hash: [0; 16],
+                },
+            )
+            .unwrap();
     }
     drop(outbox);
 
@@ -146,7 +183,10 @@ fn the_file_holds_its_capacity_and_does_not_grow_with_the_reports_that_have_pass
     // A reboot may undo the last releases, with their position.
     let outbox = boot(&file).unwrap();
     assert_eq!(outbox.position().unwrap().next + outbox.len() as u64, 2029);
-    assert_eq!(contents(&outbox).pop(), Some(Some(vec![2000_u32 as u8; 1024])));
+    assert_eq!(
+        contents(&outbox).pop(),
+        Some(Some(vec![2000_u32 as u8; 1024]))
+    );
 }
 
 #[test]
@@ -157,7 +197,23 @@ fn a_second_process_another_session_and_an_old_version_are_refused() {
     assert!(matches!(open(&directory, 1), Err(OpenError::InUse(_))));
     drop(first);
 
-    let stranger = DiskOutbox::open(&directory, &VehicleCertificate { session: SessionId(8), ..owner() }, 1);
-    assert!(matches!(stranger, Err(OpenError::Refused(_, FlashError::OtherSession(SessionId(7))))));
-    assert!(matches!(boot(b"wrenfield outbox\x02"), Err(OpenError::Refused(_, FlashError::UnknownFormat))));
+    let stranger = DiskOutbox::open(
+        &directory,
+        &VehicleCertificate {
+            session: SessionId(8),
+            ..owner()
+        },
+        1,
+    );
+    assert!(matches!(
+        stranger,
+        Err(OpenError::Refused(
+            _,
+            FlashError::OtherSession(SessionId(7))
+        ))
+    ));
+    assert!(matches!(
+        boot(b"wrenfield outbox\x02"),
+        Err(OpenError::Refused(_, FlashError::UnknownFormat))
+    ));
 }

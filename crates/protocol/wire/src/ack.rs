@@ -13,8 +13,8 @@ use core::ops::Range;
 use arrayvec::ArrayVec;
 
 use crate::{
-    Clock, Extras, ExtrasBuf, Kind, MIN_PATH_BYTES, Malformed, Position, Reply, Secret, ShardId, Tag,
-    Unreadable, datagram::SHORT_ACK, reader::Reader,
+    Clock, Extras, ExtrasBuf, Kind, MIN_PATH_BYTES, Malformed, Position, Reply, Secret, ShardId,
+    Tag, Unreadable, datagram::SHORT_ACK, reader::Reader,
 };
 
 /// The length of nearly every ack.
@@ -27,7 +27,10 @@ const SHORT_HEADER_BYTES: usize = 1 + AckNonce::BYTES;
 const LONG_HEADER_BYTES: usize = 1 + 2 + AckNonce::BYTES;
 const PACKET_NUMBER_MASK: u8 = !SHORT_ACK;
 /// How an outcome is read that was defined after the firmware shipped.
-const UNKNOWN_OUTCOME: Outcome = Outcome::Busy { retry_ms: 1_000, reason: BusyReason::Unavailable };
+const UNKNOWN_OUTCOME: Outcome = Outcome::Busy {
+    retry_ms: 1_000,
+    reason: BusyReason::Unavailable,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
@@ -93,7 +96,10 @@ pub struct Expected {
 
 impl Expected {
     pub fn span(&self) -> Span {
-        Span { first: self.end.next - u64::from(self.reports), count: self.reports }
+        Span {
+            first: self.end.next - u64::from(self.reports),
+            count: self.reports,
+        }
     }
 }
 
@@ -126,13 +132,22 @@ impl AckNonce {
     }
 
     fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { shard: ShardId(fields.u16()?), grant: fields.u32()?, counter: fields.u24()? })
+        Ok(Self {
+            shard: ShardId(fields.u16()?),
+            grant: fields.u32()?,
+            counter: fields.u24()?,
+        })
     }
 }
 
 /// The associated data of a short ack: its header, and all that it does not send.
 fn implied(header: &[u8], packet_number: u16, end: Position) -> ArrayVec<u8, 40> {
-    header.iter().copied().chain(packet_number.to_be_bytes()).chain(end.to_bytes()).collect()
+    header
+        .iter()
+        .copied()
+        .chain(packet_number.to_be_bytes())
+        .chain(end.to_bytes())
+        .collect()
 }
 
 impl Ack {
@@ -146,9 +161,18 @@ impl Ack {
     ///
     /// # Panics
     /// If they make it longer than a hello.
-    pub fn seal_with(&self, extras: &Extras<'_>, reports: u8, key: &Secret, nonce: AckNonce) -> Reply {
+    pub fn seal_with(
+        &self,
+        extras: &Extras<'_>,
+        reports: u8,
+        key: &Secret,
+        nonce: AckNonce,
+    ) -> Reply {
         let short = match self.outcome {
-            Outcome::Saved { position, saved_now } if saved_now == reports && reports > 0 => Some(position),
+            Outcome::Saved {
+                position,
+                saved_now,
+            } if saved_now == reports && reports > 0 => Some(position),
             _ => None,
         };
         let mut reply = match short {
@@ -166,7 +190,11 @@ impl Ack {
         }
         let (header, body) = reply.0.split_at_mut(header_bytes);
         let tag = match short {
-            Some(end) => key.seal(nonce.padded(), &implied(header, self.packet_number, end), body),
+            Some(end) => key.seal(
+                nonce.padded(),
+                &implied(header, self.packet_number, end),
+                body,
+            ),
             None => key.seal(nonce.padded(), header, body),
         };
         reply.and(&tag.0)
@@ -176,12 +204,19 @@ impl Ack {
 impl Outcome {
     /// The committed position that it carries, if any.
     pub fn position(self) -> Option<Position> {
-        if let Self::Saved { position, .. } = self { Some(position) } else { None }
+        if let Self::Saved { position, .. } = self {
+            Some(position)
+        } else {
+            None
+        }
     }
 
     pub(crate) fn write(self, out: &mut Reply) {
         match self {
-            Self::Saved { position, saved_now } => {
+            Self::Saved {
+                position,
+                saved_now,
+            } => {
                 out.put(&[1]);
                 out.put(&position.to_bytes());
                 out.put(&[saved_now]);
@@ -199,7 +234,10 @@ impl Outcome {
 
     pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
         Ok(match fields.u8()? {
-            1 => Self::Saved { position: Position::read(fields)?, saved_now: fields.u8()? },
+            1 => Self::Saved {
+                position: Position::read(fields)?,
+                saved_now: fields.u8()?,
+            },
             2 => Self::Gap,
             3 => Self::Busy {
                 retry_ms: fields.u16()?,
@@ -237,10 +275,18 @@ impl<'a> SealedAck<'a> {
         let packet_number = if is_short { None } else { Some(fields.u16()?) };
         let nonce = AckNonce::read(&mut fields)?;
         let (header, sealed) = bytes.split_at(bytes.len() - fields.0.len());
-        match sealed.len().checked_sub(Tag::BYTES + usize::from(!is_short)) {
+        match sealed
+            .len()
+            .checked_sub(Tag::BYTES + usize::from(!is_short))
+        {
             None => Err(Malformed::Truncated),
             Some(_) if bytes.len() > MIN_PATH_BYTES => Err(Malformed::Oversized),
-            Some(_) => Ok(Self { nonce, packet_number, header, sealed }),
+            Some(_) => Ok(Self {
+                nonce,
+                packet_number,
+                header,
+                sealed,
+            }),
         }
     }
 
@@ -262,7 +308,11 @@ impl<'a> SealedAck<'a> {
         key: &Secret,
         expected: &Expected,
     ) -> Result<(Ack, ExtrasBuf), Unreadable> {
-        let &Expected { packet_number, reports, end } = expected;
+        let &Expected {
+            packet_number,
+            reports,
+            end,
+        } = expected;
         if !self.may_answer(packet_number) {
             return Err(Unreadable::Forged);
         }
@@ -271,12 +321,33 @@ impl<'a> SealedAck<'a> {
             let mut fields = Reader(key.open(nonce, self.header, self.sealed, scratch)?);
             (Outcome::read(&mut fields)?, fields)
         } else {
-            let body = key.open(nonce, &implied(self.header, packet_number, end), self.sealed, scratch)?;
-            (Outcome::Saved { position: end, saved_now: reports }, Reader(body))
+            let body = key.open(
+                nonce,
+                &implied(self.header, packet_number, end),
+                self.sealed,
+                scratch,
+            )?;
+            (
+                Outcome::Saved {
+                    position: end,
+                    saved_now: reports,
+                },
+                Reader(body),
+            )
         };
-        let clock = rest.slice(Clock::BYTES).and_then(|clock| Clock::read(&mut Reader(clock))).ok();
+        let clock = rest
+            .slice(Clock::BYTES)
+            .and_then(|clock| Clock::read(&mut Reader(clock)))
+            .ok();
         // Anything beyond the extras is room for servers to say more to newer vehicles.
         let extras = clock.map(|_| Extras::read(&mut rest)).unwrap_or_default();
-        Ok((Ack { packet_number, outcome, clock }, ExtrasBuf::new(extras).map_err(|_| Malformed::Oversized)?))
+        Ok((
+            Ack {
+                packet_number,
+                outcome,
+                clock,
+            },
+            ExtrasBuf::new(extras).map_err(|_| Malformed::Oversized)?,
+        ))
     }
 }

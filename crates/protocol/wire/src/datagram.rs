@@ -54,13 +54,20 @@ impl<'a> Datagram<'a> {
         let datagram = match kind {
             Kind::Packet => return SealedPacket::parse(bytes).map(Self::Packet),
             Kind::Ack => return SealedAck::parse(bytes).map(Self::Ack),
-            Kind::Expired => Self::Expired { echo: fields.u64()?, key: KeyId::read(&mut fields)? },
+            Kind::Expired => Self::Expired {
+                echo: fields.u64()?,
+                key: KeyId::read(&mut fields)?,
+            },
             Kind::Hello => Self::Hello(Hello::read(&mut fields)?),
             Kind::Welcome => Self::Welcome(SealedWelcome::read(&mut fields)?),
-            Kind::Cookie => Self::Cookie { echo: Tag(fields.array()?), cookie: Cookie(fields.array()?) },
-            Kind::NewKey => {
-                Self::NewKey { echo: Tag(fields.array()?), key: SignedHandshakeKey::read(&mut fields)? }
-            }
+            Kind::Cookie => Self::Cookie {
+                echo: Tag(fields.array()?),
+                cookie: Cookie(fields.array()?),
+            },
+            Kind::NewKey => Self::NewKey {
+                echo: Tag(fields.array()?),
+                key: SignedHandshakeKey::read(&mut fields)?,
+            },
         };
         fields.finish().map(|()| datagram)
     }
@@ -86,10 +93,17 @@ impl Kind {
             SHORT_ACK.. => Ok(Self::Ack),
             PACKET.. => Ok(Self::Packet),
             _ if first >> 4 != VERSION => Err(Malformed::UnknownVersion),
-            _ => [Self::Ack, Self::Expired, Self::Hello, Self::Welcome, Self::Cookie, Self::NewKey]
-                .into_iter()
-                .find(|kind| kind.byte() == first)
-                .ok_or(Malformed::UnknownKind),
+            _ => [
+                Self::Ack,
+                Self::Expired,
+                Self::Hello,
+                Self::Welcome,
+                Self::Cookie,
+                Self::NewKey,
+            ]
+            .into_iter()
+            .find(|kind| kind.byte() == first)
+            .ok_or(Malformed::UnknownKind),
         }
     }
 
@@ -138,7 +152,9 @@ pub struct Reply(pub(crate) ArrayVec<u8, HELLO_BYTES>);
 
 impl Reply {
     pub fn expired(tag: Tag, key: KeyId) -> Self {
-        Self::of(Kind::Expired).and(&tag.short().to_be_bytes()).and(&key.to_bytes())
+        Self::of(Kind::Expired)
+            .and(&tag.short().to_be_bytes())
+            .and(&key.to_bytes())
     }
 
     pub fn cookie(echo: Tag, cookie: Cookie) -> Self {
@@ -154,7 +170,9 @@ impl Reply {
     }
 
     pub(crate) fn put(&mut self, field: &[u8]) {
-        self.0.try_extend_from_slice(field).expect("no reply is longer than a hello");
+        self.0
+            .try_extend_from_slice(field)
+            .expect("no reply is longer than a hello");
     }
 
     pub(crate) fn and(mut self, field: &[u8]) -> Self {

@@ -33,8 +33,12 @@ impl Epoch {
     /// derivation (the one-step KDF of NIST SP 800-56C) at a quarter of the cost of HMAC. Four bits of the
     /// step are enough, because a ticket does not outlive 16 of them.
     fn derive(self, ticket_secret: &Secret, label: &[u8]) -> Secret {
-        let hash = Sha256::new().chain_update(ticket_secret.expose()).chain_update(label);
-        let hash = hash.chain_update(self.period.to_be_bytes()).chain_update([self.step as u8 % 16]);
+        let hash = Sha256::new()
+            .chain_update(ticket_secret.expose())
+            .chain_update(label);
+        let hash = hash
+            .chain_update(self.period.to_be_bytes())
+            .chain_update([self.step as u8 % 16]);
         Secret::new(hash.finalize().into())
     }
 }
@@ -69,6 +73,10 @@ impl Clock {
     }
 
     pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { step: fields.u16()?, period: fields.u32()?, ends_in_ms: fields.u32()? })
+        Ok(Self {
+            step: fields.u16()?,
+            period: fields.u32()?,
+            ends_in_ms: fields.u32()?,
+        })
     }
 }

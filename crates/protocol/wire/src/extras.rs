@@ -30,7 +30,10 @@ impl<'a> Extra<'a> {
     /// A vehicle's declaration, as big-endian bits. It goes in the packet that commits a ticket and not in the
     /// hello, since only that packet is known to be fresh, and changes anything in the shard.
     pub fn supports(bits: &'a [u8; 2]) -> Self {
-        Self { kind: Self::SUPPORTS, value: bits }
+        Self {
+            kind: Self::SUPPORTS,
+            value: bits,
+        }
     }
 }
 
@@ -51,7 +54,9 @@ impl<'a> Extras<'a> {
     /// What they declare, or 0. A later vehicle may have more to declare after these two bytes.
     pub fn supports(&self) -> u16 {
         let declared = self.clone().find(|extra| extra.kind == Extra::SUPPORTS);
-        declared.and_then(|extra| extra.value.first_chunk()).map_or(0, |bits| u16::from_be_bytes(*bits))
+        declared
+            .and_then(|extra| extra.value.first_chunk())
+            .map_or(0, |bits| u16::from_be_bytes(*bits))
     }
 
     pub(crate) fn bytes(&self) -> &'a [u8] {
@@ -95,7 +100,12 @@ impl ExtrasBuf {
             if kind >= EXTRA || 2 + value.len() > bytes.remaining_capacity() {
                 return Err(BadExtras);
             }
-            bytes.extend([EXTRA + kind, value.len() as u8].iter().chain(value).copied());
+            bytes.extend(
+                [EXTRA + kind, value.len() as u8]
+                    .iter()
+                    .chain(value)
+                    .copied(),
+            );
         }
         Ok(Self(bytes))
     }

@@ -13,9 +13,9 @@ use core::fmt;
 use zeroize::Zeroizing;
 
 use crate::{
-    Buffer, BusyReason, Cookie, Credentials, Grant, Issuer, KeyId, Kind, MIN_PATH_BYTES, Malformed, Outcome,
-    PrivateKey, PublicKey, Reply, RootPublic, Secret, SessionId, SignedHandshakeKey, Tag, Unreadable,
-    VehicleCertificate, noise, reader::Reader,
+    Buffer, BusyReason, Cookie, Credentials, Grant, Issuer, KeyId, Kind, MIN_PATH_BYTES, Malformed,
+    Outcome, PrivateKey, PublicKey, Reply, RootPublic, Secret, SessionId, SignedHandshakeKey, Tag,
+    Unreadable, VehicleCertificate, noise, reader::Reader,
 };
 
 /// Longer than any reply to it, so a forged source address amplifies nothing.
@@ -40,18 +40,28 @@ pub struct Hello {
 
 impl Hello {
     pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { key: KeyId::read(fields)?, cookie: Cookie(fields.array()?), message: fields.array()? })
+        Ok(Self {
+            key: KeyId::read(fields)?,
+            cookie: Cookie(fields.array()?),
+            message: fields.array()?,
+        })
     }
 
     /// Returns the datagram's length.
     pub fn write(&self, out: &mut Buffer) -> usize {
-        let hello = Reply::of(Kind::Hello).and(&self.key.to_bytes()).and(&self.cookie.0).and(&self.message);
+        let hello = Reply::of(Kind::Hello)
+            .and(&self.key.to_bytes())
+            .and(&self.cookie.0)
+            .and(&self.message);
         out[..HELLO_BYTES].copy_from_slice(&hello);
         HELLO_BYTES
     }
 
     pub fn tag(&self) -> Tag {
-        Tag(*self.message.last_chunk().expect("the message ends in a tag"))
+        Tag(*self
+            .message
+            .last_chunk()
+            .expect("the message ends in a tag"))
     }
 
     /// Does all of a server's curve work. `signer` finds the key of an issuer that may enrol vehicles.
@@ -63,9 +73,16 @@ impl Hello {
         signer: impl FnOnce(Issuer) -> Option<RootPublic>,
         ephemeral: Secret,
     ) -> Result<Greeted, Unwelcome> {
-        let mut noise = noise::start(self.key, noise::Key::Private(handshake_key.clone()), ephemeral, None);
+        let mut noise = noise::start(
+            self.key,
+            noise::Key::Private(handshake_key.clone()),
+            ephemeral,
+            None,
+        );
         let mut claim = [0; CLAIM_BYTES];
-        noise.read_message(&self.message, &mut claim).map_err(|_| Unwelcome::Forged)?;
+        noise
+            .read_message(&self.message, &mut claim)
+            .map_err(|_| Unwelcome::Forged)?;
         let certificate = Self::certificate(&noise, &claim).ok_or(Unwelcome::Forged)?;
         // Before message 2, so that a stranger costs two curve operations less than a vehicle.
         signer(certificate.issuer)
@@ -73,8 +90,15 @@ impl Hello {
             .ok_or(Unwelcome::Stranger)?;
 
         let mut message = [0; MESSAGE_2_BYTES];
-        noise.write_message(&[], &mut message).map_err(|_| Unwelcome::Forged)?;
-        Ok(Greeted { key: self.key, certificate, message, transport: noise.get_ciphers().1 })
+        noise
+            .write_message(&[], &mut message)
+            .map_err(|_| Unwelcome::Forged)?;
+        Ok(Greeted {
+            key: self.key,
+            certificate,
+            message,
+            transport: noise.get_ciphers().1,
+        })
     }
 
     /// The certificate's key is not sent twice: it is the one that Noise has just authenticated.
@@ -122,14 +146,17 @@ impl Greeted {
         let body_at = reply.len();
         welcome.write(&mut reply);
         reply.put(&[0; WELCOME_BODY_BYTES + Tag::BYTES][reply.len() - body_at..]);
-        self.transport.encrypt_in_place(&mut reply.0[body_at..], WELCOME_BODY_BYTES);
+        self.transport
+            .encrypt_in_place(&mut reply.0[body_at..], WELCOME_BODY_BYTES);
         reply
     }
 }
 
 impl fmt::Debug for Greeted {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Greeted").field("session", &self.session()).finish_non_exhaustive()
+        f.debug_struct("Greeted")
+            .field("session", &self.session())
+            .finish_non_exhaustive()
     }
 }
 
@@ -181,13 +208,24 @@ impl<'a> SealedWelcome<'a> {
     pub(crate) fn read(fields: &mut Reader<'a>) -> Result<Self, Malformed> {
         let message = fields.slice(MESSAGE_2_BYTES)?;
         // A longer body is room for servers to say more to newer vehicles.
-        let length = fields.0.len().clamp(WELCOME_BODY_BYTES + Tag::BYTES, HELLO_BYTES - 1 - MESSAGE_2_BYTES);
-        Ok(Self { message, body: fields.slice(length)? })
+        let length = fields.0.len().clamp(
+            WELCOME_BODY_BYTES + Tag::BYTES,
+            HELLO_BYTES - 1 - MESSAGE_2_BYTES,
+        );
+        Ok(Self {
+            message,
+            body: fields.slice(length)?,
+        })
     }
 
     /// The server's ephemeral key. Two welcomes can share a key and nonce only if they share this.
     pub fn ephemeral(&self) -> PublicKey {
-        PublicKey(*self.message.first_chunk().expect("message 2 starts with a key"))
+        PublicKey(
+            *self
+                .message
+                .first_chunk()
+                .expect("message 2 starts with a key"),
+        )
     }
 }
 
@@ -209,15 +247,33 @@ impl Initiator {
     ) -> Result<Self, Unreadable> {
         let (key, public) = (handshake_key.id(), handshake_key.public);
         let own_public = credentials.private_key.public_key();
-        let own =
-            noise::Key::agreed(&credentials.private_key, own_public, &public).ok_or(Unreadable::Forged)?;
+        let own = noise::Key::agreed(&credentials.private_key, own_public, &public)
+            .ok_or(Unreadable::Forged)?;
         let mut noise = noise::start(key, own, ephemeral, Some(public));
 
-        let VehicleCertificate { session, issuer, signature, .. } = &credentials.certificate;
-        let claim = Reply::default().and(&session.0.to_be_bytes()).and(&issuer.0).and(signature);
+        let VehicleCertificate {
+            session,
+            issuer,
+            signature,
+            ..
+        } = &credentials.certificate;
+        let claim = Reply::default()
+            .and(&session.0.to_be_bytes())
+            .and(&issuer.0)
+            .and(signature);
         let mut message = [0; MESSAGE_1_BYTES];
-        noise.write_message(&claim, &mut message).map_err(|_| Unreadable::Forged)?;
-        Ok(Self { hello: Hello { key, cookie: Cookie::default(), message }, noise, own_public })
+        noise
+            .write_message(&claim, &mut message)
+            .map_err(|_| Unreadable::Forged)?;
+        Ok(Self {
+            hello: Hello {
+                key,
+                cookie: Cookie::default(),
+                message,
+            },
+            noise,
+            own_public,
+        })
     }
 
     /// Works on a copy of the handshake, so that no altered welcome can use it up. The caller must drop
@@ -230,10 +286,16 @@ impl Initiator {
         let own = noise::Key::agreed(private_key, self.own_public, &welcome.ephemeral());
         let mut noise = self.noise.clone();
         noise.set_s(own.ok_or(Unreadable::Forged)?);
-        noise.read_message(welcome.message, &mut []).map_err(|_| Unreadable::Forged)?;
+        noise
+            .read_message(welcome.message, &mut [])
+            .map_err(|_| Unreadable::Forged)?;
         let mut scratch = Zeroizing::new([0; HELLO_BYTES]);
         let body = &mut scratch[..welcome.body.len() - Tag::BYTES];
-        noise.get_ciphers().1.decrypt(welcome.body, body).map_err(|()| Unreadable::Forged)?;
+        noise
+            .get_ciphers()
+            .1
+            .decrypt(welcome.body, body)
+            .map_err(|()| Unreadable::Forged)?;
         Ok(Welcome::read(body)?)
     }
 }

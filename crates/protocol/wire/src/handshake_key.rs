@@ -36,7 +36,10 @@ impl KeyId {
 
     /// The same root's next, if it has any left.
     pub fn next(self, today: u32) -> Option<Self> {
-        let next = Self { series: self.series.checked_add(1)?, date: self.date.checked_add(1)?.max(today) };
+        let next = Self {
+            series: self.series.checked_add(1)?,
+            date: self.date.checked_add(1)?.max(today),
+        };
         (next.root_number() == self.root_number()).then_some(next)
     }
 
@@ -46,13 +49,20 @@ impl KeyId {
     }
 
     pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { series: fields.u16()?, date: fields.u32()? })
+        Ok(Self {
+            series: fields.u16()?,
+            date: fields.u32()?,
+        })
     }
 }
 
 /// The root's word that every server answers hellos with this key during this series.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(deny_unknown_fields))]
+#[cfg_attr(
+    feature = "std",
+    derive(serde::Serialize, serde::Deserialize),
+    serde(deny_unknown_fields)
+)]
 pub struct SignedHandshakeKey {
     /// These two are its [`KeyId`].
     pub series: u16,
@@ -69,16 +79,27 @@ impl SignedHandshakeKey {
     pub const BYTES: usize = KeyId::BYTES + 3 * 32 + 64;
 
     pub fn id(&self) -> KeyId {
-        KeyId { series: self.series, date: self.date }
+        KeyId {
+            series: self.series,
+            date: self.date,
+        }
     }
 
     pub fn verify(&self, root: &RootPublic) -> Result<(), Untrusted> {
-        if self.root == *root { root.verify(&self.claim(), &self.signature) } else { Err(Untrusted) }
+        if self.root == *root {
+            root.verify(&self.claim(), &self.signature)
+        } else {
+            Err(Untrusted)
+        }
     }
 
     /// Whether it is signed by the root of `trusted`, and names the same successor, or by that successor.
     pub fn verify_after(&self, trusted: &Self) -> Result<(), Untrusted> {
-        match self.id().root_number().checked_sub(trusted.id().root_number()) {
+        match self
+            .id()
+            .root_number()
+            .checked_sub(trusted.id().root_number())
+        {
             Some(0) if self.successor == trusted.successor => self.verify(&trusted.root),
             Some(1) => self.verify(&trusted.successor),
             _ => Err(Untrusted),
@@ -87,14 +108,25 @@ impl SignedHandshakeKey {
 
     /// The label keeps its signature from passing for one of another kind.
     pub(crate) fn claim(&self) -> ArrayVec<u8, 128> {
-        b"wrenfield 3 handshake key".iter().chain(&self.to_bytes()[..Self::BYTES - 64]).copied().collect()
+        b"wrenfield 3 handshake key"
+            .iter()
+            .chain(&self.to_bytes()[..Self::BYTES - 64])
+            .copied()
+            .collect()
     }
 
     /// As a new key datagram ends, and as a vehicle saves it.
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
-        let parts =
-            [&self.id().to_bytes()[..], &self.public.0, &self.root.0, &self.successor.0, &self.signature];
-        parts.into_iter().fold(Reply::default(), Reply::and)[..].try_into().expect("each has a fixed length")
+        let parts = [
+            &self.id().to_bytes()[..],
+            &self.public.0,
+            &self.root.0,
+            &self.successor.0,
+            &self.signature,
+        ];
+        parts.into_iter().fold(Reply::default(), Reply::and)[..]
+            .try_into()
+            .expect("each has a fixed length")
     }
 
     pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {

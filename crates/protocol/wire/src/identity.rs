@@ -9,17 +9,28 @@ use crate::{PrivateKey, Secret, SessionId, SignedHandshakeKey, crypto};
 
 /// The label keeps its signature from passing for one of another kind.
 pub(crate) fn vehicle_claim(session: SessionId, public: PublicKey) -> ArrayVec<u8, 64> {
-    b"wrenfield 3 vehicle".iter().copied().chain(session.0.to_be_bytes()).chain(public.0).collect()
+    b"wrenfield 3 vehicle"
+        .iter()
+        .copied()
+        .chain(session.0.to_be_bytes())
+        .chain(public.0)
+        .collect()
 }
 
 /// What vehicles and servers trust.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(transparent))]
+#[cfg_attr(
+    feature = "std",
+    derive(serde::Serialize, serde::Deserialize),
+    serde(transparent)
+)]
 pub struct RootPublic(#[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub [u8; 32]);
 
 impl RootPublic {
     pub(crate) fn verify(&self, claim: &[u8], signature: &[u8; 64]) -> Result<(), Untrusted> {
-        crypto::verify(&self.0, claim, signature).then_some(()).ok_or(Untrusted)
+        crypto::verify(&self.0, claim, signature)
+            .then_some(())
+            .ok_or(Untrusted)
     }
 
     pub fn issuer(&self) -> Issuer {
@@ -30,7 +41,11 @@ impl RootPublic {
 /// The first four bytes of the key that signed a certificate. Servers hold the keys that may sign, since
 /// a hello with a whole chain would not fit a narrow path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(transparent))]
+#[cfg_attr(
+    feature = "std",
+    derive(serde::Serialize, serde::Deserialize),
+    serde(transparent)
+)]
 pub struct Issuer(#[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub [u8; 4]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +54,11 @@ pub struct Untrusted;
 
 /// An X25519 public key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(transparent))]
+#[cfg_attr(
+    feature = "std",
+    derive(serde::Serialize, serde::Deserialize),
+    serde(transparent)
+)]
 pub struct PublicKey(#[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub [u8; 32]);
 
 impl PublicKey {
@@ -64,7 +83,11 @@ impl Fingerprint {
 
 /// The root's word that the holder of this key may write to this session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(deny_unknown_fields))]
+#[cfg_attr(
+    feature = "std",
+    derive(serde::Serialize, serde::Deserialize),
+    serde(deny_unknown_fields)
+)]
 pub struct VehicleCertificate {
     pub session: SessionId,
     pub public: PublicKey,
@@ -84,7 +107,11 @@ impl VehicleCertificate {
 /// A vehicle that made its own key pair gets a file with no private key. It reads that as
 /// `Credentials<Option<Secret>>`, and calls [`with_private_key`](Self::with_private_key).
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(deny_unknown_fields))]
+#[cfg_attr(
+    feature = "std",
+    derive(serde::Serialize, serde::Deserialize),
+    serde(deny_unknown_fields)
+)]
 pub struct Credentials<K = Secret> {
     pub version: CredentialsVersion,
     pub private_key: K,
@@ -95,8 +122,18 @@ pub struct Credentials<K = Secret> {
 
 impl<K> Credentials<K> {
     pub fn with_private_key<P: PrivateKey>(self, private_key: P) -> Credentials<P> {
-        let Self { version, private_key: _, certificate, handshake_key } = self;
-        Credentials { version, private_key, certificate, handshake_key }
+        let Self {
+            version,
+            private_key: _,
+            certificate,
+            handshake_key,
+        } = self;
+        Credentials {
+            version,
+            private_key,
+            certificate,
+            handshake_key,
+        }
     }
 
     /// Refuses what could never complete a handshake, and would otherwise look like being out of coverage.
@@ -104,8 +141,16 @@ impl<K> Credentials<K> {
     where
         K: PrivateKey,
     {
-        let Self { certificate, handshake_key: key, .. } = self;
-        let is_blank = |field: &&[u8]| [0, 0xff].iter().any(|blank| field.iter().all(|byte| byte == blank));
+        let Self {
+            certificate,
+            handshake_key: key,
+            ..
+        } = self;
+        let is_blank = |field: &&[u8]| {
+            [0, 0xff]
+                .iter()
+                .any(|blank| field.iter().all(|byte| byte == blank))
+        };
         let fields = [
             &certificate.public.0[..],
             &certificate.signature,
@@ -117,7 +162,9 @@ impl<K> Credentials<K> {
         if fields.iter().any(is_blank) {
             return Err(BadCredentials::Blank);
         }
-        (self.private_key.public_key() == certificate.public).then_some(()).ok_or(BadCredentials::OtherKey)
+        (self.private_key.public_key() == certificate.public)
+            .then_some(())
+            .ok_or(BadCredentials::OtherKey)
     }
 
     pub fn session(&self) -> SessionId {
@@ -157,7 +204,9 @@ impl TryFrom<u8> for CredentialsVersion {
     fn try_from(version: u8) -> Result<Self, String> {
         use crate::VERSION;
         (version == VERSION).then_some(Self).ok_or_else(|| {
-            format!("these credentials are of version {version}, and this program knows only {VERSION}")
+            format!(
+                "these credentials are of version {version}, and this program knows only {VERSION}"
+            )
         })
     }
 }

@@ -27,17 +27,21 @@ mod secret;
 mod session;
 mod ticket;
 
-pub use ack::{ACK_BYTES, Ack, AckNonce, BusyReason, Expected, LONG_ACK_BYTES, Outcome, SealedAck, Span};
+pub use ack::{
+    ACK_BYTES, Ack, AckNonce, BusyReason, Expected, LONG_ACK_BYTES, Outcome, SealedAck, Span,
+};
 pub use datagram::{Buffer, Cookie, Datagram, Kind, Malformed, Reply, Tag, VERSION};
 pub use epoch::{Clock, Epoch};
 pub use extras::{BadExtras, Extra, Extras, ExtrasBuf, MAX_EXTRAS_BYTES};
 pub use handshake::{Greeted, HELLO_BYTES, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
 pub use handshake_key::{KeyId, SignedHandshakeKey};
 pub use identity::{
-    BadCredentials, Credentials, CredentialsVersion, Fingerprint, Issuer, PublicKey, RootPublic, Untrusted,
-    VehicleCertificate,
+    BadCredentials, Credentials, CredentialsVersion, Fingerprint, Issuer, PublicKey, RootPublic,
+    Untrusted, VehicleCertificate,
 };
-pub use packet::{Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket, ShortSeq};
+pub use packet::{
+    Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket, ShortSeq,
+};
 pub use private_key::PrivateKey;
 #[cfg(feature = "std")]
 pub use root_key::{RootKey, Signature};

@@ -15,7 +15,15 @@ pub(crate) fn start(key: KeyId, own: Key, ephemeral: Secret, peer: Option<Public
     let mut prologue = *b"wrenfield 3??????";
     prologue[11..].copy_from_slice(&key.to_bytes());
     let (ephemeral, peer) = (Key::Private(ephemeral), peer.map(|peer| peer.0));
-    Handshake::new(patterns::noise_ik(), peer.is_some(), prologue, Some(own), Some(ephemeral), peer, None)
+    Handshake::new(
+        patterns::noise_ik(),
+        peer.is_some(),
+        prologue,
+        Some(own),
+        Some(ephemeral),
+        peer,
+        None,
+    )
 }
 
 /// The library's view of a key, so that every one that it holds is wiped on drop.
@@ -60,7 +68,9 @@ pub(crate) enum Key {
 impl Key {
     pub fn agreed(own: &impl PrivateKey, public: PublicKey, peer: &PublicKey) -> Option<Self> {
         // Zeros come from a point of low order, which a secure element may not refuse.
-        let shared = own.agree(peer).filter(|shared| *shared != Secret::new([0; 32]))?;
+        let shared = own
+            .agree(peer)
+            .filter(|shared| *shared != Secret::new([0; 32]))?;
         Some(Self::Agreed { public, shared })
     }
 }
@@ -148,15 +158,30 @@ impl Cipher for AesGcmSiv {
         Self::encrypt_in_place(key, counter, header, out, plain.len());
     }
 
-    fn encrypt_in_place(key: &Secret, counter: u64, header: &[u8], text: &mut [u8], length: usize) -> usize {
+    fn encrypt_in_place(
+        key: &Secret,
+        counter: u64,
+        header: &[u8],
+        text: &mut [u8],
+        length: usize,
+    ) -> usize {
         let tag = key.seal(nonce(counter), header, &mut text[..length]);
         text[length..length + Tag::BYTES].copy_from_slice(&tag.0);
         length + Tag::BYTES
     }
 
-    fn decrypt(key: &Secret, counter: u64, header: &[u8], sealed: &[u8], out: &mut [u8]) -> Result<(), ()> {
+    fn decrypt(
+        key: &Secret,
+        counter: u64,
+        header: &[u8],
+        sealed: &[u8],
+        out: &mut [u8],
+    ) -> Result<(), ()> {
         let mut scratch = zeroize::Zeroizing::new([0; crate::HELLO_BYTES]);
-        out.copy_from_slice(key.open(nonce(counter), header, sealed, &mut *scratch).map_err(drop)?);
+        out.copy_from_slice(
+            key.open(nonce(counter), header, sealed, &mut *scratch)
+                .map_err(drop)?,
+        );
         Ok(())
     }
 
@@ -167,7 +192,9 @@ impl Cipher for AesGcmSiv {
         text: &mut [u8],
         length: usize,
     ) -> Result<usize, ()> {
-        crypto::open(key.expose(), nonce(counter), header, &mut text[..length]).map(<[u8]>::len).ok_or(())
+        crypto::open(key.expose(), nonce(counter), header, &mut text[..length])
+            .map(<[u8]>::len)
+            .ok_or(())
     }
 }
 

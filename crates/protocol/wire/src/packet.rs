@@ -8,8 +8,9 @@
 use core::fmt;
 
 use crate::{
-    Buffer, Epoch, Extras, LONG_ACK_BYTES, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES, MAX_REPORTS_PER_PACKET,
-    Malformed, Secret, Tag, Ticket, Unreadable, datagram::PACKET, reader::Reader,
+    Buffer, Epoch, Extras, LONG_ACK_BYTES, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES,
+    MAX_REPORTS_PER_PACKET, Malformed, Secret, Tag, Ticket, Unreadable, datagram::PACKET,
+    reader::Reader,
 };
 
 /// What a packet adds to a lone report.
@@ -51,20 +52,40 @@ pub struct SealedPacket<'a> {
 
 impl<'a> SealedPacket<'a> {
     pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
-        let tag = bytes.last_chunk().filter(|_| bytes.len() > PACKET_OVERHEAD_BYTES);
+        let tag = bytes
+            .last_chunk()
+            .filter(|_| bytes.len() > PACKET_OVERHEAD_BYTES);
         let tag = Tag(*tag.ok_or(Malformed::Truncated)?);
         let mut fields = Reader(bytes);
-        let ticket = Ticket { seed: fields.u8()? % Ticket::SEED_NUMBERS, sealed: fields.array()? };
+        let ticket = Ticket {
+            seed: fields.u8()? % Ticket::SEED_NUMBERS,
+            sealed: fields.array()?,
+        };
         let (epoch, packet_number) = (fields.u8()?, fields.u16()?);
-        Ok(Self { ticket, period_bits: epoch >> 4, step_bits: epoch % 16, packet_number, tag, bytes })
+        Ok(Self {
+            ticket,
+            period_bits: epoch >> 4,
+            step_bits: epoch % 16,
+            packet_number,
+            tag,
+            bytes,
+        })
     }
 
     pub fn open<'b>(&self, key: &Secret, scratch: &'b mut Buffer) -> Result<Body<'b>, Unreadable> {
         let (header, sealed) = self.bytes.split_at(HEADER_BYTES);
         let mut fields = Reader(key.open(nonce(self.packet_number), header, sealed, scratch)?);
         let (first, framed) = (ShortSeq(fields.u16()?), header[0] & FRAMED != 0);
-        let extras = if framed { Extras::read(&mut fields) } else { Extras::default() };
-        Ok(Body { first, extras, reports: Reports::parse(fields.0, framed)? })
+        let extras = if framed {
+            Extras::read(&mut fields)
+        } else {
+            Extras::default()
+        };
+        Ok(Body {
+            first,
+            extras,
+            reports: Reports::parse(fields.0, framed)?,
+        })
     }
 }
 
@@ -114,14 +135,25 @@ impl<'a> Reports<'a> {
         if rest.0.iter().any(|&padding| padding != 0) {
             return Err(Malformed::BadReports);
         }
-        Ok(Self { rest: bytes, framed, left: count })
+        Ok(Self {
+            rest: bytes,
+            framed,
+            left: count,
+        })
     }
 
     /// Takes one report off the front, or leaves `rest` as it was.
     fn split(rest: &mut Reader<'a>, framed: bool) -> Option<&'a [u8]> {
         let mut fields = Reader(rest.0);
-        let length = if framed { fields.u16().ok()?.into() } else { fields.0.len() };
-        let report = fields.slice(length).ok().filter(|report| !report.is_empty())?;
+        let length = if framed {
+            fields.u16().ok()?.into()
+        } else {
+            fields.0.len()
+        };
+        let report = fields
+            .slice(length)
+            .ok()
+            .filter(|report| !report.is_empty())?;
         *rest = fields;
         Some(report)
     }
@@ -164,12 +196,21 @@ impl<'a> PacketWriter<'a> {
     /// Starts a packet whose first report has the sequence number `first`.
     pub fn new(buffer: &'a mut Buffer, first: u64) -> Self {
         buffer[HEADER_BYTES..REPORTS_AT].copy_from_slice(&(first as u16).to_be_bytes());
-        Self { buffer, max_bytes: MAX_DATAGRAM_BYTES, end: REPORTS_AT, count: 0, has_extras: false }
+        Self {
+            buffer,
+            max_bytes: MAX_DATAGRAM_BYTES,
+            end: REPORTS_AT,
+            count: 0,
+            has_extras: false,
+        }
     }
 
     /// Keeps the datagram within `max_bytes`, unless its first report alone makes it longer.
     pub fn within(self, max_bytes: usize) -> Self {
-        Self { max_bytes: max_bytes.min(MAX_DATAGRAM_BYTES), ..self }
+        Self {
+            max_bytes: max_bytes.min(MAX_DATAGRAM_BYTES),
+            ..self
+        }
     }
 
     /// Adds the next report, or returns `false` if the packet has no room for it.
@@ -178,9 +219,17 @@ impl<'a> PacketWriter<'a> {
     /// If the report is empty or longer than [`MAX_REPORT_BYTES`].
     #[must_use]
     pub fn push(&mut self, report: &[u8]) -> bool {
-        assert!((1..=MAX_REPORT_BYTES).contains(&report.len()), "a report is empty or too long");
-        let (start, end) = (self.end + PREFIX_BYTES, self.end + PREFIX_BYTES + report.len());
-        if self.count > 0 && (end + Tag::BYTES > self.max_bytes || self.count == MAX_REPORTS_PER_PACKET) {
+        assert!(
+            (1..=MAX_REPORT_BYTES).contains(&report.len()),
+            "a report is empty or too long"
+        );
+        let (start, end) = (
+            self.end + PREFIX_BYTES,
+            self.end + PREFIX_BYTES + report.len(),
+        );
+        if self.count > 0
+            && (end + Tag::BYTES > self.max_bytes || self.count == MAX_REPORTS_PER_PACKET)
+        {
             return false;
         }
         self.buffer[self.end..start].copy_from_slice(&(report.len() as u16).to_be_bytes());
@@ -193,7 +242,8 @@ impl<'a> PacketWriter<'a> {
     pub fn attach(&mut self, extras: &Extras<'_>) {
         let extras = extras.bytes();
         if !extras.is_empty() && self.end + extras.len() + Tag::BYTES <= self.max_bytes {
-            self.buffer.copy_within(REPORTS_AT..self.end, REPORTS_AT + extras.len());
+            self.buffer
+                .copy_within(REPORTS_AT..self.end, REPORTS_AT + extras.len());
             self.buffer[REPORTS_AT..][..extras.len()].copy_from_slice(extras);
             (self.end, self.has_extras) = (self.end + extras.len(), true);
         }
@@ -204,8 +254,18 @@ impl<'a> PacketWriter<'a> {
     /// No reply may be longer than what it answers, so a retry or an empty packet, either of which may
     /// draw a position, is padded to the length of that ack.
     pub fn seal(self, header: Header, is_retry: bool, key: &Secret) -> (usize, Tag) {
-        let Self { buffer, mut end, count, has_extras, .. } = self;
-        let min_end = if is_retry || count == 0 { LONG_ACK_BYTES - Tag::BYTES } else { 0 };
+        let Self {
+            buffer,
+            mut end,
+            count,
+            has_extras,
+            ..
+        } = self;
+        let min_end = if is_retry || count == 0 {
+            LONG_ACK_BYTES - Tag::BYTES
+        } else {
+            0
+        };
         let mut first_byte = PACKET | (header.ticket.seed % Ticket::SEED_NUMBERS);
         if count == 1 && !has_extras && end - PREFIX_BYTES >= min_end {
             buffer.copy_within(REPORTS_AT + PREFIX_BYTES..end, REPORTS_AT);
@@ -256,18 +316,41 @@ mod tests {
         assert_eq!(count_reports(0, &[0; 1025]), bad);
         assert_eq!(count_reports(FRAMED, &[0, 1, 9].repeat(255)), Ok(255));
         assert_eq!(count_reports(FRAMED, &[0, 1, 9].repeat(256)), bad);
-        assert_eq!(count_reports(FRAMED, &[0, 3, 9, 9]), bad, "a report cut short");
-        assert_eq!(count_reports(FRAMED, &[0, 1, 9, 0, 0, 0, 1, 9]), bad, "a report after the padding");
-        assert_eq!(count_reports(FRAMED, &[0x80, 0, 0xff, 1, 7, 0, 1, 9]), Ok(1), "two extras first");
-        assert_eq!(count_reports(FRAMED, &[0, 1, 9, 0xff, 1, 7]), bad, "an extra after a report");
-        assert_eq!(count_reports(FRAMED, &[0xff, 2, 7]), bad, "an extra cut short");
+        assert_eq!(
+            count_reports(FRAMED, &[0, 3, 9, 9]),
+            bad,
+            "a report cut short"
+        );
+        assert_eq!(
+            count_reports(FRAMED, &[0, 1, 9, 0, 0, 0, 1, 9]),
+            bad,
+            "a report after the padding"
+        );
+        assert_eq!(
+            count_reports(FRAMED, &[0x80, 0, 0xff, 1, 7, 0, 1, 9]),
+            Ok(1),
+            "two extras first"
+        );
+        assert_eq!(
+            count_reports(FRAMED, &[0, 1, 9, 0xff, 1, 7]),
+            bad,
+            "an extra after a report"
+        );
+        assert_eq!(
+            count_reports(FRAMED, &[0xff, 2, 7]),
+            bad,
+            "an extra cut short"
+        );
     }
 
     #[test]
     fn any_two_numbers_within_one_tickets_reach_resolve_exactly() {
         for opened_at in [0, 1, 32_768, 65_535, 65_536, (1 << 39) + 40_000] {
             let reach = [0, 1, 20_000, MAX_REPORTS_PER_TICKET].map(|offset| opened_at + offset);
-            for (first, next) in reach.into_iter().flat_map(|first| reach.map(|next| (first, next))) {
+            for (first, next) in reach
+                .into_iter()
+                .flat_map(|first| reach.map(|next| (first, next)))
+            {
                 assert_eq!(ShortSeq(first as u16).nearest(next), Some(first));
             }
         }
@@ -277,9 +360,14 @@ mod tests {
     fn no_sealed_body_causes_a_panic() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let opened = (0..50_000).filter(|_| {
-            let reports: Vec<u8> = (0..rng.random_range(0..12)).map(|_| rng.random_range(0..3)).collect();
+            let reports: Vec<u8> = (0..rng.random_range(0..12))
+                .map(|_| rng.random_range(0..3))
+                .collect();
             count_reports(FRAMED, &reports).is_ok_and(|count| count > 1)
         });
-        assert!(opened.count() > 0, "the inputs never got past the first report");
+        assert!(
+            opened.count() > 0,
+            "the inputs never got past the first report"
+        );
     }
 }

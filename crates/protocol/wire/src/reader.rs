@@ -24,7 +24,8 @@ impl<'a> Reader<'a> {
     }
 
     pub fn u24(&mut self) -> Result<u32, Malformed> {
-        self.array().map(|[a, b, c]| u32::from_be_bytes([0, a, b, c]))
+        self.array()
+            .map(|[a, b, c]| u32::from_be_bytes([0, a, b, c]))
     }
 
     pub fn u32(&mut self) -> Result<u32, Malformed> {
@@ -32,7 +33,8 @@ impl<'a> Reader<'a> {
     }
 
     pub fn u40(&mut self) -> Result<u64, Malformed> {
-        self.array().map(|[a, b, c, d, e]| u64::from_be_bytes([0, 0, 0, a, b, c, d, e]))
+        self.array()
+            .map(|[a, b, c, d, e]| u64::from_be_bytes([0, 0, 0, a, b, c, d, e]))
     }
 
     pub fn u64(&mut self) -> Result<u64, Malformed> {
@@ -40,6 +42,10 @@ impl<'a> Reader<'a> {
     }
 
     pub fn finish(self) -> Result<(), Malformed> {
-        if self.0.is_empty() { Ok(()) } else { Err(Malformed::Oversized) }
+        if self.0.is_empty() {
+            Ok(())
+        } else {
+            Err(Malformed::Oversized)
+        }
     }
 }

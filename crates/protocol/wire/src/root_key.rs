@@ -3,8 +3,8 @@
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 
 use crate::{
-    Credentials, CredentialsVersion, KeyId, PublicKey, RootPublic, Secret, SessionId, SignedHandshakeKey,
-    Untrusted, VehicleCertificate, crypto, identity::vehicle_claim,
+    Credentials, CredentialsVersion, KeyId, PublicKey, RootPublic, Secret, SessionId,
+    SignedHandshakeKey, Untrusted, VehicleCertificate, crypto, identity::vehicle_claim,
 };
 
 /// The group's Ed25519 root. No server holds it.
@@ -16,13 +16,24 @@ impl RootKey {
     }
 
     pub fn public(&self) -> RootPublic {
-        RootPublic(self.0.public_key().as_ref().try_into().expect("an Ed25519 key is 32 bytes"))
+        RootPublic(
+            self.0
+                .public_key()
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 key is 32 bytes"),
+        )
     }
 
     /// Needs only the public key, so the private one need never leave the vehicle.
     pub fn certify_vehicle(&self, session: SessionId, public: PublicKey) -> VehicleCertificate {
         let signature = self.sign(&vehicle_claim(session, public));
-        VehicleCertificate { session, public, issuer: self.public().issuer(), signature }
+        VehicleCertificate {
+            session,
+            public,
+            issuer: self.public().issuer(),
+            signature,
+        }
     }
 
     pub fn sign_handshake_key(
@@ -32,9 +43,18 @@ impl RootKey {
         successor: RootPublic,
     ) -> SignedHandshakeKey {
         let KeyId { series, date } = id;
-        let key =
-            SignedHandshakeKey { series, date, public, root: self.public(), successor, signature: [0; _] };
-        SignedHandshakeKey { signature: self.sign(&key.claim()), ..key }
+        let key = SignedHandshakeKey {
+            series,
+            date,
+            public,
+            root: self.public(),
+            successor,
+            signature: [0; _],
+        };
+        SignedHandshakeKey {
+            signature: self.sign(&key.claim()),
+            ..key
+        }
     }
 
     /// Certifies `private_key`, and bundles it with all else that its vehicle needs.
@@ -45,7 +65,12 @@ impl RootKey {
         handshake_key: SignedHandshakeKey,
     ) -> Credentials {
         let certificate = self.certify_vehicle(session, PublicKey::of(&private_key));
-        Credentials { version: CredentialsVersion, private_key, certificate, handshake_key }
+        Credentials {
+            version: CredentialsVersion,
+            private_key,
+            certificate,
+            handshake_key,
+        }
     }
 
     /// For what only servers read.
@@ -54,7 +79,11 @@ impl RootKey {
     }
 
     fn sign(&self, claim: &[u8]) -> [u8; 64] {
-        self.0.sign(claim).as_ref().try_into().expect("an Ed25519 signature is 64 bytes")
+        self.0
+            .sign(claim)
+            .as_ref()
+            .try_into()
+            .expect("an Ed25519 signature is 64 bytes")
     }
 }
 
@@ -66,9 +95,17 @@ const STATEMENT_LABEL: &[u8] = b"wrenfield statement";
 pub struct Signature(#[serde(with = "crate::hex_bytes")] [u8; 64]);
 
 impl RootPublic {
-    pub fn verify_statement(&self, statement: &[u8], signature: &Signature) -> Result<(), Untrusted> {
-        crypto::verify(&self.0, &[STATEMENT_LABEL, statement].concat(), &signature.0)
-            .then_some(())
-            .ok_or(Untrusted)
+    pub fn verify_statement(
+        &self,
+        statement: &[u8],
+        signature: &Signature,
+    ) -> Result<(), Untrusted> {
+        crypto::verify(
+            &self.0,
+            &[STATEMENT_LABEL, statement].concat(),
+            &signature.0,
+        )
+        .then_some(())
+        .ok_or(Untrusted)
     }
 }

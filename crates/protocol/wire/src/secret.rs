@@ -10,8 +10,14 @@ use crate::{Malformed, Tag, crypto};
 
 /// 32 secret bytes: wiped on drop, left out of `Debug`, and with no default value.
 #[derive(Clone, Eq, ZeroizeOnDrop)]
-#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize), serde(transparent))]
-pub struct Secret(#[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub(crate) [u8; 32]);
+#[cfg_attr(
+    feature = "std",
+    derive(serde::Serialize, serde::Deserialize),
+    serde(transparent)
+)]
+pub struct Secret(
+    #[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub(crate) [u8; 32],
+);
 
 /// Why a sealed message could not be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,7 +56,9 @@ impl Secret {
         body_and_tag: &[u8],
         scratch: &'b mut [u8],
     ) -> Result<&'b [u8], Unreadable> {
-        let text = scratch.get_mut(..body_and_tag.len()).ok_or(Malformed::Oversized)?;
+        let text = scratch
+            .get_mut(..body_and_tag.len())
+            .ok_or(Malformed::Oversized)?;
         text.copy_from_slice(body_and_tag);
         crypto::open(&self.0, nonce, header, text).ok_or(Unreadable::Forged)
     }

@@ -60,7 +60,11 @@ impl FromStr for SessionId {
 
     fn from_str(hex: &str) -> Result<Self, BadSessionId> {
         let is_whole = hex.len() == 16 && hex.bytes().all(|digit| digit.is_ascii_hexdigit());
-        u64::from_str_radix(hex, 16).ok().filter(|_| is_whole).map(Self).ok_or(BadSessionId)
+        u64::from_str_radix(hex, 16)
+            .ok()
+            .filter(|_| is_whole)
+            .map(Self)
+            .ok_or(BadSessionId)
     }
 }
 
@@ -118,8 +122,14 @@ impl Position {
     /// a second preimage: a clone could otherwise save other bytes in the place of a report.
     #[must_use]
     pub fn after(self, report: &[u8]) -> Self {
-        let hash = Sha256::new().chain_update(self.hash).chain_update(report).finalize();
-        Self { next: self.next + 1, hash: *hash.first_chunk().expect("SHA-256 gives 32 bytes") }
+        let hash = Sha256::new()
+            .chain_update(self.hash)
+            .chain_update(report)
+            .finalize();
+        Self {
+            next: self.next + 1,
+            hash: *hash.first_chunk().expect("SHA-256 gives 32 bytes"),
+        }
     }
 
     /// Sequence numbers travel as 40 bits, which last 174 years at 200 reports a second.
@@ -131,7 +141,10 @@ impl Position {
     }
 
     pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
-        Ok(Self { next: fields.u40()?, hash: fields.array()? })
+        Ok(Self {
+            next: fields.u40()?,
+            hash: fields.array()?,
+        })
     }
 }
 
@@ -142,12 +155,20 @@ mod tests {
     #[test]
     fn no_ticket_from_a_whole_lap_of_the_count_can_open_the_session_of_a_new_key() {
         let lap = Vec::from_iter(
-            core::iter::successors(Some(Generation::default()), |it| Some(it.successor(7))).take(1 << 17),
+            core::iter::successors(Some(Generation::default()), |it| Some(it.successor(7)))
+                .take(1 << 17),
         );
         let replaced = lap[lap.len() - 1].for_a_new_key();
 
-        for session in [replaced, replaced.successor(9), replaced.successor(9).successor(9)] {
-            assert!(!lap.iter().any(|kept| *kept == session || kept.succeeds(session)));
+        for session in [
+            replaced,
+            replaced.successor(9),
+            replaced.successor(9).successor(9),
+        ] {
+            assert!(
+                !lap.iter()
+                    .any(|kept| *kept == session || kept.succeeds(session))
+            );
         }
     }
 }

@@ -44,7 +44,10 @@ impl Grant {
 
     pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
         let grant = Self {
-            ticket: Ticket { seed: fields.u8()?, sealed: fields.array()? },
+            ticket: Ticket {
+                seed: fields.u8()?,
+                sealed: fields.array()?,
+            },
             secret: Secret::new(fields.array()?),
             expires_in_ms: fields.u32()?,
             period_ms: fields.u32()?,

@@ -24,7 +24,9 @@ pub fn credentials_in_environment() -> Option<String> {
 pub(crate) fn read(file: &Path) -> Result<String, Error> {
     match fs::read_to_string(file) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(String::new()),
-        read => read.map_err(|error| Error::Invalid(format!("cannot read {}: {error}", file.display()))),
+        read => {
+            read.map_err(|error| Error::Invalid(format!("cannot read {}: {error}", file.display())))
+        }
     }
 }
 
@@ -38,11 +40,14 @@ pub(crate) fn configure(contents: &str) -> Result<AmazonS3Builder, Error> {
         if line.is_empty() || line.starts_with('#') {
             continue;
         }
-        let setting =
-            line.split_once('=').and_then(|(name, value)| Some((name.to_lowercase().parse().ok()?, value)));
+        let setting = line
+            .split_once('=')
+            .and_then(|(name, value)| Some((name.to_lowercase().parse().ok()?, value)));
         // The line is not quoted, since it may be a secret.
         let (key, value) = setting.ok_or_else(|| {
-            Error::Invalid(format!("line {number} of {CREDENTIALS_FILE} is not like AWS_ACCESS_KEY_ID=..."))
+            Error::Invalid(format!(
+                "line {number} of {CREDENTIALS_FILE} is not like AWS_ACCESS_KEY_ID=..."
+            ))
         })?;
         builder = builder.with_config(key, value);
     }

@@ -23,16 +23,25 @@ impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Self {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
         // The library's own message is the same for every failure to connect, and the cause is at the end.
-        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+        let causes =
+            std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
         let cause = causes.last().map(ToString::to_string).unwrap_or_default();
         // A response's body may be a whole page.
-        let cause =
-            String::from_iter(cause.split_whitespace().collect::<Vec<_>>().join(" ").chars().take(200));
+        let cause = String::from_iter(
+            cause
+                .split_whitespace()
+                .collect::<Vec<_>>()
+                .join(" ")
+                .chars()
+                .take(200),
+        );
         match error {
             NotFound { path, .. } => Self::Missing(path),
             PermissionDenied { .. } | Unauthenticated { .. } => Self::Denied(cause),
             // The object ends before the range begins, so what was wanted of it is missing.
-            _ if cause.contains("416 Range Not Satisfiable") || cause.starts_with("Wanted range") => {
+            _ if cause.contains("416 Range Not Satisfiable")
+                || cause.starts_with("Wanted range") =>
+            {
                 Self::Missing(cause)
             }
             // The library sorts the answers to most requests, but not those to a listing.

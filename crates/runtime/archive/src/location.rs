@@ -9,7 +9,12 @@ use crate::Error;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
     Folder(PathBuf),
-    S3 { bucket: String, prefix: String, endpoint: Option<String>, region: Option<String> },
+    S3 {
+        bucket: String,
+        prefix: String,
+        endpoint: Option<String>,
+        region: Option<String>,
+    },
 }
 
 impl Location {
@@ -17,16 +22,22 @@ impl Location {
     /// variables, mean something only on this machine, so they are spelt out.
     pub fn from_operator(text: &str) -> Result<Self, Error> {
         if !text.contains("://") {
-            let folder = std::path::absolute(text).map_err(|error| Error::Invalid(error.to_string()))?;
+            let folder =
+                std::path::absolute(text).map_err(|error| Error::Invalid(error.to_string()))?;
             return Ok(Self::Folder(folder.components().collect()));
         }
         let first_of = |names: &[&str]| names.iter().find_map(|name| env::var(name).ok());
         let mut location = text.parse()?;
-        if let Self::S3 { endpoint, region, .. } = &mut location {
+        if let Self::S3 {
+            endpoint, region, ..
+        } = &mut location
+        {
             *endpoint = endpoint
                 .take()
                 .or_else(|| first_of(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"]));
-            *region = region.take().or_else(|| first_of(&["AWS_REGION", "AWS_DEFAULT_REGION"]));
+            *region = region
+                .take()
+                .or_else(|| first_of(&["AWS_REGION", "AWS_DEFAULT_REGION"]));
         }
         location.to_string().parse()
     }
@@ -44,12 +55,15 @@ impl FromStr for Location {
         };
         let url = Url::parse(text).map_err(|error| invalid(&error.to_string()))?;
         if has_userinfo(&url) {
-            return Err(invalid("credentials go in each server's archive.env, and not in the URL"));
+            return Err(invalid(
+                "credentials go in each server's archive.env, and not in the URL",
+            ));
         }
         match (url.scheme(), url.host_str()) {
             ("file", _) => {
-                let folder =
-                    url.to_file_path().map_err(|()| invalid("a file:// URL needs an absolute path"))?;
+                let folder = url
+                    .to_file_path()
+                    .map_err(|()| invalid("a file:// URL needs an absolute path"))?;
                 Ok(Self::Folder(folder.components().collect()))
             }
             ("s3", Some(bucket)) => {
@@ -62,7 +76,9 @@ impl FromStr for Location {
                             endpoint = Some(value.trim_end_matches('/').into())
                         }
                         "endpoint" => {
-                            return Err(invalid("the endpoint must be a plain http:// or https:// address"));
+                            return Err(invalid(
+                                "the endpoint must be a plain http:// or https:// address",
+                            ));
                         }
                         "region" => region = Some(value.into()),
                         _ => return Err(invalid(&format!("there is no option `{name}`"))),
@@ -88,10 +104,21 @@ impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Folder(folder) => Url::from_file_path(folder).map_err(|()| fmt::Error)?.fmt(f),
-            Self::S3 { bucket, prefix, endpoint, region } => {
-                write!(f, "s3://{bucket}{}{prefix}", if prefix.is_empty() { "" } else { "/" })?;
+            Self::S3 {
+                bucket,
+                prefix,
+                endpoint,
+                region,
+            } => {
+                write!(
+                    f,
+                    "s3://{bucket}{}{prefix}",
+                    if prefix.is_empty() { "" } else { "/" }
+                )?;
                 let options = [("endpoint", endpoint), ("region", region)];
-                let options = options.into_iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
+                let options = options
+                    .into_iter()
+                    .filter_map(|(name, value)| Some((name, value.as_ref()?)));
                 ['?', '&']
                     .into_iter()
                     .zip(options)
@@ -114,15 +141,26 @@ mod tests {
         );
         assert_eq!(spelt("s3://lake/"), "s3://lake");
         assert_eq!(spelt("file:///mnt/a%20b/"), "file:///mnt/a%20b");
-        assert_eq!(Location::from_operator("/mnt/./a b/").unwrap().to_string(), "file:///mnt/a%20b");
+        assert_eq!(
+            Location::from_operator("/mnt/./a b/").unwrap().to_string(),
+            "file:///mnt/a%20b"
+        );
     }
 
     #[test]
     fn a_secret_in_the_url_is_refused_and_not_repeated() {
-        for text in
-            ["s3://key:hunter2@lake", "s3://lake?secret=hunter2", "s3://lake?endpoint=http://k:hunter2@h"]
-        {
-            assert!(!text.parse::<Location>().unwrap_err().to_string().contains("hunter2"));
+        for text in [
+            "s3://key:hunter2@lake",
+            "s3://lake?secret=hunter2",
+            "s3://lake?endpoint=http://k:hunter2@h",
+        ] {
+            assert!(
+                !text
+                    .parse::<Location>()
+                    .unwrap_err()
+                    .to_string()
+                    .contains("hunter2")
+            );
         }
     }
 }

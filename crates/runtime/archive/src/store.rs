@@ -91,8 +91,12 @@ impl Store {
     /// Sends nothing yet. `credentials_file` need not exist, and is read again after any failure.
     pub fn new(url: &str, credentials_file: &Path) -> Result<Self, Error> {
         let mut runtime = runtime::Builder::new_multi_thread();
-        let runtime =
-            runtime.worker_threads(2).max_blocking_threads(32).thread_name("archive-io").enable_all().build();
+        let runtime = runtime
+            .worker_threads(2)
+            .max_blocking_threads(32)
+            .thread_name("archive-io")
+            .enable_all()
+            .build();
         Ok(Self::on(Backend::Real {
             location: url.parse()?,
             credentials_file: credentials_file.to_owned(),
@@ -101,7 +105,9 @@ impl Store {
     }
 
     /// For a simulation. `reach` is called for each request, and stands for the network: it may wait, or fail.
-    pub fn in_memory(reach: impl Fn() -> Result<Arc<InMemory>, Error> + Send + Sync + 'static) -> Self {
+    pub fn in_memory(
+        reach: impl Fn() -> Result<Arc<InMemory>, Error> + Send + Sync + 'static,
+    ) -> Self {
         Self::on(Backend::InMemory(Box::new(reach)))
     }
 
@@ -120,10 +126,20 @@ impl Store {
     }
 
     pub fn traffic(&self) -> Traffic {
-        let Counts { requests, failures, bytes_read, bytes_written } = &self.counts;
+        let Counts {
+            requests,
+            failures,
+            bytes_read,
+            bytes_written,
+        } = &self.counts;
         let [requests, failures, bytes_read, bytes_written] =
             [requests, failures, bytes_read, bytes_written].map(|count| count.load(Relaxed));
-        Traffic { requests, failures, bytes_read, bytes_written }
+        Traffic {
+            requests,
+            failures,
+            bytes_read,
+            bytes_written,
+        }
     }
 
     /// May return fewer bytes than were asked for, if the object ends first.
@@ -135,15 +151,23 @@ impl Store {
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error> {
         let objects = self.objects()?;
         self.counts.requests.fetch_add(1, Relaxed);
-        let bytes = self.within(READ_TIMEOUT, objects.get_range(&name.into(), range)).await?;
-        self.counts.bytes_read.fetch_add(bytes.len() as u64, Relaxed);
+        let bytes = self
+            .within(READ_TIMEOUT, objects.get_range(&name.into(), range))
+            .await?;
+        self.counts
+            .bytes_read
+            .fetch_add(bytes.len() as u64, Relaxed);
         Ok(bytes)
     }
 
     /// Marks the store as `group`'s archive. Until then, [`Self::ping`] takes it for the wrong one.
     pub fn mark(&self, group: u64) -> Result<(), Error> {
         let mark = mark_of(group);
-        if self.size(&mark)?.is_some() { Ok(()) } else { self.upload(&mark).finish() }
+        if self.size(&mark)?.is_some() {
+            Ok(())
+        } else {
+            self.upload(&mark).finish()
+        }
     }
 
     /// Finds out whether the store works, and is the one that was marked for `group`.
@@ -154,8 +178,15 @@ impl Store {
     /// [`Self::ping`], for a task given to [`Self::spawn`].
     pub async fn check_mark(&self, group: u64, timeout: Duration) -> Result<(), Error> {
         let mark = mark_of(group);
-        let unmarked = || Error::Unavailable(format!("it has no {mark}; is it mounted, and the right one?"));
-        self.head(&mark, timeout).await?.map(drop).ok_or_else(unmarked)
+        let unmarked = || {
+            Error::Unavailable(format!(
+                "it has no {mark}; is it mounted, and the right one?"
+            ))
+        };
+        self.head(&mark, timeout)
+            .await?
+            .map(drop)
+            .ok_or_else(unmarked)
     }
 
     /// `None` if there is no such object.
@@ -174,11 +205,15 @@ impl Store {
 
     /// Reads the whole object in one request, and returns its XXH3. `pace` is told of each piece.
     pub fn checksum(&self, name: &str, mut pace: impl FnMut(u64)) -> Result<u64, Error> {
-        let mut body = self.request(TRANSFER_TIMEOUT, self.objects()?.get(&name.into()))?.into_stream();
+        let mut body = self
+            .request(TRANSFER_TIMEOUT, self.objects()?.get(&name.into()))?
+            .into_stream();
         let mut checksum = Xxh3::new();
         while let Some(piece) = self.wait_for(TRANSFER_TIMEOUT, body.try_next())? {
             checksum.update(&piece);
-            self.counts.bytes_read.fetch_add(piece.len() as u64, Relaxed);
+            self.counts
+                .bytes_read
+                .fetch_add(piece.len() as u64, Relaxed);
             pace(piece.len() as u64);
         }
         Ok(checksum.digest())
@@ -192,15 +227,21 @@ impl Store {
     pub fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
         let (mut objects, mut listed) = (self.objects()?.list(Some(&folder.into())), Vec::new());
         while let Some(object) = self.wait_for(TRANSFER_TIMEOUT, objects.try_next())? {
-            let name =
-                object.location.as_ref().strip_prefix(folder).unwrap_or_default().trim_start_matches('/');
+            let name = object
+                .location
+                .as_ref()
+                .strip_prefix(folder)
+                .unwrap_or_default()
+                .trim_start_matches('/');
             listed.push(Listed {
                 name: name.into(),
                 bytes: object.size,
                 modified: object.last_modified.into(),
             });
         }
-        self.counts.requests.fetch_add(1 + listed.len() as u64 / LIST_PAGE_OBJECTS, Relaxed);
+        self.counts
+            .requests
+            .fetch_add(1 + listed.len() as u64 / LIST_PAGE_OBJECTS, Relaxed);
         Ok(listed)
     }
 
@@ -214,10 +255,24 @@ impl Store {
     /// Deletes what crashed uploads left in a folder `before` then. The library names those files `NAME#1`
     /// and hides them. S3 has no such files, and a lifecycle rule of the bucket does the same there.
     pub fn delete_unfinished_uploads(&self, folder: &str, before: SystemTime) {
-        let Backend::Real { location: Location::Folder(root), .. } = &self.backend else { return };
-        for entry in fs::read_dir(root.join(folder)).into_iter().flatten().flatten() {
-            let is_old =
-                || entry.metadata().and_then(|it| it.modified()).is_ok_and(|modified| modified < before);
+        let Backend::Real {
+            location: Location::Folder(root),
+            ..
+        } = &self.backend
+        else {
+            return;
+        };
+        for entry in fs::read_dir(root.join(folder))
+            .into_iter()
+            .flatten()
+            .flatten()
+        {
+            let is_old = || {
+                entry
+                    .metadata()
+                    .and_then(|it| it.modified())
+                    .is_ok_and(|modified| modified < before)
+            };
             if entry.file_name().to_string_lossy().contains(".parquet#") && is_old() {
                 // It is tried again at the next sweep.
                 let _ = fs::remove_file(entry.path());
@@ -247,7 +302,9 @@ impl Store {
         match self.runtime() {
             Some(runtime) => drop(runtime.spawn(task)),
             // A simulated network makes its caller sleep.
-            None => drop(host::thread::spawn("archive-io", || task.now_or_never().expect(NEVER_PENDING))),
+            None => drop(host::thread::spawn("archive-io", || {
+                task.now_or_never().expect(NEVER_PENDING)
+            })),
         }
     }
 
@@ -259,7 +316,9 @@ impl Store {
     }
 
     fn runtime(&self) -> Option<&runtime::Runtime> {
-        let Backend::Real { runtime, .. } = &self.backend else { return None };
+        let Backend::Real { runtime, .. } = &self.backend else {
+            return None;
+        };
         runtime.as_ref()
     }
 
@@ -279,7 +338,11 @@ impl Store {
         };
         if matches!(outcome, Err(Error::Unavailable(_) | Error::Denied(_))) {
             self.counts.failures.fetch_add(1, Relaxed);
-            self.client.lock().expect(POISONED).iter_mut().for_each(|client| client.has_failed = true);
+            self.client
+                .lock()
+                .expect(POISONED)
+                .iter_mut()
+                .for_each(|client| client.has_failed = true);
         }
         let is_closed = *is_closed.borrow();
         match outcome {
@@ -292,14 +355,26 @@ impl Store {
 
     /// With no key, the library asks the cloud for the machine's role, and reports that failure as the store's.
     async fn lacks_credentials(&self) -> bool {
-        let keys = self.client.lock().expect(POISONED).as_ref().and_then(|client| client.keys.clone());
+        let keys = self
+            .client
+            .lock()
+            .expect(POISONED)
+            .as_ref()
+            .and_then(|client| client.keys.clone());
         let Some(keys) = keys else { return false };
-        !matches!(tokio::time::timeout(CREDENTIALS_TIMEOUT, keys.get_credential()).await, Ok(Ok(_)))
+        !matches!(
+            tokio::time::timeout(CREDENTIALS_TIMEOUT, keys.get_credential()).await,
+            Ok(Ok(_))
+        )
     }
 
     pub(crate) fn objects(&self) -> Result<Arc<dyn ObjectStore>, Error> {
         let (location, credentials_file) = match &self.backend {
-            Backend::Real { location, credentials_file, .. } => (location, credentials_file),
+            Backend::Real {
+                location,
+                credentials_file,
+                ..
+            } => (location, credentials_file),
             Backend::InMemory(_) if *self.is_closed.borrow() => return Err(stopping()),
             Backend::InMemory(reach) => return Ok(reach()?),
         };
@@ -309,11 +384,19 @@ impl Store {
         }
         // An operator may have mended the file, and should not have to restart the server too.
         let credentials = credentials::read(credentials_file)?;
-        let (objects, keys) = match client.take().filter(|client| client.credentials == credentials) {
+        let (objects, keys) = match client
+            .take()
+            .filter(|client| client.credentials == credentials)
+        {
             Some(client) => (client.objects, client.keys),
             None => connect(location, &credentials)?,
         };
-        *client = Some(Client { objects: objects.clone(), keys, credentials, has_failed: false });
+        *client = Some(Client {
+            objects: objects.clone(),
+            keys,
+            credentials,
+            has_failed: false,
+        });
         Ok(objects)
     }
 }
@@ -335,7 +418,10 @@ impl Drop for Store {
     /// A thread that is stuck in a network filesystem must not keep the server from stopping.
     fn drop(&mut self) {
         if let Backend::Real { runtime, .. } = &mut self.backend {
-            runtime.take().into_iter().for_each(runtime::Runtime::shutdown_background);
+            runtime
+                .take()
+                .into_iter()
+                .for_each(runtime::Runtime::shutdown_background);
         }
     }
 }
@@ -347,20 +433,36 @@ fn connect(
     let (bucket, prefix, endpoint, region) = match location {
         // It is not created, since a folder that is absent is most likely one that is not mounted.
         Location::Folder(folder) => {
-            let absent =
-                |_| Error::Unavailable(format!("there is no folder {} on this machine", folder.display()));
+            let absent = |_| {
+                Error::Unavailable(format!(
+                    "there is no folder {} on this machine",
+                    folder.display()
+                ))
+            };
             return Ok((
-                Arc::new(LocalFileSystem::new_with_prefix(folder).map_err(absent)?.with_fsync(true)),
+                Arc::new(
+                    LocalFileSystem::new_with_prefix(folder)
+                        .map_err(absent)?
+                        .with_fsync(true),
+                ),
                 None,
             ));
         }
-        Location::S3 { bucket, prefix, endpoint, region } => (bucket, prefix, endpoint, region),
+        Location::S3 {
+            bucket,
+            prefix,
+            endpoint,
+            region,
+        } => (bucket, prefix, endpoint, region),
     };
     let client = |key| AmazonS3ConfigKey::Client(key);
     let mut builder = credentials::configure(credentials)?
         .with_bucket_name(bucket)
         // Our callers try again themselves, and set the deadlines.
-        .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() })
+        .with_retry(RetryConfig {
+            max_retries: 1,
+            ..RetryConfig::default()
+        })
         .with_config(client(ClientConfigKey::Timeout), "1day")
         // Not every S3-compatible store has it, and we delete few objects.
         .with_disable_bulk_delete(true);
@@ -369,21 +471,28 @@ fn connect(
             .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
             .with_allow_http(endpoint.starts_with("http:"));
     }
-    if endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http:")) {
+    if endpoint
+        .as_ref()
+        .is_some_and(|endpoint| endpoint.starts_with("http:"))
+    {
         // Or a machine with no trusted certificates could not even build the client.
         builder = builder.with_config(client(ClientConfigKey::NoSystemCertificates), "true");
     }
     if endpoint.as_deref().is_some_and(is_on_this_machine) {
         // The only way to ignore the environment's proxy is to name one, and then exclude everything from it.
-        builder =
-            builder.with_proxy_url("http://proxy.invalid").with_proxy_excludes("localhost,127.0.0.0/8,::1");
+        builder = builder
+            .with_proxy_url("http://proxy.invalid")
+            .with_proxy_excludes("localhost,127.0.0.0/8,::1");
     }
     if let Some(region) = region {
         builder = builder.with_region(region);
     }
-    let is_signed =
-        builder.get_config_value(&AmazonS3ConfigKey::SkipSignature).is_none_or(|skip| skip == "false");
-    let bucket = builder.build().map_err(|error| Error::Invalid(error.to_string()))?;
+    let is_signed = builder
+        .get_config_value(&AmazonS3ConfigKey::SkipSignature)
+        .is_none_or(|skip| skip == "false");
+    let bucket = builder
+        .build()
+        .map_err(|error| Error::Invalid(error.to_string()))?;
     let prefix = Key::from_url_path(prefix).map_err(|error| Error::Invalid(error.to_string()))?;
     let keys = is_signed.then(|| bucket.credentials().clone());
     Ok((Arc::new(PrefixStore::new(bucket, prefix)), keys))

@@ -22,7 +22,12 @@ pub struct Upload<'a> {
 
 impl<'a> Upload<'a> {
     pub(crate) fn new(store: &'a Store, name: Key) -> Self {
-        Self { store, name, buffer: Vec::new(), multipart: None }
+        Self {
+            store,
+            name,
+            buffer: Vec::new(),
+            multipart: None,
+        }
     }
 
     pub fn write(&mut self, mut bytes: &[u8]) -> Result<(), Error> {
@@ -40,7 +45,10 @@ impl<'a> Upload<'a> {
     pub fn finish(mut self) -> Result<(), Error> {
         if self.multipart.is_none() {
             let (bytes, objects) = (self.take_buffer(), self.store.objects()?);
-            return self.store.request(TRANSFER_TIMEOUT, objects.put(&self.name, bytes.into())).map(drop);
+            return self
+                .store
+                .request(TRANSFER_TIMEOUT, objects.put(&self.name, bytes.into()))
+                .map(drop);
         }
         self.send_part()?;
         let multipart = self.multipart.as_mut().expect("it was checked above");
@@ -53,14 +61,21 @@ impl<'a> Upload<'a> {
         let (store, part) = (self.store, self.take_buffer());
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
-            none => none.insert(store.request(TRANSFER_TIMEOUT, store.objects()?.put_multipart(&self.name))?),
+            none => none.insert(
+                store.request(TRANSFER_TIMEOUT, store.objects()?.put_multipart(&self.name))?,
+            ),
         };
         // Inside the future, because a folder's store looks for the runtime as soon as it is called.
-        store.request(TRANSFER_TIMEOUT, async { multipart.put_part(part.into()).await })
+        store.request(TRANSFER_TIMEOUT, async {
+            multipart.put_part(part.into()).await
+        })
     }
 
     fn take_buffer(&mut self) -> Vec<u8> {
-        self.store.counts.bytes_written.fetch_add(self.buffer.len() as u64, Relaxed);
+        self.store
+            .counts
+            .bytes_written
+            .fetch_add(self.buffer.len() as u64, Relaxed);
         mem::take(&mut self.buffer)
     }
 }

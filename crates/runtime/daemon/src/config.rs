@@ -83,24 +83,43 @@ impl Default for Tuning {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
-    #[error("cannot read {file}: {cause}; `wrenfield init` writes a configuration file for each server")]
+    #[error(
+        "cannot read {file}: {cause}; `wrenfield init` writes a configuration file for each server"
+    )]
     Unreadable { file: PathBuf, cause: io::Error },
     #[error("{file} is not a valid server configuration: {cause}")]
-    Malformed { file: PathBuf, cause: Box<toml::de::Error> },
+    Malformed {
+        file: PathBuf,
+        cause: Box<toml::de::Error>,
+    },
     #[error("{file}: {problem}")]
-    OutOfRange { file: PathBuf, problem: &'static str },
+    OutOfRange {
+        file: PathBuf,
+        problem: &'static str,
+    },
 }
 
 impl Config {
     pub fn load(file: &Path) -> Result<Self, ConfigError> {
-        let text =
-            fs::read_to_string(file).map_err(|cause| ConfigError::Unreadable { file: file.into(), cause })?;
-        let mut config: Self = toml::from_str(&text)
-            .map_err(|cause| ConfigError::Malformed { file: file.into(), cause: Box::new(cause) })?;
-        config.check().map_err(|problem| ConfigError::OutOfRange { file: file.into(), problem })?;
+        let text = fs::read_to_string(file).map_err(|cause| ConfigError::Unreadable {
+            file: file.into(),
+            cause,
+        })?;
+        let mut config: Self = toml::from_str(&text).map_err(|cause| ConfigError::Malformed {
+            file: file.into(),
+            cause: Box::new(cause),
+        })?;
+        config.check().map_err(|problem| ConfigError::OutOfRange {
+            file: file.into(),
+            problem,
+        })?;
 
         let folder = file.parent().unwrap_or(Path::new(""));
-        let paths = [&mut config.data_dir, &mut config.credentials_dir, &mut config.founding_file];
+        let paths = [
+            &mut config.data_dir,
+            &mut config.credentials_dir,
+            &mut config.founding_file,
+        ];
         for path in paths.into_iter().chain(&mut config.runtime_dir) {
             *path = folder.join(&path);
         }
@@ -113,20 +132,44 @@ impl Config {
     }
 
     fn check(&self) -> Result<(), &'static str> {
-        let Tuning { turn_ms, handshake_threads, repair_mib_per_s, replace_after_s, capacity_mib } =
-            self.tuning;
+        let Tuning {
+            turn_ms,
+            handshake_threads,
+            repair_mib_per_s,
+            replace_after_s,
+            capacity_mib,
+        } = self.tuning;
         let rules = [
-            (turn_ms <= 50, "set tuning.turn_ms to 50 or less; longer turns would delay heartbeats"),
-            ((1..=64).contains(&handshake_threads), "set tuning.handshake_threads between 1 and 64"),
-            (repair_mib_per_s > 0, "set tuning.repair_mib_per_s to 1 or more, or no replica is ever rebuilt"),
-            (capacity_mib.is_none_or(|mib| mib >= 64), "set tuning.capacity_mib to 64 or more"),
-            (replace_after_s > 0, "set tuning.replace_after_s to 1 or more"),
             (
-                self.behind_router.as_ref().is_none_or(|routers| !routers.addresses.is_empty()),
+                turn_ms <= 50,
+                "set tuning.turn_ms to 50 or less; longer turns would delay heartbeats",
+            ),
+            (
+                (1..=64).contains(&handshake_threads),
+                "set tuning.handshake_threads between 1 and 64",
+            ),
+            (
+                repair_mib_per_s > 0,
+                "set tuning.repair_mib_per_s to 1 or more, or no replica is ever rebuilt",
+            ),
+            (
+                capacity_mib.is_none_or(|mib| mib >= 64),
+                "set tuning.capacity_mib to 64 or more",
+            ),
+            (
+                replace_after_s > 0,
+                "set tuning.replace_after_s to 1 or more",
+            ),
+            (
+                self.behind_router
+                    .as_ref()
+                    .is_none_or(|routers| !routers.addresses.is_empty()),
                 "list the routers in behind_router.addresses, or delete that table to answer vehicles directly",
             ),
         ];
-        rules.into_iter().try_for_each(|(holds, problem)| if holds { Ok(()) } else { Err(problem) })
+        rules
+            .into_iter()
+            .try_for_each(|(holds, problem)| if holds { Ok(()) } else { Err(problem) })
     }
 }
 
@@ -154,7 +197,10 @@ mod tests {
 
     #[test]
     fn what_is_written_reads_back_the_same() {
-        let config = load(&format!("{SHORTEST}[behind_router]\naddresses = ['10.0.0.1']")).unwrap();
+        let config = load(&format!(
+            "{SHORTEST}[behind_router]\naddresses = ['10.0.0.1']"
+        ))
+        .unwrap();
         assert!(config.data_dir.is_absolute());
         assert_eq!(config.credentials_dir, Path::new("/etc/wrenfield"));
         assert_eq!(load(&config.to_toml().unwrap()).unwrap(), config);
@@ -164,11 +210,19 @@ mod tests {
     fn a_mistake_is_refused_by_name() {
         for (mistake, named) in [
             ("[tuning]\nturn = 2", "unknown field `turn`"),
-            ("[tuning]\nhandshake_threads = 0", "tuning.handshake_threads"),
+            (
+                "[tuning]\nhandshake_threads = 0",
+                "tuning.handshake_threads",
+            ),
             ("[behind_router]\naddresses = []", "behind_router.addresses"),
         ] {
-            let message = load(&format!("{SHORTEST}{mistake}")).unwrap_err().to_string();
-            assert!(message.contains(named) && message.contains("server.toml"), "{message}");
+            let message = load(&format!("{SHORTEST}{mistake}"))
+                .unwrap_err()
+                .to_string();
+            assert!(
+                message.contains(named) && message.contains("server.toml"),
+                "{message}"
+            );
         }
     }
 }

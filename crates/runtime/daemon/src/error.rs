@@ -15,14 +15,24 @@ pub enum Error {
         "the configuration says id = {id}, but the certificate in {dir} is for {holder}; \
          give each server the credentials that were issued for it"
     )]
-    WrongCertificate { id: ServerId, holder: Identity, dir: PathBuf },
+    WrongCertificate {
+        id: ServerId,
+        holder: Identity,
+        dir: PathBuf,
+    },
     #[error(transparent)]
     Founding(#[from] FoundingError),
     #[error("cannot listen on {address}: {cause}; {}, or change listen.{key} in the configuration", advice(.cause))]
-    Listen { key: &'static str, address: SocketAddr, cause: io::Error },
+    Listen {
+        key: &'static str,
+        address: SocketAddr,
+        cause: io::Error,
+    },
     #[error(transparent)]
     Storage(#[from] storage::OpenError),
-    #[error("the operating system failed us: {0}; check the limits on open files, threads and memory")]
+    #[error(
+        "the operating system failed us: {0}; check the limits on open files, threads and memory"
+    )]
     System(io::Error),
 }
 

@@ -17,7 +17,10 @@ pub struct FoundingError {
 }
 
 pub fn read_founding_file(file: &Path) -> Result<Directory, FoundingError> {
-    read(file).map_err(|problem| FoundingError { file: file.into(), problem: problem.to_string() })
+    read(file).map_err(|problem| FoundingError {
+        file: file.into(),
+        problem: problem.to_string(),
+    })
 }
 
 fn read(file: &Path) -> Result<Directory, Box<dyn Error>> {
@@ -28,9 +31,11 @@ fn read(file: &Path) -> Result<Directory, Box<dyn Error>> {
     let json = fs::read(file)?;
     match serde_json::from_slice::<AnyFormat>(&json)?.format {
         Directory::FORMAT => Ok(serde_json::from_slice(&json)?),
-        other => {
-            Err(format!("its format is {other}, and this wrenfield knows only {}", Directory::FORMAT).into())
-        }
+        other => Err(format!(
+            "its format is {other}, and this wrenfield knows only {}",
+            Directory::FORMAT
+        )
+        .into()),
     }
 }
 
@@ -42,6 +47,11 @@ mod tests {
     fn a_later_format_is_refused_as_such() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, r#"{"format": 999, "novelty": true}"#).unwrap();
-        assert!(read_founding_file(file.path()).unwrap_err().to_string().contains("its format is 999"));
+        assert!(
+            read_founding_file(file.path())
+                .unwrap_err()
+                .to_string()
+                .contains("its format is 999")
+        );
     }
 }

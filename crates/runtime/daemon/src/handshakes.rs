@@ -29,9 +29,14 @@ impl Workers {
         let queue = Arc::new(Mutex::new(queue));
         let threads = (0..count).map(|_| {
             let (queue, inbox) = (queue.clone(), inbox.clone());
-            thread::Builder::new().name("handshakes".into()).spawn(move || work(&queue, &inbox))
+            thread::Builder::new()
+                .name("handshakes".into())
+                .spawn(move || work(&queue, &inbox))
         });
-        Ok(Self { batches: Some(batches), threads: threads.collect::<io::Result<_>>()? })
+        Ok(Self {
+            batches: Some(batches),
+            threads: threads.collect::<io::Result<_>>()?,
+        })
     }
 
     pub fn submit(&self, handshakes: &mut Vec<Handshake>) {
@@ -39,7 +44,9 @@ impl Workers {
         while let Some(batches) = &self.batches
             && handshakes.len() > 0
         {
-            batches.send(handshakes.by_ref().take(BATCH).collect()).expect("workers outlive the queue");
+            batches
+                .send(handshakes.by_ref().take(BATCH).collect())
+                .expect("workers outlive the queue");
         }
     }
 }
@@ -47,11 +54,15 @@ impl Workers {
 fn work(queue: &Mutex<mpsc::Receiver<Vec<Handshake>>>, inbox: &inbox::Sender) {
     // On Linux each thread has its own priority. Failing to lower it costs only latency.
     let me = Some(gettid());
-    process::getpriority_process(me).and_then(|nice| process::setpriority_process(me, nice + NICER_BY)).ok();
+    process::getpriority_process(me)
+        .and_then(|nice| process::setpriority_process(me, nice + NICER_BY))
+        .ok();
 
     let next = || queue.lock().ok()?.recv().ok();
     while let Some(batch) = next() {
-        inbox.send(Input::Handshakes(batch.into_iter().map(Handshake::work).collect()));
+        inbox.send(Input::Handshakes(
+            batch.into_iter().map(Handshake::work).collect(),
+        ));
     }
 }
 

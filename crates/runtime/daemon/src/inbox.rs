@@ -41,8 +41,17 @@ struct Bell {
 impl Inbox {
     pub fn new(waker: Waker) -> Self {
         let (sender, inputs) = mpsc::channel();
-        let bell = Arc::new(Bell { waker, rung: AtomicBool::new(false) });
-        Self { inputs, sender: Sender { inputs: sender, bell } }
+        let bell = Arc::new(Bell {
+            waker,
+            rung: AtomicBool::new(false),
+        });
+        Self {
+            inputs,
+            sender: Sender {
+                inputs: sender,
+                bell,
+            },
+        }
     }
 
     pub fn sender(&self) -> Sender {

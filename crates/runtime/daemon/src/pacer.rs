@@ -30,7 +30,13 @@ pub struct Pacer {
 impl Pacer {
     pub fn new(turn: Duration) -> io::Result<Self> {
         let events = Events::with_capacity(EVENTS_PER_TURN);
-        Ok(Self { poll: Poll::new()?, events, turn, last_start: Duration::ZERO, busy: false })
+        Ok(Self {
+            poll: Poll::new()?,
+            events,
+            turn,
+            last_start: Duration::ZERO,
+            busy: false,
+        })
     }
 
     pub fn registry(&self) -> &Registry {
@@ -67,7 +73,10 @@ impl Pacer {
 
     fn poll(&mut self, deadline: Duration, note: &mut impl FnMut(&Event)) -> io::Result<()> {
         loop {
-            match self.poll.poll(&mut self.events, Some(deadline.saturating_sub(clock::now()))) {
+            match self.poll.poll(
+                &mut self.events,
+                Some(deadline.saturating_sub(clock::now())),
+            ) {
                 // Ask again: after SIGCONT, a turn without its input would take every peer for silent.
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 polled => return polled.map(|()| self.events.iter().for_each(note)),

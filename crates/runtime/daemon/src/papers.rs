@@ -6,8 +6,8 @@ use api::{
     Credentials, CredentialsError, Identity,
     credentials::{GROUP_SECRET_FILE, KEY_FILE},
 };
-use keys::GroupSecret;
 use directory::Directory;
+use keys::GroupSecret;
 use wire::Secret;
 use zeroize::Zeroizing;
 
@@ -33,11 +33,18 @@ impl Papers {
         }
         let secret = read_secret(&dir.join(GROUP_SECRET_FILE))?;
         let key_file = dir.join(KEY_FILE);
-        let key =
-            fs::read_to_string(&key_file).map_err(|problem| CredentialsError::new(key_file, problem))?;
-        let disk_key =
-            Secret::new(blake3::derive_key("wrenfield 1 disk key", Zeroizing::new(key).trim().as_bytes()));
-        Ok(Self { credentials, secret, disk_key, founding: read_founding_file(&config.founding_file)? })
+        let key = fs::read_to_string(&key_file)
+            .map_err(|problem| CredentialsError::new(key_file, problem))?;
+        let disk_key = Secret::new(blake3::derive_key(
+            "wrenfield 1 disk key",
+            Zeroizing::new(key).trim().as_bytes(),
+        ));
+        Ok(Self {
+            credentials,
+            secret,
+            disk_key,
+            founding: read_founding_file(&config.founding_file)?,
+        })
     }
 }
 

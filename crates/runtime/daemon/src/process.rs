@@ -9,8 +9,8 @@ use std::{
 };
 
 use api::ProcessCounters;
-use keys::GroupSecret;
 use directory::Directory;
+use keys::GroupSecret;
 use mio::{Token, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use server::Proofs;
@@ -57,16 +57,34 @@ pub struct Process {
 impl Process {
     pub fn start(config: Config) -> Result<Self, Error> {
         let Config { id, listen, .. } = config;
-        let Papers { credentials, secret, disk_key, founding } = Papers::read(&config)?;
+        let Papers {
+            credentials,
+            secret,
+            disk_key,
+            founding,
+        } = Papers::read(&config)?;
         // Before the ports, since it says more about a server that was started twice.
-        let capacity_bytes = config.tuning.capacity_mib.map(|mib| mib.saturating_mul(1 << 20));
-        let data_dir = DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
+        let capacity_bytes = config
+            .tuning
+            .capacity_mib
+            .map(|mib| mib.saturating_mul(1 << 20));
+        let data_dir =
+            DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
         log_data_dir(&data_dir);
-        let runtime_dir = config.runtime_dir.clone().unwrap_or_else(ProofFile::default_folder);
+        let runtime_dir = config
+            .runtime_dir
+            .clone()
+            .unwrap_or_else(ProofFile::default_folder);
         let proof_file = ProofFile::open(&runtime_dir, &config.data_dir, founding.group, id);
 
         allow_many_files();
-        let failed = |key, address| move |cause| Error::Listen { key, address, cause };
+        let failed = |key, address| {
+            move |cause| Error::Listen {
+                key,
+                address,
+                cause,
+            }
+        };
         let mut vehicles = VehicleSocket::bind(listen.vehicles, config.behind_router.as_ref())
             .map_err(failed("vehicles", listen.vehicles))?;
         let peer_listener = bind(listen.peers).map_err(failed("peers", listen.peers))?;
@@ -107,10 +125,14 @@ impl Process {
                     has_served = true;
                     match service.run()? {
                         Ended::Stopped => break,
-                        Ended::DiskFailed(failure, storage) => (failure.to_string(), Some(*storage)),
+                        Ended::DiskFailed(failure, storage) => {
+                            (failure.to_string(), Some(*storage))
+                        }
                     }
                 }
-                Err(Error::Storage(error)) if has_served || may_pass(&error) => (error.to_string(), None),
+                Err(Error::Storage(error)) if has_served || may_pass(&error) => {
+                    (error.to_string(), None)
+                }
                 Err(error) => return Err(error),
             };
             error!(%failure, "out of service; this server will rejoin by itself once its disk works");
@@ -156,8 +178,13 @@ impl Process {
                 return Ok(AfterOutage::Retry);
             }
             let retry_at = clock::now() + OUTAGE_POLL_INTERVAL;
-            let next = if self.vehicles.is_backed_up() { NextTurn::AtOnce } else { NextTurn::By(retry_at) };
-            self.pacer.wait(next, Duration::ZERO, |_| self.vehicles.note_readable())?;
+            let next = if self.vehicles.is_backed_up() {
+                NextTurn::AtOnce
+            } else {
+                NextTurn::By(retry_at)
+            };
+            self.pacer
+                .wait(next, Duration::ZERO, |_| self.vehicles.note_readable())?;
         }
     }
 }
@@ -180,7 +207,10 @@ fn log_data_dir(data_dir: &DataDir) {
 
 /// At the first start, anything else is more likely an operator's mistake, and is best said by exiting.
 fn may_pass(error: &OpenError) -> bool {
-    matches!(error, OpenError::Failed(Failure::Full { .. } | Failure::Write { .. } | Failure::Log(_)))
+    matches!(
+        error,
+        OpenError::Failed(Failure::Full { .. } | Failure::Write { .. } | Failure::Log(_))
+    )
 }
 
 fn peak_rss_bytes() -> Option<u64> {
@@ -198,5 +228,12 @@ fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 /// The usual soft limit of 1,024 is less than a large group's connections alone.
 pub fn allow_many_files() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .ok();
 }

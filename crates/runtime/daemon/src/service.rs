@@ -25,7 +25,8 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(3);
 /// It takes a system call, so not every turn does it.
 const READ_CPU_EVERY: Duration = Duration::from_millis(100);
 /// A loop that has kept every call waiting this long, for that long, has no time to spare from reports.
-const LOOP_DELAY: QueueDelay = QueueDelay::new(Duration::from_millis(20), Duration::from_millis(500));
+const LOOP_DELAY: QueueDelay =
+    QueueDelay::new(Duration::from_millis(20), Duration::from_millis(500));
 /// Peers' frames are work that is nearly done, so they must not get less of a turn than new datagrams. This
 /// many shares of a link hold as much as a turn's datagrams can.
 const MAX_PEER_ROUNDS: usize = 20;
@@ -61,20 +62,35 @@ pub struct Service<'p> {
 impl<'p> Service<'p> {
     pub fn start(process: &'p mut Process) -> Result<Self, Error> {
         let tuning = process.config.tuning;
-        let (dialler, inbox) = (copies::Dialler::new(process.endpoint.clone()), process.inbox.sender());
+        let (dialler, inbox) = (
+            copies::Dialler::new(process.endpoint.clone()),
+            process.inbox.sender(),
+        );
         let notify = move |event| inbox.send(Input::Storage(event));
         let repair_bytes_per_s = tuning.repair_mib_per_s.saturating_mul(1 << 20);
-        let (storage, mut saved) =
-            Storage::open(&process.data_dir, repair_bytes_per_s, dialler.for_storage(), notify)?;
+        let (storage, mut saved) = Storage::open(
+            &process.data_dir,
+            repair_bytes_per_s,
+            dialler.for_storage(),
+            notify,
+        )?;
         saved.add_proofs(&process.proofs);
 
-        let credentials = process.config.credentials_dir.join(archive::CREDENTIALS_FILE);
+        let credentials = process
+            .config
+            .credentials_dir
+            .join(archive::CREDENTIALS_FILE);
         storage.open_archives_with(move |url| archive::Store::new(url, &credentials));
 
         let source = storage.copy_source();
         let copies = copies::Copies::new(dialler, move |stream| source.serve(stream));
         let listener = process.peer_listener.try_clone()?;
-        let mesh = Mesh::new(process.endpoint.clone(), listener, copies, process.pacer.registry())?;
+        let mesh = Mesh::new(
+            process.endpoint.clone(),
+            listener,
+            copies,
+            process.pacer.registry(),
+        )?;
         let workers = Workers::start(tuning.handshake_threads, &process.inbox.sender())?;
 
         let setup = Setup {
@@ -88,7 +104,10 @@ impl<'p> Service<'p> {
         let server = Server::start(setup, saved, clock::now());
         Ok(Self {
             process,
-            revoked: (Revoked::from(&server.directory().signed.credentials), server.directory().clone()),
+            revoked: (
+                Revoked::from(&server.directory().signed.credentials),
+                server.directory().clone(),
+            ),
             server,
             mesh,
             workers,
@@ -118,8 +137,14 @@ impl<'p> Service<'p> {
             behind_since = self.is_backed_up().then_some(began);
             let has_ended = self.has_ended();
             // Whoever has the socket next must be woken by it.
-            let doze_until = if has_ended { Duration::ZERO } else { self.server.takes_datagrams_at() };
-            let Process { pacer, vehicles, .. } = self.process;
+            let doze_until = if has_ended {
+                Duration::ZERO
+            } else {
+                self.server.takes_datagrams_at()
+            };
+            let Process {
+                pacer, vehicles, ..
+            } = self.process;
             vehicles.doze(doze_until, clock::now(), pacer.registry(), VEHICLES)?;
             if has_ended {
                 return Ok(match self.failure.filter(|_| self.stop_by.is_none()) {
@@ -128,11 +153,15 @@ impl<'p> Service<'p> {
                 });
             }
             let next = self.next_turn(due.min(self.process.vehicles.dozes_until.unwrap_or(due)));
-            let Process { pacer, vehicles, .. } = self.process;
-            pacer.wait(next, self.server.rests_until(), |event| match event.token() {
-                INBOX => {}
-                VEHICLES => vehicles.note_readable(),
-                _ => self.mesh.note(event),
+            let Process {
+                pacer, vehicles, ..
+            } = self.process;
+            pacer.wait(next, self.server.rests_until(), |event| {
+                match event.token() {
+                    INBOX => {}
+                    VEHICLES => vehicles.note_readable(),
+                    _ => self.mesh.note(event),
+                }
             })?;
         }
     }
@@ -144,9 +173,11 @@ impl<'p> Service<'p> {
         self.hear_threads();
         self.hear_peers();
         let healthy = self.health == Some(Health::Healthy);
-        self.process.vehicles.receive(healthy, |now, path, datagram| {
-            self.server.on_datagram(now, path, datagram, &mut self.out);
-        })?;
+        self.process
+            .vehicles
+            .receive(healthy, |now, path, datagram| {
+                self.server.on_datagram(now, path, datagram, &mut self.out);
+            })?;
 
         let now = clock::now();
         if now >= self.cpu_read_at + READ_CPU_EVERY {
@@ -155,7 +186,10 @@ impl<'p> Service<'p> {
         }
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
         if let Some(proofs) = self.out.proofs.take() {
-            self.process.proof_file.iter().try_for_each(|file| file.replace(&proofs))?;
+            self.process
+                .proof_file
+                .iter()
+                .try_for_each(|file| file.replace(&proofs))?;
             self.process.proofs = proofs;
         }
         self.carry_out(now);
@@ -199,9 +233,12 @@ impl<'p> Service<'p> {
     fn on_call(&mut self, call: Call, now: Duration) {
         self.refresh_revoked();
         match call {
-            _ if call.is_barred(&self.revoked.0, self.process.config.id) => call.refuse(Unavailable::Revoked),
+            _ if call.is_barred(&self.revoked.0, self.process.config.id) => {
+                call.refuse(Unavailable::Revoked)
+            }
             Call::Ask(request, responder) => {
-                self.call_delay.observe(now.saturating_sub(responder.made_at), now);
+                self.call_delay
+                    .observe(now.saturating_sub(responder.made_at), now);
                 let time_left = responder.time_left(now);
                 if request.is_read() && (time_left.is_zero() || self.call_delay.is_standing(now)) {
                     return responder.answer(Err(Refusal::OVERLOADED));
@@ -209,17 +246,21 @@ impl<'p> Service<'p> {
                 self.requests += 1;
                 let id = RequestId(self.requests);
                 self.unanswered.insert(id, responder);
-                self.server.on_request(now, id, request, time_left, &mut self.out);
+                self.server
+                    .on_request(now, id, request, time_left, &mut self.out);
             }
-            Call::ProbeArchive(probe, responder) => {
-                self.storage.probe_archive(probe, |probed| responder.answer(probed))
-            }
+            Call::ProbeArchive(probe, responder) => self
+                .storage
+                .probe_archive(probe, |probed| responder.answer(probed)),
             Call::Look(responder) => responder.answer(Snapshot {
                 status: self.server.status(),
                 time: self.server.time(),
                 date: self.server.date(),
                 logs: self.server.logs(),
-                replicas: Replicas { server: self.process.config.id, replicas: self.server.replicas() },
+                replicas: Replicas {
+                    server: self.process.config.id,
+                    replicas: self.server.replicas(),
+                },
                 directory: self.server.directory().clone(),
                 counters: api::Counters {
                     server: self.server.counters().clone(),
@@ -243,7 +284,8 @@ impl<'p> Service<'p> {
 
     fn hear_peers(&mut self) {
         for _ in 0..MAX_PEER_ROUNDS {
-            self.mesh.receive(clock::now(), |from, frame| self.frames.push((from, frame)));
+            self.mesh
+                .receive(clock::now(), |from, frame| self.frames.push((from, frame)));
             if !self.mesh.is_backed_up() {
                 break;
             }
@@ -260,9 +302,19 @@ impl<'p> Service<'p> {
     /// The disk goes first, so that it works while we send.
     fn carry_out(&mut self, now: Duration) {
         self.refresh_revoked();
-        let Outbox { proofs: _, replies, frames, log, jobs, handshakes, answers, directory } = &mut self.out;
+        let Outbox {
+            proofs: _,
+            replies,
+            frames,
+            log,
+            jobs,
+            handshakes,
+            answers,
+            directory,
+        } = &mut self.out;
         if let Some(directory) = directory.take() {
-            self.mesh.set_members(Members::new(&directory.layout, &self.revoked.0), now);
+            self.mesh
+                .set_members(Members::new(&directory.layout, &self.revoked.0), now);
             self.storage.set_directory(directory);
         }
         if let Some(batch) = log.take() {
@@ -284,10 +336,15 @@ impl<'p> Service<'p> {
         }
         self.workers.submit(handshakes);
         for (id, answer) in answers.drain(..) {
-            let responder = self.unanswered.remove(&id).expect("each request gets one answer");
+            let responder = self
+                .unanswered
+                .remove(&id)
+                .expect("each request gets one answer");
             // The list may have come while the request was under way, as it does just after a start.
             match answer {
-                Ok(Answer::Reports(_) | Answer::Feed(_) | Answer::Summary(_) | Answer::Found(_)) => {
+                Ok(
+                    Answer::Reports(_) | Answer::Feed(_) | Answer::Summary(_) | Answer::Found(_),
+                ) => {
                     responder.answer_unless_revoked(answer, &self.revoked.0);
                 }
                 _ => responder.answer(answer),
@@ -297,7 +354,9 @@ impl<'p> Service<'p> {
 
     fn has_ended(&self) -> bool {
         self.failure.is_some()
-            || self.stop_by.is_some_and(|limit| self.server.has_stopped() || clock::now() >= limit)
+            || self
+                .stop_by
+                .is_some_and(|limit| self.server.has_stopped() || clock::now() >= limit)
     }
 
     fn is_backed_up(&self) -> bool {

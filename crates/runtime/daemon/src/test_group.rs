@@ -21,7 +21,13 @@ impl TestGroup {
         };
         let plan = toml::from_str(&(1..=5).map(describe).collect::<String>()).unwrap();
         let folder = tempfile::tempdir().unwrap();
-        Self { paths: Authority::found(folder.path(), &plan).unwrap().paths().clone(), _folder: folder }
+        Self {
+            paths: Authority::found(folder.path(), &plan)
+                .unwrap()
+                .paths()
+                .clone(),
+            _folder: folder,
+        }
     }
 
     pub fn server(&self, id: u16) -> Credentials {

@@ -45,7 +45,11 @@ impl VehicleSocket {
     pub fn bind(address: SocketAddr, routers: Option<&Routers>) -> io::Result<Self> {
         // Bound to one address, we can reply from no other.
         let packet_info = address.ip().is_unspecified() && routers.is_none();
-        let options = udp::Options { packet_info, send_trains: routers.is_some(), ..udp::Options::default() };
+        let options = udp::Options {
+            packet_info,
+            send_trains: routers.is_some(),
+            ..udp::Options::default()
+        };
         let socket = udp::Socket::bind(address, options)?;
         Ok(Self {
             dozes_until: None,
@@ -54,7 +58,8 @@ impl VehicleSocket {
             arrivals: 0,
             is_flooded: false,
             socket,
-            routers: routers.map(|routers| routers.addresses.iter().map(IpAddr::to_canonical).collect()),
+            routers: routers
+                .map(|routers| routers.addresses.iter().map(IpAddr::to_canonical).collect()),
             incoming: Incoming::new(SLOT_BYTES),
             outgoing: Outgoing::default(),
             readable: false,
@@ -79,7 +84,10 @@ impl VehicleSocket {
             self.is_flooded = mem::take(&mut self.arrivals) > self.doze_limit;
         }
         let dozes_until = (until > now && !self.is_flooded).then_some(until);
-        match (mem::replace(&mut self.dozes_until, dozes_until), dozes_until) {
+        match (
+            mem::replace(&mut self.dozes_until, dozes_until),
+            dozes_until,
+        ) {
             (None, Some(_)) => registry.deregister(&mut self.socket),
             (Some(_), None) => self.register(registry, token),
             _ => Ok(()),
@@ -113,10 +121,21 @@ impl VehicleSocket {
             let count = self.socket.receive(&mut self.incoming)?;
             (self.readable, self.arrivals) = (count == udp::BATCH, self.arrivals + count);
             let (now, local) = (clock::now(), self.socket.local_addr());
-            for udp::Datagram { from, to, bytes, .. } in self.incoming.iter() {
+            for udp::Datagram {
+                from, to, bytes, ..
+            } in self.incoming.iter()
+            {
                 let Some(routers) = &self.routers else {
                     let to = to.map_or(local, |ip| SocketAddr::new(ip, local.port()));
-                    deliver(now, ReturnPath { vehicle: from, to, router: None }, bytes);
+                    deliver(
+                        now,
+                        ReturnPath {
+                            vehicle: from,
+                            to,
+                            router: None,
+                        },
+                        bytes,
+                    );
                     continue;
                 };
                 if !routers.contains(&from.ip().to_canonical()) {
@@ -124,16 +143,28 @@ impl VehicleSocket {
                     continue;
                 }
                 match proxy::parse(bytes) {
-                    Ok(Message::Relayed { header: Header { source, destination }, payload }) => {
+                    Ok(Message::Relayed {
+                        header:
+                            Header {
+                                source,
+                                destination,
+                            },
+                        payload,
+                    }) => {
                         deliver(
                             now,
-                            ReturnPath { vehicle: source, to: destination, router: Some(from) },
+                            ReturnPath {
+                                vehicle: source,
+                                to: destination,
+                                router: Some(from),
+                            },
                             payload,
                         );
                     }
                     Ok(Message::Probe { .. }) => {
                         self.counters.probes += 1;
-                        self.outgoing.push(from, None, &[&proxy::probe_answer(healthy)]);
+                        self.outgoing
+                            .push(from, None, &[&proxy::probe_answer(healthy)]);
                     }
                     Err(_) => self.counters.bad_proxy_header += 1,
                 }
@@ -143,10 +174,22 @@ impl VehicleSocket {
     }
 
     /// Queues a datagram to leave from the address that the vehicle wrote to, or its NAT would drop it.
-    pub fn reply(&mut self, ReturnPath { vehicle, to, router }: ReturnPath, datagram: &[u8]) {
+    pub fn reply(
+        &mut self,
+        ReturnPath {
+            vehicle,
+            to,
+            router,
+        }: ReturnPath,
+        datagram: &[u8],
+    ) {
         match router {
             Some(router) => {
-                let header = Header { source: to, destination: vehicle }.encode();
+                let header = Header {
+                    source: to,
+                    destination: vehicle,
+                }
+                .encode();
                 self.outgoing.push(router, None, &[&header, datagram]);
             }
             None => {
@@ -182,7 +225,11 @@ mod tests {
         vehicles.socket.wait(TIMEOUT).unwrap();
         vehicles.note_readable();
         let mut delivered = Vec::new();
-        vehicles.receive(healthy, |_, path, bytes| delivered.push((path, bytes.to_vec()))).unwrap();
+        vehicles
+            .receive(healthy, |_, path, bytes| {
+                delivered.push((path, bytes.to_vec()))
+            })
+            .unwrap();
         for (path, bytes) in delivered {
             vehicles.reply(path, &bytes);
         }
@@ -209,17 +256,28 @@ mod tests {
 
     #[test]
     fn only_a_listed_router_may_vouch_for_an_address_or_probe() {
-        let routers = Routers { addresses: vec![[127, 0, 0, 2].into()] };
-        let mut vehicles = VehicleSocket::bind("127.0.0.1:0".parse().unwrap(), Some(&routers)).unwrap();
+        let routers = Routers {
+            addresses: vec![[127, 0, 0, 2].into()],
+        };
+        let mut vehicles =
+            VehicleSocket::bind("127.0.0.1:0".parse().unwrap(), Some(&routers)).unwrap();
         let server = vehicles.socket.local_addr();
         let (router, impostor) = (sender("127.0.0.2"), sender("127.0.0.3"));
-        let header =
-            Header { source: "192.0.2.1:5".parse().unwrap(), destination: "198.51.100.1:7".parse().unwrap() };
+        let header = Header {
+            source: "192.0.2.1:5".parse().unwrap(),
+            destination: "198.51.100.1:7".parse().unwrap(),
+        };
         let relayed = |header: Header| [&header.encode()[..], b"report"].concat();
 
         impostor.send_to(&relayed(header), server).unwrap();
         echo(&mut vehicles, true);
-        assert_eq!((vehicles.counters.not_from_router, vehicles.counters.replies_sent), (1, 0));
+        assert_eq!(
+            (
+                vehicles.counters.not_from_router,
+                vehicles.counters.replies_sent
+            ),
+            (1, 0)
+        );
 
         router.send_to(&relayed(header), server).unwrap();
         echo(&mut vehicles, true);

@@ -26,10 +26,14 @@ enum Thread {
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle {
     let Some(scheduler) = simulated() else {
         let thread = thread::Builder::new().name(name.to_owned()).spawn(work);
-        return JoinHandle(Thread::Real(thread.expect("the system has no room for another thread")));
+        return JoinHandle(Thread::Real(
+            thread.expect("the system has no room for another thread"),
+        ));
     };
     let is_finished = Arc::new(AtomicBool::new(false));
-    let handle = JoinHandle(Thread::Simulated { is_finished: is_finished.clone() });
+    let handle = JoinHandle(Thread::Simulated {
+        is_finished: is_finished.clone(),
+    });
     scheduler.spawn(Box::new(move || {
         work();
         is_finished.store(true, Ordering::Relaxed);
@@ -87,7 +91,11 @@ pub fn map_in_parallel<T: Send, U: Send, const N: usize>(
     }
     thread::scope(|scope| {
         let threads = inputs.map(|input| scope.spawn(|| work(input)));
-        threads.map(|thread| thread.join().expect("a panic on any thread stops the server"))
+        threads.map(|thread| {
+            thread
+                .join()
+                .expect("a panic on any thread stops the server")
+        })
     })
 }
 
@@ -99,7 +107,8 @@ pub fn with_fresh_locals<T: Send>(work: impl FnOnce() -> T + Send) -> T {
         Some((now, since_1970)) => with_scheduler(Rc::new(Standstill { now, since_1970 }), work),
         None => work(),
     };
-    thread::scope(|scope| scope.spawn(work).join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    thread::scope(|scope| scope.spawn(work).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Keeps the real clock out of a simulation, and turns what would be a deadlock into a panic.

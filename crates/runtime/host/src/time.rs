@@ -8,7 +8,10 @@ use std::{
 use crate::scheduler::simulated;
 
 pub fn since_1970() -> Duration {
-    simulated().map_or_else(|| time::UNIX_EPOCH.elapsed().unwrap_or_default(), |it| it.since_1970())
+    simulated().map_or_else(
+        || time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        |it| it.since_1970(),
+    )
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

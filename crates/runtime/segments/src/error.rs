@@ -21,7 +21,9 @@ pub enum Error {
     /// Try again: the fault is not the file's, as when the process is out of descriptors.
     #[error("cannot read {path}: {source}")]
     Read { path: PathBuf, source: io::Error },
-    #[error("{id} is in format {version}, which this wrenfield does not read; upgrade to one that does")]
+    #[error(
+        "{id} is in format {version}, which this wrenfield does not read; upgrade to one that does"
+    )]
     UnknownVersion { id: PieceId, version: u32 },
     #[error(transparent)]
     Write(#[from] WriteError),
@@ -36,7 +38,10 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn damaged(id: PieceId, why: impl ToString) -> Self {
-        Self::Damaged { id, why: why.to_string() }
+        Self::Damaged {
+            id,
+            why: why.to_string(),
+        }
     }
 }
 
@@ -52,6 +57,9 @@ pub struct WriteError {
 impl WriteError {
     /// For `map_err`.
     pub fn at(path: &Path) -> impl FnOnce(io::Error) -> Self + '_ {
-        |source| Self { path: path.to_owned(), source }
+        |source| Self {
+            path: path.to_owned(),
+            source,
+        }
     }
 }

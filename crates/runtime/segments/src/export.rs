@@ -46,7 +46,13 @@ impl<W: Write + Send> Export<W> {
             Arc::new(parse_message_type(SCHEMA)?),
             Arc::new(properties.build()),
         )?;
-        Ok(Self { parquet, sessions: vec![], seqs: vec![], received_ms: vec![], payloads: vec![] })
+        Ok(Self {
+            parquet,
+            sessions: vec![],
+            seqs: vec![],
+            received_ms: vec![],
+            payloads: vec![],
+        })
     }
 
     pub fn push(
@@ -60,7 +66,11 @@ impl<W: Write + Send> Export<W> {
         self.seqs.push(seq.cast_signed());
         self.received_ms.push(received_ms.cast_signed());
         self.payloads.push(payload.into());
-        if self.seqs.len() == ROW_GROUP_ROWS { self.write_row_group() } else { Ok(()) }
+        if self.seqs.len() == ROW_GROUP_ROWS {
+            self.write_row_group()
+        } else {
+            Ok(())
+        }
     }
 
     pub fn finish(mut self) -> Result<W> {
@@ -84,7 +94,9 @@ fn write_column<T: DataType, W: Write + Send>(
     row_group: &mut SerializedRowGroupWriter<'_, W>,
     values: &mut Vec<T::T>,
 ) -> Result<()> {
-    let mut column = row_group.next_column()?.expect("the schema has a column for each list");
+    let mut column = row_group
+        .next_column()?
+        .expect("the schema has a column for each list");
     column.typed::<T>().write_batch(values, None, None)?;
     values.clear();
     column.close()

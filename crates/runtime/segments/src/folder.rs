@@ -17,7 +17,8 @@ use host::{
 use wire::ShardId;
 
 use crate::{
-    CheckedPiece, Error, NewFile, Pace, Source, WriteError, create_folder, source::LocalFile, sync_folder,
+    CheckedPiece, Error, NewFile, Pace, Source, WriteError, create_folder, source::LocalFile,
+    sync_folder,
 };
 
 const PARTIAL: &str = "partial";
@@ -57,7 +58,13 @@ impl Folder {
             }
         }
         let (pieces, unreadable) = (Mutex::new(pieces), Mutex::new(unreadable));
-        Ok(Self { path: path.to_owned(), shard, pieces, unreadable, changing: Mutex::new(on_change) })
+        Ok(Self {
+            path: path.to_owned(),
+            shard,
+            pieces,
+            unreadable,
+            changing: Mutex::new(on_change),
+        })
     }
 
     pub fn path(&self) -> &Path {
@@ -70,11 +77,17 @@ impl Folder {
 
     /// In order.
     pub fn list(&self) -> Vec<(PieceId, Description)> {
-        locked(&self.pieces).iter().map(|(id, description)| (*id, *description)).collect()
+        locked(&self.pieces)
+            .iter()
+            .map(|(id, description)| (*id, *description))
+            .collect()
     }
 
     pub fn bytes(&self) -> u64 {
-        locked(&self.pieces).values().map(|description| description.bytes).sum()
+        locked(&self.pieces)
+            .values()
+            .map(|description| description.bytes)
+            .sum()
     }
 
     pub fn description(&self, id: PieceId) -> Option<Description> {
@@ -92,7 +105,12 @@ impl Folder {
     }
 
     /// Once this returns, the piece can be read and will survive a power cut. It replaces any of that id.
-    pub fn add(&self, id: PieceId, description: Description, file: NewFile) -> Result<(), WriteError> {
+    pub fn add(
+        &self,
+        id: PieceId,
+        description: Description,
+        file: NewFile,
+    ) -> Result<(), WriteError> {
         self.add_all(vec![(id, description, file)])
     }
 
@@ -112,14 +130,27 @@ impl Folder {
             locked(&self.unreadable).remove(&id);
             locked(&self.pieces).insert(id, description);
         }
-        on_change(added.into_iter().map(|(id, description)| (id, Some(description))).collect());
+        on_change(
+            added
+                .into_iter()
+                .map(|(id, description)| (id, Some(description)))
+                .collect(),
+        );
         Ok(())
     }
 
     /// The file for a piece whose bytes come from elsewhere, and how many an earlier attempt left in it.
-    pub fn begin_copy(&self, id: PieceId, expected: Description) -> Result<(NewFile, u64), WriteError> {
+    pub fn begin_copy(
+        &self,
+        id: PieceId,
+        expected: Description,
+    ) -> Result<(NewFile, u64), WriteError> {
         // A fingerprint is not enough, since parity over nothing but lost parts always has the same one.
-        NewFile::resume(self.path.join(format!("{:016x}-{}.{PARTIAL}", expected.fingerprint, file_name(id))))
+        NewFile::resume(self.path.join(format!(
+            "{:016x}-{}.{PARTIAL}",
+            expected.fingerprint,
+            file_name(id)
+        )))
     }
 
     /// Adds that file if it proves to be the piece, and deletes it if not, as after a power cut.
@@ -130,12 +161,15 @@ impl Folder {
         file: NewFile,
         pace: Pace<'_>,
     ) -> Result<(), Error> {
-        let copy =
-            LocalFile::open(file.temporary_path(), id).and_then(|it| CheckedPiece::open(it, self.shard, id));
+        let copy = LocalFile::open(file.temporary_path(), id)
+            .and_then(|it| CheckedPiece::open(it, self.shard, id));
         match copy.and_then(|copy| copy.verify(pace).map(|()| copy.description() == expected)) {
             Ok(true) => Ok(self.add(id, expected, file)?),
             Ok(false) | Err(Error::Damaged { .. } | Error::Unreadable { .. }) => {
-                tracing::warn!("a copy of {id} of shard {} arrived damaged, and is deleted", self.shard);
+                tracing::warn!(
+                    "a copy of {id} of shard {} arrived damaged, and is deleted",
+                    self.shard
+                );
                 file.discard();
                 Err(Error::Unavailable(id))
             }
@@ -157,7 +191,10 @@ impl Folder {
     /// Returns how many bytes that freed. The piece is reported gone even if it was never here.
     pub fn delete(&self, id: PieceId) -> Result<u64, WriteError> {
         let mut on_change = locked(&self.changing);
-        let (path, description) = (self.path.join(file_name(id)), locked(&self.pieces).remove(&id));
+        let (path, description) = (
+            self.path.join(file_name(id)),
+            locked(&self.pieces).remove(&id),
+        );
         locked(&self.unreadable).remove(&id);
         unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))?;
         on_change(vec![(id, None)]);
@@ -166,7 +203,9 @@ impl Folder {
 
     /// Stops listing the piece that `error` says is damaged or unreadable, if it does. Returns whether it was here.
     pub fn note(&self, error: &Error) -> Result<bool, WriteError> {
-        let (Error::Damaged { id, .. } | Error::Unreadable { id, .. }) = error else { return Ok(false) };
+        let (Error::Damaged { id, .. } | Error::Unreadable { id, .. }) = error else {
+            return Ok(false);
+        };
         let mut on_change = locked(&self.changing);
         if locked(&self.pieces).remove(id).is_none() {
             return Ok(false);
@@ -214,7 +253,10 @@ impl Folder {
 
 /// The pieces named in a folder, in order.
 pub fn pieces_in(folder: &Path) -> Result<Vec<PieceId>, Error> {
-    let failed = |source| Error::Read { path: folder.to_owned(), source };
+    let failed = |source| Error::Read {
+        path: folder.to_owned(),
+        source,
+    };
     let mut found = Vec::new();
     for path in fs::read_dir(folder).map_err(failed)? {
         found.extend(path.file_name().and_then(|name| id_of(name.to_str()?)));
@@ -237,16 +279,32 @@ fn open_piece(folder: &Path, shard: ShardId, id: PieceId) -> Result<CheckedPiece
     CheckedPiece::open(source_in(folder, id)?, shard, id)
 }
 
-pub fn file_name(PieceId { segment: SegmentId { first, last, term }, piece }: PieceId) -> String {
+pub fn file_name(
+    PieceId {
+        segment: SegmentId { first, last, term },
+        piece,
+    }: PieceId,
+) -> String {
     let kind = if piece.is_part() { "parquet" } else { "parity" };
     format!("{first:010}-{last:010}-{term}-{}.{kind}", piece.index())
 }
 
 /// The piece that a file of this name holds.
 pub fn id_of(name: &str) -> Option<PieceId> {
-    let mut numbers = name.split_once('.')?.0.split('-').map(|number| number.parse::<u64>().ok());
-    let segment = SegmentId { first: numbers.next()??, last: numbers.next()??, term: numbers.next()?? };
-    let id = PieceId { segment, piece: Piece::try_from(u8::try_from(numbers.next()??).ok()?).ok()? };
+    let mut numbers = name
+        .split_once('.')?
+        .0
+        .split('-')
+        .map(|number| number.parse::<u64>().ok());
+    let segment = SegmentId {
+        first: numbers.next()??,
+        last: numbers.next()??,
+        term: numbers.next()??,
+    };
+    let id = PieceId {
+        segment,
+        piece: Piece::try_from(u8::try_from(numbers.next()??).ok()?).ok()?,
+    };
     (file_name(id) == name).then_some(id)
 }
 
@@ -261,7 +319,13 @@ fn log_unreadable(path: &Path, why: &dyn std::error::Error) {
 }
 
 fn unless_gone(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    result.or_else(|error| {
+        if error.kind() == io::ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -21,11 +21,20 @@ pub fn interleave<T>(
     let mut heads = BinaryHeap::new();
     for input in inputs {
         let mut pages = input.pages(from)?;
-        let mut cursor = Cursor { page: pages.next_page()?.unwrap_or_default(), pages, row: 0 };
+        let mut cursor = Cursor {
+            page: pages.next_page()?.unwrap_or_default(),
+            pages,
+            row: 0,
+        };
         while cursor.page.key(cursor.row).is_some_and(|key| key < from) {
             cursor.advance()?;
         }
-        heads.extend(cursor.page.key(cursor.row).map(|(session, _)| Reverse((session, cursors.len()))));
+        heads.extend(
+            cursor
+                .page
+                .key(cursor.row)
+                .map(|(session, _)| Reverse((session, cursors.len()))),
+        );
         cursors.push(cursor);
     }
     // An older input holds a session's earlier reports, so the input's number stands in for `seq` and
@@ -33,7 +42,11 @@ pub fn interleave<T>(
     while let Some(mut head) = heads.peek_mut() {
         let Reverse((session, input)) = *head;
         let cursor = &mut cursors[input];
-        while let Some(report) = cursor.page.report(cursor.row).filter(|report| report.session == session) {
+        while let Some(report) = cursor
+            .page
+            .report(cursor.row)
+            .filter(|report| report.session == session)
+        {
             if let stop @ ControlFlow::Break(_) = visit(report)? {
                 return Ok(stop);
             }

@@ -28,31 +28,61 @@ impl NewFile {
     /// An empty file in `folder`, which is deleted unless it is committed.
     pub fn create(folder: &Path) -> Result<Self, WriteError> {
         static CREATED: AtomicU64 = AtomicU64::new(0);
-        let temporary = folder.join(format!("{}.{TEMPORARY}", CREATED.fetch_add(1, Ordering::Relaxed)));
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary);
+        let temporary = folder.join(format!(
+            "{}.{TEMPORARY}",
+            CREATED.fetch_add(1, Ordering::Relaxed)
+        ));
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .open(&temporary);
         let file = file.map_err(WriteError::at(&temporary))?;
-        Ok(Self { file, temporary, delete_on_drop: true, waiting_bytes: 0 })
+        Ok(Self {
+            file,
+            temporary,
+            delete_on_drop: true,
+            waiting_bytes: 0,
+        })
     }
 
     /// Appends to whatever an earlier attempt left at `temporary`, and leaves it for the next. Also
     /// returns how many bytes were there.
     pub(crate) fn resume(temporary: PathBuf) -> Result<(Self, u64), WriteError> {
-        let file = File::options().write(true).create(true).truncate(false).open(&temporary);
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&temporary);
         let mut file = file.map_err(WriteError::at(&temporary))?;
-        let bytes = file.seek(SeekFrom::End(0)).map_err(WriteError::at(&temporary))?;
+        let bytes = file
+            .seek(SeekFrom::End(0))
+            .map_err(WriteError::at(&temporary))?;
         if bytes > 0 {
             // If that attempt's sync failed, the cache has pages that the disk lacks, and no later sync will say so.
             file.sync_data().map_err(WriteError::at(&temporary))?;
             file.forget_cached();
         }
-        Ok((Self { file, temporary, delete_on_drop: false, waiting_bytes: 0 }, bytes))
+        Ok((
+            Self {
+                file,
+                temporary,
+                delete_on_drop: false,
+                waiting_bytes: 0,
+            },
+            bytes,
+        ))
     }
 
     /// Deletes the files that a crash left uncommitted in `folder`, and makes durable any whose commit
     /// it interrupted.
     pub fn sweep(folder: &Path) -> Result<(), WriteError> {
         for path in fs::read_dir(folder).map_err(WriteError::at(folder))? {
-            if path.extension().is_some_and(|extension| extension == TEMPORARY) {
+            if path
+                .extension()
+                .is_some_and(|extension| extension == TEMPORARY)
+            {
                 fs::remove_file(&path).map_err(WriteError::at(&path))?;
             }
         }
@@ -80,11 +110,14 @@ impl NewFile {
 
     /// Does the slow part of a commit ahead of it.
     pub(crate) fn sync(&mut self) -> Result<(), WriteError> {
-        self.file.sync_data().map_err(WriteError::at(&self.temporary))
+        self.file
+            .sync_data()
+            .map_err(WriteError::at(&self.temporary))
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), WriteError> {
-        self.write_all(bytes).map_err(WriteError::at(&self.temporary))
+        self.write_all(bytes)
+            .map_err(WriteError::at(&self.temporary))
     }
 
     pub(crate) fn file(&self) -> &File {
@@ -98,7 +131,9 @@ impl NewFile {
 
 impl Write for NewFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.file.write(&bytes[..bytes.len().min(WRITE_BACK_BYTES)])?;
+        let written = self
+            .file
+            .write(&bytes[..bytes.len().min(WRITE_BACK_BYTES)])?;
         self.waiting_bytes += written;
         if self.waiting_bytes >= WRITE_BACK_BYTES {
             self.waiting_bytes = 0;
@@ -133,9 +168,13 @@ pub fn create_folder(folder: &Path) -> Result<(), WriteError> {
 
 /// Makes the creations, renames and deletions in `folder` survive a power cut.
 pub fn sync_folder(folder: &Path) -> Result<(), WriteError> {
-    File::open(folder).and_then(|folder| folder.sync_all()).map_err(WriteError::at(folder))
+    File::open(folder)
+        .and_then(|folder| folder.sync_all())
+        .map_err(WriteError::at(folder))
 }
 
 fn parent(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    path.parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."))
 }

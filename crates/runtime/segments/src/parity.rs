@@ -49,15 +49,36 @@ pub fn derive<'a>(
         true => (piece, file),
         false => {
             let (id, description) = (PieceId { piece, ..id }, piece.description(parts));
-            (piece, Box::new(ParityFile { file, id, description }) as Source)
+            (
+                piece,
+                Box::new(ParityFile {
+                    file,
+                    id,
+                    description,
+                }) as Source,
+            )
         }
     });
     let description = id.piece.description(parts);
     if id.piece.is_part() {
-        return Box::new(Derived { id, bytes: description.bytes, known, are_remote });
+        return Box::new(Derived {
+            id,
+            bytes: description.bytes,
+            known,
+            are_remote,
+        });
     }
-    let parity = Derived { id, bytes: parity_bytes(description), known, are_remote };
-    Box::new(Framed { header: header(shard, id, description), description, parity })
+    let parity = Derived {
+        id,
+        bytes: parity_bytes(description),
+        known,
+        are_remote,
+    };
+    Box::new(Framed {
+        header: header(shard, id, description),
+        description,
+        parity,
+    })
 }
 
 impl ReadAt for Derived<'_> {
@@ -89,9 +110,22 @@ impl ReadAt for Derived<'_> {
 }
 
 fn read_padded(source: &dyn ReadAt, range: Range<u64>) -> Result<Bytes, Error> {
-    let (len, there) = (range.end - range.start, source.bytes().clamp(range.start, range.end) - range.start);
-    let bytes = if there > 0 { source.read_at(range.start, there as usize)? } else { Bytes::new() };
-    Ok(if there == len { bytes } else { [bytes, vec![0; (len - there) as usize].into()].concat().into() })
+    let (len, there) = (
+        range.end - range.start,
+        source.bytes().clamp(range.start, range.end) - range.start,
+    );
+    let bytes = if there > 0 {
+        source.read_at(range.start, there as usize)?
+    } else {
+        Bytes::new()
+    };
+    Ok(if there == len {
+        bytes
+    } else {
+        [bytes, vec![0; (len - there) as usize].into()]
+            .concat()
+            .into()
+    })
 }
 
 /// Keeps the library's working memory from one step to the next.
@@ -141,7 +175,12 @@ impl Coder {
             none => none.insert(ReedSolomonEncoder::new(PARTS, PARITY, len)?),
         };
         (0..PARTS).try_for_each(|index| encoder.add_original_shard(part(index)))?;
-        out.extend_from_slice(encoder.encode()?.recovery(parity).expect("it is one of the two"));
+        out.extend_from_slice(
+            encoder
+                .encode()?
+                .recovery(parity)
+                .expect("it is one of the two"),
+        );
         Ok(())
     }
 }
@@ -154,7 +193,8 @@ fn parity_bytes(file: Description) -> u64 {
 
 fn header(shard: ShardId, id: PieceId, description: Description) -> Vec<u8> {
     let frame = [*MAGIC, VERSION.to_le_bytes()].concat();
-    let mut bytes = postcard::to_extend(&(shard, id, description), frame).expect("a Vec takes any length");
+    let mut bytes =
+        postcard::to_extend(&(shard, id, description), frame).expect("a Vec takes any length");
     bytes.resize(HEADER_BYTES as usize - CHECKSUM_BYTES, 0);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes
@@ -174,7 +214,9 @@ fn blocks_of(offset: u64, len: usize) -> Range<u64> {
 /// A range of a parity file, out of its header and the `framed` blocks that the range lies in.
 fn cut_out(header: &[u8], framed: Bytes, offset: u64, len: usize) -> Bytes {
     match offset.checked_sub(HEADER_BYTES) {
-        Some(past_header) => framed.slice((past_header % FRAMED_BYTES) as usize..).slice(..len),
+        Some(past_header) => framed
+            .slice((past_header % FRAMED_BYTES) as usize..)
+            .slice(..len),
         None => Bytes::from([&header[offset as usize..], &framed].concat()).slice(..len),
     }
 }
@@ -193,7 +235,10 @@ impl ReadAt for Framed<'_> {
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
         let blocks = blocks_of(offset, len);
-        let (start, end) = (blocks.start * BLOCK_BYTES, self.parity.bytes.min(blocks.end * BLOCK_BYTES));
+        let (start, end) = (
+            blocks.start * BLOCK_BYTES,
+            self.parity.bytes.min(blocks.end * BLOCK_BYTES),
+        );
         let parity = self.parity.read_at(start, (end - start) as usize)?;
         let mut framed = Vec::with_capacity(((blocks.end - blocks.start) * FRAMED_BYTES) as usize);
         for (block, parity) in blocks.zip(parity.chunks(BLOCK_BYTES as usize)) {
@@ -215,39 +260,65 @@ impl<'a> ParityFile<'a> {
     /// Reads only the header.
     pub fn open(file: Source<'a>, shard: ShardId, id: PieceId) -> Result<Self, Error> {
         let bytes = file.read_at(0, HEADER_BYTES.min(file.bytes()) as usize)?;
-        let checked =
-            bytes.split_last_chunk().filter(|(checked, sum)| xxh3_64(checked).to_le_bytes() == **sum);
-        let fields = checked.and_then(|(checked, _)| checked.strip_prefix(MAGIC)?.split_first_chunk());
-        let (version, fields) = fields.ok_or(Error::damaged(id, "its header fails its checksum"))?;
-        match (u32::from_le_bytes(*version), postcard::from_bytes::<(ShardId, PieceId, Description)>(fields))
-        {
+        let checked = bytes
+            .split_last_chunk()
+            .filter(|(checked, sum)| xxh3_64(checked).to_le_bytes() == **sum);
+        let fields =
+            checked.and_then(|(checked, _)| checked.strip_prefix(MAGIC)?.split_first_chunk());
+        let (version, fields) =
+            fields.ok_or(Error::damaged(id, "its header fails its checksum"))?;
+        match (
+            u32::from_le_bytes(*version),
+            postcard::from_bytes::<(ShardId, PieceId, Description)>(fields),
+        ) {
             (VERSION, Ok((.., description)))
                 if description.bytes == file.bytes() && bytes == header(shard, id, description) =>
             {
-                Ok(Self { file, id, description })
+                Ok(Self {
+                    file,
+                    id,
+                    description,
+                })
             }
-            (VERSION, _) => Err(Error::damaged(id, "it is another piece, or the wrong length")),
+            (VERSION, _) => Err(Error::damaged(
+                id,
+                "it is another piece, or the wrong length",
+            )),
             (version, _) => Err(Error::UnknownVersion { id, version }),
         }
     }
 
     /// A range of the file as it is, checksums and all.
     pub fn read_file(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
-        let header =
-            if offset < HEADER_BYTES { self.file.read_at(0, HEADER_BYTES as usize)? } else { Bytes::new() };
-        Ok(cut_out(&header, self.read_blocks(blocks_of(offset, len))?, offset, len))
+        let header = if offset < HEADER_BYTES {
+            self.file.read_at(0, HEADER_BYTES as usize)?
+        } else {
+            Bytes::new()
+        };
+        Ok(cut_out(
+            &header,
+            self.read_blocks(blocks_of(offset, len))?,
+            offset,
+            len,
+        ))
     }
 
     fn read_blocks(&self, blocks: Range<u64>) -> Result<Bytes, Error> {
-        let [start, end] = [blocks.start, blocks.end]
-            .map(|block| self.description.bytes.min(HEADER_BYTES + block * FRAMED_BYTES));
+        let [start, end] = [blocks.start, blocks.end].map(|block| {
+            self.description
+                .bytes
+                .min(HEADER_BYTES + block * FRAMED_BYTES)
+        });
         let framed = self.file.read_at(start, (end - start) as usize)?;
         for (block, bytes) in blocks.zip(framed.chunks(FRAMED_BYTES as usize)) {
             if bytes
                 .split_last_chunk()
                 .is_none_or(|(parity, sum)| checksum(self.description, block, parity) != *sum)
             {
-                return Err(Error::damaged(self.id, format_args!("block {block} fails its checksum")));
+                return Err(Error::damaged(
+                    self.id,
+                    format_args!("block {block} fails its checksum"),
+                ));
             }
         }
         Ok(framed)
@@ -260,8 +331,11 @@ impl ReadAt for ParityFile<'_> {
     }
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
-        let framed = self.read_blocks(offset / BLOCK_BYTES..(offset + len as u64).div_ceil(BLOCK_BYTES))?;
-        let blocks = framed.chunks(FRAMED_BYTES as usize).map(|block| &block[..block.len() - CHECKSUM_BYTES]);
+        let framed =
+            self.read_blocks(offset / BLOCK_BYTES..(offset + len as u64).div_ceil(BLOCK_BYTES))?;
+        let blocks = framed
+            .chunks(FRAMED_BYTES as usize)
+            .map(|block| &block[..block.len() - CHECKSUM_BYTES]);
         let parity = Bytes::from(Vec::from_iter(blocks).concat());
         Ok(parity.slice((offset % BLOCK_BYTES) as usize..).slice(..len))
     }

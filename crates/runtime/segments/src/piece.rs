@@ -37,9 +37,14 @@ impl<'a> CheckedPiece<'a> {
 
     /// Checks every byte.
     pub fn verify(&self, pace: Pace<'_>) -> Result<(), Error> {
-        (0..self.bytes()).step_by(VERIFY_BYTES).try_for_each(|offset| {
-            pace(self.read_at(offset, VERIFY_BYTES.min((self.bytes() - offset) as usize))?.len() as u64)
-        })
+        (0..self.bytes())
+            .step_by(VERIFY_BYTES)
+            .try_for_each(|offset| {
+                pace(
+                    self.read_at(offset, VERIFY_BYTES.min((self.bytes() - offset) as usize))?
+                        .len() as u64,
+                )
+            })
     }
 }
 
@@ -56,11 +61,17 @@ impl ReadAt for CheckedPiece<'_> {
         let mut read = Vec::with_capacity(len);
         let streamed = part.stream(offset, |bytes| {
             read.extend_from_slice(&bytes[..bytes.len().min(len - read.len())]);
-            if read.len() < len { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if read.len() < len {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
         });
         match streamed? {
             ControlFlow::Break(()) => Ok(read.into()),
-            ControlFlow::Continue(()) => Err(Error::damaged(part.id(), "its index leaves bytes out")),
+            ControlFlow::Continue(()) => {
+                Err(Error::damaged(part.id(), "its index leaves bytes out"))
+            }
         }
     }
 }

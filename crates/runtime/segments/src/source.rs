@@ -56,12 +56,20 @@ impl<'a> ReadAhead<'a> {
     const READS_KEPT: usize = 5;
 
     pub fn of(source: Source<'a>) -> Source<'a> {
-        Box::new(Self { source, min_read_bytes: Self::LOOKUP_READ_BYTES, reads: Mutex::default() })
+        Box::new(Self {
+            source,
+            min_read_bytes: Self::LOOKUP_READ_BYTES,
+            reads: Mutex::default(),
+        })
     }
 
     /// For a reader of the whole piece.
     pub fn in_bulk(source: Source<'a>) -> Source<'a> {
-        Box::new(Self { source, min_read_bytes: Self::BULK_READ_BYTES, reads: Mutex::default() })
+        Box::new(Self {
+            source,
+            min_read_bytes: Self::BULK_READ_BYTES,
+            reads: Mutex::default(),
+        })
     }
 }
 
@@ -102,7 +110,12 @@ impl LocalFile {
         let failed = |source| read_failed(path, id, source);
         let file = File::open(path).map_err(failed)?;
         let bytes = file.metadata().map_err(failed)?.len;
-        Ok(Box::new(Self { id, file, path: path.to_owned(), bytes }))
+        Ok(Box::new(Self {
+            id,
+            file,
+            path: path.to_owned(),
+            bytes,
+        }))
     }
 }
 
@@ -125,9 +138,10 @@ fn read_failed(path: &Path, id: PieceId, source: io::Error) -> Error {
     let is_out_of_descriptors = matches!(source.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
     match source.kind() {
         ErrorKind::NotFound | ErrorKind::UnexpectedEof => Error::damaged(id, source),
-        kind if is_out_of_descriptors || kind == ErrorKind::OutOfMemory => {
-            Error::Read { path: path.to_owned(), source }
-        }
+        kind if is_out_of_descriptors || kind == ErrorKind::OutOfMemory => Error::Read {
+            path: path.to_owned(),
+            source,
+        },
         _ => Error::Unreadable { id, source },
     }
 }

@@ -10,7 +10,14 @@ use xxhash_rust::xxh3::xxh3_64;
 const SHARD: ShardId = ShardId(3);
 
 fn id(piece: Piece) -> PieceId {
-    PieceId { segment: SegmentId { first: 4, last: 9, term: 2 }, piece }
+    PieceId {
+        segment: SegmentId {
+            first: 4,
+            last: 9,
+            term: 2,
+        },
+        piece,
+    }
 }
 
 struct Stripe {
@@ -20,11 +27,19 @@ struct Stripe {
 
 impl Stripe {
     fn of(parts: [Vec<u8>; 3]) -> Self {
-        let describe = |part: &Vec<u8>| Description { bytes: part.len() as u64, fingerprint: xxh3_64(part) };
-        let mut stripe = Self { parts: parts.each_ref().map(describe), files: parts.map(Bytes::from).into() };
+        let describe = |part: &Vec<u8>| Description {
+            bytes: part.len() as u64,
+            fingerprint: xxh3_64(part),
+        };
+        let mut stripe = Self {
+            parts: parts.each_ref().map(describe),
+            files: parts.map(Bytes::from).into(),
+        };
         for piece in (Pieces::ALL - Pieces::PARTS).iter() {
             let file = stripe.derive(piece, Piece::PARTS);
-            stripe.files.push(file.read_at(0, file.bytes() as usize).unwrap());
+            stripe
+                .files
+                .push(file.read_at(0, file.bytes() as usize).unwrap());
         }
         stripe
     }
@@ -39,7 +54,8 @@ impl Stripe {
     }
 
     fn derive(&self, piece: Piece, from: [Piece; 3]) -> Source<'static> {
-        let known = from.map(|piece| (piece, Box::new(self.files[piece.index()].clone()) as Source));
+        let known =
+            from.map(|piece| (piece, Box::new(self.files[piece.index()].clone()) as Source));
         derive(SHARD, id(piece), &self.parts, known, false)
     }
 }
@@ -47,9 +63,17 @@ impl Stripe {
 #[test]
 fn any_range_of_any_piece_follows_from_any_three_others() {
     let mut rng = SmallRng::seed_from_u64(2);
-    for lengths in [[1, 1, 1], [200_000, 0, 131_073], [16_384, 16_383, 64], [5, 32_768, 70_001]] {
+    for lengths in [
+        [1, 1, 1],
+        [200_000, 0, 131_073],
+        [16_384, 16_383, 64],
+        [5, 32_768, 70_001],
+    ] {
         let stripe = Stripe::random(lengths);
-        for (wanted, unused) in Pieces::ALL.iter().flat_map(|a| Pieces::ALL.iter().map(move |b| (a, b))) {
+        for (wanted, unused) in Pieces::ALL
+            .iter()
+            .flat_map(|a| Pieces::ALL.iter().map(move |b| (a, b)))
+        {
             let from = Vec::from_iter((Pieces::ALL - wanted.into() - unused.into()).iter());
             let Ok(from) = from.try_into() else { continue };
             let (derived, file) = (stripe.derive(wanted, from), &stripe.files[wanted.index()]);
@@ -67,11 +91,15 @@ fn any_range_of_any_piece_follows_from_any_three_others() {
 /// Parity that is on disks must stay readable, whatever becomes of the library.
 #[test]
 fn parity_is_what_it_has_always_been() {
-    let stripe = Stripe::of(
-        [1u8, 7, 31]
-            .map(|step| (0..40_000u32).map(|at| (at as u8).wrapping_mul(step) ^ (at >> 8) as u8).collect()),
+    let stripe = Stripe::of([1u8, 7, 31].map(|step| {
+        (0..40_000u32)
+            .map(|at| (at as u8).wrapping_mul(step) ^ (at >> 8) as u8)
+            .collect()
+    }));
+    assert_eq!(
+        [3, 4].map(|piece| xxh3_64(&stripe.files[piece])),
+        [3659646422910510121, 1448974383464336981]
     );
-    assert_eq!([3, 4].map(|piece| xxh3_64(&stripe.files[piece])), [3659646422910510121, 1448974383464336981]);
 }
 
 #[test]
@@ -79,16 +107,27 @@ fn a_flipped_bit_anywhere_in_parity_is_found_and_never_decoded() {
     let mut stripe = Stripe::random([17_000, 300, 9]);
     let ([first, second, third], parity) = (Piece::PARTS, Piece::try_from(3).unwrap());
     let intact = stripe.files[3].clone();
-    let verify =
-        |file: &Bytes| CheckedPiece::open(Box::new(file.clone()), SHARD, id(parity))?.verify(&mut |_| Ok(()));
+    let verify = |file: &Bytes| {
+        CheckedPiece::open(Box::new(file.clone()), SHARD, id(parity))?.verify(&mut |_| Ok(()))
+    };
     verify(&intact).unwrap();
     assert!(verify(&stripe.files[4]).is_err() && verify(&intact.slice(..16_520)).is_err());
-    for byte in (0..200).chain((200..intact.len()).step_by(97)).chain(intact.len() - 9..intact.len()) {
+    for byte in (0..200)
+        .chain((200..intact.len()).step_by(97))
+        .chain(intact.len() - 9..intact.len())
+    {
         let mut damaged = intact.to_vec();
         damaged[byte] ^= 1 << (byte % 8);
         stripe.files[3] = damaged.into();
         assert!(verify(&stripe.files[3]).is_err(), "byte {byte}");
-        let decoded = stripe.derive(first, [second, third, parity]).read_at(0, 17_000);
-        assert!(decoded.ok().is_none_or(|decoded| decoded == stripe.files[0]), "byte {byte}");
+        let decoded = stripe
+            .derive(first, [second, third, parity])
+            .read_at(0, 17_000);
+        assert!(
+            decoded
+                .ok()
+                .is_none_or(|decoded| decoded == stripe.files[0]),
+            "byte {byte}"
+        );
     }
 }

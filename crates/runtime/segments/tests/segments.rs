@@ -38,19 +38,49 @@ struct Shard {
 }
 
 fn id(flush: u64) -> PieceId {
-    PieceId { segment: SegmentId { first: flush, last: flush, term: 1 }, piece: Piece::PARTS[0] }
+    PieceId {
+        segment: SegmentId {
+            first: flush,
+            last: flush,
+            term: 1,
+        },
+        piece: Piece::PARTS[0],
+    }
 }
 
-fn owned(Report { session, seq, position_ms, received_ms, payload }: Report<&[u8]>) -> Report<Bytes> {
-    Report { session, seq, position_ms, received_ms, payload: Bytes::copy_from_slice(payload) }
+fn owned(
+    Report {
+        session,
+        seq,
+        position_ms,
+        received_ms,
+        payload,
+    }: Report<&[u8]>,
+) -> Report<Bytes> {
+    Report {
+        session,
+        seq,
+        position_ms,
+        received_ms,
+        payload: Bytes::copy_from_slice(payload),
+    }
 }
 
 impl Shard {
     fn new(sessions: usize) -> Self {
         let (mut rng, path) = (SmallRng::seed_from_u64(1), TempDir::new().unwrap());
         let folder = Folder::open(path.path(), SHARD, Box::new(drop)).unwrap();
-        let next_seqs = (0..sessions).map(|_| (SessionId::new(SHARD, rng.random()), 0)).collect();
-        Self { path, folder, next_seqs, sent: Vec::new(), is_text: false, rng }
+        let next_seqs = (0..sessions)
+            .map(|_| (SessionId::new(SHARD, rng.random()), 0))
+            .collect();
+        Self {
+            path,
+            folder,
+            next_seqs,
+            sent: Vec::new(),
+            is_text: false,
+            rng,
+        }
     }
 
     fn flush(&mut self, reports: u64) {
@@ -61,7 +91,9 @@ impl Shard {
             let mut payload = vec![0; self.rng.random_range(40..=200)];
             self.rng.fill_bytes(&mut payload);
             if self.is_text {
-                payload.iter_mut().for_each(|byte| *byte = b'0' + *byte % 10);
+                payload
+                    .iter_mut()
+                    .for_each(|byte| *byte = b'0' + *byte % 10);
             }
             let position_ms = 1_800_000_000_000 + flush * 10_000 + at / 10;
             let received_ms = position_ms - flush % 2 * 5000;
@@ -76,8 +108,23 @@ impl Shard {
         }
         log.sort_by_key(|report| (report.session, report.seq));
         let mut writer = Writer::create(self.path.path()).unwrap();
-        for &Report { session, seq, position_ms, received_ms, ref payload } in &log {
-            writer.push(Report { session, seq, position_ms, received_ms, payload }).unwrap();
+        for &Report {
+            session,
+            seq,
+            position_ms,
+            received_ms,
+            ref payload,
+        } in &log
+        {
+            writer
+                .push(Report {
+                    session,
+                    seq,
+                    position_ms,
+                    received_ms,
+                    payload,
+                })
+                .unwrap();
         }
         let (file, description) = writer.finish_file(SHARD, id(flush)).unwrap();
         self.folder.add(id(flush), description, file).unwrap();
@@ -97,8 +144,9 @@ impl Shard {
     }
 
     fn read_all(&self) -> Result<Vec<Report<Bytes>>, Error> {
-        let parts =
-            (0..self.sent.len() as u64).map(|flush| self.part(flush)).collect::<Result<Vec<_>, _>>()?;
+        let parts = (0..self.sent.len() as u64)
+            .map(|flush| self.part(flush))
+            .collect::<Result<Vec<_>, _>>()?;
         let mut read = Vec::new();
         let ControlFlow::Continue(()) = interleave(&parts, FIRST_KEY, |report| {
             read.push(owned(report));
@@ -109,10 +157,15 @@ impl Shard {
 }
 
 fn flip(path: &Path, bit: u64) {
-    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let file = fs::File::options()
+        .read(true)
+        .write(true)
+        .open(path)
+        .unwrap();
     let mut byte = [0];
     file.read_exact_at(&mut byte, bit / 8).unwrap();
-    file.write_all_at(&[byte[0] ^ 1 << (bit % 8)], bit / 8).unwrap();
+    file.write_all_at(&[byte[0] ^ 1 << (bit % 8)], bit / 8)
+        .unwrap();
 }
 
 #[test]
@@ -130,7 +183,11 @@ fn several_parts_read_as_one_and_resume_at_any_key() {
         let visit = |report: Report<&[u8]>| {
             seen.push(owned(report));
             let next: Key = (report.session, report.seq + 1);
-            Ok(if seen.len() == stop_at { ControlFlow::Break(next) } else { ControlFlow::Continue(()) })
+            Ok(if seen.len() == stop_at {
+                ControlFlow::Break(next)
+            } else {
+                ControlFlow::Continue(())
+            })
         };
         from = interleave(&parts, key, visit).unwrap().break_value();
     }
@@ -143,7 +200,11 @@ fn a_part_knows_which_way_to_look_for_a_report_that_it_lacks() {
     (0..3).for_each(|_| shard.flush(1500));
     let (part, held) = (shard.part(1).unwrap(), &shard.sent[1]);
     for &(session, next) in &shard.next_seqs {
-        let seqs = Vec::from_iter(held.iter().filter(|it| it.session == session).map(|it| it.seq));
+        let seqs = Vec::from_iter(
+            held.iter()
+                .filter(|it| it.session == session)
+                .map(|it| it.seq),
+        );
         for seq in 0..=next {
             let expected = match seqs.first() {
                 None => Whereabouts::Unknown,
@@ -159,21 +220,37 @@ fn a_part_knows_which_way_to_look_for_a_report_that_it_lacks() {
 #[test]
 fn an_ordinary_parquet_reader_sees_every_report_and_only_what_gains_is_compressed() {
     for is_text in [false, true] {
-        let mut shard = Shard { is_text, ..Shard::new(1000) };
+        let mut shard = Shard {
+            is_text,
+            ..Shard::new(1000)
+        };
         shard.flush(20_000);
 
         let reader = SerializedFileReader::new(fs::File::open(shard.file(0)).unwrap()).unwrap();
-        let rows = reader.get_row_iter(None).unwrap().map(Result::unwrap).map(|row| Report {
-            session: SessionId(row.get_long(0).unwrap() as u64),
-            seq: row.get_long(1).unwrap() as u64,
-            position_ms: (row.get_long(2).unwrap() - row.get_long(3).unwrap()) as u64,
-            received_ms: row.get_long(2).unwrap() as u64,
-            payload: Bytes::copy_from_slice(row.get_bytes(4).unwrap().data()),
-        });
+        let rows = reader
+            .get_row_iter(None)
+            .unwrap()
+            .map(Result::unwrap)
+            .map(|row| Report {
+                session: SessionId(row.get_long(0).unwrap() as u64),
+                seq: row.get_long(1).unwrap() as u64,
+                position_ms: (row.get_long(2).unwrap() - row.get_long(3).unwrap()) as u64,
+                received_ms: row.get_long(2).unwrap() as u64,
+                payload: Bytes::copy_from_slice(row.get_bytes(4).unwrap().data()),
+            });
         assert!(rows.eq(shard.sent[0].iter().cloned()));
-        let fields = reader.metadata().file_metadata().schema().get_fields().iter();
+        let fields = reader
+            .metadata()
+            .file_metadata()
+            .schema()
+            .get_fields()
+            .iter();
         assert!(fields.map(|field| field.get_basic_info().id()).eq(1..=5));
-        let mut chunks = reader.metadata().row_groups().iter().flat_map(|row_group| row_group.columns());
+        let mut chunks = reader
+            .metadata()
+            .row_groups()
+            .iter()
+            .flat_map(|row_group| row_group.columns());
         assert!(chunks.all(|chunk| matches!(chunk.compression(), Compression::ZSTD(_)) == is_text));
         assert_eq!(shard.folder.bytes() < 20_000 * 64, is_text);
         assert!(shard.read_all().unwrap() == shard.sent[0]);
@@ -184,7 +261,10 @@ fn an_ordinary_parquet_reader_sees_every_report_and_only_what_gains_is_compresse
 fn a_report_costs_at_most_twelve_bytes_beyond_its_payload() {
     let mut shard = Shard::new(30_000);
     shard.flush(60_000);
-    let payloads: usize = shard.sent[0].iter().map(|report| report.payload.len()).sum();
+    let payloads: usize = shard.sent[0]
+        .iter()
+        .map(|report| report.payload.len())
+        .sum();
     assert!(shard.folder.bytes() <= payloads as u64 + 12 * 60_000);
 }
 
@@ -195,8 +275,18 @@ fn a_flipped_bit_in_any_byte_is_found_and_never_served() {
     let (path, intact) = (shard.file(0), fs::read(shard.file(0)).unwrap());
     for byte in 0..intact.len() as u64 {
         flip(&path, byte * 8 + byte % 8);
-        assert!(shard.read_all().ok().is_none_or(|read| read == shard.sent[0]), "byte {byte}");
-        let error = shard.folder.checked(id(0)).and_then(|piece| piece.verify(&mut |_| Ok(()))).unwrap_err();
+        assert!(
+            shard
+                .read_all()
+                .ok()
+                .is_none_or(|read| read == shard.sent[0]),
+            "byte {byte}"
+        );
+        let error = shard
+            .folder
+            .checked(id(0))
+            .and_then(|piece| piece.verify(&mut |_| Ok(())))
+            .unwrap_err();
         assert!(shard.folder.note(&error).unwrap(), "byte {byte}");
         assert!(shard.folder.list().is_empty() && path.with_extension("damaged").exists());
         fs::write(&path, &intact).unwrap();
@@ -208,17 +298,32 @@ fn a_flipped_bit_in_any_byte_is_found_and_never_served() {
 fn short_and_misplaced_files_are_found_at_start() {
     let mut shard = Shard::new(3);
     (0..4).for_each(|_| shard.flush(50));
-    fs::File::options().write(true).open(shard.file(0)).unwrap().set_len(1000).unwrap();
+    fs::File::options()
+        .write(true)
+        .open(shard.file(0))
+        .unwrap()
+        .set_len(1000)
+        .unwrap();
     fs::copy(shard.file(1), shard.file(2)).unwrap();
     shard.reopen();
-    assert!(shard.folder.list().into_iter().map(|(id, _)| id).eq([id(1), id(3)]));
+    assert!(
+        shard
+            .folder
+            .list()
+            .into_iter()
+            .map(|(id, _)| id)
+            .eq([id(1), id(3)])
+    );
 }
 
 #[test]
 fn a_copy_resumes_from_any_byte_even_after_the_source_has_been_deleted() {
     let mut source = Shard::new(20);
     source.flush(17_000);
-    let (piece, whole) = (source.folder.checked(id(0)).unwrap(), fs::read(source.file(0)).unwrap());
+    let (piece, whole) = (
+        source.folder.checked(id(0)).unwrap(),
+        fs::read(source.file(0)).unwrap(),
+    );
     source.folder.delete(id(0)).unwrap();
 
     for arrived in [0, 7, 160, 1_000_000, whole.len() - 1, whole.len()] {
@@ -232,8 +337,11 @@ fn a_copy_resumes_from_any_byte_even_after_the_source_has_been_deleted() {
         copy.reopen();
         let (mut file, offset) = copy.folder.begin_copy(id(0), piece.description()).unwrap();
         assert_eq!(offset, arrived as u64);
-        file.append(&piece.read_at(offset, whole.len() - arrived).unwrap()).unwrap();
-        copy.folder.finish_copy(id(0), piece.description(), file, &mut |_| Ok(())).unwrap();
+        file.append(&piece.read_at(offset, whole.len() - arrived).unwrap())
+            .unwrap();
+        copy.folder
+            .finish_copy(id(0), piece.description(), file, &mut |_| Ok(()))
+            .unwrap();
         assert!(fs::read(copy.file(0)).unwrap() == whole);
     }
 }
@@ -242,14 +350,26 @@ fn a_copy_resumes_from_any_byte_even_after_the_source_has_been_deleted() {
 fn a_copy_damaged_on_the_way_is_refused_and_starts_again() {
     let (mut source, copy) = (Shard::new(2), Shard::new(0));
     source.flush(100);
-    let (description, mut bytes) =
-        (source.folder.description(id(0)).unwrap(), fs::read(source.file(0)).unwrap());
+    let (description, mut bytes) = (
+        source.folder.description(id(0)).unwrap(),
+        fs::read(source.file(0)).unwrap(),
+    );
     bytes[5000] ^= 1;
     let (mut file, _) = copy.folder.begin_copy(id(0), description).unwrap();
     file.append(&bytes).unwrap();
 
-    assert!(copy.folder.finish_copy(id(0), description, file, &mut |_| Ok(())).is_err());
-    assert_eq!((copy.folder.list(), copy.folder.begin_copy(id(0), description).unwrap().1), (vec![], 0));
+    assert!(
+        copy.folder
+            .finish_copy(id(0), description, file, &mut |_| Ok(()))
+            .is_err()
+    );
+    assert_eq!(
+        (
+            copy.folder.list(),
+            copy.folder.begin_copy(id(0), description).unwrap().1
+        ),
+        (vec![], 0)
+    );
 }
 
 /// The parity of every segment whose parts have all been written off has one description.

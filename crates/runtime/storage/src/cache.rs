@@ -27,8 +27,11 @@ pub struct Cache {
 
 impl Fetched {
     pub fn slice(&self, range: &Range<u64>) -> Option<Bytes> {
-        let [start, end] = [range.start.checked_sub(self.offset)?, range.end.checked_sub(self.offset)?]
-            .map(|at| at as usize);
+        let [start, end] = [
+            range.start.checked_sub(self.offset)?,
+            range.end.checked_sub(self.offset)?,
+        ]
+        .map(|at| at as usize);
         (start <= end && end <= self.bytes.len()).then(|| self.bytes.slice(start..end))
     }
 }
@@ -36,8 +39,10 @@ impl Fetched {
 impl Cache {
     /// A range that includes `range`.
     pub fn get(&mut self, object: Object, range: &Range<u64>) -> Option<Fetched> {
-        let place =
-            self.ranges.iter().rposition(|(it, fetched)| *it == object && fetched.slice(range).is_some())?;
+        let place = self
+            .ranges
+            .iter()
+            .rposition(|(it, fetched)| *it == object && fetched.slice(range).is_some())?;
         let (_, fetched) = self.ranges.remove(place)?;
         self.ranges.push_back((object, fetched.clone()));
         Some(fetched)
@@ -47,13 +52,20 @@ impl Cache {
         self.bytes += fetched.bytes.len();
         self.ranges.push_back((object, fetched));
         while self.bytes > MAX_BYTES || self.ranges.len() > MAX_RANGES {
-            self.bytes -= self.ranges.pop_front().map_or(0, |(_, oldest)| oldest.bytes.len());
+            self.bytes -= self
+                .ranges
+                .pop_front()
+                .map_or(0, |(_, oldest)| oldest.bytes.len());
         }
     }
 
     /// For an object that was found damaged, and may be put right.
     pub fn forget(&mut self, object: Object) {
         self.ranges.retain(|(it, _)| *it != object);
-        self.bytes = self.ranges.iter().map(|(_, fetched)| fetched.bytes.len()).sum();
+        self.bytes = self
+            .ranges
+            .iter()
+            .map(|(_, fetched)| fetched.bytes.len())
+            .sum();
     }
 }

@@ -11,8 +11,8 @@ use std::{
 };
 
 use directory::{DiskSpace, LogId, ServerId};
-use segments::{NewFile, create_folder, sync_folder};
 use host::fs::{self, File};
+use segments::{NewFile, create_folder, sync_folder};
 use wire::ShardId;
 
 use crate::{Failure, OpenError, Tuning, list};
@@ -47,7 +47,13 @@ impl DataDir {
         let was_empty = !fs::exists(log_folder(path));
         match owner(path)? {
             Some(found) if found == expected => {}
-            Some(found) => return Err(OpenError::NotOurs { path: path.to_owned(), found, expected }),
+            Some(found) => {
+                return Err(OpenError::NotOurs {
+                    path: path.to_owned(),
+                    found,
+                    expected,
+                });
+            }
             None if !was_empty => return Err(OpenError::NotADataDir(path.to_owned())),
             None => NewFile::create(path)?.commit(&mark)?,
         }
@@ -66,7 +72,10 @@ impl DataDir {
     /// Treats the disk as if it held at most `capacity_bytes`, and nothing but this directory.
     #[must_use]
     pub fn with_capacity(self, capacity_bytes: Option<u64>) -> Self {
-        Self { capacity_bytes, ..self }
+        Self {
+            capacity_bytes,
+            ..self
+        }
     }
 
     #[must_use]
@@ -84,7 +93,8 @@ impl DataDir {
         let probe = self.path.join("probe");
         let write = || -> Result<(), Failure> {
             let mut file = NewFile::create(&self.path)?;
-            file.write_all(&[0; 4096]).map_err(Failure::writing(&probe))?;
+            file.write_all(&[0; 4096])
+                .map_err(Failure::writing(&probe))?;
             file.commit(&probe)?;
             fs::remove_file(&probe).map_err(Failure::writing(&probe))
         };
@@ -99,7 +109,13 @@ impl DataDir {
 
     pub(crate) fn check_room(&self) -> Result<DiskSpace, Failure> {
         let space = self.space()?;
-        if space.is_exhausted() { Err(Failure::Full { path: self.path.clone() }) } else { Ok(space) }
+        if space.is_exhausted() {
+            Err(Failure::Full {
+                path: self.path.clone(),
+            })
+        } else {
+            Ok(space)
+        }
     }
 
     pub(crate) fn space(&self) -> Result<DiskSpace, Failure> {
@@ -107,7 +123,9 @@ impl DataDir {
         let capacity_bytes = self.capacity_bytes.unwrap_or(u64::MAX);
         Ok(DiskSpace {
             total_bytes: capacity_bytes.min(disk.total_bytes),
-            free_bytes: capacity_bytes.saturating_sub(self.used_bytes()).min(disk.free_bytes),
+            free_bytes: capacity_bytes
+                .saturating_sub(self.used_bytes())
+                .min(disk.free_bytes),
         })
     }
 
@@ -125,7 +143,11 @@ impl DataDir {
     /// then take all that the next one saves there.
     pub(crate) fn sync_replica_folders(&self) -> Result<(), Failure> {
         let shards = self.path.join("shards");
-        if fs::is_dir(&shards) { Ok(sync_folder(&shards)?) } else { Ok(()) }
+        if fs::is_dir(&shards) {
+            Ok(sync_folder(&shards)?)
+        } else {
+            Ok(())
+        }
     }
 
     pub(crate) fn has_capacity(&self) -> bool {
@@ -137,7 +159,8 @@ impl DataDir {
     }
 
     pub(crate) fn count_used_bytes(&self) {
-        self.used_bytes.store(bytes_under(&self.path), Ordering::Relaxed);
+        self.used_bytes
+            .store(bytes_under(&self.path), Ordering::Relaxed);
     }
 
     pub(crate) fn count_log_bytes(&self) -> u64 {
@@ -174,10 +197,15 @@ fn bytes_under(folder: &Path) -> u64 {
 /// Keeps servers out of any server's data directory for as long as the result lives.
 pub fn lock_for_reading(path: &Path) -> Result<File, OpenError> {
     let lock = lock_folder(path, |folder| folder.try_lock_shared())?;
-    owner(path)?.map(|_| lock).ok_or_else(|| OpenError::NotADataDir(path.to_owned()))
+    owner(path)?
+        .map(|_| lock)
+        .ok_or_else(|| OpenError::NotADataDir(path.to_owned()))
 }
 
-fn lock_folder(path: &Path, try_lock: fn(&File) -> Result<(), TryLockError>) -> Result<File, OpenError> {
+fn lock_folder(
+    path: &Path,
+    try_lock: fn(&File) -> Result<(), TryLockError>,
+) -> Result<File, OpenError> {
     let folder = File::open(path).map_err(Failure::reading(path))?;
     match try_lock(&folder) {
         Ok(()) => Ok(folder),
@@ -188,12 +216,19 @@ fn lock_folder(path: &Path, try_lock: fn(&File) -> Result<(), TryLockError>) -> 
 
 fn owner(path: &Path) -> Result<Option<String>, Failure> {
     let mark = list(path)?.into_iter().find_map(|file| {
-        let (version, owner) = file.file_name()?.to_str()?.strip_prefix(MARK_PREFIX)?.split_once('.')?;
+        let (version, owner) = file
+            .file_name()?
+            .to_str()?
+            .strip_prefix(MARK_PREFIX)?
+            .split_once('.')?;
         Some((version.parse().ok()?, owner.to_owned()))
     });
     match mark {
         Some((FORMAT, owner)) => Ok(Some(owner)),
-        Some((version, _)) => Err(Failure::UnknownFormat { path: path.to_owned(), version }),
+        Some((version, _)) => Err(Failure::UnknownFormat {
+            path: path.to_owned(),
+            version,
+        }),
         None => Ok(None),
     }
 }
@@ -212,15 +247,23 @@ pub fn replica_folder(data_dir: &Path, log: LogId) -> PathBuf {
 /// The logs that have a folder here.
 pub fn replica_folders(data_dir: &Path) -> Result<Vec<LogId>, Failure> {
     let shards = list(&data_dir.join("shards"))?.into_iter();
-    let shards =
-        shards.filter_map(|folder| Some(LogId::Shard(ShardId(folder.file_name()?.to_str()?.parse().ok()?))));
+    let shards = shards.filter_map(|folder| {
+        Some(LogId::Shard(ShardId(
+            folder.file_name()?.to_str()?.parse().ok()?,
+        )))
+    });
     let mut logs = Vec::new();
     for log in shards.chain([LogId::Control]) {
         // One that cannot be looked at is not absent: its replica would start without what the folder holds.
         let folder = replica_folder(data_dir, log);
         match fs::metadata(&folder) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
-            found => logs.extend(found.map_err(Failure::reading(&folder))?.is_dir.then_some(log)),
+            found => logs.extend(
+                found
+                    .map_err(Failure::reading(&folder))?
+                    .is_dir
+                    .then_some(log),
+            ),
         }
     }
     Ok(logs)

@@ -5,8 +5,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use segments::WriteError;
 use rustix::io::Errno;
+use segments::WriteError;
 
 /// Takes a server out until its storage has been opened afresh. Nothing acknowledged is lost.
 #[derive(Debug, thiserror::Error)]
@@ -15,13 +15,21 @@ pub enum Failure {
         "the disk of {path} is full or nearly so; free some space, and this server will rejoin by itself"
     )]
     Full { path: PathBuf },
-    #[error("cannot write {path}: {source}; check the disk, and this server will rejoin once it works")]
+    #[error(
+        "cannot write {path}: {source}; check the disk, and this server will rejoin once it works"
+    )]
     Write { path: PathBuf, source: io::Error },
-    #[error("cannot read {path}: {source}; check the disk, the file's owner and the limit on open files")]
+    #[error(
+        "cannot read {path}: {source}; check the disk, the file's owner and the limit on open files"
+    )]
     Read { path: PathBuf, source: io::Error },
-    #[error("{path} is in format {version}, which this wrenfield does not know; run the one that wrote it")]
+    #[error(
+        "{path} is in format {version}, which this wrenfield does not know; run the one that wrote it"
+    )]
     UnknownFormat { path: PathBuf, version: u32 },
-    #[error("the write-ahead log failed: {0}; it will be checked and mended when it is next opened")]
+    #[error(
+        "the write-ahead log failed: {0}; it will be checked and mended when it is next opened"
+    )]
     Log(String),
     #[error(transparent)]
     History(segments::Error),
@@ -29,13 +37,21 @@ pub enum Failure {
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("{0} is in use by a running server; stop that one first, or name another data directory")]
+    #[error(
+        "{0} is in use by a running server; stop that one first, or name another data directory"
+    )]
     InUse(PathBuf),
     #[error(
         "{path} belongs to {found}, not to {expected}; name this server's own data directory, or an empty one"
     )]
-    NotOurs { path: PathBuf, found: String, expected: String },
-    #[error("{0} has no file named wrenfield-v*, so it is not a server's data directory; check the path")]
+    NotOurs {
+        path: PathBuf,
+        found: String,
+        expected: String,
+    },
+    #[error(
+        "{0} has no file named wrenfield-v*, so it is not a server's data directory; check the path"
+    )]
     NotADataDir(PathBuf),
     /// The only one that may pass by itself.
     #[error(transparent)]
@@ -44,13 +60,19 @@ pub enum OpenError {
 
 /// Whether the disk has lost the bytes, as opposed to trouble that would pass.
 pub(crate) fn is_unreadable(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
+    )
 }
 
 impl Failure {
     /// For `map_err`.
     pub(crate) fn reading(path: &Path) -> impl FnOnce(io::Error) -> Self + '_ {
-        |source| Self::Read { path: path.to_owned(), source }
+        |source| Self::Read {
+            path: path.to_owned(),
+            source,
+        }
     }
 
     /// For `map_err`.

@@ -14,11 +14,24 @@ use crate::{
 };
 
 /// The first checkpoint above `after` that `from`, or failing that another holder, can give.
-pub fn fetch(shared: &Shared, replica: &Replica, from: ServerId, after: Index) -> Option<Checkpoint> {
-    let (log, others) = (replica.log, shared.peers_of(replica.log).into_iter().filter(|peer| *peer != from));
+pub fn fetch(
+    shared: &Shared,
+    replica: &Replica,
+    from: ServerId,
+    after: Index,
+) -> Option<Checkpoint> {
+    let (log, others) = (
+        replica.log,
+        shared
+            .peers_of(replica.log)
+            .into_iter()
+            .filter(|peer| *peer != from),
+    );
     replica.fetches.fetch_add(1, Ordering::SeqCst);
-    let mut peers =
-        [from].into_iter().chain(others).take_while(|_| !shared.is_stopped() && !replica.is_retired());
+    let mut peers = [from]
+        .into_iter()
+        .chain(others)
+        .take_while(|_| !shared.is_stopped() && !replica.is_retired());
     let fetched = peers.find_map(|peer| {
         match shared.peers.ask(peer, &Request::Checkpoint { log, after }) {
             Ok(Reply::Checkpoint(checkpoint)) => {

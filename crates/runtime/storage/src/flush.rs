@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use directory::{Description, PARTS, Piece, PieceId, Pieces, SegmentId};
-use segments::{Folder, NewFile, Source, WriteError, Writer};
 use host::sync::Mutex;
+use segments::{Folder, NewFile, Source, WriteError, Writer};
 use server::{Checkpoint, Cut, LoggedReport, reports_in};
 
 use crate::{lock, shared::Shared, strain::Strain, throttle::Throttle};
@@ -47,9 +47,13 @@ pub fn pace(bytes_per_s: u64, strain: &Strain, haste: impl Fn() -> Haste) -> imp
 
 pub fn bytes_per_s(entries: &[Bytes]) -> u64 {
     let bytes: usize = entries.iter().map(Bytes::len).sum();
-    let mut times = entries.iter().filter_map(|entry| Some(reports_in(entry).next()?.position.0));
-    let filled_in_ms =
-        times.next().zip(times.next_back()).map_or(0, |(first, last)| last.saturating_sub(first));
+    let mut times = entries
+        .iter()
+        .filter_map(|entry| Some(reports_in(entry).next()?.position.0));
+    let filled_in_ms = times
+        .next()
+        .zip(times.next_back())
+        .map_or(0, |(first, last)| last.saturating_sub(first));
     (TIMES_FASTER * bytes as u64 * 1000 / filled_in_ms.max(1)).max(MIN_BYTES_PER_S)
 }
 
@@ -65,7 +69,11 @@ pub fn write(
     shared: &Shared,
     pace: impl Fn(u64),
 ) -> Result<Checkpoint, segments::Error> {
-    let needed = if Pieces::PARTS.contains(pieces) { pieces } else { Pieces::PARTS };
+    let needed = if Pieces::PARTS.contains(pieces) {
+        pieces
+    } else {
+        Pieces::PARTS
+    };
     let (checkpoint, parts) = encode(folder, cut, segment, needed, shared)?;
     let descriptions = parts.each_ref().map(|(_, description)| *description);
     let part = |part: Piece| Box::new(parts[part.index()].0.clone()) as Source;
@@ -84,14 +92,17 @@ pub fn write(
         };
         let mut file = NewFile::create(folder.path())?;
         for offset in (0..source.bytes()).step_by(WRITE_BYTES) {
-            let bytes = source.read_at(offset, WRITE_BYTES.min((source.bytes() - offset) as usize))?;
+            let bytes =
+                source.read_at(offset, WRITE_BYTES.min((source.bytes() - offset) as usize))?;
             file.append(&bytes)?;
             pace(bytes.len() as u64);
         }
         files.push((id, piece.description(&descriptions), file));
     }
     folder.add_all(files)?;
-    parts.into_iter().for_each(|(bytes, _)| shared.buffers.put_back(bytes));
+    parts
+        .into_iter()
+        .for_each(|(bytes, _)| shared.buffers.put_back(bytes));
     Ok(checkpoint)
 }
 
@@ -130,14 +141,20 @@ fn encode(
 ) -> Result<(Checkpoint, [Encoded; PARTS]), WriteError> {
     let typical_bytes = cut.entries.iter().map(Bytes::len).sum::<usize>() / PARTS;
     let mut writers = [const { None }; PARTS];
-    for part in Piece::PARTS.into_iter().filter(|part| wanted.contains(*part)) {
+    for part in Piece::PARTS
+        .into_iter()
+        .filter(|part| wanted.contains(*part))
+    {
         let writer = Writer::new(shared.buffers.take(typical_bytes), folder.path())?;
-        writers[part.index()] = Some(writer.with_row_group_rows(shared.data_dir.tuning().row_group_rows));
+        writers[part.index()] =
+            Some(writer.with_row_group_rows(shared.data_dir.tuning().row_group_rows));
     }
-    let checkpoint = cut.make(|report| match &mut writers[Piece::of(report.session).index()] {
-        Some(writer) => writer.push(for_history(report)).map(drop),
-        None => Ok(()),
-    })?;
+    let checkpoint = cut.make(
+        |report| match &mut writers[Piece::of(report.session).index()] {
+            Some(writer) => writer.push(for_history(report)).map(drop),
+            None => Ok(()),
+        },
+    )?;
     let mut parts: [Encoded; PARTS] = Default::default();
     for (piece, writer) in Piece::PARTS.into_iter().zip(writers) {
         if let Some(writer) = writer {
@@ -149,6 +166,18 @@ fn encode(
 }
 
 pub fn for_history(report: LoggedReport<'_>) -> segments::Report<&[u8]> {
-    let LoggedReport { session, seq, position, received, payload } = report;
-    segments::Report { session, seq, position_ms: position.0, received_ms: received.0, payload }
+    let LoggedReport {
+        session,
+        seq,
+        position,
+        received,
+        payload,
+    } = report;
+    segments::Report {
+        session,
+        seq,
+        position_ms: position.0,
+        received_ms: received.0,
+        payload,
+    }
 }

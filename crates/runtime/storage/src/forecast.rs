@@ -45,11 +45,19 @@ impl Growth {
     pub fn add(&mut self, sample: Sample) {
         // A large deletion, as when retention is shortened, would hide the growth after it for a day.
         // A compaction is no such thing, since it leaves about what there was at the start.
-        if self.samples.front().is_some_and(|first| sample.history_bytes() < first.history_bytes() / 10 * 9) {
+        if self
+            .samples
+            .front()
+            .is_some_and(|first| sample.history_bytes() < first.history_bytes() / 10 * 9)
+        {
             self.samples.clear();
         }
         self.samples.push_back(sample);
-        while self.samples.get(1).is_some_and(|second| sample.at - second.at >= DAY + HOUR) {
+        while self
+            .samples
+            .get(1)
+            .is_some_and(|second| sample.at - second.at >= DAY + HOUR)
+        {
             self.samples.pop_front();
         }
     }
@@ -64,9 +72,19 @@ impl Growth {
     }
 
     fn by_last_tenth(&self, room_bytes: u64) -> Option<Duration> {
-        let (last, tenth) = (self.samples.back()?, (room_bytes / MAX_EXTRAPOLATION).max(1));
-        let before = self.samples.iter().rfind(|it| it.used_bytes + tenth <= last.used_bytes)?;
-        time_to_add(room_bytes, (last.used_bytes - before.used_bytes) as f64, last.at - before.at)
+        let (last, tenth) = (
+            self.samples.back()?,
+            (room_bytes / MAX_EXTRAPOLATION).max(1),
+        );
+        let before = self
+            .samples
+            .iter()
+            .rfind(|it| it.used_bytes + tenth <= last.used_bytes)?;
+        time_to_add(
+            room_bytes,
+            (last.used_bytes - before.used_bytes) as f64,
+            last.at - before.at,
+        )
     }
 
     /// Compares the last hour with the same hour of the day before.
@@ -74,9 +92,13 @@ impl Growth {
         let (first, last) = (self.samples.front()?.at, self.samples.back()?.at);
         let mean_of_hour_to = |end: Duration| {
             let began = end.checked_sub(HOUR).filter(|began| *began >= first)?;
-            let within = self.samples.iter().filter(|it| began < it.at && it.at <= end);
-            let (count, sum) =
-                within.fold((0.0, 0.0), |(count, sum), it| (count + 1.0, sum + it.history_bytes() as f64));
+            let within = self
+                .samples
+                .iter()
+                .filter(|it| began < it.at && it.at <= end);
+            let (count, sum) = within.fold((0.0, 0.0), |(count, sum), it| {
+                (count + 1.0, sum + it.history_bytes() as f64)
+            });
             (count > 0.0).then(|| sum / count)
         };
         let grown = mean_of_hour_to(last)? - mean_of_hour_to(last.checked_sub(DAY)?)?;
@@ -90,7 +112,9 @@ impl Growth {
 /// `None` for never.
 fn time_to_add(bytes: u64, grown_bytes: f64, within: Duration) -> Option<Duration> {
     let seconds = within.as_secs_f64() * bytes as f64 / grown_bytes;
-    Duration::try_from_secs_f64(seconds).ok().filter(|_| grown_bytes > 0.0)
+    Duration::try_from_secs_f64(seconds)
+        .ok()
+        .filter(|_| grown_bytes > 0.0)
 }
 
 #[cfg(test)]
@@ -106,16 +130,25 @@ mod tests {
     fn forecasts(room_gib: f64, days: f64, history: impl Fn(f64) -> f64) -> Vec<Forecast> {
         let mut growth = Growth::default();
         let forecast = |minute: u64| {
-            let (at, log) = (Duration::from_secs(60 * minute), (minute % 100) as f64 / 200.0);
+            let (at, log) = (
+                Duration::from_secs(60 * minute),
+                (minute % 100) as f64 / 200.0,
+            );
             let used = history(at.div_duration_f64(DAY)) + log;
-            growth.add(Sample { at, used_bytes: (used * GIB) as u64, log_bytes: (log * GIB) as u64 });
+            growth.add(Sample {
+                at,
+                used_bytes: (used * GIB) as u64,
+                log_bytes: (log * GIB) as u64,
+            });
             growth.forecast(((room_gib - used) * GIB) as u64)
         };
         (0..(days * 1440.0) as u64).map(forecast).collect()
     }
 
     fn in_days(forecast: Forecast) -> f64 {
-        let Forecast::Lasts(lasts) = forecast else { panic!("{forecast:?}") };
+        let Forecast::Lasts(lasts) = forecast else {
+            panic!("{forecast:?}")
+        };
         lasts.div_duration_f64(DAY)
     }
 
@@ -129,7 +162,10 @@ mod tests {
         assert!(first_day.iter().all(|it| *it == Forecast::TooSoonToSay));
         for (minute, forecast) in (25 * 60..).zip(later) {
             let truth = 100.0 - f64::from(minute) / 1440.0;
-            assert!((in_days(*forecast) / truth - 1.0).abs() < 0.05, "{forecast:?} at minute {minute}");
+            assert!(
+                (in_days(*forecast) / truth - 1.0).abs() < 0.05,
+                "{forecast:?} at minute {minute}"
+            );
         }
     }
 
@@ -137,7 +173,9 @@ mod tests {
     fn a_surge_is_forecast_within_minutes_however_old_the_server() {
         for began in [0.0, 2.0] {
             // It would fill the disk in 100 minutes.
-            let all = forecasts(100.0, began + 0.011, |days| (days - began).max(0.0) * 1440.0);
+            let all = forecasts(100.0, began + 0.011, |days| {
+                (days - began).max(0.0) * 1440.0
+            });
             let minutes = in_days(*all.last().unwrap()) * 1440.0;
             assert!((80.0..90.0).contains(&minutes), "{minutes}");
         }
@@ -145,17 +183,27 @@ mod tests {
 
     #[test]
     fn a_disk_whose_history_does_not_grow_is_not_filling() {
-        assert_eq!(forecasts(100.0, 2.0, |_| 5.0).last(), Some(&Forecast::NotFilling));
+        assert_eq!(
+            forecasts(100.0, 2.0, |_| 5.0).last(),
+            Some(&Forecast::NotFilling)
+        );
     }
 
     #[test]
     fn growth_that_ended_over_a_day_ago_no_longer_counts() {
-        assert_eq!(forecasts(100.0, 2.5, |days| 20.0 * days.min(1.0)).last(), Some(&Forecast::NotFilling));
+        assert_eq!(
+            forecasts(100.0, 2.5, |days| 20.0 * days.min(1.0)).last(),
+            Some(&Forecast::NotFilling)
+        );
     }
 
     #[test]
     fn a_large_deletion_begins_the_record_afresh() {
-        let all = forecasts(100.0, 3.5, |days| if days < 2.0 { 50.0 + days } else { days });
+        let all = forecasts(
+            100.0,
+            3.5,
+            |days| if days < 2.0 { 50.0 + days } else { days },
+        );
         assert_eq!(all[1440 * 5 / 2], Forecast::TooSoonToSay);
         assert!((in_days(*all.last().unwrap()) - 96.5).abs() < 1.0);
     }

@@ -10,13 +10,15 @@ use std::{
 };
 
 use directory::{Description, LogId, Manifest, Piece, PieceId, SegmentId};
-use segments::{CheckedPiece, FIRST_KEY, Part, Report};
 use host::fs;
 use replication::Index;
+use segments::{CheckedPiece, FIRST_KEY, Part, Report};
 use server::Checkpoint;
 use wire::{Position, SessionId, ShardId};
 
-use crate::{Failure, OpenError, data_dir, flush::for_history, log::Log, replica::CHECKPOINT, sealed};
+use crate::{
+    Failure, OpenError, data_dir, flush::for_history, log::Log, replica::CHECKPOINT, sealed,
+};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Inspection {
@@ -50,27 +52,55 @@ pub struct ShardOnDisk {
 impl ShardOnDisk {
     /// Whether it has some piece of every flush that its checkpoint lists, but for those archived or written off.
     pub fn has_a_share(&self) -> bool {
-        let lost = self.manifest.segments().iter().filter(|it| !it.lost.is_empty()).map(|it| it.id);
+        let lost = self
+            .manifest
+            .segments()
+            .iter()
+            .filter(|it| !it.lost.is_empty())
+            .map(|it| it.id);
         self.is_covered_by(
-            self.pieces.keys().map(|id| id.segment).chain(lost).chain(self.released.iter().copied()),
+            self.pieces
+                .keys()
+                .map(|id| id.segment)
+                .chain(lost)
+                .chain(self.released.iter().copied()),
         )
     }
 
     /// The report from which the disk can be counted on. With no other disk to look at, a checkpoint is believed
     /// only beside a share of history. A new voter has none at first, yet counts for what is in its log.
     pub fn first_held(&self, session: SessionId) -> u64 {
-        if self.has_a_share() { 0 } else { self.checkpointed.get(&session).copied().unwrap_or(0) }
+        if self.has_a_share() {
+            0
+        } else {
+            self.checkpointed.get(&session).copied().unwrap_or(0)
+        }
     }
 
     fn has_all_of(&self, part: Piece) -> bool {
-        self.is_covered_by(self.pieces.keys().filter(|id| id.piece == part).map(|id| id.segment))
+        self.is_covered_by(
+            self.pieces
+                .keys()
+                .filter(|id| id.piece == part)
+                .map(|id| id.segment),
+        )
     }
 
     fn is_covered_by(&self, segments: impl Iterator<Item = SegmentId>) -> bool {
-        let first = self.manifest.next_to_archive().map_or(self.manifest.flushes(), |it| it.id.first);
-        let in_order = BTreeSet::from_iter(segments).into_iter().map(SegmentId::flushes);
-        let end = in_order
-            .fold(first, |end, flushes| if flushes.start <= end { end.max(flushes.end) } else { end });
+        let first = self
+            .manifest
+            .next_to_archive()
+            .map_or(self.manifest.flushes(), |it| it.id.first);
+        let in_order = BTreeSet::from_iter(segments)
+            .into_iter()
+            .map(SegmentId::flushes);
+        let end = in_order.fold(first, |end, flushes| {
+            if flushes.start <= end {
+                end.max(flushes.end)
+            } else {
+                end
+            }
+        });
         end >= self.manifest.flushes()
     }
 }
@@ -81,14 +111,23 @@ pub fn inspect(path: &Path) -> Result<Inspection, OpenError> {
 }
 
 /// Likewise, for a disk that need only hold what follows the `archived` positions.
-pub fn inspect_after(path: &Path, archived: &HashMap<SessionId, Position>) -> Result<Inspection, OpenError> {
+pub fn inspect_after(
+    path: &Path,
+    archived: &HashMap<SessionId, Position>,
+) -> Result<Inspection, OpenError> {
     let _lock = data_dir::lock_for_reading(path)?;
     let (mut inspection, mut positions) = (Inspection::default(), Positions::default());
     for log in data_dir::replica_folders(path)? {
         if let LogId::Shard(shard) = log {
-            positions.0.extend(archived.iter().filter(|(session, _)| session.shard() == shard));
+            positions.0.extend(
+                archived
+                    .iter()
+                    .filter(|(session, _)| session.shard() == shard),
+            );
             let folder = data_dir::replica_folder(path, log);
-            let on_disk = inspection.read_history(&folder, shard, &mut positions).map_err(Failure::from)?;
+            let on_disk = inspection
+                .read_history(&folder, shard, &mut positions)
+                .map_err(Failure::from)?;
             inspection.shards.insert(shard, on_disk);
         }
     }
@@ -96,18 +135,36 @@ pub fn inspect_after(path: &Path, archived: &HashMap<SessionId, Position>) -> Re
     for (log, saved) in Log::peek(&data_dir::log_folder(path))? {
         let LogId::Shard(shard) = log else { continue };
         let on_disk = inspection.shards.entry(shard).or_default();
-        for entry in saved.entries.iter().filter_map(replication::proposal_in).filter_map(server::decompress)
+        for entry in saved
+            .entries
+            .iter()
+            .filter_map(replication::proposal_in)
+            .filter_map(server::decompress)
         {
             on_disk.released.extend(server::released_by(&entry));
-            server::reports_in(&entry).for_each(|report| needs_log |= positions.follow(for_history(report)));
+            server::reports_in(&entry)
+                .for_each(|report| needs_log |= positions.follow(for_history(report)));
         }
-        let follows = saved.entries.first().is_some_and(|first| first.index <= on_disk.last_logged + 1);
-        on_disk.last_logged = saved.entries.last().filter(|_| follows).map_or(0, |last| last.index);
+        let follows = saved
+            .entries
+            .first()
+            .is_some_and(|first| first.index <= on_disk.last_logged + 1);
+        on_disk.last_logged = saved
+            .entries
+            .last()
+            .filter(|_| follows)
+            .map_or(0, |last| last.index);
     }
-    let log_bytes = if needs_log { bytes_in(&data_dir::log_folder(path)) } else { 0 };
+    let log_bytes = if needs_log {
+        bytes_in(&data_dir::log_folder(path))
+    } else {
+        0
+    };
     inspection.stored_bytes += log_bytes;
     inspection.sessions = positions.0.into_iter().collect();
-    inspection.sessions.sort_unstable_by_key(|(session, _)| *session);
+    inspection
+        .sessions
+        .sort_unstable_by_key(|(session, _)| *session);
     Ok(inspection)
 }
 
@@ -140,34 +197,68 @@ impl Inspection {
     ) -> Result<ShardOnDisk, segments::Error> {
         let checkpoint = sealed::peek::<Checkpoint>(&folder.join(CHECKPOINT));
         let manifest = checkpoint.as_ref().and_then(server::manifest_at);
-        let last_logged = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.at.index);
+        let last_logged = checkpoint
+            .as_ref()
+            .map_or(0, |checkpoint| checkpoint.at.index);
         let checkpoint = checkpoint.filter(|_| manifest.is_some());
-        let mut on_disk =
-            ShardOnDisk { manifest: manifest.unwrap_or_default(), last_logged, ..Default::default() };
+        let mut on_disk = ShardOnDisk {
+            manifest: manifest.unwrap_or_default(),
+            last_logged,
+            ..Default::default()
+        };
         for id in segments::pieces_in(folder)? {
             let piece = CheckedPiece::open(segments::source_in(folder, id)?, shard, id)?;
             piece.verify(&mut |_| Ok(()))?;
-            self.history_bytes += if id.piece.is_part() { piece.description().bytes } else { 0 };
+            self.history_bytes += if id.piece.is_part() {
+                piece.description().bytes
+            } else {
+                0
+            };
             self.stored_bytes += piece.description().bytes;
             on_disk.pieces.insert(id, piece.description());
         }
 
         // The hash of reports that have expired cannot be worked out again, nor that of an unread archive.
-        let is_archived = on_disk.manifest.segments().iter().any(|segment| segment.archived.is_some());
-        let lacks_archive = is_archived && !positions.0.keys().any(|session| session.shard() == shard);
-        let has_expired = on_disk.manifest.covering(0..on_disk.manifest.flushes()).is_none();
-        let is_here = Piece::PARTS.map(|part| !has_expired && !lacks_archive && on_disk.has_all_of(part));
+        let is_archived = on_disk
+            .manifest
+            .segments()
+            .iter()
+            .any(|segment| segment.archived.is_some());
+        let lacks_archive =
+            is_archived && !positions.0.keys().any(|session| session.shard() == shard);
+        let has_expired = on_disk
+            .manifest
+            .covering(0..on_disk.manifest.flushes())
+            .is_none();
+        let is_here =
+            Piece::PARTS.map(|part| !has_expired && !lacks_archive && on_disk.has_all_of(part));
         let listed = || checkpoint.iter().flat_map(server::positions_at);
-        on_disk.checkpointed.extend(listed().map(|(session, listed)| (session, listed.next)));
-        for (session, listed) in listed().filter(|(session, _)| !is_here[Piece::of(*session).index()]) {
+        on_disk
+            .checkpointed
+            .extend(listed().map(|(session, listed)| (session, listed.next)));
+        for (session, listed) in
+            listed().filter(|(session, _)| !is_here[Piece::of(*session).index()])
+        {
             let position = positions.0.entry(session).or_default();
-            *position = if listed.next > position.next { listed } else { *position };
+            *position = if listed.next > position.next {
+                listed
+            } else {
+                *position
+            };
         }
 
-        let mut parts = Vec::from_iter(on_disk.pieces.keys().copied().filter(|id| id.piece.is_part()));
+        let mut parts = Vec::from_iter(
+            on_disk
+                .pieces
+                .keys()
+                .copied()
+                .filter(|id| id.piece.is_part()),
+        );
         parts.sort_by_key(|id| (id.piece, id.segment.first, Reverse(id.segment.last)));
         // A compaction's inputs may not have been deleted yet.
-        parts.dedup_by(|next, kept| next.piece == kept.piece && next.segment.last <= kept.segment.last);
+        parts.dedup_by(|next, kept| {
+            next.piece == kept.piece && next.segment.last <= kept.segment.last
+        });
         for &id in &parts {
             let part = Part::open(segments::source_in(folder, id)?, shard, id)?;
             let ControlFlow::Continue(()) = segments::interleave(&[part], FIRST_KEY, |report| {
@@ -181,7 +272,10 @@ impl Inspection {
             positions.0.get(session).map_or(0, |it| it.next) < listed.next
         };
         let short = listed().find(is_short).and_then(|(session, _)| {
-            Some((session, *parts.iter().find(|id| id.piece == Piece::of(session))?))
+            Some((
+                session,
+                *parts.iter().find(|id| id.piece == Piece::of(session))?,
+            ))
         });
         match short {
             Some((session, id)) => Err(segments::Error::Damaged {
@@ -195,7 +289,10 @@ impl Inspection {
 
 fn bytes_in(folder: &Path) -> u64 {
     let files = fs::read_dir(folder).into_iter().flatten();
-    files.filter_map(|file| fs::metadata(file).ok()).map(|file| file.len).sum()
+    files
+        .filter_map(|file| fs::metadata(file).ok())
+        .map(|file| file.len)
+        .sum()
 }
 
 #[cfg(test)]
@@ -208,12 +305,37 @@ mod tests {
     fn a_disk_need_hold_no_piece_of_a_segment_that_is_written_off() {
         let mut manifest = Manifest::default();
         let [first, second] = [1, 2].map(|index| manifest.flush(Milestone { term: 1, index }));
-        let pieces = [(PieceId { segment: second, piece: Piece::PARTS[0] }, Description::default())].into();
-        let disk = ShardOnDisk { pieces, manifest: Arc::new(manifest.clone()), ..Default::default() };
+        let pieces = [(
+            PieceId {
+                segment: second,
+                piece: Piece::PARTS[0],
+            },
+            Description::default(),
+        )]
+        .into();
+        let disk = ShardOnDisk {
+            pieces,
+            manifest: Arc::new(manifest.clone()),
+            ..Default::default()
+        };
         assert!(!disk.has_a_share());
 
-        assert!(ShardOnDisk { released: vec![first], ..disk.clone() }.has_a_share(), "its log says so");
+        assert!(
+            ShardOnDisk {
+                released: vec![first],
+                ..disk.clone()
+            }
+            .has_a_share(),
+            "its log says so"
+        );
         manifest.apply(ManifestChange::Lose(first, Piece::PARTS[0].into()));
-        assert!(ShardOnDisk { manifest: Arc::new(manifest), ..disk }.has_a_share(), "its checkpoint says so");
+        assert!(
+            ShardOnDisk {
+                manifest: Arc::new(manifest),
+                ..disk
+            }
+            .has_a_share(),
+            "its checkpoint says so"
+        );
     }
 }

@@ -77,7 +77,11 @@ impl Jobs {
                 self.queue(Lane::Log(log), job);
             }
             Job::Manifest { shard, manifest } => shared.set_manifest(shard, Some(manifest)),
-            Job::Make { shard, tasks, silent } => {
+            Job::Make {
+                shard,
+                tasks,
+                silent,
+            } => {
                 lock(&shared.tasks).replace(shard, tasks, silent);
                 shared.wake_upkeep();
             }
@@ -113,7 +117,11 @@ impl Jobs {
 /// How much the job in hand in `lane` is holding up.
 fn haste(lanes: &Lanes, lane: Lane) -> Haste {
     let lanes = lock(lanes);
-    let flushes = |jobs: &VecDeque<Job>| jobs.iter().filter(|job| matches!(job, Job::Flush { .. })).count();
+    let flushes = |jobs: &VecDeque<Job>| {
+        jobs.iter()
+            .filter(|job| matches!(job, Job::Flush { .. }))
+            .count()
+    };
     if lanes.values().map(flushes).sum::<usize>() >= URGENT_JOBS_WAITING {
         Haste::Urgent
     } else if lanes[&lane].is_empty() {
@@ -158,7 +166,13 @@ fn work(
         match carry_out(
             shared,
             job,
-            || if shared.is_stopped() { Haste::Urgent } else { haste() },
+            || {
+                if shared.is_stopped() {
+                    Haste::Urgent
+                } else {
+                    haste()
+                }
+            },
             &superseding,
         ) {
             Ok(Some(done)) => shared.done(done),
@@ -175,7 +189,12 @@ fn carry_out(
     superseding: impl Fn() -> Option<Checkpoint>,
 ) -> Result<Option<Done>, Failure> {
     Ok(match job {
-        Job::Flush { shard, cut, segment, pieces } => {
+        Job::Flush {
+            shard,
+            cut,
+            segment,
+            pieces,
+        } => {
             let replica = shared.open_replica(LogId::Shard(shard))?;
             let folder = replica.folder.as_ref().expect("a shard has history");
             let pace = flush::pace(flush::bytes_per_s(&cut.entries), &shared.strain, haste);
@@ -189,12 +208,15 @@ fn carry_out(
             let pace = flush::pace(u64::MAX, &shared.strain, haste);
             // A disk that is behind then writes one for a whole run, and the rest find their work done.
             let later = superseding().filter(|later| later.at.index > checkpoint.at.index);
-            shared.open_replica(log)?.save_checkpoint(later.unwrap_or_else(|| checkpoint.clone()), pace)?;
+            shared
+                .open_replica(log)?
+                .save_checkpoint(later.unwrap_or_else(|| checkpoint.clone()), pace)?;
             Some(Done::Checkpointed { log, checkpoint })
         }
-        Job::Fetch { log, from, after } => {
-            Some(Done::Fetched { log, checkpoint: fetch(shared, &*shared.open_replica(log)?, from, after) })
-        }
+        Job::Fetch { log, from, after } => Some(Done::Fetched {
+            log,
+            checkpoint: fetch(shared, &*shared.open_replica(log)?, from, after),
+        }),
         Job::Delete { shard, pieces } => delete(shared, shard, pieces).map(|()| None)?,
         Job::Discard { log } => shared.delete_replica(log).map(|()| None)?,
         Job::SaveDirectory(directory) => {
@@ -214,10 +236,17 @@ fn carry_out(
 }
 
 fn delete(shared: &Shared, shard: ShardId, pieces: Vec<PieceId>) -> Result<(), Failure> {
-    let Some(replica) = shared.replica(LogId::Shard(shard)) else { return Ok(()) };
-    let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else { return Ok(()) };
+    let Some(replica) = shared.replica(LogId::Shard(shard)) else {
+        return Ok(());
+    };
+    let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else {
+        return Ok(());
+    };
     let throttle = Throttle::new(DELETE_BYTES_PER_S);
-    for id in pieces.into_iter().take_while(|_| !shared.is_stopped() && !replica.is_retired()) {
+    for id in pieces
+        .into_iter()
+        .take_while(|_| !shared.is_stopped() && !replica.is_retired())
+    {
         throttle.spend(folder.delete(id)?);
     }
     Ok(())

@@ -49,13 +49,14 @@ use std::{
     sync::Arc,
 };
 
-pub use self::archive::{ArchiveInspection, ArchiveListing, ArchiveProbe, ArchiveStatus, ProbeStep, Probed};
+pub use self::archive::{
+    ArchiveInspection, ArchiveListing, ArchiveProbe, ArchiveStatus, ProbeStep, Probed,
+};
 use ::archive::Store;
 pub use copy::{CopySource, Dial, Stream};
 pub use data_dir::DataDir;
 use directory::{Directory, DiskUsage};
 pub use error::{Failure, OpenError};
-use segments::NewFile;
 use host::{
     fs,
     sync::{Mutex, MutexGuard},
@@ -64,6 +65,7 @@ use host::{
 pub use inspect::{Inspection, ShardOnDisk, checkpoint_in, inspect, inspect_after};
 pub use outage::Outage;
 pub use proof_file::ProofFile;
+use segments::NewFile;
 use server::{Done, Job, LogBatch, Saved, SavedReplica};
 pub use space::DiskStatus;
 pub use status::{CopyProgress, ReplicaStatus, Status};
@@ -103,17 +105,36 @@ impl Storage {
         NewFile::sweep(data_dir.path())?;
         data_dir.count_used_bytes();
         let space = data_dir.check_room()?;
-        let shared =
-            Shared::new(data_dir.clone(), copy::Limits::new(copy_bytes_per_s), dial, Box::new(notify));
+        let shared = Shared::new(
+            data_dir.clone(),
+            copy::Limits::new(copy_bytes_per_s),
+            dial,
+            Box::new(notify),
+        );
         // The first turn may begin a flush, and must know whether that fits.
-        lock(&shared.measured).usage = Some(DiskUsage { space, ..DiskUsage::default() });
-        let mut saved = Saved { directory: sealed::load(&data_dir.directory_file())?, ..Saved::default() };
+        lock(&shared.measured).usage = Some(DiskUsage {
+            space,
+            ..DiskUsage::default()
+        });
+        let mut saved = Saved {
+            directory: sealed::load(&data_dir.directory_file())?,
+            ..Saved::default()
+        };
         data_dir.sync_replica_folders()?;
         for id in data_dir::replica_folders(data_dir.path())? {
             let replica = shared.open_replica(id)?;
-            let (checkpoint, pieces) =
-                (replica.checkpoint(), replica.folder.iter().flat_map(|it| it.list()).collect());
-            saved.replicas.insert(id, SavedReplica { checkpoint, pieces, ..Default::default() });
+            let (checkpoint, pieces) = (
+                replica.checkpoint(),
+                replica.folder.iter().flat_map(|it| it.list()).collect(),
+            );
+            saved.replicas.insert(
+                id,
+                SavedReplica {
+                    checkpoint,
+                    pieces,
+                    ..Default::default()
+                },
+            );
         }
         let log = Log::recover(
             &data_dir::log_folder(data_dir.path()),
@@ -181,7 +202,9 @@ fn start_upkeep(shared: &Arc<Shared>) -> Threads {
         // One can write while the other waits for a peer.
         ("repair", repair as fn(&Shared)),
         ("repair", repair),
-        ("compact", |shared| tasks::keep_working(shared, Crew::Compaction)),
+        ("compact", |shared| {
+            tasks::keep_working(shared, Crew::Compaction)
+        }),
         ("scrub", scrub::keep_scrubbing),
         ("list", scrub::keep_listing),
         ("recheck", recheck::keep_rechecking),

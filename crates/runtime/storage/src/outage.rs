@@ -56,7 +56,10 @@ impl Outage {
                 }
             }
         });
-        Self { thread, is_abandoned }
+        Self {
+            thread,
+            is_abandoned,
+        }
     }
 
     /// Whether to open the storage again. The last one has then sent all the events that it ever will.
@@ -84,11 +87,18 @@ fn delete_expired(
     let Some(SavedDirectory { directory, .. }) = sealed::peek(&data_dir.directory_file()) else {
         return Ok(ControlFlow::Continue(()));
     };
-    let shared = Shared::new(data_dir.clone(), Limits::new(1 << 20), dial_in(&directory), Box::new(drop));
+    let shared = Shared::new(
+        data_dir.clone(),
+        Limits::new(1 << 20),
+        dial_in(&directory),
+        Box::new(drop),
+    );
     shared.set_directory(directory);
     for log in replica_folders(data_dir.path())? {
         let replica = shared.open_replica(log)?;
-        let Some(folder) = replica.folder.as_ref().filter(|folder| folder.bytes() > 0) else { continue };
+        let Some(folder) = replica.folder.as_ref().filter(|folder| folder.bytes() > 0) else {
+            continue;
+        };
         let mut latest = replica.checkpoint();
         // Any one of them may be out of date, for the same reason as we are.
         for peer in shared.peers_of(log) {
@@ -99,10 +109,14 @@ fn delete_expired(
                 tried_at = Instant::now();
             }
             let after = latest.as_ref().map_or(0, |checkpoint| checkpoint.at.index);
-            let Some(later) = fetch(&shared, &replica, peer, after) else { break };
+            let Some(later) = fetch(&shared, &replica, peer, after) else {
+                break;
+            };
             latest = Some(later);
         }
-        let Some(manifest) = latest.as_ref().and_then(manifest_at) else { continue };
+        let Some(manifest) = latest.as_ref().and_then(manifest_at) else {
+            continue;
+        };
         let is_gone = |&PieceId { segment, .. }: &PieceId| match manifest.holding(segment.last) {
             Some(covering) => covering.archived.is_some(),
             None => segment.last < manifest.flushes(),

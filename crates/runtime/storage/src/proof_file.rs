@@ -33,22 +33,46 @@ impl ProofFile {
 
     /// Creates `folder` if it is missing. The error says why it is no place for a proof.
     pub fn open(folder: &Path, data_dir: &Path, group: u64, server: ServerId) -> io::Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(folder)?;
         let found = fs::symlink_metadata(folder)?;
         let rules = [
-            (statfs(folder)?.f_type as u32 == TMPFS_MAGIC, "it is not a tmpfs"),
-            (found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0, "other users can write to it"),
-            (!folder.canonicalize()?.starts_with(data_dir.canonicalize()?), "it is in the data directory"),
+            (
+                statfs(folder)?.f_type as u32 == TMPFS_MAGIC,
+                "it is not a tmpfs",
+            ),
+            (
+                found.uid() == geteuid().as_raw() && found.mode() & 0o022 == 0,
+                "other users can write to it",
+            ),
+            (
+                !folder.canonicalize()?.starts_with(data_dir.canonicalize()?),
+                "it is in the data directory",
+            ),
         ];
-        rules
-            .into_iter()
-            .try_for_each(|(holds, why)| if holds { Ok(()) } else { Err(io::Error::other(why)) })?;
+        rules.into_iter().try_for_each(|(holds, why)| {
+            if holds {
+                Ok(())
+            } else {
+                Err(io::Error::other(why))
+            }
+        })?;
 
         let path = folder.join(format!("proof.group-{group:016x}.server-{server}"));
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(path)?;
         file.try_lock()?;
-        Ok(Self { file, owner: (fs::read_to_string(BOOT_ID)?, group, server) })
+        Ok(Self {
+            file,
+            owner: (fs::read_to_string(BOOT_ID)?, group, server),
+        })
     }
 
     /// None if they are another's, or if a crash tore the last write.
@@ -68,7 +92,9 @@ impl ProofFile {
     pub fn replace(&self, proofs: &Proofs) -> io::Result<()> {
         let checksummed = sealed::seal(&(&self.owner, proofs));
         let bytes = [&(checksummed.len() as u32).to_le_bytes(), &checksummed[..]].concat();
-        self.file.write_all_at(&bytes, 0).or_else(|_| self.file.set_len(0))
+        self.file
+            .write_all_at(&bytes, 0)
+            .or_else(|_| self.file.set_len(0))
     }
 }
 
@@ -83,15 +109,26 @@ mod tests {
         let memory = tempfile::tempdir_in("/dev/shm").unwrap();
         let (folder, elsewhere) = (memory.path().join("proofs"), Path::new("/usr"));
         let refusal = |folder: &Path, data_dir| {
-            ProofFile::open(folder, data_dir, 1, ServerId(1)).err().map(|error| error.to_string())
+            ProofFile::open(folder, data_dir, 1, ServerId(1))
+                .err()
+                .map(|error| error.to_string())
         };
         assert_eq!(refusal(&folder, elsewhere), None);
-        assert_eq!(refusal(Path::new("/proc"), elsewhere).unwrap(), "it is not a tmpfs");
-        assert_eq!(refusal(&folder, memory.path()).unwrap(), "it is in the data directory");
+        assert_eq!(
+            refusal(Path::new("/proc"), elsewhere).unwrap(),
+            "it is not a tmpfs"
+        );
+        assert_eq!(
+            refusal(&folder, memory.path()).unwrap(),
+            "it is in the data directory"
+        );
 
         let first_process = ProofFile::open(&folder, elsewhere, 1, ServerId(1));
         assert!(first_process.is_ok() && refusal(&folder, elsewhere).is_some());
         fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
-        assert_eq!(refusal(&folder, elsewhere).unwrap(), "other users can write to it");
+        assert_eq!(
+            refusal(&folder, elsewhere).unwrap(),
+            "other users can write to it"
+        );
     }
 }

@@ -17,10 +17,16 @@ pub fn keep_rechecking(shared: &Shared) {
     let throttle = Throttle::new(BYTES_PER_S);
     while shared.rest(None, INTERVAL) {
         for replica in shared.replicas() {
-            let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else { continue };
+            let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else {
+                continue;
+            };
             let mut pace = |bytes| {
                 throttle.spend(bytes);
-                if shared.is_stopped() || replica.is_retired() { Err(Error::Stopped) } else { Ok(()) }
+                if shared.is_stopped() || replica.is_retired() {
+                    Err(Error::Stopped)
+                } else {
+                    Ok(())
+                }
             };
             let checked = folder.unreadable().into_iter().try_for_each(|id| {
                 let manifest = shared.manifest(folder.shard());

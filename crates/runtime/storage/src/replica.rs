@@ -6,11 +6,11 @@ use std::{
 };
 
 use directory::LogId;
-use segments::{Folder, NewFile, OnChange, create_folder, sync_folder};
 use host::{
     fs,
     sync::{Mutex, RwLock, RwLockReadGuard},
 };
+use segments::{Folder, NewFile, OnChange, create_folder, sync_folder};
 use server::Checkpoint;
 
 use crate::{Failure, data_dir::replica_folder, lock, sealed};
@@ -64,9 +64,16 @@ impl Replica {
     }
 
     /// Does nothing if a later one is saved, as after a fetch that the server has yet to install.
-    pub fn save_checkpoint(&self, checkpoint: Checkpoint, pace: impl FnMut(u64)) -> Result<(), Failure> {
+    pub fn save_checkpoint(
+        &self,
+        checkpoint: Checkpoint,
+        pace: impl FnMut(u64),
+    ) -> Result<(), Failure> {
         let _saving = lock(&self.saving);
-        if self.checkpoint().is_none_or(|saved| saved.at.index < checkpoint.at.index) {
+        if self
+            .checkpoint()
+            .is_none_or(|saved| saved.at.index < checkpoint.at.index)
+        {
             sealed::save(&self.path.join(CHECKPOINT), &checkpoint, pace)?;
             *lock(&self.checkpoint) = Some(checkpoint);
         }

@@ -10,9 +10,9 @@ use std::{
     path::Path,
 };
 
-use segments::{NewFile, sync_folder};
 use host::fs;
 use postcard::ser_flavors::Flavor;
+use segments::{NewFile, sync_folder};
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -25,7 +25,9 @@ const PIECE_BYTES: usize = 512 << 10;
 pub enum Unreadable {
     #[error("it fails its checksum")]
     Damaged,
-    #[error("it is in format {0}, and this wrenfield knows only format {VERSION}; upgrade the older one")]
+    #[error(
+        "it is in format {0}, and this wrenfield knows only format {VERSION}; upgrade the older one"
+    )]
     Version(u32),
 }
 
@@ -39,8 +41,15 @@ pub fn seal_after(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
 }
 
 /// A checkpoint is megabytes, which this hands to `put` from where they lie.
-fn seal_in_pieces(value: &impl Serialize, put: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
-    let mut pieces = Pieces { put, checksum: Xxh3::new(), outcome: Ok(()) };
+fn seal_in_pieces(
+    value: &impl Serialize,
+    put: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut pieces = Pieces {
+        put,
+        checksum: Xxh3::new(),
+        outcome: Ok(()),
+    };
     pieces.add(&VERSION.to_le_bytes());
     postcard::serialize_with_flavor(value, pieces).expect("our types all serialize")
 }
@@ -98,7 +107,9 @@ pub fn save(path: &Path, value: &impl Serialize, mut pace: impl FnMut(u64)) -> R
     let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?;
     let mut buffered = BufWriter::new(&mut file);
     let put = |piece: &[u8]| buffered.write_all(piece).map(|()| pace(piece.len() as u64));
-    seal_in_pieces(value, put).and_then(|()| buffered.flush()).map_err(Failure::writing(path))?;
+    seal_in_pieces(value, put)
+        .and_then(|()| buffered.flush())
+        .map_err(Failure::writing(path))?;
     drop(buffered);
     Ok(file.commit(path)?)
 }
@@ -108,7 +119,10 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
     let why = match fs::read(path).map(|bytes| unseal(&bytes)) {
         Ok(Ok(value)) => return Ok(Some(value)),
         Ok(Err(Unreadable::Version(version))) => {
-            return Err(Failure::UnknownFormat { path: path.to_owned(), version });
+            return Err(Failure::UnknownFormat {
+                path: path.to_owned(),
+                version,
+            });
         }
         Ok(Err(damaged)) => damaged.to_string(),
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -130,7 +144,9 @@ pub fn set_aside(path: &Path, why: &str) -> Result<(), Failure> {
     tracing::error!(file = %aside.display(), "a damaged file is set aside ({why}); what it held will be replaced");
     fs::rename(path, &aside).map_err(Failure::writing(path))?;
     // A file of the log that a power cut brought back would follow entries that have since been written anew.
-    Ok(sync_folder(path.parent().expect("every file is in the data directory"))?)
+    Ok(sync_folder(
+        path.parent().expect("every file is in the data directory"),
+    )?)
 }
 
 #[cfg(test)]
@@ -141,9 +157,16 @@ mod tests {
     fn a_file_of_a_later_format_is_refused_and_not_set_aside_as_damaged() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let checked = [&99u32.to_le_bytes()[..], b"anything"].concat();
-        fs::write(&file, [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()).unwrap();
+        fs::write(
+            &file,
+            [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat(),
+        )
+        .unwrap();
 
-        assert!(matches!(load::<u8>(file.path()), Err(Failure::UnknownFormat { version: 99, .. })));
+        assert!(matches!(
+            load::<u8>(file.path()),
+            Err(Failure::UnknownFormat { version: 99, .. })
+        ));
         assert!(file.path().exists());
     }
 }

@@ -10,8 +10,8 @@ use std::{
 };
 
 use directory::{Description, Directory, LogId, Manifest, PieceId, ServerId};
-use segments::Folder;
 use host::sync::{Condvar, Mutex};
+use segments::Folder;
 use server::Done;
 use wire::ShardId;
 
@@ -97,9 +97,9 @@ impl Shared {
     pub fn put_up_with(&self, folder: &Folder, error: segments::Error) {
         match error {
             segments::Error::Write(error) => self.fail(error.into()),
-            segments::Error::Damaged { .. } | segments::Error::Unreadable { .. } => {
-                folder.note(&error).map_or_else(|error| self.fail(error.into()), drop)
-            }
+            segments::Error::Damaged { .. } | segments::Error::Unreadable { .. } => folder
+                .note(&error)
+                .map_or_else(|error| self.fail(error.into()), drop),
             segments::Error::Stopped => {}
             segments::Error::Unavailable(_) => tracing::debug!("shard {}: {error}", folder.shard()),
             _ => tracing::warn!("shard {}: {error}", folder.shard()),
@@ -127,9 +127,12 @@ impl Shared {
     /// Waits at most `timeout` for a change after the one last `seen`, or without one for the stop.
     /// Returns whether to carry on.
     pub fn rest(&self, seen: Option<&mut u64>, timeout: Duration) -> bool {
-        let is_quiet =
-            |changes: &mut u64| !self.is_stopped() && seen.as_ref().is_none_or(|seen| *seen == changes);
-        let changes = self.changed.wait_timeout_while(lock(&self.changes), timeout, is_quiet);
+        let is_quiet = |changes: &mut u64| {
+            !self.is_stopped() && seen.as_ref().is_none_or(|seen| *seen == changes)
+        };
+        let changes = self
+            .changed
+            .wait_timeout_while(lock(&self.changes), timeout, is_quiet);
         if let Some(seen) = seen {
             *seen = *changes;
         }
@@ -162,7 +165,9 @@ impl Shared {
     }
 
     pub fn delete_replica(&self, log: LogId) -> Result<(), Failure> {
-        let Some(replica) = self.replica(log) else { return Ok(()) };
+        let Some(replica) = self.replica(log) else {
+            return Ok(());
+        };
         replica.delete()?;
         lock(&self.replicas).remove(&log);
         // In case the replica has been made anew, and has been told of a piece that was finished late.
@@ -175,7 +180,10 @@ impl Shared {
 
     /// Of a piece that is on this disk.
     pub fn description(&self, shard: ShardId, id: PieceId) -> Option<Description> {
-        self.replica(LogId::Shard(shard))?.folder.as_ref()?.description(id)
+        self.replica(LogId::Shard(shard))?
+            .folder
+            .as_ref()?
+            .description(id)
     }
 
     pub fn manifest(&self, shard: ShardId) -> Option<Arc<Manifest>> {
@@ -203,9 +211,16 @@ impl Shared {
 
     /// The other servers that may hold `log`.
     pub fn peers_of(&self, log: LogId) -> Vec<ServerId> {
-        let Some(directory) = self.directory() else { return Vec::new() };
-        let holders = directory.layout.placement(log).into_iter().flat_map(|placement| &placement.holders);
-        let is_peer = |id: &ServerId| *id != self.data_dir.server() && !directory.layout.removed.contains(id);
+        let Some(directory) = self.directory() else {
+            return Vec::new();
+        };
+        let holders = directory
+            .layout
+            .placement(log)
+            .into_iter()
+            .flat_map(|placement| &placement.holders);
+        let is_peer =
+            |id: &ServerId| *id != self.data_dir.server() && !directory.layout.removed.contains(id);
         holders.copied().filter(is_peer).collect()
     }
 }

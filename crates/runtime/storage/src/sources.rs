@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use directory::{Description, LogId, PARTS, PieceId, Pieces, Segment, ServerId};
-use segments::{Error, Folder, Part, ReadAhead, ReadAt, Source};
 use host::sync::Mutex;
+use segments::{Error, Folder, Part, ReadAhead, ReadAt, Source};
 use wire::ShardId;
 
 use crate::{
@@ -20,8 +20,13 @@ pub trait PeerFiles: Sync {
     fn describe(&self, peer: ServerId, id: PieceId) -> Result<Option<Description>, Error>;
 
     /// At most [`MAX_RANGE_BYTES`], which must be of that very `file`.
-    fn read(&self, peer: ServerId, id: PieceId, file: Description, range: Range<u64>)
-    -> Result<Bytes, Error>;
+    fn read(
+        &self,
+        peer: ServerId,
+        id: PieceId,
+        file: Description,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error>;
 
     /// Whether each call takes a round trip.
     fn waits(&self) -> bool;
@@ -37,7 +42,11 @@ pub struct Sources<'a> {
 impl<'a> Sources<'a> {
     /// For background work, which waits for peers.
     pub fn new(shared: &'a Shared, folder: &'a Folder, silent: &[ServerId]) -> Self {
-        let copying = Copying { shared, shard: folder.shard(), failed: Mutex::default() };
+        let copying = Copying {
+            shared,
+            shard: folder.shard(),
+            failed: Mutex::default(),
+        };
         Self::through(shared, folder, silent, copying)
     }
 
@@ -49,7 +58,11 @@ impl<'a> Sources<'a> {
     ) -> Self {
         let mut peers = shared.peers_of(LogId::Shard(folder.shard()));
         peers.retain(|peer| !silent.contains(peer));
-        Self { folder, peers, files: Box::new(files) }
+        Self {
+            folder,
+            peers,
+            files: Box::new(files),
+        }
     }
 
     /// One part of a segment, from wherever it can be had.
@@ -71,7 +84,10 @@ impl<'a> Sources<'a> {
         id: PieceId,
         parts: Option<[Description; PARTS]>,
     ) -> Result<Source<'_>, Error> {
-        match (self.copy_of(segment, id, parts.map(|parts| id.piece.description(&parts))), parts) {
+        match (
+            self.copy_of(segment, id, parts.map(|parts| id.piece.description(&parts))),
+            parts,
+        ) {
             (Err(Error::Unavailable(_)), Some(parts)) => self.derive(segment, id, &parts),
             (copy, _) => copy,
         }
@@ -84,8 +100,11 @@ impl<'a> Sources<'a> {
         id: PieceId,
         parts: &[Description; PARTS],
     ) -> Result<Source<'_>, Error> {
-        let mut others =
-            Vec::from_iter((Pieces::ALL - id.piece.into()).iter().map(|piece| PieceId { piece, ..id }));
+        let mut others = Vec::from_iter(
+            (Pieces::ALL - id.piece.into())
+                .iter()
+                .map(|piece| PieceId { piece, ..id }),
+        );
         others.sort_by_key(|other| self.folder.description(*other).is_none());
         let mut known = Vec::new();
         for other in others {
@@ -99,7 +118,13 @@ impl<'a> Sources<'a> {
             }
             known = match known.try_into() {
                 Ok(known) => {
-                    return Ok(segments::derive(self.folder.shard(), id, parts, known, self.files.waits()));
+                    return Ok(segments::derive(
+                        self.folder.shard(),
+                        id,
+                        parts,
+                        known,
+                        self.files.waits(),
+                    ));
                 }
                 Err(too_few) => too_few,
             };
@@ -119,10 +144,20 @@ impl<'a> Sources<'a> {
             return Ok(Box::new(self.folder.checked(id)?));
         }
         let mut peers = self.peers.clone();
-        peers.sort_by_key(|peer| !segment.seal.is_some_and(|seal| seal.holders.of(*peer).contains(id.piece)));
+        peers.sort_by_key(|peer| {
+            !segment
+                .seal
+                .is_some_and(|seal| seal.holders.of(*peer).contains(id.piece))
+        });
         for peer in peers {
-            if let Some(description) = self.files.describe(peer, id)?.filter(|it| is_expected(*it)) {
-                return Ok(Box::new(AtPeer { files: &*self.files, peer, id, description }));
+            if let Some(description) = self.files.describe(peer, id)?.filter(|it| is_expected(*it))
+            {
+                return Ok(Box::new(AtPeer {
+                    files: &*self.files,
+                    peer,
+                    id,
+                    description,
+                }));
             }
         }
         Err(Error::Unavailable(id))
@@ -144,12 +179,23 @@ impl Copying<'_> {
             return None;
         }
         self.shared.copy_limits.incoming.spend(len);
-        match self.shared.peers.ask(peer, &Request::Range { shard, id, offset: range.start, len: len as u32 })
-        {
-            Ok(Reply::Range(description, bytes)) if bytes.len() as u64 == len => Some((description, bytes)),
+        match self.shared.peers.ask(
+            peer,
+            &Request::Range {
+                shard,
+                id,
+                offset: range.start,
+                len: len as u32,
+            },
+        ) {
+            Ok(Reply::Range(description, bytes)) if bytes.len() as u64 == len => {
+                Some((description, bytes))
+            }
             Ok(_) => None,
             Err(error) => {
-                tracing::debug!("cannot read the history of shard {shard} from server {peer}: {error}");
+                tracing::debug!(
+                    "cannot read the history of shard {shard} from server {peer}: {error}"
+                );
                 lock(&self.failed).insert(peer);
                 None
             }
@@ -169,7 +215,9 @@ impl PeerFiles for Copying<'_> {
         file: Description,
         range: Range<u64>,
     ) -> Result<Bytes, Error> {
-        let read = self.ask(peer, id, range).filter(|(description, _)| *description == file);
+        let read = self
+            .ask(peer, id, range)
+            .filter(|(description, _)| *description == file);
         read.map(|(_, bytes)| bytes).ok_or(Error::Unavailable(id))
     }
 

@@ -48,7 +48,11 @@ struct Record {
 }
 
 pub fn keep_measuring(shared: &Shared) {
-    let mut record = Record { growth: Growth::default(), began: Instant::now(), sampled_at: None };
+    let mut record = Record {
+        growth: Growth::default(),
+        began: Instant::now(),
+        sampled_at: None,
+    };
     loop {
         let interval = measure(shared, &mut record).unwrap_or_else(|failure| {
             shared.fail(failure);
@@ -63,7 +67,9 @@ pub fn keep_measuring(shared: &Shared) {
 /// Returns how soon to measure again.
 fn measure(shared: &Shared, record: &mut Record) -> Result<Duration, Failure> {
     let (now, data_dir) = (Instant::now(), &shared.data_dir);
-    let is_sample_due = record.sampled_at.is_none_or(|at| now >= at + SAMPLE_INTERVAL);
+    let is_sample_due = record
+        .sampled_at
+        .is_none_or(|at| now >= at + SAMPLE_INTERVAL);
     if is_sample_due || data_dir.has_capacity() {
         data_dir.count_used_bytes();
     }
@@ -82,7 +88,11 @@ fn measure(shared: &Shared, record: &mut Record) -> Result<Duration, Failure> {
         .into_iter()
         .filter_map(|replica| Some((replica.log, replica.folder.as_ref()?.bytes())));
     let forecast = record.growth.forecast(space.bytes_until_low());
-    let seconds_left = if let Forecast::Lasts(lasts) = forecast { Some(lasts.as_secs()) } else { None };
+    let seconds_left = if let Forecast::Lasts(lasts) = forecast {
+        Some(lasts.as_secs())
+    } else {
+        None
+    };
     *lock(&shared.measured) = Measured {
         status: DiskStatus {
             space,
@@ -90,9 +100,17 @@ fn measure(shared: &Shared, record: &mut Record) -> Result<Duration, Failure> {
             seconds_left,
             has_forecast: forecast != Forecast::TooSoonToSay,
         },
-        usage: Some(DiskUsage { space, seconds_left, replica_bytes: replica_bytes.collect() }),
+        usage: Some(DiskUsage {
+            space,
+            seconds_left,
+            replica_bytes: replica_bytes.collect(),
+        }),
     };
-    let interval = if space.bytes_until_low() > FAR_FROM_LOW_BYTES { SLOW_INTERVAL } else { FAST_INTERVAL };
+    let interval = if space.bytes_until_low() > FAR_FROM_LOW_BYTES {
+        SLOW_INTERVAL
+    } else {
+        FAST_INTERVAL
+    };
     // Counting a folder of many files must not take more than a few hundredths of a core.
     Ok(interval.max(now.elapsed() * 30).min(SAMPLE_INTERVAL))
 }

@@ -52,6 +52,10 @@ impl Status {
             }
         });
         let disk = lock(&shared.measured).status;
-        Self { disk, archive: shared.archive.status(), replicas: replicas.collect() }
+        Self {
+            disk,
+            archive: shared.archive.status(),
+            replicas: replicas.collect(),
+        }
     }
 }

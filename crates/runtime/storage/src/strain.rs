@@ -51,7 +51,9 @@ impl Strain {
     }
 
     pub fn stops_merges(&self) -> bool {
-        lock(&self.0).last_felt.is_some_and(|at| at.elapsed() < MERGES_REST)
+        lock(&self.0)
+            .last_felt
+            .is_some_and(|at| at.elapsed() < MERGES_REST)
     }
 
     /// Sleeps, after a cut has written `bytes`, for longer the slower the log is.
@@ -63,13 +65,21 @@ impl Strain {
 
 impl Syncs {
     fn cut_rest(&mut self, bytes: u64, now: Instant) -> Duration {
-        let sync = self.last_took.max(self.under_way_since.map_or(Duration::ZERO, |began| now - began));
-        let rest = sync.saturating_sub(QUICK_SYNC).mul_f64(bytes as f64 / CUT_BYTES_A_SYNC);
+        let sync = self.last_took.max(
+            self.under_way_since
+                .map_or(Duration::ZERO, |began| now - began),
+        );
+        let rest = sync
+            .saturating_sub(QUICK_SYNC)
+            .mul_f64(bytes as f64 / CUT_BYTES_A_SYNC);
         if rest.is_zero() {
             return rest;
         }
         let from = self.cuts_rest_until.map_or(now, |until| until.max(now));
-        *self.cuts_rest_until.insert((from + rest).min(now + LONGEST_CUT_REST)) - now
+        *self
+            .cuts_rest_until
+            .insert((from + rest).min(now + LONGEST_CUT_REST))
+            - now
     }
 }
 
@@ -81,11 +91,19 @@ mod tests {
     fn cuts_share_one_pace_that_falls_as_syncs_slow_and_never_stops() {
         let (now, ms) = (Instant::now(), Duration::from_millis);
         let rests = |last_took, under_way_since| {
-            let mut syncs = Syncs { last_took, under_way_since, ..Syncs::default() };
+            let mut syncs = Syncs {
+                last_took,
+                under_way_since,
+                ..Syncs::default()
+            };
             [(); 2].map(|()| syncs.cut_rest(128 << 10, now + ms(1000)))
         };
         assert_eq!(rests(ms(4), None), [ms(0); 2]);
         assert_eq!(rests(ms(25), None), [ms(20), ms(40)]);
-        assert_eq!(rests(ms(1), Some(now)), [LONGEST_CUT_REST; 2], "a sync that has not ended counts too");
+        assert_eq!(
+            rests(ms(1), Some(now)),
+            [LONGEST_CUT_REST; 2],
+            "a sync that has not ended counts too"
+        );
     }
 }

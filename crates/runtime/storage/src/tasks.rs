@@ -5,8 +5,8 @@
 use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow, time::Duration};
 
 use directory::{Description, LogId, Manifest, PARTS, PieceId, Pieces, Segment, ServerId};
-use segments::{Error, FIRST_KEY, Folder, Pace, Writer, interleave};
 use host::thread;
+use segments::{Error, FIRST_KEY, Folder, Pace, Writer, interleave};
 use server::{Recipe, Task};
 use wire::ShardId;
 
@@ -34,7 +34,11 @@ pub struct Tasks {
 
 impl Crew {
     fn of(task: &Task) -> Self {
-        if task.spare_disks == u8::MAX { Self::Compaction } else { Self::Repair }
+        if task.spare_disks == u8::MAX {
+            Self::Compaction
+        } else {
+            Self::Repair
+        }
     }
 }
 
@@ -52,7 +56,10 @@ impl Tasks {
 
     /// Of the oldest piece of a shard that is being copied.
     pub fn progress(&self, shard: ShardId) -> Option<CopyProgress> {
-        self.running.iter().filter(|((of, _), _)| *of == shard).find_map(|(_, progress)| *progress)
+        self.running
+            .iter()
+            .filter(|((of, _), _)| *of == shard)
+            .find_map(|(_, progress)| *progress)
     }
 
     fn waiting_for(&self, crew: Crew) -> impl Iterator<Item = (ShardId, usize, &Task)> {
@@ -64,8 +71,9 @@ impl Tasks {
     }
 
     fn begin(&mut self, crew: Crew) -> Option<(ShardId, Task, Vec<ServerId>)> {
-        let (shard, place, _) =
-            self.waiting_for(crew).min_by_key(|(_, place, task)| (task.spare_disks, *place))?;
+        let (shard, place, _) = self
+            .waiting_for(crew)
+            .min_by_key(|(_, place, task)| (task.spare_disks, *place))?;
         let (tasks, silent) = self.waiting.get_mut(&shard)?;
         let task = tasks.remove(place);
         self.running.insert((shard, task.piece), None);
@@ -88,14 +96,18 @@ pub fn keep_working(shared: &Shared, crew: Crew) {
 }
 
 fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -> Option<()> {
-    let (replica, manifest) = (shared.replica(LogId::Shard(shard))?, shared.manifest(shard)?);
+    let (replica, manifest) = (
+        shared.replica(LogId::Shard(shard))?,
+        shared.manifest(shard)?,
+    );
     let (_held, folder, id) = (replica.hold()?, replica.folder.as_ref()?, task.piece);
     let backlog = 1 + lock(&shared.tasks).waiting_for(Crew::Compaction).count() as u64;
     let throttle = Throttle::new(MAX_COMPACTION_BYTES_PER_S.min(COMPACTION_BYTES_PER_S * backlog));
     let mut patience = shared.data_dir.tuning().give_way_for;
     let mut pace = |bytes| loop {
-        let is_wanted =
-            shared.manifest(shard).is_some_and(|it| task.is_wanted(&it, shared.data_dir.server()));
+        let is_wanted = shared
+            .manifest(shard)
+            .is_some_and(|it| task.is_wanted(&it, shared.data_dir.server()));
         if shared.is_stopped() || replica.is_retired() || !is_wanted {
             return Err(Error::Stopped);
         } else if Crew::of(&task) == Crew::Repair || bytes == 0 {
@@ -108,7 +120,13 @@ fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -
         patience = patience.saturating_sub(GIVE_WAY_STEP);
     };
     let sources = Sources::new(shared, folder, silent);
-    let job = Work { shared, folder, sources, manifest: &manifest, task };
+    let job = Work {
+        shared,
+        folder,
+        sources,
+        manifest: &manifest,
+        task,
+    };
     let made = match (task.recipe, folder.description(id)) {
         (Recipe::Compact, None) => job.compact(&mut pace),
         (Recipe::Rebuild(parts), held) if held != Some(id.piece.description(&parts)) => {
@@ -131,8 +149,20 @@ struct Work<'a> {
 impl Work<'_> {
     fn compact(&self, pace: Pace<'_>) -> Result<(), Error> {
         let piece = self.task.piece.piece;
-        let inputs = self.manifest.inputs_of(self.task.piece.segment).ok_or(Error::Stopped)?.iter();
-        let inputs = inputs.map(|input| self.sources.open_part(input, PieceId { segment: input.id, piece }));
+        let inputs = self
+            .manifest
+            .inputs_of(self.task.piece.segment)
+            .ok_or(Error::Stopped)?
+            .iter();
+        let inputs = inputs.map(|input| {
+            self.sources.open_part(
+                input,
+                PieceId {
+                    segment: input.id,
+                    piece,
+                },
+            )
+        });
         let inputs = inputs.collect::<Result<Vec<_>, _>>()?;
         let mut left_bytes = inputs.iter().map(|input| input.description().bytes).sum();
         self.check_room(left_bytes)?;
@@ -152,10 +182,20 @@ impl Work<'_> {
 
     fn rebuild(&self, parts: [Description; PARTS], pace: Pace<'_>) -> Result<(), Error> {
         let (id, description) = (self.task.piece, self.task.piece.piece.description(&parts));
-        let listed = self.manifest.holding(id.segment.last).filter(|segment| segment.id == id.segment);
-        let being_compacted =
-            Segment { id: id.segment, last_index: 0, seal: None, lost: Pieces::NONE, archived: None };
-        let source = self.sources.piece(listed.unwrap_or(&being_compacted), id, Some(parts))?;
+        let listed = self
+            .manifest
+            .holding(id.segment.last)
+            .filter(|segment| segment.id == id.segment);
+        let being_compacted = Segment {
+            id: id.segment,
+            last_index: 0,
+            seal: None,
+            lost: Pieces::NONE,
+            archived: None,
+        };
+        let source = self
+            .sources
+            .piece(listed.unwrap_or(&being_compacted), id, Some(parts))?;
         let (mut file, arrived_bytes) = self.folder.begin_copy(id, description)?;
         let range_bytes = self.shared.copy_limits.range_bytes;
         for offset in (arrived_bytes..description.bytes).step_by(range_bytes) {
@@ -167,19 +207,31 @@ impl Work<'_> {
             }
             let bytes = source.read_at(offset, range_bytes.min(left_bytes as usize))?;
             file.append(&bytes)?;
-            let progress =
-                CopyProgress { bytes: description.bytes, bytes_received: offset + bytes.len() as u64 };
-            lock(&self.shared.tasks).running.insert((self.folder.shard(), id), Some(progress));
+            let progress = CopyProgress {
+                bytes: description.bytes,
+                bytes_received: offset + bytes.len() as u64,
+            };
+            lock(&self.shared.tasks)
+                .running
+                .insert((self.folder.shard(), id), Some(progress));
             pace(bytes.len() as u64)?;
         }
         // Checking is not throttled, since it reads what has just been written.
-        self.folder.finish_copy(id, description, file, &mut |_| pace(0))
+        self.folder
+            .finish_copy(id, description, file, &mut |_| pace(0))
     }
 
     fn check_room(&self, bytes: u64) -> Result<(), Error> {
-        let fits =
-            |space| self.task.fits(bytes, space, self.manifest, |id| self.folder.description(id).is_some());
-        if self.shared.data_dir.space().is_ok_and(fits) { Ok(()) } else { Err(Error::NoRoom(bytes)) }
+        let fits = |space| {
+            self.task.fits(bytes, space, self.manifest, |id| {
+                self.folder.description(id).is_some()
+            })
+        };
+        if self.shared.data_dir.space().is_ok_and(fits) {
+            Ok(())
+        } else {
+            Err(Error::NoRoom(bytes))
+        }
     }
 }
 
@@ -192,15 +244,27 @@ mod tests {
     #[test]
     fn the_least_protected_history_of_all_a_servers_shards_is_repaired_first() {
         let task = |first, spare_disks| Task {
-            piece: PieceId { segment: SegmentId { first, last: first, term: 1 }, piece: Piece::PARTS[0] },
+            piece: PieceId {
+                segment: SegmentId {
+                    first,
+                    last: first,
+                    term: 1,
+                },
+                piece: Piece::PARTS[0],
+            },
             recipe: Recipe::Rebuild(Default::default()),
             spare_disks,
         };
         let mut tasks = Tasks::default();
-        tasks.replace(ShardId(0), vec![task(1, 1), task(2, 2), task(3, u8::MAX)], Vec::new());
+        tasks.replace(
+            ShardId(0),
+            vec![task(1, 1), task(2, 2), task(3, u8::MAX)],
+            Vec::new(),
+        );
         tasks.replace(ShardId(1), vec![task(4, 0), task(5, 1)], Vec::new());
 
-        let order = std::iter::from_fn(|| tasks.begin(Crew::Repair)).map(|(_, it, _)| it.piece.segment.first);
+        let order = std::iter::from_fn(|| tasks.begin(Crew::Repair))
+            .map(|(_, it, _)| it.piece.segment.first);
         assert_eq!(Vec::from_iter(order), [4, 1, 5, 2]);
     }
 }

@@ -17,7 +17,10 @@ pub struct Throttle {
 
 impl Throttle {
     pub fn new(bytes_per_s: u64) -> Self {
-        Self { bytes_per_s, paid_until: Mutex::new(Instant::now()) }
+        Self {
+            bytes_per_s,
+            paid_until: Mutex::new(Instant::now()),
+        }
     }
 
     pub fn spend(&self, bytes: u64) {

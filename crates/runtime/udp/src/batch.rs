@@ -53,14 +53,20 @@ impl Incoming {
     fn with_slots(max_datagram_bytes: usize, slot_bytes: usize) -> Self {
         assert!(max_datagram_bytes > 0);
         let slots = vec![0; BATCH * slot_bytes].into();
-        Self { max_datagram_bytes, slot_bytes, slots, arrivals: Vec::with_capacity(BATCH) }
+        Self {
+            max_datagram_bytes,
+            slot_bytes,
+            slots,
+            arrivals: Vec::with_capacity(BATCH),
+        }
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Datagram<'_>> {
         self.arrivals.iter().map(|arrival| Datagram {
             from: arrival.from,
             to: arrival.to,
-            bytes: &self.slots[arrival.bytes.start..][..arrival.bytes.len().min(self.max_datagram_bytes)],
+            bytes: &self.slots[arrival.bytes.start..]
+                [..arrival.bytes.len().min(self.max_datagram_bytes)],
             truncated: arrival.truncated || arrival.bytes.len() > self.max_datagram_bytes,
         })
     }
@@ -90,7 +96,12 @@ impl Outgoing {
         for part in parts {
             self.bytes.extend_from_slice(part);
         }
-        self.departures.push(Departure { to, from, bytes: start..self.bytes.len(), datagrams: 1 });
+        self.departures.push(Departure {
+            to,
+            from,
+            bytes: start..self.bytes.len(),
+            datagrams: 1,
+        });
     }
 
     pub fn len(&self) -> usize {
@@ -107,7 +118,8 @@ impl Outgoing {
         self.spare.clear();
         for departure in &mut self.departures {
             let start = self.spare.len();
-            self.spare.extend_from_slice(&self.bytes[departure.bytes.clone()]);
+            self.spare
+                .extend_from_slice(&self.bytes[departure.bytes.clone()]);
             departure.bytes = start..self.spare.len();
         }
         mem::swap(&mut self.bytes, &mut self.spare);
@@ -132,7 +144,11 @@ impl Departure {
     pub fn uncoupled(&self) -> Vec<Self> {
         let starts = self.bytes.clone().step_by(self.datagram_bytes());
         starts
-            .map(|start| Self { bytes: start..start + self.datagram_bytes(), datagrams: 1, ..*self })
+            .map(|start| Self {
+                bytes: start..start + self.datagram_bytes(),
+                datagrams: 1,
+                ..*self
+            })
             .collect()
     }
 }

@@ -56,17 +56,25 @@ pub enum Error {
 
 pub fn parse(datagram: &[u8]) -> Result<Message<'_>, Error> {
     let rest = datagram.strip_prefix(&SIGNATURE).ok_or(Error::NotProxy)?;
-    let (&[command, transport, high, low], rest) = rest.split_first_chunk().ok_or(Error::TooShort)?;
+    let (&[command, transport, high, low], rest) =
+        rest.split_first_chunk().ok_or(Error::TooShort)?;
     let length = usize::from(u16::from_be_bytes([high, low]));
     let (addresses, payload) = rest.split_at_checked(length).ok_or(Error::TooShort)?;
     let header = match (command, transport) {
-        (LOCAL, _) => return Ok(Message::Probe { healthy: *payload.first().ok_or(Error::TooShort)? == 1 }),
+        (LOCAL, _) => {
+            return Ok(Message::Probe {
+                healthy: *payload.first().ok_or(Error::TooShort)? == 1,
+            });
+        }
         (PROXY, UDP_V4) => parse_addresses::<4>(addresses),
         (PROXY, UDP_V6) => parse_addresses::<16>(addresses),
         (PROXY, _) => return Err(Error::NotUdp),
         _ => return Err(Error::UnknownVersion),
     };
-    Ok(Message::Relayed { header: header.ok_or(Error::TooShort)?, payload })
+    Ok(Message::Relayed {
+        header: header.ok_or(Error::TooShort)?,
+        payload,
+    })
 }
 
 /// Extensions may follow the addresses. We have no use for any.
@@ -85,7 +93,10 @@ where
 
 pub const fn probe_answer(healthy: bool) -> [u8; FIXED_BYTES + 1] {
     let mut answer = [0; FIXED_BYTES + 1];
-    answer.split_at_mut(SIGNATURE.len()).0.copy_from_slice(&SIGNATURE);
+    answer
+        .split_at_mut(SIGNATURE.len())
+        .0
+        .copy_from_slice(&SIGNATURE);
     answer[SIGNATURE.len()] = LOCAL;
     answer[FIXED_BYTES] = healthy as u8;
     answer
@@ -95,15 +106,25 @@ impl Header {
     /// The header for a reply.
     #[must_use]
     pub fn reversed(self) -> Self {
-        Self { source: self.destination, destination: self.source }
+        Self {
+            source: self.destination,
+            destination: self.source,
+        }
     }
 
     pub fn encode(self) -> Encoded {
-        let mut encoded = Encoded { bytes: [0; MAX_HEADER_BYTES], length: 0 };
+        let mut encoded = Encoded {
+            bytes: [0; MAX_HEADER_BYTES],
+            length: 0,
+        };
         encoded.append(&[&SIGNATURE]);
         match (self.source.ip(), self.destination.ip()) {
             (IpAddr::V4(source), IpAddr::V4(destination)) => {
-                encoded.append(&[&[PROXY, UDP_V4, 0, 12], &source.octets(), &destination.octets()]);
+                encoded.append(&[
+                    &[PROXY, UDP_V4, 0, 12],
+                    &source.octets(),
+                    &destination.octets(),
+                ]);
             }
             (source, destination) => {
                 encoded.append(&[
@@ -113,7 +134,10 @@ impl Header {
                 ]);
             }
         }
-        encoded.append(&[&self.source.port().to_be_bytes(), &self.destination.port().to_be_bytes()]);
+        encoded.append(&[
+            &self.source.port().to_be_bytes(),
+            &self.destination.port().to_be_bytes(),
+        ]);
         encoded
     }
 }
@@ -160,7 +184,10 @@ mod tests {
     use super::*;
 
     fn header(source: &str, destination: &str) -> Header {
-        Header { source: source.parse().unwrap(), destination: destination.parse().unwrap() }
+        Header {
+            source: source.parse().unwrap(),
+            destination: destination.parse().unwrap(),
+        }
     }
 
     #[test]
@@ -174,9 +201,18 @@ mod tests {
 
     #[test]
     fn a_header_reads_back_whole_and_is_refused_when_cut_anywhere() {
-        for header in [header("192.0.2.1:1", "192.0.2.2:2"), header("[2001:db8::1]:1", "[2001:db8::2]:2")] {
+        for header in [
+            header("192.0.2.1:1", "192.0.2.2:2"),
+            header("[2001:db8::1]:1", "[2001:db8::2]:2"),
+        ] {
             let datagram = [&header.encode(), &b"report"[..]].concat();
-            assert_eq!(parse(&datagram), Ok(Message::Relayed { header, payload: b"report" }));
+            assert_eq!(
+                parse(&datagram),
+                Ok(Message::Relayed {
+                    header,
+                    payload: b"report"
+                })
+            );
             for length in 0..header.encode().len() {
                 assert!(parse(&datagram[..length]).is_err(), "cut to {length}");
             }
@@ -189,14 +225,23 @@ mod tests {
         let mut padded = header.encode();
         padded.pad(255);
         let mut datagram = [&padded, &[0; 255][..], b"report"].concat();
-        assert_eq!(parse(&datagram), Ok(Message::Relayed { header, payload: b"report" }));
+        assert_eq!(
+            parse(&datagram),
+            Ok(Message::Relayed {
+                header,
+                payload: b"report"
+            })
+        );
         datagram[12] = 0x31;
         assert_eq!(parse(&datagram), Err(Error::UnknownVersion));
     }
 
     #[test]
     fn a_probe_too_short_to_cover_its_answer_is_refused() {
-        assert_eq!(parse(&probe_answer(true)), Ok(Message::Probe { healthy: true }));
+        assert_eq!(
+            parse(&probe_answer(true)),
+            Ok(Message::Probe { healthy: true })
+        );
         assert_eq!(parse(&PROBE), Ok(Message::Probe { healthy: false }));
         assert_eq!(parse(&PROBE[..PROBE.len() - 1]), Err(Error::TooShort));
     }

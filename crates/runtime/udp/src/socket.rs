@@ -62,7 +62,11 @@ impl Socket {
     }
 
     /// Binds `count` sockets to one address. The kernel gives each sender's datagrams to one of them.
-    pub fn bind_shared(address: SocketAddr, options: Options, count: usize) -> io::Result<Vec<Self>> {
+    pub fn bind_shared(
+        address: SocketAddr,
+        options: Options,
+        count: usize,
+    ) -> io::Result<Vec<Self>> {
         // A shared bind would quietly join another process's sockets; an exclusive one says so first.
         let exclusive = Self::bind(address, options)?;
         if count == 1 {
@@ -70,11 +74,17 @@ impl Socket {
         }
         let address = exclusive.address;
         drop(exclusive);
-        (0..count).map(|_| Self::open(address, options, true)).collect()
+        (0..count)
+            .map(|_| Self::open(address, options, true))
+            .collect()
     }
 
     fn open(address: SocketAddr, options: Options, shared: bool) -> io::Result<Self> {
-        let inner = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        let inner = socket2::Socket::new(
+            Domain::for_address(address),
+            Type::DGRAM.nonblocking(),
+            None,
+        )?;
         inner.set_reuse_port(shared)?;
         if sys::force_buffers(inner.as_fd(), options.buffer_bytes).is_err() {
             inner.set_recv_buffer_size(options.buffer_bytes)?;
@@ -91,8 +101,15 @@ impl Socket {
             inner.bind_device(Some(b"lo"))?;
         }
         inner.bind(&address.into())?;
-        let address = inner.local_addr()?.as_socket().expect("an IP socket has an IP address");
-        Ok(Self { inner, address, send_trains: options.send_trains })
+        let address = inner
+            .local_addr()?
+            .as_socket()
+            .expect("an IP socket has an IP address");
+        Ok(Self {
+            inner,
+            address,
+            send_trains: options.send_trains,
+        })
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -127,9 +144,14 @@ impl Socket {
     }
 
     fn send_all(&self, mut departures: &[Departure], bytes: &[u8], sent: &mut Sent) {
-        let datagrams = |departures: &[Departure]| departures.iter().map(|it| it.datagrams).sum::<usize>();
+        let datagrams =
+            |departures: &[Departure]| departures.iter().map(|it| it.datagrams).sum::<usize>();
         while let [first, rest @ ..] = departures {
-            departures = match sys::send(self.as_fd(), &departures[..departures.len().min(BATCH)], bytes) {
+            departures = match sys::send(
+                self.as_fd(),
+                &departures[..departures.len().min(BATCH)],
+                bytes,
+            ) {
                 Ok(count) => {
                     sent.datagrams += datagrams(&departures[..count]);
                     &departures[count..]
@@ -168,11 +190,21 @@ impl AsFd for Socket {
 }
 
 impl Source for Socket {
-    fn register(&mut self, registry: &Registry, token: Token, interests: Interest) -> io::Result<()> {
+    fn register(
+        &mut self,
+        registry: &Registry,
+        token: Token,
+        interests: Interest,
+    ) -> io::Result<()> {
         SourceFd(&self.inner.as_raw_fd()).register(registry, token, interests)
     }
 
-    fn reregister(&mut self, registry: &Registry, token: Token, interests: Interest) -> io::Result<()> {
+    fn reregister(
+        &mut self,
+        registry: &Registry,
+        token: Token,
+        interests: Interest,
+    ) -> io::Result<()> {
         SourceFd(&self.inner.as_raw_fd()).reregister(registry, token, interests)
     }
 

@@ -18,23 +18,39 @@ pub fn receive(socket: BorrowedFd<'_>, incoming: &mut Incoming) -> io::Result<()
     let Batch { headers, envelopes } = &mut Batch::zeroed();
     let slots = incoming.slots.chunks_exact_mut(incoming.slot_bytes);
     for ((header, envelope), slot) in headers.iter_mut().zip(envelopes.iter_mut()).zip(slots) {
-        envelope.payload = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
+        envelope.payload = libc::iovec {
+            iov_base: slot.as_mut_ptr().cast(),
+            iov_len: slot.len(),
+        };
         envelope.attach(header, size_of::<Address>(), size_of::<Control>());
     }
     // SAFETY: each of the `BATCH` headers points to its own envelope and slot, with their true
     // lengths, and all of those outlive the call.
     let count = check(unsafe {
-        libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), BATCH as _, 0, ptr::null_mut())
+        libc::recvmmsg(
+            socket.as_raw_fd(),
+            headers.as_mut_ptr(),
+            BATCH as _,
+            0,
+            ptr::null_mut(),
+        )
     })?;
-    for (index, (header, envelope)) in headers.iter().zip(envelopes.iter()).take(count).enumerate() {
+    for (index, (header, envelope)) in headers.iter().zip(envelopes.iter()).take(count).enumerate()
+    {
         let (start, length) = (index * incoming.slot_bytes, header.msg_len as usize);
-        let each = envelope.control.train_datagram_bytes().unwrap_or(length).max(1);
-        incoming.arrivals.extend((0..length.max(1)).step_by(each).map(|offset| Arrival {
-            from: envelope.address.read(),
-            to: envelope.control.destination(),
-            bytes: start + offset..start + length.min(offset + each),
-            truncated: header.msg_hdr.msg_flags & libc::MSG_TRUNC != 0,
-        }));
+        let each = envelope
+            .control
+            .train_datagram_bytes()
+            .unwrap_or(length)
+            .max(1);
+        incoming
+            .arrivals
+            .extend((0..length.max(1)).step_by(each).map(|offset| Arrival {
+                from: envelope.address.read(),
+                to: envelope.control.destination(),
+                bytes: start + offset..start + length.min(offset + each),
+                truncated: header.msg_hdr.msg_flags & libc::MSG_TRUNC != 0,
+            }));
     }
     Ok(())
 }
@@ -43,28 +59,43 @@ pub fn receive(socket: BorrowedFd<'_>, incoming: &mut Incoming) -> io::Result<()
 pub fn send(socket: BorrowedFd<'_>, departures: &[Departure], bytes: &[u8]) -> io::Result<usize> {
     assert!(departures.len() <= BATCH);
     let Batch { headers, envelopes } = &mut Batch::zeroed();
-    for ((header, envelope), departure) in headers.iter_mut().zip(envelopes.iter_mut()).zip(departures) {
+    for ((header, envelope), departure) in
+        headers.iter_mut().zip(envelopes.iter_mut()).zip(departures)
+    {
         let payload = &bytes[departure.bytes.clone()];
-        envelope.payload =
-            libc::iovec { iov_base: payload.as_ptr().cast_mut().cast(), iov_len: payload.len() };
+        envelope.payload = libc::iovec {
+            iov_base: payload.as_ptr().cast_mut().cast(),
+            iov_len: payload.len(),
+        };
         let address_bytes = envelope.address.write(departure.to);
         let control_bytes = match departure.from {
             Some(from) => envelope.control.write_source(from),
-            None if departure.datagrams > 1 => {
-                envelope.control.write_train(departure.datagram_bytes() as u16)
-            }
+            None if departure.datagrams > 1 => envelope
+                .control
+                .write_train(departure.datagram_bytes() as u16),
             None => 0,
         };
         envelope.attach(header, address_bytes, control_bytes);
     }
     // SAFETY: the first `departures.len()` headers point to envelopes and payloads that outlive the
     // call, and the kernel only reads the payloads.
-    check(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), departures.len() as _, 0) })
+    check(unsafe {
+        libc::sendmmsg(
+            socket.as_raw_fd(),
+            headers.as_mut_ptr(),
+            departures.len() as _,
+            0,
+        )
+    })
 }
 
 /// `ppoll(2)` for input, which unlike `poll` can wait for less than a millisecond.
 pub fn wait(socket: BorrowedFd<'_>, timeout: Duration) -> io::Result<()> {
-    let mut interest = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+    let mut interest = libc::pollfd {
+        fd: socket.as_raw_fd(),
+        events: libc::POLLIN,
+        revents: 0,
+    };
     let timeout = libc::timespec {
         tv_sec: timeout.as_secs().min(i32::MAX as u64) as _,
         tv_nsec: timeout.subsec_nanos() as _,
@@ -94,14 +125,27 @@ pub fn ask_for_trains(socket: BorrowedFd<'_>) -> io::Result<()> {
 /// Our datagrams are small enough for any path. Promising so spares the kernel a contended counter for
 /// each one's IP identifier, and makes it ignore forged reports of a smaller path MTU.
 pub fn never_fragment_ipv4(socket: BorrowedFd<'_>) -> io::Result<()> {
-    set_option(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)
+    set_option(
+        socket,
+        libc::IPPROTO_IP,
+        libc::IP_MTU_DISCOVER,
+        libc::IP_PMTUDISC_PROBE,
+    )
 }
 
 fn set_option(socket: BorrowedFd<'_>, level: c_int, name: c_int, value: c_int) -> io::Result<()> {
     let value = ptr::from_ref(&value).cast();
     // SAFETY: `value` points to a live `c_int`, which is what each of our options takes.
-    check(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, size_of::<c_int>() as _) })
-        .map(drop)
+    check(unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            level,
+            name,
+            value,
+            size_of::<c_int>() as _,
+        )
+    })
+    .map(drop)
 }
 
 fn check(result: c_int) -> io::Result<usize> {
@@ -151,7 +195,11 @@ impl Address {
         // SAFETY: both variants are plain integers, and every byte began as zero.
         let (v4, v6) = unsafe { (self.v4, self.v6) };
         if c_int::from(v4.sin_family) == libc::AF_INET {
-            SocketAddrV4::new(u32::from_be(v4.sin_addr.s_addr).into(), u16::from_be(v4.sin_port)).into()
+            SocketAddrV4::new(
+                u32::from_be(v4.sin_addr.s_addr).into(),
+                u16::from_be(v4.sin_port),
+            )
+            .into()
         } else {
             let port = u16::from_be(v6.sin6_port);
             SocketAddrV6::new(v6.sin6_addr.s6_addr.into(), port, 0, v6.sin6_scope_id).into()
@@ -175,7 +223,9 @@ impl Address {
                     sin6_family: libc::AF_INET6 as _,
                     sin6_port: address.port().to_be(),
                     sin6_flowinfo: 0,
-                    sin6_addr: libc::in6_addr { s6_addr: address.ip().octets() },
+                    sin6_addr: libc::in6_addr {
+                        s6_addr: address.ip().octets(),
+                    },
                     sin6_scope_id: address.scope_id(),
                 };
                 size_of::<libc::sockaddr_in6>()
@@ -204,7 +254,8 @@ const _: () = assert!(offset_of!(Control, info) == unsafe { libc::CMSG_LEN(0) } 
 
 impl Control {
     fn train_datagram_bytes(&self) -> Option<usize> {
-        let is_train = (self.header.cmsg_level, self.header.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
+        let is_train =
+            (self.header.cmsg_level, self.header.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
         // SAFETY: every variant is plain integers, and every byte began as zero.
         is_train.then_some(unsafe { self.info.received_train } as usize)
     }
@@ -216,7 +267,9 @@ impl Control {
             (libc::IPPROTO_IP, libc::IP_PKTINFO) => {
                 Some(Ipv4Addr::from(u32::from_be(v4.ipi_addr.s_addr)).into())
             }
-            (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => Some(Ipv6Addr::from(v6.ipi6_addr.s6_addr).into()),
+            (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => {
+                Some(Ipv6Addr::from(v6.ipi6_addr.s6_addr).into())
+            }
             _ => None,
         }
     }
@@ -226,13 +279,30 @@ impl Control {
         let (level, kind, info_bytes) = match source {
             IpAddr::V4(source) => {
                 let (ipi_spec_dst, ipi_addr) = (in_addr(source), in_addr(Ipv4Addr::UNSPECIFIED));
-                self.info.v4 = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst, ipi_addr };
-                (libc::IPPROTO_IP, libc::IP_PKTINFO, size_of::<libc::in_pktinfo>())
+                self.info.v4 = libc::in_pktinfo {
+                    ipi_ifindex: 0,
+                    ipi_spec_dst,
+                    ipi_addr,
+                };
+                (
+                    libc::IPPROTO_IP,
+                    libc::IP_PKTINFO,
+                    size_of::<libc::in_pktinfo>(),
+                )
             }
             IpAddr::V6(source) => {
-                let ipi6_addr = libc::in6_addr { s6_addr: source.octets() };
-                self.info.v6 = libc::in6_pktinfo { ipi6_addr, ipi6_ifindex: 0 };
-                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, size_of::<libc::in6_pktinfo>())
+                let ipi6_addr = libc::in6_addr {
+                    s6_addr: source.octets(),
+                };
+                self.info.v6 = libc::in6_pktinfo {
+                    ipi6_addr,
+                    ipi6_ifindex: 0,
+                };
+                (
+                    libc::IPPROTO_IPV6,
+                    libc::IPV6_PKTINFO,
+                    size_of::<libc::in6_pktinfo>(),
+                )
             }
         };
         self.write_header(level, kind, info_bytes)
@@ -253,5 +323,7 @@ impl Control {
 }
 
 fn in_addr(address: Ipv4Addr) -> libc::in_addr {
-    libc::in_addr { s_addr: u32::from(address).to_be() }
+    libc::in_addr {
+        s_addr: u32::from(address).to_be(),
+    }
 }

@@ -31,14 +31,19 @@ impl ServerCertVerifier for AnyServer {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let chain = [std::slice::from_ref(certificate), intermediates].concat();
-        let server = Holder::of(&chain).filter(|holder| matches!(holder.identity, Identity::Server(_)));
-        if server.as_ref().is_some_and(|server| self.revoked.refuses(server)) {
+        let server =
+            Holder::of(&chain).filter(|holder| matches!(holder.identity, Identity::Server(_)));
+        if server
+            .as_ref()
+            .is_some_and(|server| self.revoked.refuses(server))
+        {
             return Err(CertificateError::Revoked.into());
         }
         let name = server
             .and_then(|server| ServerName::try_from(server.identity.to_string()).ok())
             .ok_or(CertificateError::NotValidForName)?;
-        self.verifier.verify_server_cert(certificate, intermediates, &name, ocsp_response, now)
+        self.verifier
+            .verify_server_cert(certificate, intermediates, &name, ocsp_response, now)
     }
 
     fn verify_tls12_signature(
@@ -47,7 +52,8 @@ impl ServerCertVerifier for AnyServer {
         certificate: &CertificateDer<'_>,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.verifier.verify_tls12_signature(message, certificate, signed)
+        self.verifier
+            .verify_tls12_signature(message, certificate, signed)
     }
 
     fn verify_tls13_signature(
@@ -56,7 +62,8 @@ impl ServerCertVerifier for AnyServer {
         certificate: &CertificateDer<'_>,
         signed: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.verifier.verify_tls13_signature(message, certificate, signed)
+        self.verifier
+            .verify_tls13_signature(message, certificate, signed)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

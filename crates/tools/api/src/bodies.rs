@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, num::NonZeroU64};
 
 use bytes::Bytes;
-use keys::{Schedule, SeriesSecret, WallTime};
 use directory::{
-    Archive, Directory, Layout, LogId, Member, Quota, Recovery, Redundancy, ReplicaState, Retention,
-    ServerId, Signed, Site, Statements, WriteOffs,
+    Archive, Directory, Layout, LogId, Member, Quota, Recovery, Redundancy, ReplicaState,
+    Retention, ServerId, Signed, Site, Statements, WriteOffs,
 };
+use keys::{Schedule, SeriesSecret, WallTime};
 use serde::{Deserialize, Serialize};
 use server::{Incarnation, Refusal, Start};
 use wire::{PublicKey, RootPublic, SessionId, SignedHandshakeKey};
@@ -47,8 +47,14 @@ impl ReportsQuery {
 impl From<Start> for ReportsQuery {
     fn from(start: Start) -> Self {
         match start {
-            Start::From(from) => Self { from: Some(from), ..Self::default() },
-            Start::Last(last) => Self { last: Some(last), ..Self::default() },
+            Start::From(from) => Self {
+                from: Some(from),
+                ..Self::default()
+            },
+            Start::Last(last) => Self {
+                last: Some(last),
+                ..Self::default()
+            },
         }
     }
 }
@@ -75,7 +81,16 @@ pub struct Report {
 
 impl From<server::Page> for Page {
     fn from(page: server::Page) -> Self {
-        let convert = |server::Report { seq, received, payload, .. }| Report { seq, received, payload };
+        let convert = |server::Report {
+                           seq,
+                           received,
+                           payload,
+                           ..
+                       }| Report {
+            seq,
+            received,
+            payload,
+        };
         Self {
             reports: page.reports.into_iter().map(convert).collect(),
             end: page.end,
@@ -244,11 +259,16 @@ pub(crate) mod as_text {
 
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
-    pub fn serialize<S: Serializer>(value: &impl Display, serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer>(
+        value: &impl Display,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
         serializer.collect_str(value)
     }
 
-    pub fn deserialize<'de, T: FromStr<Err: Display>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+    pub fn deserialize<'de, T: FromStr<Err: Display>, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<T, D::Error> {
         String::deserialize(from)?.parse().map_err(D::Error::custom)
     }
 }
@@ -263,7 +283,10 @@ pub(crate) mod as_base64 {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
-        STANDARD.decode(String::deserialize(deserializer)?).map(Bytes::from).map_err(D::Error::custom)
+        STANDARD
+            .decode(String::deserialize(deserializer)?)
+            .map(Bytes::from)
+            .map_err(D::Error::custom)
     }
 }
 
@@ -274,8 +297,11 @@ mod tests {
     #[test]
     fn a_report_keeps_the_json_that_readers_rely_on() {
         let json = r#"{"seq":3,"received_ms":1800000000000,"payload":"/wBoaQ=="}"#;
-        let report =
-            Report { seq: 3, received: WallTime(1_800_000_000_000), payload: b"\xff\0hi"[..].into() };
+        let report = Report {
+            seq: 3,
+            received: WallTime(1_800_000_000_000),
+            payload: b"\xff\0hi"[..].into(),
+        };
         assert_eq!(serde_json::to_string(&report).unwrap(), json);
         assert_eq!(serde_json::from_str::<Report>(json).unwrap(), report);
     }

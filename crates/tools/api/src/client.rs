@@ -3,17 +3,17 @@
 use std::{io, iter, num::NonZeroU64, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use keys::GroupTime;
 use directory::{CredentialList, Member, ServerId, Site};
+use keys::GroupTime;
 use reqwest::{Method, StatusCode, blocking::RequestBuilder, header::ACCEPT};
 use serde::de::{DeserializeOwned, Error as _};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Compact, Counters, Credentials, Cursor, FeedPage, Founders, FreshRekey, GroupStatus, Health, NewServer,
-    Page, Problem, Progress, PublicDirectory, Recover, Refusal, Registration, Rekey, Replicas, Report,
-    ReportsQuery, Retain, RevokeQuery, ServerStatus, Start, Summary, Vehicle, WriteOff,
-    any_server::AnyServer, feed, restraint::Restraint,
+    Compact, Counters, Credentials, Cursor, FeedPage, Founders, FreshRekey, GroupStatus, Health,
+    NewServer, Page, Problem, Progress, PublicDirectory, Recover, Refusal, Registration, Rekey,
+    Replicas, Report, ReportsQuery, Retain, RevokeQuery, ServerStatus, Start, Summary, Vehicle,
+    WriteOff, any_server::AnyServer, feed, restraint::Restraint,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -53,15 +53,24 @@ pub enum Error {
     #[error(transparent)]
     Refused(Refusal),
     #[error("{address} answered {status}: {message}")]
-    Rejected { address: String, status: u16, message: String },
+    Rejected {
+        address: String,
+        status: u16,
+        message: String,
+    },
     #[error("cannot read the answer from {address}: {cause}; is it running another version?")]
-    Unreadable { address: String, cause: serde_json::Error },
+    Unreadable {
+        address: String,
+        cause: serde_json::Error,
+    },
 }
 
 impl Error {
     /// How long to wait before asking any server again, if the group is overloaded.
     pub fn retry_after(&self) -> Option<Duration> {
-        let Self::Refused(refusal) = self else { return None };
+        let Self::Refused(refusal) = self else {
+            return None;
+        };
         refusal.retry_after()
     }
 
@@ -81,7 +90,8 @@ impl Client {
     pub fn new(credentials: &Credentials, address: impl ToString) -> Self {
         let mut tls = credentials.dialling();
         let (verifier, revoked) = (credentials.server_verifier(), credentials.revoked().clone());
-        tls.dangerous().set_certificate_verifier(Arc::new(AnyServer { verifier, revoked }));
+        tls.dangerous()
+            .set_certificate_verifier(Arc::new(AnyServer { verifier, revoked }));
         let http = reqwest::blocking::Client::builder()
             .use_preconfigured_tls(tls)
             .no_proxy()
@@ -101,20 +111,29 @@ impl Client {
     /// A client for another server, which costs next to nothing.
     #[must_use]
     pub fn at(&self, address: impl ToString) -> Self {
-        Self { address: address.to_string().into(), ..self.clone() }
+        Self {
+            address: address.to_string().into(),
+            ..self.clone()
+        }
     }
 
     /// Limits each call and its retries, from dialling to the answer's last byte.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self {
+            timeout,
+            ..self.clone()
+        }
     }
 
     /// Waits out refusals for overload until the timeout, with no budget. This is for a caller that makes a fixed
     /// number of calls at a time, such as an export, whose load can only fall while it waits.
     #[must_use]
     pub fn patient(&self) -> Self {
-        Self { is_patient: true, ..self.clone() }
+        Self {
+            is_patient: true,
+            ..self.clone()
+        }
     }
 
     pub fn address(&self) -> &str {
@@ -132,13 +151,20 @@ impl Client {
 
     /// The same a page at a time. It stops at the end that the first page gave, or it could chase a
     /// busy vehicle for ever.
-    pub fn pages(&self, session: SessionId, start: Start) -> impl Iterator<Item = Result<Page, Error>> {
+    pub fn pages(
+        &self,
+        session: SessionId,
+        start: Start,
+    ) -> impl Iterator<Item = Result<Page, Error>> {
         let (mut next, mut first_end) = (Some(start), None);
         iter::from_fn(move || {
             let page = self.page(session, next.take()?.into());
             if let Ok(page) = &page {
                 let end = *first_end.get_or_insert(page.end);
-                let after = page.reports.last().and_then(|report| report.seq.checked_add(1));
+                let after = page
+                    .reports
+                    .last()
+                    .and_then(|report| report.seq.checked_add(1));
                 next = after.filter(|&after| after < end).map(Start::From);
             }
             Some(page)
@@ -147,27 +173,37 @@ impl Client {
 
     pub fn page(&self, session: SessionId, query: ReportsQuery) -> Result<Page, Error> {
         self.read(
-            || self.request(Method::GET, &format!("sessions/{session}/reports")).query(&query),
+            || {
+                self.request(Method::GET, &format!("sessions/{session}/reports"))
+                    .query(&query)
+            },
             from_json,
         )
     }
 
     /// `None` if the session has never connected, nor been registered or revoked.
     pub fn summary(&self, session: SessionId) -> Result<Option<Summary>, Error> {
-        self.read(|| self.request(Method::GET, &format!("sessions/{session}")), from_json)
+        self.read(
+            || self.request(Method::GET, &format!("sessions/{session}")),
+            from_json,
+        )
     }
 
     /// The session of the vehicle enrolled as `name`. `None` if it has never connected, nor been registered.
     pub fn find(&self, name: &str) -> Result<Option<SessionId>, Error> {
-        let found: Option<Vehicle> =
-            self.read(|| self.request(Method::GET, &format!("vehicles/{name}")), from_json)?;
+        let found: Option<Vehicle> = self.read(
+            || self.request(Method::GET, &format!("vehicles/{name}")),
+            from_json,
+        )?;
         Ok(found.map(|vehicle| vehicle.session))
     }
 
     /// The session of the vehicle that has `word` as its session id or its name. A name may be 16 hex digits
     /// too, so the form of `word` settles nothing.
     pub fn look_up(&self, word: &str) -> Result<Option<SessionId>, Error> {
-        let Ok(session) = word.parse() else { return self.find(word) };
+        let Ok(session) = word.parse() else {
+            return self.find(word);
+        };
         match self.summary(session) {
             Ok(Some(_)) => Ok(Some(session)),
             Ok(None) | Err(Error::Refused(Refusal::NoSuchShard(_))) => self.find(word),
@@ -178,15 +214,18 @@ impl Client {
 
     /// The page of a shard's feed that follows `cursor`.
     pub fn feed(&self, cursor: Cursor) -> Result<FeedPage, Error> {
-        let request =
-            || self.request(Method::GET, &format!("feed/{cursor}")).header(ACCEPT, feed::BINARY_PAGE);
+        let request = || {
+            self.request(Method::GET, &format!("feed/{cursor}"))
+                .header(ACCEPT, feed::BINARY_PAGE)
+        };
         self.read(request, feed::decode_binary)
     }
 
     /// A cursor that has reached this time is past every report acknowledged before the call.
     pub fn feed_end(&self, shard: ShardId) -> Result<GroupTime, Error> {
         let page = self.feed(Cursor::new(shard, GroupTime(u64::MAX)))?;
-        page.end.ok_or_else(|| self.unreadable(serde_json::Error::missing_field("end_ms")))
+        page.end
+            .ok_or_else(|| self.unreadable(serde_json::Error::missing_field("end_ms")))
     }
 
     pub fn status(&self) -> Result<GroupStatus, Error> {
@@ -252,8 +291,15 @@ impl Client {
     }
 
     /// Lets only `public` open a session from now on, and ends every ticket that it has.
-    pub fn replace_key(&self, session: SessionId, public: wire::PublicKey) -> Result<Progress, Error> {
-        self.call(self.request(Method::PUT, &format!("sessions/{session}/key")).json(&public))
+    pub fn replace_key(
+        &self,
+        session: SessionId,
+        public: wire::PublicKey,
+    ) -> Result<Progress, Error> {
+        self.call(
+            self.request(Method::PUT, &format!("sessions/{session}/key"))
+                .json(&public),
+        )
     }
 
     /// A session that the group does not know is refused.
@@ -288,7 +334,10 @@ impl Client {
 
     /// Lets reports go once they are this old, or with `None` keeps them for ever.
     pub fn retain(&self, age_s: Option<NonZeroU64>) -> Result<Progress, Error> {
-        self.call(self.request(Method::PUT, "retention").json(&Retain { age_s }))
+        self.call(
+            self.request(Method::PUT, "retention")
+                .json(&Retain { age_s }),
+        )
     }
 
     /// Sets how much each vehicle may save.
@@ -307,7 +356,10 @@ impl Client {
 
     /// `site` describes the member's site, if it is a new one.
     pub fn add(&self, id: ServerId, member: Member, site: Option<Site>) -> Result<Progress, Error> {
-        self.call(self.request(Method::PUT, &format!("servers/{id}")).json(&NewServer { member, site }))
+        self.call(
+            self.request(Method::PUT, &format!("servers/{id}"))
+                .json(&NewServer { member, site }),
+        )
     }
 
     /// Moves a server's replicas elsewhere.
@@ -331,7 +383,8 @@ impl Client {
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("https://{}/v1/{path}", self.address))
+        self.http
+            .request(method, format!("https://{}/v1/{path}", self.address))
     }
 
     fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
@@ -339,7 +392,10 @@ impl Client {
     }
 
     fn unreadable(&self, cause: serde_json::Error) -> Error {
-        Error::Unreadable { address: self.address.to_string(), cause }
+        Error::Unreadable {
+            address: self.address.to_string(),
+            cause,
+        }
     }
 
     fn fetch(&self, request: RequestBuilder) -> Result<Bytes, Error> {
@@ -353,29 +409,43 @@ impl Client {
         decode: impl FnOnce(Bytes) -> serde_json::Result<T>,
     ) -> Result<T, Error> {
         let fetch = |time_left| self.fetch_within(request(), time_left);
-        let body = self.restraint.read(&self.address, self.timeout, self.is_patient, fetch)?;
+        let body = self
+            .restraint
+            .read(&self.address, self.timeout, self.is_patient, fetch)?;
         decode(body).map_err(|cause| self.unreadable(cause))
     }
 
     fn fetch_within(&self, request: RequestBuilder, timeout: Duration) -> Result<Bytes, Error> {
-        let request = request.timeout(timeout).header(TIMEOUT_HEADER, timeout.as_millis().to_string());
+        let request = request
+            .timeout(timeout)
+            .header(TIMEOUT_HEADER, timeout.as_millis().to_string());
         let address = || self.address.to_string();
         let (status, body) = request
             .send()
             .and_then(|response| Ok((response.status(), response.bytes()?)))
             .map_err(|error| match root_cause(&error) {
-            cause if is_revocation(cause) => Error::Distrusted { address: address() },
-            cause => Error::Unreachable { address: address(), cause: cause.to_string() },
-        })?;
+                cause if is_revocation(cause) => Error::Distrusted { address: address() },
+                cause => Error::Unreachable {
+                    address: address(),
+                    cause: cause.to_string(),
+                },
+            })?;
         if status.is_success() {
             return Ok(body);
         }
         let message = match serde_json::from_slice(&body) {
-            Ok(Problem { refusal: Some(refusal), .. }) => return Err(Error::Refused(refusal)),
+            Ok(Problem {
+                refusal: Some(refusal),
+                ..
+            }) => return Err(Error::Refused(refusal)),
             Ok(Problem { error, .. }) => error,
             Err(_) => String::from_utf8_lossy(&body).into(),
         };
-        Err(Error::Rejected { address: address(), status: status.as_u16(), message })
+        Err(Error::Rejected {
+            address: address(),
+            status: status.as_u16(),
+            message,
+        })
     }
 }
 
@@ -384,7 +454,9 @@ fn from_json<T: DeserializeOwned>(body: Bytes) -> serde_json::Result<T> {
 }
 
 /// The layers above it each say only that sending failed.
-fn root_cause<'e>(mut error: &'e (dyn std::error::Error + 'static)) -> &'e (dyn std::error::Error + 'static) {
+fn root_cause<'e>(
+    mut error: &'e (dyn std::error::Error + 'static),
+) -> &'e (dyn std::error::Error + 'static) {
     // An I/O error's `source` skips the error that it wraps.
     let wrapped = |error: &'e (dyn std::error::Error + 'static)| {
         Some(error.downcast_ref::<io::Error>()?.get_ref()? as _)
@@ -396,5 +468,8 @@ fn root_cause<'e>(mut error: &'e (dyn std::error::Error + 'static)) -> &'e (dyn 
 }
 
 fn is_revocation(error: &(dyn std::error::Error + 'static)) -> bool {
-    error.downcast_ref() == Some(&rustls::Error::InvalidCertificate(rustls::CertificateError::Revoked))
+    error.downcast_ref()
+        == Some(&rustls::Error::InvalidCertificate(
+            rustls::CertificateError::Revoked,
+        ))
 }

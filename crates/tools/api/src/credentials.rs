@@ -46,7 +46,9 @@ pub struct Credentials {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot use {file}: {problem}; point at a credentials directory that was issued for this group")]
+#[error(
+    "cannot use {file}: {problem}; point at a credentials directory that was issued for this group"
+)]
 pub struct CredentialsError {
     file: PathBuf,
     problem: String,
@@ -54,7 +56,10 @@ pub struct CredentialsError {
 
 impl CredentialsError {
     pub fn new(file: PathBuf, problem: impl ToString) -> Self {
-        Self { file, problem: problem.to_string() }
+        Self {
+            file,
+            problem: problem.to_string(),
+        }
     }
 }
 
@@ -62,13 +67,16 @@ impl Credentials {
     pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
         let mut roots = RootCertStore::empty();
         for root in read_certificates(dir.join(ROOT_FILE))? {
-            roots.add(root).map_err(|problem| CredentialsError::new(dir.join(ROOT_FILE), problem))?;
+            roots
+                .add(root)
+                .map_err(|problem| CredentialsError::new(dir.join(ROOT_FILE), problem))?;
         }
         let chain = read_certificates(dir.join(CERTIFICATE_FILE))?;
         let key = PrivateKeyDer::from_pem_file(dir.join(KEY_FILE))
             .map_err(|problem| CredentialsError::new(dir.join(KEY_FILE), problem))?;
-        let holder = Holder::of(&chain)
-            .ok_or_else(|| CredentialsError::new(dir.join(CERTIFICATE_FILE), "it names nobody in a group"))?;
+        let holder = Holder::of(&chain).ok_or_else(|| {
+            CredentialsError::new(dir.join(CERTIFICATE_FILE), "it names nobody in a group")
+        })?;
         // The provider's own order puts AES-256-GCM first.
         let provider = Arc::new(aws_lc_rs::default_provider());
         let key = CertifiedKey::from_der(chain, key, &provider)
@@ -103,15 +111,19 @@ impl Credentials {
     /// The same, but with `revoked` in place of what the folder lists.
     #[must_use]
     pub fn refusing_only(&self, revoked: Revoked) -> Self {
-        Self { revoked, ..self.clone() }
+        Self {
+            revoked,
+            ..self.clone()
+        }
     }
 
     /// For accepting: any certificate from the root passes, so the caller must check its [`Identity`],
     /// and that it is not [`revoked`](Self::revoked).
     pub fn accepting(&self) -> ServerConfig {
-        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone())
-            .build()
-            .expect("there is a root");
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone())
+                .build()
+                .expect("there is a root");
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
@@ -144,6 +156,12 @@ impl Credentials {
 /// At least one.
 fn read_certificates(file: PathBuf) -> Result<Vec<CertificateDer<'static>>, CredentialsError> {
     let all = CertificateDer::pem_file_iter(&file).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    all.and_then(|all| if all.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(all) })
-        .map_err(|problem| CredentialsError::new(file, problem))
+    all.and_then(|all| {
+        if all.is_empty() {
+            Err(pem::Error::NoItemsFound)
+        } else {
+            Ok(all)
+        }
+    })
+    .map_err(|problem| CredentialsError::new(file, problem))
 }

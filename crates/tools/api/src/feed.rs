@@ -74,27 +74,56 @@ impl From<&FeedPage> for FeedPosition {
 }
 
 impl<'a> From<BatchedReport<'a>> for FeedReport<'a> {
-    fn from(BatchedReport { session, seq, received, payload }: BatchedReport<'a>) -> Self {
-        Self { session, seq, received_ms: received, payload }
+    fn from(
+        BatchedReport {
+            session,
+            seq,
+            received,
+            payload,
+        }: BatchedReport<'a>,
+    ) -> Self {
+        Self {
+            session,
+            seq,
+            received_ms: received,
+            payload,
+        }
     }
 }
 
 impl<'a> From<&'a FeedPage> for JsonFeedPage<'a> {
     fn from(page: &'a FeedPage) -> Self {
-        Self { position: page.into(), reports: page.reports.iter().map(FeedReport::from).collect() }
+        Self {
+            position: page.into(),
+            reports: page.reports.iter().map(FeedReport::from).collect(),
+        }
     }
 }
 
 pub fn encode_binary(page: &FeedPage) -> Vec<u8> {
-    let position = serde_json::to_vec(&FeedPosition::from(page)).expect("every field has a JSON form");
+    let position =
+        serde_json::to_vec(&FeedPosition::from(page)).expect("every field has a JSON form");
     [&position[..], b"\n", &page.reports.0].concat()
 }
 
 pub(crate) fn decode_binary(body: Bytes) -> serde_json::Result<FeedPage> {
-    let line_bytes = body.iter().position(|byte| *byte == b'\n').map_or(body.len(), |at| at + 1);
-    let FeedPosition { next, end_ms, history_starts_ms, .. } = serde_json::from_slice(&body[..line_bytes])?;
+    let line_bytes = body
+        .iter()
+        .position(|byte| *byte == b'\n')
+        .map_or(body.len(), |at| at + 1);
+    let FeedPosition {
+        next,
+        end_ms,
+        history_starts_ms,
+        ..
+    } = serde_json::from_slice(&body[..line_bytes])?;
     let reports = Batch(body.slice(line_bytes..));
-    Ok(FeedPage { reports, next: next.0, end: end_ms, history_starts: history_starts_ms })
+    Ok(FeedPage {
+        reports,
+        next: next.0,
+        end: end_ms,
+        history_starts: history_starts_ms,
+    })
 }
 
 #[cfg(test)]
@@ -111,7 +140,10 @@ mod tests {
 
         let page = decode_binary(binary.clone().into()).unwrap();
 
-        assert_eq!((page.next, encode_binary(&page)), (Cursor::new(ShardId(3), GroupTime(8)), binary));
+        assert_eq!(
+            (page.next, encode_binary(&page)),
+            (Cursor::new(ShardId(3), GroupTime(8)), binary)
+        );
         assert_eq!(
             serde_json::to_string(&JsonFeedPage::from(&page)).unwrap(),
             position.to_owned()

@@ -20,13 +20,13 @@ pub use bodies::{
     Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, Vehicle, WriteOff,
 };
 pub use client::{Client, Error, TIMEOUT_HEADER};
-pub use keys::{GroupTime, WallTime};
 pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
+pub use keys::{GroupTime, WallTime};
 pub use server::{
-    BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health, HistoryStatus, LogStatus, Refusal,
-    Scrub, ServerStatus, Slowness, Start, Summary,
+    BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health, HistoryStatus, LogStatus,
+    Refusal, Scrub, ServerStatus, Slowness, Start, Summary,
 };
 pub use storage::{ArchiveProbe, ProbeStep, Probed};
 pub use trust::{Ended, Holder, Revoked, serial_number};

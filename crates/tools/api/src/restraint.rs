@@ -27,7 +27,11 @@ pub struct Restraint {
 
 impl Restraint {
     pub fn new() -> Self {
-        Self { started: Instant::now(), retries: Mutex::default(), under_way: Mutex::default() }
+        Self {
+            started: Instant::now(),
+            retries: Mutex::default(),
+            under_way: Mutex::default(),
+        }
     }
 
     /// Tries `read`, which is given the time left, until it is not refused for overload or may not be retried.
@@ -42,8 +46,12 @@ impl Restraint {
         let time_left = || timeout.saturating_sub(began.elapsed());
         retries().on_first_try();
         loop {
-            let outcome = self.take_place(address).and_then(|_place| read(time_left()));
-            let Some(wait) = outcome.as_ref().err().and_then(Error::retry_after) else { return outcome };
+            let outcome = self
+                .take_place(address)
+                .and_then(|_place| read(time_left()));
+            let Some(wait) = outcome.as_ref().err().and_then(Error::retry_after) else {
+                return outcome;
+            };
             // Up to twice as long, or callers that were refused together would come back together.
             let now = self.started.elapsed();
             let wait = wait.mul_f64(1.0 + f64::from(now.subsec_micros() % 1000) / 1000.0);
@@ -58,7 +66,9 @@ impl Restraint {
         let mut under_way = self.under_way.lock().expect(POISONED);
         let places = under_way.entry(address.into()).or_default();
         let has_room = Arc::strong_count(places) <= MAX_READS_TO_A_SERVER;
-        has_room.then(|| places.clone()).ok_or(Error::Refused(Refusal::OVERLOADED))
+        has_room
+            .then(|| places.clone())
+            .ok_or(Error::Refused(Refusal::OVERLOADED))
     }
 }
 
@@ -72,10 +82,11 @@ mod tests {
     fn only_a_patient_caller_outlasts_the_budget() {
         for is_patient in [false, true] {
             let mut refusals = 0..5000;
-            let outcome = Restraint::new().read("a", MINUTE, is_patient, |_| match refusals.next() {
-                Some(_) => Err(Error::Refused(Refusal::Overloaded { retry_after_ms: 0 })),
-                None => Ok(()),
-            });
+            let outcome =
+                Restraint::new().read("a", MINUTE, is_patient, |_| match refusals.next() {
+                    Some(_) => Err(Error::Refused(Refusal::Overloaded { retry_after_ms: 0 })),
+                    None => Ok(()),
+                });
             assert_eq!(outcome.is_ok(), is_patient);
         }
     }
@@ -83,8 +94,13 @@ mod tests {
     #[test]
     fn a_read_that_would_need_one_connection_too_many_is_refused_without_being_sent() {
         let restraint = Restraint::new();
-        let mut places = Vec::from_iter(std::iter::from_fn(|| restraint.take_place("a").ok()).take(1000));
-        let is_sent = |address| restraint.read(address, Duration::ZERO, false, |_| Ok(())).is_ok();
+        let mut places =
+            Vec::from_iter(std::iter::from_fn(|| restraint.take_place("a").ok()).take(1000));
+        let is_sent = |address| {
+            restraint
+                .read(address, Duration::ZERO, false, |_| Ok(()))
+                .is_ok()
+        };
 
         assert_eq!([is_sent("a"), is_sent("b")], [false, true]);
         places.pop();

@@ -27,8 +27,15 @@ impl Holder {
     pub fn of(chain: &[CertificateDer<'_>]) -> Option<Self> {
         let read = |certificate| {
             let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
-            let key = parsed.subject_public_key_info().strip_prefix(ED25519_PREFIX)?.try_into().ok()?;
-            Some((parsed.valid_dns_names().find_map(Identity::from_dns_name)?, wire::RootPublic(key)))
+            let key = parsed
+                .subject_public_key_info()
+                .strip_prefix(ED25519_PREFIX)?
+                .try_into()
+                .ok()?;
+            Some((
+                parsed.valid_dns_names().find_map(Identity::from_dns_name)?,
+                wire::RootPublic(key),
+            ))
         };
         let certificate = chain.first()?;
         let (identity, key) = read(certificate)?;
@@ -38,7 +45,9 @@ impl Holder {
             identity,
             key,
             serial: root_behind(certificate).and_then(|_| serial_in(certificate)),
-            issuers: provisioners.chain(chain.iter().filter_map(root_behind)).collect(),
+            issuers: provisioners
+                .chain(chain.iter().filter_map(root_behind))
+                .collect(),
         })
     }
 }
@@ -101,26 +110,47 @@ impl Revoked {
             };
             Some((identity, ended))
         };
-        let invalid =
-            |line| CredentialsError::new(file.clone(), format!("`{line}` is not NAME.ROLE.wrenfield"));
+        let invalid = |line| {
+            CredentialsError::new(file.clone(), format!("`{line}` is not NAME.ROLE.wrenfield"))
+        };
         let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
-        lines.map(|line| entry(line).ok_or_else(|| invalid(line))).collect::<Result<_, _>>().map(Self)
+        lines
+            .map(|line| entry(line).ok_or_else(|| invalid(line)))
+            .collect::<Result<_, _>>()
+            .map(Self)
     }
 
     pub fn refuses(&self, holder: &Holder) -> bool {
-        let has_ended = self.0.get(&holder.identity).is_some_and(|ended| match *ended {
-            Ended::All => true,
-            Ended::Except(key) => holder.key != key,
-            Ended::Before(first) => holder.serial.is_none_or(|serial| serial < first),
-        });
-        has_ended || holder.issuers.iter().any(|issuer| self.0.get(issuer) == Some(&Ended::All))
+        let has_ended = self
+            .0
+            .get(&holder.identity)
+            .is_some_and(|ended| match *ended {
+                Ended::All => true,
+                Ended::Except(key) => holder.key != key,
+                Ended::Before(first) => holder.serial.is_none_or(|serial| serial < first),
+            });
+        has_ended
+            || holder
+                .issuers
+                .iter()
+                .any(|issuer| self.0.get(issuer) == Some(&Ended::All))
     }
 }
 
 impl From<&CredentialList> for Revoked {
     fn from(list: &CredentialList) -> Self {
-        let ended = |it: &Credential| if it.revoked { Ended::All } else { Ended::Except(it.key) };
-        Self(list.iter().map(|it| (it.holder.clone(), ended(it))).collect())
+        let ended = |it: &Credential| {
+            if it.revoked {
+                Ended::All
+            } else {
+                Ended::Except(it.key)
+            }
+        };
+        Self(
+            list.iter()
+                .map(|it| (it.holder.clone(), ended(it)))
+                .collect(),
+        )
     }
 }
 

@@ -8,15 +8,15 @@ use std::{
 };
 
 use api::{Identity, Registration, credentials::GROUP_SECRET_FILE};
-use keys::{GroupTime, Schedule, Seeds, SeriesSecret};
 use directory::{Directory, Layout, LayoutError, Roots, Signed, SiteId, Statement, Statements};
+use keys::{GroupTime, Schedule, Seeds, SeriesSecret};
 use rand::Rng;
 use wire::{Credentials, KeyId, PublicKey, Secret, SignedHandshakeKey};
 use zeroize::Zeroizing;
 
 use crate::{
-    Applicant, Batch, Bootstrap, Enroller, Error, Name, Paths, Plan, Provisioner, files, ledger::Ledger,
-    root::Root,
+    Applicant, Batch, Bootstrap, Enroller, Error, Name, Paths, Plan, Provisioner, files,
+    ledger::Ledger, root::Root,
 };
 
 pub struct Authority {
@@ -34,7 +34,10 @@ impl Authority {
     pub fn found(dir: impl Into<PathBuf>, plan: &Plan) -> Result<Self, Error> {
         let paths = Paths::new(dir);
         plan.check()?;
-        let sites = plan.numbered_sites().map(|(id, site)| (id, site.clone())).collect();
+        let sites = plan
+            .numbered_sites()
+            .map(|(id, site)| (id, site.clone()))
+            .collect();
         let layout = Layout::found(sites, plan.members()?)?;
 
         fs::create_dir_all(paths.dir()).map_err(Error::io("create", paths.dir()))?;
@@ -45,12 +48,26 @@ impl Authority {
             Ok(()) if !paths.founding_file().exists() => {}
             _ => return Err(Error::AlreadyFounded(paths.dir().into())),
         }
-        let (root, successor) =
-            (Root::create(0, &paths.root_key())?, Root::create(1, &paths.successor_key(1))?);
-        files::write_public(&paths.root_certificates(), &(root.certificate()? + &successor.certificate()?))?;
+        let (root, successor) = (
+            Root::create(0, &paths.root_key())?,
+            Root::create(1, &paths.successor_key(1))?,
+        );
+        files::write_public(
+            &paths.root_certificates(),
+            &(root.certificate()? + &successor.certificate()?),
+        )?;
         files::write_secret_json(&paths.rollovers(), &Vec::<SignedHandshakeKey>::new())?;
-        files::write_secret_json(&paths.simulation_secret(), &Secret::random(&mut rand::rng()))?;
-        let first_series = root.series_secret(KeyId { series: 0, date: today() }, successor.public());
+        files::write_secret_json(
+            &paths.simulation_secret(),
+            &Secret::random(&mut rand::rng()),
+        )?;
+        let first_series = root.series_secret(
+            KeyId {
+                series: 0,
+                date: today(),
+            },
+            successor.public(),
+        );
         let founding = first_directory(&first_series, layout, plan.rekey_period_s);
         let handshake_key = *founding.seeds.handshake_key();
         let mut authority = Self::new(paths.clone(), founding, plan.clone(), handshake_key)?;
@@ -67,7 +84,10 @@ impl Authority {
         authority.adopt_handshake_key(handshake_key)?;
         authority.record_bootstrap(&Bootstrap::NotBegun)?;
         files::write_secret_json(&authority.paths().last_series(), &handshake_key.id())?;
-        files::write_secret_json(&authority.paths().founding_file(), &authority.servers.founding)?;
+        files::write_secret_json(
+            &authority.paths().founding_file(),
+            &authority.servers.founding,
+        )?;
         Ok(authority)
     }
 
@@ -77,7 +97,10 @@ impl Authority {
         if !paths.authority().exists() {
             return Err(Error::Offline(paths.authority()));
         }
-        let (plan, handshake_key) = (paths.read_plan()?, files::read_json(&paths.handshake_key())?);
+        let (plan, handshake_key) = (
+            paths.read_plan()?,
+            files::read_json(&paths.handshake_key())?,
+        );
         Self::new(paths, founding, plan, handshake_key)
     }
 
@@ -87,15 +110,30 @@ impl Authority {
         plan: Plan,
         handshake_key: SignedHandshakeKey,
     ) -> Result<Self, Error> {
-        let (folder, rollovers) = (paths.authority(), files::read_json::<Vec<_>>(&paths.rollovers())?);
+        let (folder, rollovers) = (
+            paths.authority(),
+            files::read_json::<Vec<_>>(&paths.rollovers())?,
+        );
         let load = || Root::load(rollovers.len() as u8, &paths.root_key());
         let (root, certifier) = (load()?, load()?.into_certifier(&folder)?);
         if root.public() != founding.roots().as_of(&rollovers).current() {
             return Err(Error::NotTheRoot(paths.root_key()));
         }
         let simulation_secret = files::read_json(&paths.simulation_secret())?;
-        let servers = Provisioner { paths, folder, certifier, founding, plan };
-        Ok(Self { root, rollovers, servers, simulation_secret, handshake_key })
+        let servers = Provisioner {
+            paths,
+            folder,
+            certifier,
+            founding,
+            plan,
+        };
+        Ok(Self {
+            root,
+            rollovers,
+            servers,
+            simulation_secret,
+            handshake_key,
+        })
     }
 
     pub fn paths(&self) -> &Paths {
@@ -135,17 +173,29 @@ impl Authority {
     }
 
     pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
-        Signed::new(statement, self.directory().group, &self.root.for_handshakes())
+        Signed::new(
+            statement,
+            self.directory().group,
+            &self.root.for_handshakes(),
+        )
     }
 
     /// What this root has signed of `seen`. A server may be lying, so unless all of it is, that is nothing.
     pub fn verified(&self, seen: &Statements) -> Statements {
         let is_ours = seen.root_number() == self.root.number && self.is_from_some_root(seen);
-        if is_ours { seen.clone() } else { Statements::default() }
+        if is_ours {
+            seen.clone()
+        } else {
+            Statements::default()
+        }
     }
 
     pub(crate) fn is_from_some_root(&self, seen: &Statements) -> bool {
-        seen.are_from(self.directory().group, &self.roots(), &Statements::default())
+        seen.are_from(
+            self.directory().group,
+            &self.roots(),
+            &Statements::default(),
+        )
     }
 
     /// The secret of a series after `in_use`, and after every one signed here. It is noted before anyone sees
@@ -154,11 +204,17 @@ impl Authority {
     /// Its date also puts it after any that a restored copy of these files has forgotten.
     pub fn fresh_series(&self, in_use: KeyId) -> Result<SeriesSecret, Error> {
         let (_lock, file) = (self.lock()?, self.paths().last_series());
-        let first = KeyId { series: KeyId::first_series_of(self.root.number), date: 0 };
-        let ours =
-            [files::read_json(&file)?, in_use].into_iter().filter(|it| it.root_number() == self.root.number);
-        let last =
-            ours.fold(first, |a, b| KeyId { series: a.series.max(b.series), date: a.date.max(b.date) });
+        let first = KeyId {
+            series: KeyId::first_series_of(self.root.number),
+            date: 0,
+        };
+        let ours = [files::read_json(&file)?, in_use]
+            .into_iter()
+            .filter(|it| it.root_number() == self.root.number);
+        let last = ours.fold(first, |a, b| KeyId {
+            series: a.series.max(b.series),
+            date: a.date.max(b.date),
+        });
         let next = last.next(today()).ok_or(Error::NoSeriesLeft)?;
         files::write_secret_json(&file, &next)?;
         Ok(self.root.series_secret(next, self.roots().successor()))
@@ -172,12 +228,20 @@ impl Authority {
 
     pub fn enroller(&self) -> Enroller {
         // Shards keep their homes for life, so only the sites can be newer than the founding file.
-        let sites = self.servers.plan.numbered_sites().map(|(id, site)| (id, site.clone())).collect();
+        let sites = self
+            .servers
+            .plan
+            .numbered_sites()
+            .map(|(id, site)| (id, site.clone()))
+            .collect();
         Enroller::of_root(
             &self.root,
             self.simulation_secret.clone(),
             self.handshake_key,
-            &Layout { sites, ..self.servers.founding.layout.clone() },
+            &Layout {
+                sites,
+                ..self.servers.founding.layout.clone()
+            },
         )
     }
 
@@ -194,13 +258,22 @@ impl Authority {
             .numbered_sites()
             .find(|(id, _)| *id == home)
             .ok_or(LayoutError::UnknownSite(home))?;
-        self.begin_batch()?
-            .enroll_one(self.paths(), Applicant { name: name.clone(), home, public_key: public })
+        self.begin_batch()?.enroll_one(
+            self.paths(),
+            Applicant {
+                name: name.clone(),
+                home,
+                public_key: public,
+            },
+        )
     }
 
     /// For a fleet, whose credentials would be too many files. Other enrolments wait until it is over.
     pub fn begin_batch(&self) -> Result<Batch, Error> {
-        Ok(Batch { enroller: self.enroller(), ledger: Ledger::lock(&self.paths().ledger())? })
+        Ok(Batch {
+            enroller: self.enroller(),
+            ledger: Ledger::lock(&self.paths().ledger())?,
+        })
     }
 
     /// Like [`Enroller::derive`], but the names go into the ledger, so that they can be looked up.
@@ -209,7 +282,9 @@ impl Authority {
         let enroller = self.enroller();
         let mut ledger = Ledger::lock(&self.paths().ledger())?;
         let enroll = |(name, home): &(Name, SiteId)| match ledger.session(name) {
-            Some(session) if !self.paths().vehicle_folder(name).exists() => Ok(enroller.derive_for(session)),
+            Some(session) if !self.paths().vehicle_folder(name).exists() => {
+                Ok(enroller.derive_for(session))
+            }
             _ => {
                 let credentials = enroller.derive(name.as_str(), *home);
                 ledger
@@ -229,7 +304,12 @@ impl Authority {
 
 /// As a handshake key is dated.
 fn today() -> u32 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().try_into().unwrap_or(u32::MAX)
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs()
+        .try_into()
+        .unwrap_or(u32::MAX)
 }
 
 fn first_directory(series: &SeriesSecret, layout: Layout, rekey_period_s: f64) -> Directory {

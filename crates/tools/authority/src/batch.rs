@@ -33,17 +33,29 @@ impl Batch {
     /// # Panics
     /// If a home is not one of the group's sites.
     pub fn add(&mut self, applicants: &[Applicant]) -> Result<Vec<Enrolled>, Error> {
-        applicants.par_iter().try_for_each(|it| check_public_key(&it.name, it.public_key))?;
+        applicants
+            .par_iter()
+            .try_for_each(|it| check_public_key(&it.name, it.public_key))?;
         let enroller = &self.enroller;
-        let enrolled: Vec<_> = applicants.par_iter().map(|applicant| enroll(enroller, applicant)).collect();
-        for (Applicant { name, .. }, Enrolled { registration, .. }) in applicants.iter().zip(&enrolled) {
-            self.ledger.record(name, registration.session, registration.public_key)?;
+        let enrolled: Vec<_> = applicants
+            .par_iter()
+            .map(|applicant| enroll(enroller, applicant))
+            .collect();
+        for (Applicant { name, .. }, Enrolled { registration, .. }) in
+            applicants.iter().zip(&enrolled)
+        {
+            self.ledger
+                .record(name, registration.session, registration.public_key)?;
         }
         Ok(enrolled)
     }
 
     /// Enrols one vehicle, and writes [`Paths::vehicle_credentials`].
-    pub fn enroll_one(mut self, paths: &Paths, applicant: Applicant) -> Result<Registration, Error> {
+    pub fn enroll_one(
+        mut self,
+        paths: &Paths,
+        applicant: Applicant,
+    ) -> Result<Registration, Error> {
         let name = applicant.name.clone();
         let enrolled = self.add(&[applicant])?.remove(0);
         self.hand_out(paths, &name, enrolled)
@@ -61,12 +73,18 @@ impl Batch {
         check_public_key(name, public_key)?;
         let enrolled = certify(&self.enroller, name, session, public_key);
         tell_group(enrolled.registration.public_key)?;
-        self.ledger.record_key(name, session, enrolled.registration.public_key);
+        self.ledger
+            .record_key(name, session, enrolled.registration.public_key);
         self.hand_out(paths, name, enrolled)?;
         Ok(())
     }
 
-    fn hand_out(self, paths: &Paths, name: &Name, enrolled: Enrolled) -> Result<Registration, Error> {
+    fn hand_out(
+        self,
+        paths: &Paths,
+        name: &Name,
+        enrolled: Enrolled,
+    ) -> Result<Registration, Error> {
         self.commit()?;
         let text = Zeroizing::new(format!("{}\n", *enrolled.credentials));
         files::write_secret(&paths.vehicle_credentials(name), &text)?;
@@ -81,26 +99,55 @@ impl Batch {
 impl Enrolled {
     /// A line of JSON with its name, session and credentials.
     pub fn line(&self) -> Zeroizing<String> {
-        let (Registration { name, session, .. }, credentials) = (&self.registration, &*self.credentials);
+        let (Registration { name, session, .. }, credentials) =
+            (&self.registration, &*self.credentials);
         // A name needs no escaping.
-        format!("{{\"name\":\"{name}\",\"session\":\"{session}\",\"credentials\":{credentials}}}\n").into()
+        format!("{{\"name\":\"{name}\",\"session\":\"{session}\",\"credentials\":{credentials}}}\n")
+            .into()
     }
 }
 
-fn enroll(enroller: &Enroller, Applicant { name, home, public_key }: &Applicant) -> Enrolled {
-    certify(enroller, name, enroller.session(name.as_str(), *home), *public_key)
+fn enroll(
+    enroller: &Enroller,
+    Applicant {
+        name,
+        home,
+        public_key,
+    }: &Applicant,
+) -> Enrolled {
+    certify(
+        enroller,
+        name,
+        enroller.session(name.as_str(), *home),
+        *public_key,
+    )
 }
 
-fn certify(enroller: &Enroller, name: &Name, session: SessionId, public_key: Option<PublicKey>) -> Enrolled {
+fn certify(
+    enroller: &Enroller,
+    name: &Name,
+    session: SessionId,
+    public_key: Option<PublicKey>,
+) -> Enrolled {
     let (public_key, credentials) = match public_key {
-        Some(public) => (public, serde_json::to_string(&enroller.certify(session, public))),
+        Some(public) => (
+            public,
+            serde_json::to_string(&enroller.certify(session, public)),
+        ),
         None => {
             let credentials = enroller.credentials(session, Secret::random(&mut rand::rng()));
-            (credentials.certificate.public, serde_json::to_string(&credentials))
+            (
+                credentials.certificate.public,
+                serde_json::to_string(&credentials),
+            )
         }
     };
     Enrolled {
-        registration: Registration { name: name.to_string(), session, public_key },
+        registration: Registration {
+            name: name.to_string(),
+            session,
+            public_key,
+        },
         credentials: Zeroizing::new(credentials.expect("every field has a JSON form")),
     }
 }

@@ -26,7 +26,10 @@ impl Authority {
     }
 
     /// Returns the record as it now stands, which is another command's if that one came first.
-    pub fn begin_bootstrap(&self, founders: BTreeMap<ServerId, Founders>) -> Result<Bootstrap, Error> {
+    pub fn begin_bootstrap(
+        &self,
+        founders: BTreeMap<ServerId, Founders>,
+    ) -> Result<Bootstrap, Error> {
         let _lock = self.lock()?;
         if self.bootstrap()? == Bootstrap::NotBegun {
             self.record_bootstrap(&Bootstrap::Begun(founders))?;

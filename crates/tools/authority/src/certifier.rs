@@ -10,7 +10,8 @@ use directory::VerifyingKey;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth},
-    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PKCS_ED25519, date_time_ymd,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PKCS_ED25519,
+    date_time_ymd,
 };
 use wire::{RootKey, Secret};
 use zeroize::Zeroizing;
@@ -41,7 +42,10 @@ impl RootSigner {
     }
 
     pub fn load(number: u8, key_file: &Path) -> Result<Self, Error> {
-        Ok(Self { number, key: read_key(key_file)? })
+        Ok(Self {
+            number,
+            key: read_key(key_file)?,
+        })
     }
 
     pub fn key_der(&self) -> &[u8] {
@@ -89,7 +93,10 @@ impl Certifier {
         params.serial_number = serial.map(|serial| api::serial_number(serial, public).into());
         let certificate = params.signed_by(&key, &self.issuer)?;
         files::write_secret(&folder.join(KEY_FILE), &Zeroizing::new(key.serialize_pem()))?;
-        files::write_public(&folder.join(CERTIFICATE_FILE), &(certificate.pem() + &self.chain_pem))?;
+        files::write_public(
+            &folder.join(CERTIFICATE_FILE),
+            &(certificate.pem() + &self.chain_pem),
+        )?;
         files::write_public(&folder.join(ROOT_FILE), &self.root_pem)?;
         Ok(public)
     }
@@ -100,8 +107,13 @@ impl Certifier {
 pub(crate) fn vehicle_signer(folder: &Path) -> Result<RootKey, Error> {
     let file = folder.join(KEY_FILE);
     let key = read_key(&file)?;
-    let seed = key.serialized_der().strip_prefix(KEY_PREFIX).and_then(|seed| seed.try_into().ok());
-    Ok(RootKey::from_seed(seed.ok_or_else(|| Error::invalid(&file, "it was not issued by wrenfield"))?))
+    let seed = key
+        .serialized_der()
+        .strip_prefix(KEY_PREFIX)
+        .and_then(|seed| seed.try_into().ok());
+    Ok(RootKey::from_seed(seed.ok_or_else(|| {
+        Error::invalid(&file, "it was not issued by wrenfield")
+    })?))
 }
 
 fn read_key(file: &Path) -> Result<KeyPair, Error> {
@@ -123,7 +135,10 @@ fn params_for(identity: &Identity) -> Result<CertificateParams, Error> {
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
             // TLS itself then refuses an admin or a reader of its making (RFC 5280, section 4.2.1.10).
             let permitted_subtrees = vec![GeneralSubtree::DnsName(Identity::ANY_SERVER.into())];
-            params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees: vec![] });
+            params.name_constraints = Some(NameConstraints {
+                permitted_subtrees,
+                excluded_subtrees: vec![],
+            });
         }
         _ => params.extended_key_usages = vec![ClientAuth],
     }
@@ -143,7 +158,9 @@ fn root_params(number: u8) -> CertificateParams {
 fn timeless(common_name: String) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = DistinguishedName::new();
-    params.distinguished_name.push(DnType::CommonName, common_name);
+    params
+        .distinguished_name
+        .push(DnType::CommonName, common_name);
     params.not_before = date_time_ymd(1970, 1, 1);
     params.not_after = date_time_ymd(9999, 12, 31);
     params
@@ -162,7 +179,10 @@ mod tests {
         let folder = scratch.path();
         let signer = RootSigner::create(0, &folder.join("root.key")).unwrap();
         let root_pem = signer.certificate().unwrap();
-        let (root, ops) = (signer.into_certifier(root_pem), Identity::Provisioner("ops".into()));
+        let (root, ops) = (
+            signer.into_certifier(root_pem),
+            Identity::Provisioner("ops".into()),
+        );
         root.issue(&ops, Some(0), folder).unwrap();
         let provisioner = Certifier::provisioner(folder, &ops).unwrap();
 
@@ -172,8 +192,16 @@ mod tests {
             certifier.issue(&server, serial, folder).unwrap();
             revoked.refuses(Credentials::load(folder).unwrap().holder())
         };
-        assert!([None, Some(0), Some(1)].into_iter().all(|serial| is_refused(&root, serial)));
-        assert!(![2, 3, u32::MAX].into_iter().any(|serial| is_refused(&root, Some(serial))));
+        assert!(
+            [None, Some(0), Some(1)]
+                .into_iter()
+                .all(|serial| is_refused(&root, serial))
+        );
+        assert!(
+            ![2, 3, u32::MAX]
+                .into_iter()
+                .any(|serial| is_refused(&root, Some(serial)))
+        );
         assert!(is_refused(&provisioner, Some(3)));
     }
 }

@@ -24,7 +24,11 @@ impl Authority {
     /// Every credential issued here, and what the group was last seen to know.
     pub fn credentials(&self) -> Result<CredentialList, Error> {
         let file = self.paths().credential_list();
-        Ok(if file.exists() { read_credential_list(&file)?.into() } else { CredentialList::default() })
+        Ok(if file.exists() {
+            read_credential_list(&file)?.into()
+        } else {
+            CredentialList::default()
+        })
     }
 
     /// Keeps `more`, which must have been [verified](Self::verified), among the records here.
@@ -41,10 +45,15 @@ impl Authority {
 
     pub(crate) fn write_credentials(&self, list: &CredentialList) -> Result<(), Error> {
         // A server is removed instead, and a root retired.
-        let revocable =
-            list.iter().filter(|it| !matches!(it.holder, Identity::Server(_) | Identity::Root(_)));
-        let revocations =
-            Vec::from_iter(revocable.map(|it| self.sign(Credential { revoked: true, ..it.clone() })));
+        let revocable = list
+            .iter()
+            .filter(|it| !matches!(it.holder, Identity::Server(_) | Identity::Root(_)));
+        let revocations = Vec::from_iter(revocable.map(|it| {
+            self.sign(Credential {
+                revoked: true,
+                ..it.clone()
+            })
+        }));
         files::write_secret_json(&self.paths().credential_list(), list)?;
         files::write_secret_json(&self.paths().revocations(), &revocations)
     }
@@ -59,7 +68,10 @@ impl Authority {
             return Err(Error::DelegateExists(holder));
         }
         let serial = earlier.map_or(0, |serial| serial + 1);
-        let key = self.servers.certifier.issue(&holder, Some(serial), folder)?;
+        let key = self
+            .servers
+            .certifier
+            .issue(&holder, Some(serial), folder)?;
         let record = CredentialList::from(vec![self.sign(Credential {
             holder: holder.clone(),
             serial,
@@ -72,13 +84,16 @@ impl Authority {
         let founding = self.directory();
         match holder {
             Identity::Server(_) => {
-                self.paths()
-                    .clients()
-                    .try_for_each(|it| files::distrust(&it, [(holder.clone(), Ended::Before(serial))]))?;
+                self.paths().clients().try_for_each(|it| {
+                    files::distrust(&it, [(holder.clone(), Ended::Before(serial))])
+                })?;
                 return Ok(record);
             }
             Identity::Enroller(_) => {
-                let delegation = Delegation { root: self.root.public(), record: record.clone() };
+                let delegation = Delegation {
+                    root: self.root.public(),
+                    record: record.clone(),
+                };
                 files::write_secret_json(&folder.join(DELEGATION_FILE), &delegation)?;
             }
             Identity::Provisioner(_) => {
@@ -97,7 +112,11 @@ impl Authority {
         });
         files::distrust(
             folder,
-            of_servers.chain(self.plan().retired().map(|id| (Identity::Server(id), Ended::All))),
+            of_servers.chain(
+                self.plan()
+                    .retired()
+                    .map(|id| (Identity::Server(id), Ended::All)),
+            ),
         )?;
         Ok(record)
     }

@@ -28,7 +28,12 @@ impl Delegate {
     pub fn open(folder: &Path) -> Result<Option<Self>, Error> {
         let file = folder.join(DELEGATION_FILE);
         file.exists()
-            .then(|| Ok(Self { folder: folder.into(), delegation: files::read_json(&file)? }))
+            .then(|| {
+                Ok(Self {
+                    folder: folder.into(),
+                    delegation: files::read_json(&file)?,
+                })
+            })
             .transpose()
     }
 
@@ -42,13 +47,19 @@ impl Delegate {
 
     /// A server may be lying, so vehicles are given its handshake key only if the root in this folder signed that.
     pub fn check(&self, group: &PublicDirectory) -> Result<(), Error> {
-        group.handshake_key.verify(&self.delegation.root).map_err(|_| Error::OtherRoot(self.folder.clone()))
+        group
+            .handshake_key
+            .verify(&self.delegation.root)
+            .map_err(|_| Error::OtherRoot(self.folder.clone()))
     }
 
     pub fn begin_batch(&self, group: &PublicDirectory) -> Result<Batch, Error> {
         self.check(group)?;
         let signer = certifier::vehicle_signer(&self.folder)?;
         let enroller = Enroller::new(signer, group.handshake_key, &group.layout);
-        Ok(Batch { enroller, ledger: Ledger::lock(&self.ledger())? })
+        Ok(Batch {
+            enroller,
+            ledger: Ledger::lock(&self.ledger())?,
+        })
     }
 }

@@ -6,8 +6,8 @@ use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use directory::{Layout, SiteId};
 use serde::{Deserialize, Serialize};
 use wire::{
-    Credentials, CredentialsVersion, PublicKey, RootKey, Secret, SessionId, ShardId, SignedHandshakeKey,
-    VehicleCertificate,
+    Credentials, CredentialsVersion, PublicKey, RootKey, Secret, SessionId, ShardId,
+    SignedHandshakeKey, VehicleCertificate,
 };
 
 use crate::{Error, Name, root::Root};
@@ -36,14 +36,21 @@ impl Enroller {
         handshake_key: SignedHandshakeKey,
         layout: &Layout,
     ) -> Self {
-        Self { simulation_secret, ..Self::new(root.for_handshakes(), handshake_key, layout) }
+        Self {
+            simulation_secret,
+            ..Self::new(root.for_handshakes(), handshake_key, layout)
+        }
     }
 
     pub(crate) fn new(signer: RootKey, handshake_key: SignedHandshakeKey, layout: &Layout) -> Self {
         Self {
             signer,
             handshake_key,
-            shards_near: layout.sites.keys().map(|&site| (site, layout.shards_near(site))).collect(),
+            shards_near: layout
+                .sites
+                .keys()
+                .map(|&site| (site, layout.shards_near(site)))
+                .collect(),
             simulation_secret: Secret::random(&mut rand::rng()),
         }
     }
@@ -53,9 +60,15 @@ impl Enroller {
     /// # Panics
     /// If `home` is not one of the group's sites.
     pub fn session(&self, name: &str, home: SiteId) -> SessionId {
-        let near = self.shards_near.get(&home).unwrap_or_else(|| panic!("the group has no site {home}"));
+        let near = self
+            .shards_near
+            .get(&home)
+            .unwrap_or_else(|| panic!("the group has no site {home}"));
         let within_shard = SessionId::of_name(ShardId(0), name).0;
-        SessionId::new(near[(within_shard % near.len() as u64) as usize], within_shard)
+        SessionId::new(
+            near[(within_shard % near.len() as u64) as usize],
+            within_shard,
+        )
     }
 
     /// Credentials for a simulated vehicle. They are the same each time, wherever the root key is, so
@@ -65,13 +78,18 @@ impl Enroller {
     }
 
     pub(crate) fn derive_for(&self, session: SessionId) -> Credentials {
-        let private_key = blake3::keyed_hash(self.simulation_secret.expose(), &session.0.to_be_bytes());
+        let private_key =
+            blake3::keyed_hash(self.simulation_secret.expose(), &session.0.to_be_bytes());
         self.credentials(session, Secret::new(private_key.into()))
     }
 
     pub(crate) fn certify(&self, session: SessionId, public: PublicKey) -> PublicCredentials {
         let certificate = self.signer.certify_vehicle(session, public);
-        PublicCredentials { version: CredentialsVersion, certificate, handshake_key: self.handshake_key }
+        PublicCredentials {
+            version: CredentialsVersion,
+            certificate,
+            handshake_key: self.handshake_key,
+        }
     }
 
     pub(crate) fn credentials(&self, session: SessionId, private_key: Secret) -> Credentials {
@@ -84,5 +102,10 @@ impl Enroller {
 pub(crate) fn check_public_key(name: &Name, public: Option<PublicKey>) -> Result<(), Error> {
     let Some(public) = public else { return Ok(()) };
     let any = PrivateKey::from_private_key(&X25519, &[1; 32]).expect("any 32 bytes are a key");
-    agree(&any, UnparsedPublicKey::new(&X25519, public.0), Error::LowOrderKey(name.clone()), |_| Ok(()))
+    agree(
+        &any,
+        UnparsedPublicKey::new(&X25519, public.0),
+        Error::LowOrderKey(name.clone()),
+        |_| Ok(()),
+    )
 }

@@ -19,7 +19,9 @@ pub enum Error {
          or point --dir or WRENFIELD_DIR at it"
     )]
     NoGroup(PathBuf),
-    #[error("{0} already holds a group, or the start of one; choose another directory, or delete that one")]
+    #[error(
+        "{0} already holds a group, or the start of one; choose another directory, or delete that one"
+    )]
     AlreadyFounded(PathBuf),
     #[error("{0} is missing; this command needs the root key, so run it where that folder is kept")]
     Offline(PathBuf),
@@ -40,7 +42,9 @@ pub enum Error {
     LowOrderKey(Name),
     #[error("no vehicle named {0} is enrolled here; run `wrenfield enroll {0}` first")]
     NotEnrolled(Name),
-    #[error("this root can begin no more series; hand over to its successor with `wrenfield root roll`")]
+    #[error(
+        "this root can begin no more series; hand over to its successor with `wrenfield root roll`"
+    )]
     NoSeriesLeft,
     #[error(
         "{0} is not the key of the root in force; if a `wrenfield root roll` was interrupted, run it again"
@@ -65,9 +69,13 @@ pub enum Error {
          `wrenfield credential issue`"
     )]
     OtherRoot(PathBuf),
-    #[error("{0} has been issued before, and a delegate's name is never used twice; choose another")]
+    #[error(
+        "{0} has been issued before, and a delegate's name is never used twice; choose another"
+    )]
     DelegateExists(Identity),
-    #[error("those credentials are for {0}, and this needs {1}'s; `wrenfield credential issue` makes them")]
+    #[error(
+        "those credentials are for {0}, and this needs {1}'s; `wrenfield credential issue` makes them"
+    )]
     WrongRole(Identity, &'static str),
     #[error(transparent)]
     Credentials(#[from] api::CredentialsError),
@@ -76,7 +84,11 @@ pub enum Error {
     #[error(transparent)]
     Layout(#[from] LayoutError),
     #[error("cannot {action} {file}: {cause}")]
-    Io { action: &'static str, file: PathBuf, cause: io::Error },
+    Io {
+        action: &'static str,
+        file: PathBuf,
+        cause: io::Error,
+    },
     #[error("{file} is not valid: {problem}")]
     Invalid { file: PathBuf, problem: String },
     #[error("cannot make a certificate: {0}")]
@@ -85,11 +97,18 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn io(action: &'static str, file: &Path) -> impl FnOnce(io::Error) -> Self {
-        move |cause| Self::Io { action, file: file.into(), cause }
+        move |cause| Self::Io {
+            action,
+            file: file.into(),
+            cause,
+        }
     }
 
     pub(crate) fn invalid(file: &Path, problem: impl ToString) -> Self {
-        Self::Invalid { file: file.into(), problem: problem.to_string().trim_end().into() }
+        Self::Invalid {
+            file: file.into(),
+            problem: problem.to_string().trim_end().into(),
+        }
     }
 }
 

@@ -30,9 +30,13 @@ pub(crate) fn write_secret_json(path: &Path, value: &impl Serialize) -> Result<(
 }
 
 fn replace(path: &Path, contents: &str, mode: u32) -> io::Result<()> {
-    let folder = path.parent().expect("every file of the tree is in a folder");
+    let folder = path
+        .parent()
+        .expect("every file of the tree is in a folder");
     fs::create_dir_all(folder)?;
-    let mut draft = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder)?;
+    let mut draft = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(folder)?;
     draft.write_all(contents.as_bytes())?;
     draft.as_file().sync_all()?;
     draft.persist(path)?;
@@ -40,7 +44,9 @@ fn replace(path: &Path, contents: &str, mode: u32) -> io::Result<()> {
 }
 
 pub(crate) fn read(path: &Path) -> Result<Zeroizing<String>, Error> {
-    fs::read_to_string(path).map(Zeroizing::new).map_err(Error::io("read", path))
+    fs::read_to_string(path)
+        .map(Zeroizing::new)
+        .map_err(Error::io("read", path))
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
@@ -48,11 +54,16 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
 }
 
 pub(crate) fn write_toml(file: &Path, text: Result<String, toml::ser::Error>) -> Result<(), Error> {
-    write_public(file, &text.map_err(|problem| Error::invalid(file, problem))?)
+    write_public(
+        file,
+        &text.map_err(|problem| Error::invalid(file, problem))?,
+    )
 }
 
 pub(crate) fn lock(folder: &Path) -> Result<File, Error> {
-    File::open(folder).and_then(|lock| lock.lock().map(|()| lock)).map_err(Error::io("lock", folder))
+    File::open(folder)
+        .and_then(|lock| lock.lock().map(|()| lock))
+        .map_err(Error::io("lock", folder))
 }
 
 /// Adds to what `folder` lists as revoked, and keeps any that an operator has listed.

@@ -32,7 +32,10 @@ pub(crate) struct Ledger {
 
 /// All that a ledger, or a copy of one, lists. A session whose key was replaced has the last one.
 pub fn read_ledger(path: &Path) -> Result<Vec<Registration>, Error> {
-    let (mut entries, mut seen) = (parse(path, whole_lines(&files::read(path)?))?, HashSet::new());
+    let (mut entries, mut seen) = (
+        parse(path, whole_lines(&files::read(path)?))?,
+        HashSet::new(),
+    );
     entries.reverse();
     entries.retain(|entry| seen.insert(entry.session));
     entries.reverse();
@@ -49,17 +52,33 @@ fn parse(path: &Path, text: &str) -> Result<Vec<Registration>, Error> {
         let (name, rest) = line.split_once(',')?;
         let (session, public_key) = rest.split_once(',')?;
         let public_key = PublicKey(FromHex::from_hex(public_key).ok()?);
-        Some(Registration { name: name.into(), session: session.parse().ok()?, public_key })
+        Some(Registration {
+            name: name.into(),
+            session: session.parse().ok()?,
+            public_key,
+        })
     };
-    let invalid = |number| Error::invalid(path, format!("line {number} is not `name,session,public key`"));
-    (1..).zip(text.lines()).map(|(number, line)| entry(line).ok_or_else(|| invalid(number))).collect()
+    let invalid = |number| {
+        Error::invalid(
+            path,
+            format!("line {number} is not `name,session,public key`"),
+        )
+    };
+    (1..)
+        .zip(text.lines())
+        .map(|(number, line)| entry(line).ok_or_else(|| invalid(number)))
+        .collect()
 }
 
 impl Ledger {
     pub(crate) fn lock(path: &Path) -> Result<Self, Error> {
         let mut text = String::new();
-        let opened =
-            OpenOptions::new().read(true).append(true).create(true).open(path).and_then(|mut file| {
+        let opened = OpenOptions::new()
+            .read(true)
+            .append(true)
+            .create(true)
+            .open(path)
+            .and_then(|mut file| {
                 file.lock()?;
                 file.read_to_string(&mut text)?;
                 file.set_len(whole_lines(&text).len() as u64)?;
@@ -67,7 +86,14 @@ impl Ledger {
             });
         let file = opened.map_err(Error::io("open", path))?;
         let (by_name, sessions, names_like_ids, unwritten) = Default::default();
-        let mut ledger = Self { path: path.into(), file, by_name, sessions, names_like_ids, unwritten };
+        let mut ledger = Self {
+            path: path.into(),
+            file,
+            by_name,
+            sessions,
+            names_like_ids,
+            unwritten,
+        };
         parse(path, whole_lines(&text))?
             .into_iter()
             .for_each(|entry| ledger.index(entry.name, entry.session));
@@ -86,18 +112,26 @@ impl Ledger {
 
     /// The session that has `word` as its id.
     pub(crate) fn session_by_id(&self, word: &Name) -> Option<SessionId> {
-        word.as_session().filter(|id| self.sessions.get(&in_any_shard(*id)) == Some(id))
+        word.as_session()
+            .filter(|id| self.sessions.get(&in_any_shard(*id)) == Some(id))
     }
 
     /// The entry counts only once it is committed.
-    pub(crate) fn record(&mut self, name: &Name, session: SessionId, key: PublicKey) -> Result<(), Error> {
+    pub(crate) fn record(
+        &mut self,
+        name: &Name,
+        session: SessionId,
+        key: PublicKey,
+    ) -> Result<(), Error> {
         if self.session(name).is_some() {
             return Err(Error::NameTaken(name.clone()));
         }
         if self.session_by_id(name).is_some() {
             return Err(Error::NameIsSession(name.clone()));
         }
-        if self.sessions.contains_key(&in_any_shard(session)) || self.names_like_ids.contains(&session) {
+        if self.sessions.contains_key(&in_any_shard(session))
+            || self.names_like_ids.contains(&session)
+        {
             return Err(Error::SessionTaken(name.clone(), session));
         }
         self.record_key(name, session, key);
@@ -111,7 +145,10 @@ impl Ledger {
     }
 
     pub(crate) fn commit(mut self) -> Result<(), Error> {
-        let appended = self.file.write_all(self.unwritten.as_bytes()).and_then(|()| self.file.sync_data());
+        let appended = self
+            .file
+            .write_all(self.unwritten.as_bytes())
+            .and_then(|()| self.file.sync_data());
         appended.map_err(Error::io("write", &self.path))
     }
 }
@@ -132,7 +169,9 @@ mod tests {
 
     fn enter(file: &Path, vehicle: &str, session: u64) {
         let mut ledger = Ledger::lock(file).unwrap();
-        ledger.record(&name(vehicle), SessionId(session), KEY).unwrap();
+        ledger
+            .record(&name(vehicle), SessionId(session), KEY)
+            .unwrap();
         ledger.commit().unwrap();
     }
 
@@ -142,10 +181,19 @@ mod tests {
         enter(file.path(), "van", 1);
 
         let mut ledger = Ledger::lock(file.path()).unwrap();
-        assert!(matches!(ledger.record(&name("van"), SessionId(2), KEY), Err(Error::NameTaken(..))));
-        assert!(matches!(ledger.record(&name("bike"), SessionId(1), KEY), Err(Error::SessionTaken(..))));
+        assert!(matches!(
+            ledger.record(&name("van"), SessionId(2), KEY),
+            Err(Error::NameTaken(..))
+        ));
+        assert!(matches!(
+            ledger.record(&name("bike"), SessionId(1), KEY),
+            Err(Error::SessionTaken(..))
+        ));
         let elsewhere = SessionId::new(ShardId(3), 1);
-        assert!(matches!(ledger.record(&name("bike"), elsewhere, KEY), Err(Error::SessionTaken(..))));
+        assert!(matches!(
+            ledger.record(&name("bike"), elsewhere, KEY),
+            Err(Error::SessionTaken(..))
+        ));
         assert_eq!(ledger.session(&name("van")), Some(SessionId(1)));
     }
 
@@ -157,16 +205,27 @@ mod tests {
         let mut ledger = Ledger::lock(file.path()).unwrap();
         let refused = ledger.record(&name("00000000000000cd"), SessionId(1), KEY);
         assert!(matches!(refused, Err(Error::NameIsSession(..))));
-        assert!(matches!(ledger.record(&name("van"), SessionId(0xab), KEY), Err(Error::SessionTaken(..))));
+        assert!(matches!(
+            ledger.record(&name("van"), SessionId(0xab), KEY),
+            Err(Error::SessionTaken(..))
+        ));
     }
 
     #[test]
     fn a_torn_last_line_is_forgotten() {
         let file = tempfile::NamedTempFile::new().unwrap();
         enter(file.path(), "van", 1);
-        OpenOptions::new().append(true).open(file.path()).unwrap().write_all(b"bike,00").unwrap();
+        OpenOptions::new()
+            .append(true)
+            .open(file.path())
+            .unwrap()
+            .write_all(b"bike,00")
+            .unwrap();
         enter(file.path(), "bike", 2);
 
-        assert_eq!(Ledger::lock(file.path()).unwrap().session(&name("bike")), Some(SessionId(2)));
+        assert_eq!(
+            Ledger::lock(file.path()).unwrap().session(&name("bike")),
+            Some(SessionId(2))
+        );
     }
 }

@@ -11,7 +11,9 @@ pub struct Name(String);
 const LONGEST: usize = 64;
 
 #[derive(Debug, thiserror::Error)]
-#[error("a name is 1 to {LONGEST} letters, digits, '-', '_' or '.', and starts with a letter or digit")]
+#[error(
+    "a name is 1 to {LONGEST} letters, digits, '-', '_' or '.', and starts with a letter or digit"
+)]
 pub struct BadName;
 
 impl Name {
@@ -31,7 +33,9 @@ impl FromStr for Name {
     fn from_str(name: &str) -> Result<Self, BadName> {
         let valid = name.len() <= LONGEST
             && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-            && name.chars().all(|each| each.is_ascii_alphanumeric() || "-_.".contains(each));
+            && name
+                .chars()
+                .all(|each| each.is_ascii_alphanumeric() || "-_.".contains(each));
         valid.then(|| Self(name.into())).ok_or(BadName)
     }
 }
@@ -48,7 +52,15 @@ mod tests {
 
     #[test]
     fn a_name_cannot_leave_its_folder_or_its_line() {
-        for name in ["", "..", "a/b", "a,b", "a\nb", "-v", &"v".repeat(LONGEST + 1)] {
+        for name in [
+            "",
+            "..",
+            "a/b",
+            "a,b",
+            "a\nb",
+            "-v",
+            &"v".repeat(LONGEST + 1),
+        ] {
             assert!(name.parse::<Name>().is_err(), "{name:?}");
         }
         assert!("van-7.North_2".parse::<Name>().is_ok());

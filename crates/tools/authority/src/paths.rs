@@ -19,7 +19,9 @@ use api::credentials::ROOT_FILE;
 use directory::{Directory, Identity, ServerId};
 use wire::SessionId;
 
-use crate::{Error, Name, Plan, enroller::PublicCredentials, files, ledger::Ledger, root::ROOT_KEY_FILE};
+use crate::{
+    Error, Name, Plan, enroller::PublicCredentials, files, ledger::Ledger, root::ROOT_KEY_FILE,
+};
 
 pub(crate) const FOUNDING_FILE: &str = "founding.json";
 pub(crate) const PLAN_FILE: &str = "plan.toml";
@@ -79,7 +81,13 @@ impl Paths {
 
     /// The credentials folders here, other than servers'.
     pub(crate) fn clients(&self) -> impl Iterator<Item = PathBuf> {
-        let later = self.dir.join("credentials").read_dir().into_iter().flatten().flatten();
+        let later = self
+            .dir
+            .join("credentials")
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .flatten();
         [self.admin(), self.reader()]
             .into_iter()
             .chain(later.map(|entry| entry.path()))
@@ -88,7 +96,13 @@ impl Paths {
 
     /// Every credentials folder here. One that has been moved to its machine is left out.
     pub(crate) fn credentials_folders(&self) -> impl Iterator<Item = PathBuf> {
-        let servers = self.dir.join("servers").read_dir().into_iter().flatten().flatten();
+        let servers = self
+            .dir
+            .join("servers")
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .flatten();
         servers.map(|it| it.path()).chain(self.clients())
     }
 
@@ -130,38 +144,66 @@ impl Paths {
     /// The session of the vehicle that has `word` as its name or its session id, if the files here list it.
     pub fn look_up(&self, word: &Name) -> Result<Option<SessionId>, Error> {
         if let Ok(file) = self.find_vehicle_credentials(word) {
-            return Ok(Some(files::read_json::<PublicCredentials>(&file)?.certificate.session));
+            return Ok(Some(
+                files::read_json::<PublicCredentials>(&file)?
+                    .certificate
+                    .session,
+            ));
         }
-        let ledger = self.ledger().exists().then(|| Ledger::lock(&self.ledger())).transpose()?;
+        let ledger = self
+            .ledger()
+            .exists()
+            .then(|| Ledger::lock(&self.ledger()))
+            .transpose()?;
         Ok(ledger.and_then(|ledger| ledger.session(word).or_else(|| ledger.session_by_id(word))))
     }
 
     /// The credentials for the archive that the servers' folders here have, if any do.
     pub fn archive_credentials(&self) -> Result<Option<String>, Error> {
-        let file = self.archive_credentials_files()?.into_iter().find(|file| file.exists());
-        file.map(|file| files::read(&file).map(|contents| contents.to_string())).transpose()
+        let file = self
+            .archive_credentials_files()?
+            .into_iter()
+            .find(|file| file.exists());
+        file.map(|file| files::read(&file).map(|contents| contents.to_string()))
+            .transpose()
     }
 
     /// Gives every server's folder here these credentials, or takes them away.
     pub fn set_archive_credentials(&self, contents: Option<&str>) -> Result<(), Error> {
-        self.archive_credentials_files()?.into_iter().try_for_each(|file| match contents {
-            Some(contents) => files::write_secret(&file, contents),
-            None if file.exists() => std::fs::remove_file(&file).map_err(Error::io("delete", &file)),
-            None => Ok(()),
-        })
+        self.archive_credentials_files()?
+            .into_iter()
+            .try_for_each(|file| match contents {
+                Some(contents) => files::write_secret(&file, contents),
+                None if file.exists() => {
+                    std::fs::remove_file(&file).map_err(Error::io("delete", &file))
+                }
+                None => Ok(()),
+            })
     }
 
     /// A folder that has been moved to its machine is left out.
     fn archive_credentials_files(&self) -> Result<Vec<PathBuf>, Error> {
         // A provisioner adds servers where the authority's plan is not.
         if !self.authority().exists() {
-            let folders = self.dir.join("servers").read_dir().into_iter().flatten().flatten();
-            return Ok(folders.map(|folder| folder.path().join(archive::CREDENTIALS_FILE)).collect());
+            let folders = self
+                .dir
+                .join("servers")
+                .read_dir()
+                .into_iter()
+                .flatten()
+                .flatten();
+            return Ok(folders
+                .map(|folder| folder.path().join(archive::CREDENTIALS_FILE))
+                .collect());
         }
         let plan = self.read_plan()?;
-        let folders =
-            plan.in_service().map(|(id, _)| self.server_folder(id)).filter(|folder| folder.exists());
-        Ok(folders.map(|folder| folder.join(archive::CREDENTIALS_FILE)).collect())
+        let folders = plan
+            .in_service()
+            .map(|(id, _)| self.server_folder(id))
+            .filter(|folder| folder.exists());
+        Ok(folders
+            .map(|folder| folder.join(archive::CREDENTIALS_FILE))
+            .collect())
     }
 
     pub(crate) fn handshake_key(&self) -> PathBuf {
@@ -178,7 +220,9 @@ impl Paths {
 
     /// Where the key of the root with this number is written, for the operator to take away.
     pub fn successor_key(&self, number: u8) -> PathBuf {
-        self.dir.join("successor").join(format!("root-{number}.key"))
+        self.dir
+            .join("successor")
+            .join(format!("root-{number}.key"))
     }
 
     pub(crate) fn rollovers(&self) -> PathBuf {

@@ -65,7 +65,9 @@ pub enum PlanError {
     RepeatedSite(String),
     #[error("site {0:?} has a location that is not a number; give two finite ones")]
     Nowhere(String),
-    #[error("there is no site named {0:?}; check the spelling, or describe the site and its location")]
+    #[error(
+        "there is no site named {0:?}; check the spelling, or describe the site and its location"
+    )]
     UnknownSite(String),
     #[error(
         "others cannot reach server {0} at {1}; listen on one address and port, or say what to `advertise`"
@@ -73,9 +75,13 @@ pub enum PlanError {
     Unreachable(ServerId, String),
     #[error("servers {0} and {1} would both be at {2}; give each its own address")]
     SharedAddress(ServerId, ServerId, String),
-    #[error("the router cannot reach server {0} at {1}; give it one IP address and port for vehicles")]
+    #[error(
+        "the router cannot reach server {0} at {1}; give it one IP address and port for vehicles"
+    )]
     Unroutable(String, String),
-    #[error("servers would not know the router by {0}; list its real addresses in `router.also_from`")]
+    #[error(
+        "servers would not know the router by {0}; list its real addresses in `router.also_from`"
+    )]
     AnonymousRouter(IpAddr),
     #[error("the rekey period is out of range; make it a second or more")]
     BadRekeyPeriod,
@@ -94,7 +100,8 @@ impl Plan {
 
     pub fn site_id(&self, name: &str) -> Result<SiteId, PlanError> {
         let site = self.numbered_sites().find(|(_, site)| site.name == name);
-        site.map(|(id, _)| id).ok_or_else(|| PlanError::UnknownSite(name.into()))
+        site.map(|(id, _)| id)
+            .ok_or_else(|| PlanError::UnknownSite(name.into()))
     }
 
     pub fn numbered_sites(&self) -> impl Iterator<Item = (SiteId, &Site)> {
@@ -106,11 +113,14 @@ impl Plan {
     }
 
     pub fn in_service(&self) -> impl Iterator<Item = (ServerId, &ServerPlan)> {
-        self.numbered_servers().filter(|(_, server)| !server.retired)
+        self.numbered_servers()
+            .filter(|(_, server)| !server.retired)
     }
 
     pub fn retired(&self) -> impl Iterator<Item = ServerId> {
-        self.numbered_servers().filter(|(_, server)| server.retired).map(|(id, _)| id)
+        self.numbered_servers()
+            .filter(|(_, server)| server.retired)
+            .map(|(id, _)| id)
     }
 
     /// Every server as the directory lists it. The third in site `north` is named `north.3`.
@@ -118,16 +128,30 @@ impl Plan {
         let mut in_site = BTreeMap::<SiteId, usize>::new();
         let member = |(id, server): (ServerId, &ServerPlan)| {
             let site = self.site_id(&server.site)?;
-            let number = in_site.entry(site).and_modify(|count| *count += 1).or_insert(1);
+            let number = in_site
+                .entry(site)
+                .and_modify(|count| *count += 1)
+                .or_insert(1);
             let name = format!("{}.{number}", server.site);
-            Ok((id, Member { name, site, addresses: server.addresses(), draining: false }))
+            Ok((
+                id,
+                Member {
+                    name,
+                    site,
+                    addresses: server.addresses(),
+                    draining: false,
+                },
+            ))
         };
         self.numbered_servers().map(member).collect()
     }
 
     pub fn members_in_service(&self) -> Result<BTreeMap<ServerId, Member>, PlanError> {
         let members = self.members()?.into_iter().zip(&self.servers);
-        Ok(members.filter(|(_, server)| !server.retired).map(|(member, _)| member).collect())
+        Ok(members
+            .filter(|(_, server)| !server.retired)
+            .map(|(member, _)| member)
+            .collect())
     }
 
     pub(crate) fn routed_servers(&self) -> Result<Vec<router::Server>, PlanError> {
@@ -150,7 +174,10 @@ impl Plan {
             }
         }
         if let Some(router) = &self.router {
-            router.sources().first().ok_or(PlanError::AnonymousRouter(router.listen.ip()))?;
+            router
+                .sources()
+                .first()
+                .ok_or(PlanError::AnonymousRouter(router.listen.ip()))?;
             self.routed_servers()?;
         }
         self.check_addresses()
@@ -176,10 +203,22 @@ impl Plan {
 
 /// A member as the router knows it.
 pub fn routed(member: &Member) -> Result<router::Server, PlanError> {
-    let Member { name, site, addresses: Addresses { vehicles, .. }, .. } = member;
-    let address = vehicles.parse().ok().filter(|address| !is_wildcard(*address));
+    let Member {
+        name,
+        site,
+        addresses: Addresses { vehicles, .. },
+        ..
+    } = member;
+    let address = vehicles
+        .parse()
+        .ok()
+        .filter(|address| !is_wildcard(*address));
     let address = address.ok_or_else(|| PlanError::Unroutable(name.clone(), vehicles.clone()))?;
-    Ok(router::Server { name: name.clone(), site: router::Site(site.0), address })
+    Ok(router::Server {
+        name: name.clone(),
+        site: router::Site(site.0),
+        address,
+    })
 }
 
 fn is_wildcard(address: SocketAddr) -> bool {
@@ -193,18 +232,37 @@ impl RouterPlan {
             IpAddr::V4(ip) if ip.is_loopback() => Ipv4Addr::LOCALHOST.into(),
             ip => ip,
         };
-        [own].into_iter().chain(self.also_from.iter().copied()).filter(|ip| !ip.is_unspecified()).collect()
+        [own]
+            .into_iter()
+            .chain(self.also_from.iter().copied())
+            .filter(|ip| !ip.is_unspecified())
+            .collect()
     }
 }
 
 impl ServerPlan {
     pub fn new(site: impl Into<String>, listen: Listen) -> Self {
-        Self { site: site.into(), listen, advertise: None, dial_from: None, data_dir: None, retired: false }
+        Self {
+            site: site.into(),
+            listen,
+            advertise: None,
+            dial_from: None,
+            data_dir: None,
+            retired: false,
+        }
     }
 
     pub fn addresses(&self) -> Addresses {
-        let Listen { vehicles, peers, api } = self.listen;
+        let Listen {
+            vehicles,
+            peers,
+            api,
+        } = self.listen;
         let [vehicles, peers, api] = [vehicles, peers, api].map(|address| address.to_string());
-        self.advertise.clone().unwrap_or(Addresses { vehicles, peers, api })
+        self.advertise.clone().unwrap_or(Addresses {
+            vehicles,
+            peers,
+            api,
+        })
     }
 }

@@ -53,11 +53,25 @@ impl Provisioner {
     /// Lists the sites and servers that someone else has added, so that their ids are not given again.
     pub fn catch_up(&mut self, layout: &Layout) -> Result<(), Error> {
         let (_lock, mut plan) = self.lock_plan()?;
-        while let Some((id, site)) = layout.sites.iter().find(|(id, _)| is_next(id.0, plan.sites.len())) {
-            let unused = |nth| Site { name: format!("unused-{nth}"), ..site.clone() };
-            plan.sites.extend((plan.sites.len() + 1..id.0.into()).map(unused).chain([site.clone()]));
+        while let Some((id, site)) = layout
+            .sites
+            .iter()
+            .find(|(id, _)| is_next(id.0, plan.sites.len()))
+        {
+            let unused = |nth| Site {
+                name: format!("unused-{nth}"),
+                ..site.clone()
+            };
+            plan.sites.extend(
+                (plan.sites.len() + 1..id.0.into())
+                    .map(unused)
+                    .chain([site.clone()]),
+            );
         }
-        while let Some((id, member)) = layout.members.iter().find(|(id, _)| is_next(id.0, plan.servers.len()))
+        while let Some((id, member)) = layout
+            .members
+            .iter()
+            .find(|(id, _)| is_next(id.0, plan.servers.len()))
         {
             let site = plan.numbered_sites().find(|(site, _)| *site == member.site);
             let site = site.ok_or(LayoutError::UnknownSite(member.site))?.1;
@@ -66,12 +80,29 @@ impl Provisioner {
             let server = ServerPlan {
                 advertise: Some(member.addresses.clone()),
                 retired: layout.removed.contains(id),
-                ..ServerPlan::new(&site.name, Listen { vehicles: unknown, peers: unknown, api: unknown })
+                ..ServerPlan::new(
+                    &site.name,
+                    Listen {
+                        vehicles: unknown,
+                        peers: unknown,
+                        api: unknown,
+                    },
+                )
             };
-            plan.servers.resize(usize::from(id.0) - 1, ServerPlan { retired: true, ..server.clone() });
+            plan.servers.resize(
+                usize::from(id.0) - 1,
+                ServerPlan {
+                    retired: true,
+                    ..server.clone()
+                },
+            );
             plan.servers.push(server);
         }
-        if plan == self.plan { Ok(()) } else { self.save_plan(plan) }
+        if plan == self.plan {
+            Ok(())
+        } else {
+            self.save_plan(plan)
+        }
     }
 
     /// Writes the folder of one more server. `new_site` describes its site if it is the first there.
@@ -88,7 +119,10 @@ impl Provisioner {
         let (id, member) = plan.members()?.pop_last().expect("one was just added");
         self.write_server(id, &server)?;
         if let Some(credentials) = self.paths.archive_credentials()? {
-            files::write_secret(&self.paths.server_folder(id).join(archive::CREDENTIALS_FILE), &credentials)?;
+            files::write_secret(
+                &self.paths.server_folder(id).join(archive::CREDENTIALS_FILE),
+                &credentials,
+            )?;
         }
         files::distrust(
             &self.paths.server_folder(id),
@@ -102,19 +136,30 @@ impl Provisioner {
     /// and lists it as revoked in every credentials folder here.
     pub fn retire(&mut self, id: ServerId) -> Result<(), Error> {
         let (_lock, mut plan) = self.lock_plan()?;
-        let server = usize::from(id.0).checked_sub(1).and_then(|index| plan.servers.get_mut(index));
+        let server = usize::from(id.0)
+            .checked_sub(1)
+            .and_then(|index| plan.servers.get_mut(index));
         server.ok_or(LayoutError::UnknownServer(id))?.retired = true;
         // A folder that has been moved to its machine is not made again.
-        let servers = plan.in_service().map(|(id, _)| self.paths.server_folder(id)).filter(|it| it.exists());
+        let servers = plan
+            .in_service()
+            .map(|(id, _)| self.paths.server_folder(id))
+            .filter(|it| it.exists());
         for folder in servers.chain(self.paths.clients()) {
-            files::distrust(&folder, plan.retired().map(|id| (Identity::Server(id), Ended::All)))?;
+            files::distrust(
+                &folder,
+                plan.retired().map(|id| (Identity::Server(id), Ended::All)),
+            )?;
         }
         self.save_plan(plan)
     }
 
     /// Reads the plan anew under a lock, so that two commands at once cannot give out one id.
     fn lock_plan(&self) -> Result<(File, Plan), Error> {
-        Ok((files::lock(&self.folder)?, Plan::load(&self.folder.join(PLAN_FILE))?))
+        Ok((
+            files::lock(&self.folder)?,
+            Plan::load(&self.folder.join(PLAN_FILE))?,
+        ))
     }
 
     /// Brings the router's list of servers into line too, and keeps its other settings.
@@ -122,10 +167,15 @@ impl Provisioner {
         if let Some(router) = &plan.router {
             let file = self.paths.router_config();
             let kept = router::Config::load(&file);
-            let config = kept.unwrap_or_else(|_| router::Config::new(router.listen, router.control, vec![]));
+            let config =
+                kept.unwrap_or_else(|_| router::Config::new(router.listen, router.control, vec![]));
             files::write_public(
                 &file,
-                &router::Config { servers: plan.routed_servers()?, ..config }.to_toml(),
+                &router::Config {
+                    servers: plan.routed_servers()?,
+                    ..config
+                }
+                .to_toml(),
             )?;
         }
         files::write_toml(&self.folder.join(PLAN_FILE), toml::to_string(&plan))?;
@@ -146,7 +196,9 @@ impl Provisioner {
             founding_file: FOUNDING_FILE.into(),
             dial_from: server.dial_from,
             listen: server.listen,
-            behind_router: self.plan.router.as_ref().map(|at| daemon::Routers { addresses: at.sources() }),
+            behind_router: self.plan.router.as_ref().map(|at| daemon::Routers {
+                addresses: at.sources(),
+            }),
             tuning: daemon::Tuning::default(),
         };
         files::write_toml(&self.paths.server_config(id), config.to_toml())

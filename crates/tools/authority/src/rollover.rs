@@ -16,20 +16,38 @@ const PEM_END: &str = "-----END CERTIFICATE-----\n";
 impl Authority {
     /// Makes the key in `key_file` the root of the files in `dir`. It names as its own successor the key in
     /// `next_file`, which is made if it is missing. The group has yet to be told.
-    pub fn roll(dir: impl Into<PathBuf>, key_file: &Path, next_file: Option<&Path>) -> Result<Self, Error> {
+    pub fn roll(
+        dir: impl Into<PathBuf>,
+        key_file: &Path,
+        next_file: Option<&Path>,
+    ) -> Result<Self, Error> {
         let paths = Paths::new(dir);
-        let (founding, _lock) = (paths.read_founding_file()?, files::lock(&paths.authority())?);
+        let (founding, _lock) = (
+            paths.read_founding_file()?,
+            files::lock(&paths.authority())?,
+        );
         let rollovers: Vec<SignedHandshakeKey> = files::read_json(&paths.rollovers())?;
-        let (roots, given) = (founding.roots().as_of(&rollovers), Root::load(0, key_file)?.public());
+        let (roots, given) = (
+            founding.roots().as_of(&rollovers),
+            Root::load(0, key_file)?.public(),
+        );
         if given == roots.successor() {
             name_the_next(&paths, rollovers, key_file, next_file)?;
         } else if given != roots.current() || rollovers.is_empty() {
-            return Err(Error::NotTheSuccessor { file: key_file.into(), wanted: rollovers.len() + 1 });
+            return Err(Error::NotTheSuccessor {
+                file: key_file.into(),
+                wanted: rollovers.len() + 1,
+            });
         }
         files::write_secret(&paths.root_key(), &files::read(key_file)?)?;
 
         let authority = Self::open(paths.dir())?;
-        let records = Vec::from_iter(authority.credentials()?.iter().map(|it| authority.sign(it.clone())));
+        let records = Vec::from_iter(
+            authority
+                .credentials()?
+                .iter()
+                .map(|it| authority.sign(it.clone())),
+        );
         authority.write_credentials(&records.into())?;
         Ok(authority)
     }
@@ -39,15 +57,20 @@ impl Authority {
     /// kept, since they are made without the root key. So are write-offs, since none can be taken back.
     pub fn sign_again(&self, seen: &[Statements]) -> Result<(Statements, Vec<Credential>), Error> {
         let mut theirs = Statements::default();
-        seen.iter().filter(|it| self.is_from_some_root(it)).for_each(|it| theirs.merge(it));
+        seen.iter()
+            .filter(|it| self.is_from_some_root(it))
+            .for_each(|it| theirs.merge(it));
         let (ours, mut revocations, mut left_out) = (self.credentials()?, Vec::new(), Vec::new());
         for record in theirs.credentials.iter() {
             match ours.get(&record.holder) {
                 Some(our) if our.serial > record.serial || our == record => {}
-                Some(our) if our.key == record.key && !matches!(our.holder, Identity::Server(_)) => {
-                    revocations.push(
-                        self.sign(Credential { revoked: our.revoked || record.revoked, ..our.clone() }),
-                    );
+                Some(our)
+                    if our.key == record.key && !matches!(our.holder, Identity::Server(_)) =>
+                {
+                    revocations.push(self.sign(Credential {
+                        revoked: our.revoked || record.revoked,
+                        ..our.clone()
+                    }));
                 }
                 _ => left_out.push(record.clone()),
             }
@@ -70,11 +93,23 @@ impl Authority {
 
     /// The statement that ends every certificate from the root before this one.
     pub fn retirement(&self) -> Option<Statements> {
-        let (number, key) = self.roots().so_far().nth(self.root.number.checked_sub(1)?.into())?;
-        let record =
-            Credential { holder: Identity::Root(number), serial: 0, key, root: number, revoked: true };
+        let (number, key) = self
+            .roots()
+            .so_far()
+            .nth(self.root.number.checked_sub(1)?.into())?;
+        let record = Credential {
+            holder: Identity::Root(number),
+            serial: 0,
+            key,
+            root: number,
+            revoked: true,
+        };
         let credentials = vec![self.sign(record)].into();
-        Some(Statements { rollovers: self.rollovers.clone(), credentials, ..Statements::default() })
+        Some(Statements {
+            rollovers: self.rollovers.clone(),
+            credentials,
+            ..Statements::default()
+        })
     }
 
     /// Call this once the group has the [`retirement`](Self::retirement). No folder here trusts that root again.
@@ -102,7 +137,11 @@ fn name_the_next(
     let root = Root::load(next_number - 1, key_file)?;
     // Until then some servers may have folders that do not trust this successor.
     let records = CredentialList::from(read_credential_list(&paths.credential_list())?);
-    if root.number.checked_sub(2).is_some_and(|number| records.get(&Identity::Root(number)).is_none()) {
+    if root
+        .number
+        .checked_sub(2)
+        .is_some_and(|number| records.get(&Identity::Root(number)).is_none())
+    {
         return Err(Error::NotRetired);
     }
 
@@ -117,16 +156,23 @@ fn name_the_next(
     };
     let earlier = paths.read_founding_file()?.roots().as_of(&rollovers);
     if let Some(file) = next_file
-        && (next.public() == root.public() || earlier.so_far().any(|(_, used)| used == next.public()))
+        && (next.public() == root.public()
+            || earlier.so_far().any(|(_, used)| used == next.public()))
     {
         return Err(Error::UsedAsRoot(file.into()));
     }
     let trusted = files::read(&paths.root_certificates())?;
     let in_force = String::from_iter(trusted.split_inclusive(PEM_END).take(2));
-    files::write_public(&paths.root_certificates(), &(in_force + &next.certificate()?))?;
+    files::write_public(
+        &paths.root_certificates(),
+        &(in_force + &next.certificate()?),
+    )?;
 
     // It only leads vehicles on to the next key, so its secret is thrown away.
-    let id = KeyId { series: KeyId::first_series_of(root.number), date: 0 };
+    let id = KeyId {
+        series: KeyId::first_series_of(root.number),
+        date: 0,
+    };
     rollovers.push(*root.series_secret(id, next.public()).handshake_key());
     files::write_secret_json(&paths.rollovers(), &rollovers)
 }

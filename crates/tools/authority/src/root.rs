@@ -21,11 +21,17 @@ pub(crate) struct Root {
 
 impl Root {
     pub fn create(number: u8, key_file: &Path) -> Result<Self, Error> {
-        Ok(Self { number, signer: RootSigner::create(number, key_file)? })
+        Ok(Self {
+            number,
+            signer: RootSigner::create(number, key_file)?,
+        })
     }
 
     pub fn load(number: u8, key_file: &Path) -> Result<Self, Error> {
-        Ok(Self { number, signer: RootSigner::load(number, key_file)? })
+        Ok(Self {
+            number,
+            signer: RootSigner::load(number, key_file)?,
+        })
     }
 
     /// Its X.509 certificate, which is the same each time.
@@ -35,13 +41,18 @@ impl Root {
 
     /// What it issues will trust the roots that `folder` does.
     pub fn into_certifier(self, folder: &Path) -> Result<Certifier, Error> {
-        Ok(self.signer.into_certifier(files::read(&folder.join(ROOT_FILE))?.to_string()))
+        Ok(self
+            .signer
+            .into_certifier(files::read(&folder.join(ROOT_FILE))?.to_string()))
     }
 
     /// The key that certifies vehicles and handshake keys, and signs statements for the directory. It is derived,
     /// so that one file is all there is to guard, and the key that signs X.509 never signs anything else.
     pub fn for_handshakes(&self) -> RootKey {
-        let seed = Secret::new(blake3::derive_key("wrenfield 1 handshake root", self.signer.key_der()));
+        let seed = Secret::new(blake3::derive_key(
+            "wrenfield 1 handshake root",
+            self.signer.key_der(),
+        ));
         RootKey::from_seed(seed.expose())
     }
 

@@ -1,6 +1,8 @@
 //! What the authority writes is what servers, routers and vehicles can use, and nobody else can read.
 
-use std::{collections::BTreeSet, fs, net::SocketAddr, os::unix::fs::PermissionsExt, path::Path, sync::Arc};
+use std::{
+    collections::BTreeSet, fs, net::SocketAddr, os::unix::fs::PermissionsExt, path::Path, sync::Arc,
+};
 
 use daemon::Listen;
 use directory::{LayoutError, ServerId, Site, SiteId};
@@ -10,21 +12,41 @@ use wire::{Credentials, PublicKey, Secret};
 use wrenfield_authority::{Authority, Error, Plan, PlanError, RouterPlan, ServerPlan};
 
 fn site(number: u8) -> Site {
-    Site { name: format!("s{number}"), location: [number.into(), 0.0] }
+    Site {
+        name: format!("s{number}"),
+        location: [number.into(), 0.0],
+    }
 }
 
 fn server(site: u8, host: u8) -> ServerPlan {
-    let [vehicles, peers, api] = [1, 2, 3].map(|port| SocketAddr::from(([10, 0, site, host], port)));
-    ServerPlan::new(format!("s{site}"), Listen { vehicles, peers, api })
+    let [vehicles, peers, api] =
+        [1, 2, 3].map(|port| SocketAddr::from(([10, 0, site, host], port)));
+    ServerPlan::new(
+        format!("s{site}"),
+        Listen {
+            vehicles,
+            peers,
+            api,
+        },
+    )
 }
 
 fn plan(sites: u8) -> Plan {
-    let (listen, control) = ("10.0.0.1:1".parse().unwrap(), "127.0.0.1:2".parse().unwrap());
+    let (listen, control) = (
+        "10.0.0.1:1".parse().unwrap(),
+        "127.0.0.1:2".parse().unwrap(),
+    );
     Plan {
         rekey_period_s: 3600.0,
-        router: Some(RouterPlan { listen, control, also_from: vec![] }),
+        router: Some(RouterPlan {
+            listen,
+            control,
+            also_from: vec![],
+        }),
         sites: (1..=sites).map(site).collect(),
-        servers: (1..=sites).flat_map(|site| [server(site, 1), server(site, 2)]).collect(),
+        servers: (1..=sites)
+            .flat_map(|site| [server(site, 1), server(site, 2)])
+            .collect(),
     }
 }
 
@@ -59,14 +81,20 @@ fn a_group_trusts_its_own_certificates_and_no_others() {
         connect(&client, &server).unwrap();
     }
     connect(&ours.reader(), &ours.admin()).expect_err("an admin cannot pose as a server");
-    fs::copy(ours.admin().join("root.pem"), theirs.paths().admin().join("root.pem")).unwrap();
+    fs::copy(
+        ours.admin().join("root.pem"),
+        theirs.paths().admin().join("root.pem"),
+    )
+    .unwrap();
     connect(&theirs.paths().admin(), &server).unwrap_err();
 }
 
 #[test]
 fn secrets_are_readable_by_their_owner_alone() {
     let (dir, authority) = found();
-    authority.enroll(&"van".parse().unwrap(), SiteId(1), None).unwrap();
+    authority
+        .enroll(&"van".parse().unwrap(), SiteId(1), None)
+        .unwrap();
 
     for secret in [
         "authority/root.key",
@@ -79,7 +107,11 @@ fn secrets_are_readable_by_their_owner_alone() {
         "vehicles/van/credentials.json",
     ] {
         assert_eq!(
-            fs::metadata(dir.path().join(secret)).unwrap().permissions().mode() & 0o077,
+            fs::metadata(dir.path().join(secret))
+                .unwrap()
+                .permissions()
+                .mode()
+                & 0o077,
             0,
             "{secret}"
         );
@@ -89,8 +121,14 @@ fn secrets_are_readable_by_their_owner_alone() {
 #[test]
 fn a_group_is_never_founded_over_another() {
     let (dir, authority) = found();
-    assert!(matches!(Authority::found(dir.path(), &plan(3)), Err(Error::AlreadyFounded(_))));
-    assert_eq!(Authority::open(dir.path()).unwrap().directory(), authority.directory());
+    assert!(matches!(
+        Authority::found(dir.path(), &plan(3)),
+        Err(Error::AlreadyFounded(_))
+    ));
+    assert_eq!(
+        Authority::open(dir.path()).unwrap().directory(),
+        authority.directory()
+    );
 }
 
 #[test]
@@ -99,13 +137,27 @@ fn a_plan_that_cannot_work_is_refused_before_anything_is_written() {
     let refusal = |change: fn(&mut Plan)| {
         let mut plan = plan(3);
         change(&mut plan);
-        Authority::found(dir.path(), &plan).err().expect("it is refused")
+        Authority::found(dir.path(), &plan)
+            .err()
+            .expect("it is refused")
     };
 
-    assert!(matches!(refusal(|p| *p = plan(2)), Error::Layout(LayoutError::TooSmall { usable: 4 })));
-    assert!(matches!(refusal(|p| p.servers[1] = server(1, 1)), Error::Plan(PlanError::SharedAddress(..))));
-    assert!(matches!(refusal(|p| p.servers[1] = server(9, 1)), Error::Plan(PlanError::UnknownSite(_))));
-    assert!(matches!(refusal(|p| p.sites.push(site(1))), Error::Plan(PlanError::RepeatedSite(_))));
+    assert!(matches!(
+        refusal(|p| *p = plan(2)),
+        Error::Layout(LayoutError::TooSmall { usable: 4 })
+    ));
+    assert!(matches!(
+        refusal(|p| p.servers[1] = server(1, 1)),
+        Error::Plan(PlanError::SharedAddress(..))
+    ));
+    assert!(matches!(
+        refusal(|p| p.servers[1] = server(9, 1)),
+        Error::Plan(PlanError::UnknownSite(_))
+    ));
+    assert!(matches!(
+        refusal(|p| p.sites.push(site(1))),
+        Error::Plan(PlanError::RepeatedSite(_))
+    ));
     assert!(matches!(
         refusal(|p| p.servers[0].listen.api.set_port(0)),
         Error::Plan(PlanError::Unreachable(..))
@@ -117,15 +169,34 @@ fn a_plan_that_cannot_work_is_refused_before_anything_is_written() {
 fn a_retired_servers_id_is_never_given_again() {
     let (dir, mut authority) = found();
     let mut at_the_same_time = Authority::open(dir.path()).unwrap();
-    let (first, member) = authority.servers().provision(server(4, 1), Some(site(4))).unwrap();
+    let (first, member) = authority
+        .servers()
+        .provision(server(4, 1), Some(site(4)))
+        .unwrap();
     authority.servers().retire(first).unwrap();
-    let (second, _) = at_the_same_time.servers().provision(server(4, 1), None).unwrap();
+    let (second, _) = at_the_same_time
+        .servers()
+        .provision(server(4, 1), None)
+        .unwrap();
 
-    assert_eq!((first, second, member.site), (ServerId(7), ServerId(8), SiteId(4)));
-    assert_eq!(daemon::Config::load(&authority.paths().server_config(second)).unwrap().id, second);
-    let routed = router::Config::load(&authority.paths().router_config()).unwrap().servers;
+    assert_eq!(
+        (first, second, member.site),
+        (ServerId(7), ServerId(8), SiteId(4))
+    );
+    assert_eq!(
+        daemon::Config::load(&authority.paths().server_config(second))
+            .unwrap()
+            .id,
+        second
+    );
+    let routed = router::Config::load(&authority.paths().router_config())
+        .unwrap()
+        .servers;
     let names: Vec<_> = routed.iter().map(|server| server.name.as_str()).collect();
-    assert_eq!(names, ["s1.1", "s1.2", "s2.1", "s2.2", "s3.1", "s3.2", "s4.2"]);
+    assert_eq!(
+        names,
+        ["s1.1", "s1.2", "s2.1", "s2.2", "s3.1", "s3.2", "s4.2"]
+    );
 }
 
 #[test]
@@ -133,10 +204,15 @@ fn vehicles_are_spread_over_the_shards_at_their_home() {
     let (_dir, authority) = found();
     let (enroller, layout) = (authority.enroller(), &authority.directory().layout);
 
-    let shards: BTreeSet<_> =
-        (0..100).map(|n| enroller.session(&format!("van-{n}"), SiteId(2)).shard()).collect();
+    let shards: BTreeSet<_> = (0..100)
+        .map(|n| enroller.session(&format!("van-{n}"), SiteId(2)).shard())
+        .collect();
     assert_eq!(shards.len(), 2);
-    assert!(shards.iter().all(|shard| layout.shards[usize::from(shard.0)].home == SiteId(2)));
+    assert!(
+        shards
+            .iter()
+            .all(|shard| layout.shards[usize::from(shard.0)].home == SiteId(2))
+    );
 }
 
 #[test]
@@ -147,13 +223,20 @@ fn what_is_derived_from_the_root_key_is_the_same_wherever_it_is_opened() {
 
     van.certificate.verify(&authority.directory().root).unwrap();
     assert_eq!(van, reopened.enroller().derive("van", SiteId(1)));
-    assert_ne!(van.private_key, reopened.enroller().derive("bike", SiteId(1)).private_key);
+    assert_ne!(
+        van.private_key,
+        reopened.enroller().derive("bike", SiteId(1)).private_key
+    );
 }
 
 #[test]
 fn no_series_is_signed_twice_even_if_the_group_has_not_heard_of_it() {
     let (dir, authority) = found();
-    let sign = |series| Authority::open(dir.path()).unwrap().fresh_series(wire::KeyId { series, date: 0 });
+    let sign = |series| {
+        Authority::open(dir.path())
+            .unwrap()
+            .fresh_series(wire::KeyId { series, date: 0 })
+    };
 
     let keys = [0, 0, 7, 1].map(|in_use| *sign(in_use).unwrap().handshake_key());
 
@@ -167,14 +250,20 @@ fn no_series_is_signed_twice_even_if_the_group_has_not_heard_of_it() {
 fn a_vehicle_can_be_enrolled_without_its_private_key_leaving_it() {
     let (_dir, authority) = found();
     let (name, private_key) = ("van".parse().unwrap(), Secret::random(&mut rand::rng()));
-    let session = authority.enroll(&name, SiteId(1), Some(PublicKey::of(&private_key))).unwrap().session;
+    let session = authority
+        .enroll(&name, SiteId(1), Some(PublicKey::of(&private_key)))
+        .unwrap()
+        .session;
 
     let issued = fs::read(authority.paths().vehicle_credentials(&name)).unwrap();
     let mut completed: serde_json::Value = serde_json::from_slice(&issued).unwrap();
     assert!(completed.get("private_key").is_none());
     completed["private_key"] = hex::encode(private_key.expose()).into();
     let credentials: Credentials = serde_json::from_str(&completed.to_string()).unwrap();
-    credentials.certificate.verify(&credentials.handshake_key.root).unwrap();
+    credentials
+        .certificate
+        .verify(&credentials.handshake_key.root)
+        .unwrap();
     assert_eq!(credentials.certificate.public, PublicKey::of(&private_key));
     assert_eq!(authority.paths().look_up(&name).unwrap(), Some(session));
 }

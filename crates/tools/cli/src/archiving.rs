@@ -13,7 +13,10 @@ use crate::{consent::Consent, group::Group, text};
 const PROBES_AT_ONCE: usize = 64;
 
 pub fn parse_age(text: &str) -> anyhow::Result<Duration> {
-    let age = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))?;
+    let age = text
+        .parse()
+        .map(Duration::from_secs)
+        .or_else(|_| humantime::parse_duration(text))?;
     ensure!(age.as_secs() > 0, "give a second or more");
     Ok(age)
 }
@@ -25,9 +28,17 @@ pub fn set(
     after: Option<Duration>,
     consent: &Consent,
 ) -> anyhow::Result<()> {
-    let (url, present) = (location.to_string(), group.ask(api::Client::status)?.archive);
-    let after_s = after.map(|after| after.as_secs()).or(present.as_ref().map(|it| it.after_s));
-    let wanted = Some(Archive::new(url.clone(), after_s.unwrap_or(Archive::DEFAULT_AFTER_S)));
+    let (url, present) = (
+        location.to_string(),
+        group.ask(api::Client::status)?.archive,
+    );
+    let after_s = after
+        .map(|after| after.as_secs())
+        .or(present.as_ref().map(|it| it.after_s));
+    let wanted = Some(Archive::new(
+        url.clone(),
+        after_s.unwrap_or(Archive::DEFAULT_AFTER_S),
+    ));
     if present.as_ref().is_some_and(|present| present.url == url) {
         // Objects that have gone from the present store are no reason to stop putting more in it.
         probe(group, &url)?;
@@ -85,15 +96,29 @@ pub fn turn_off(group: &mut Group) -> anyhow::Result<()> {
 
 /// Returns once no shard can add to the store.
 pub fn pause(group: &mut Group) -> anyhow::Result<()> {
-    let present = group.ask(api::Client::status)?.archive.context("the group has no archive")?;
-    change(group, &Some(Archive { paused: true, ..present }))?;
+    let present = group
+        .ask(api::Client::status)?
+        .archive
+        .context("the group has no archive")?;
+    change(
+        group,
+        &Some(Archive {
+            paused: true,
+            ..present
+        }),
+    )?;
     group.finish(|server| {
         let status = server.status()?;
-        let epoch = status.archive.filter(|archive| archive.paused).map_or(u64::MAX, |archive| archive.epoch);
+        let epoch = status
+            .archive
+            .filter(|archive| archive.paused)
+            .map_or(u64::MAX, |archive| archive.epoch);
         let waiting = status.logs.into_iter().filter(|(log, seen)| {
             *log != LogId::Control && seen.as_ref().is_none_or(|seen| seen.archive.epoch < epoch)
         });
-        Ok(Progress { waiting_for: waiting.map(|(log, _)| log).collect() })
+        Ok(Progress {
+            waiting_for: waiting.map(|(log, _)| log).collect(),
+        })
     })
 }
 
@@ -122,9 +147,16 @@ fn change(group: &mut Group, archive: &Option<Archive>) -> anyhow::Result<()> {
 fn leaders(status: &GroupStatus) -> anyhow::Result<BTreeMap<LogId, (ServerId, u64)>> {
     let leader = |(log, seen): &(LogId, Option<api::LogStatus>)| match seen {
         Some(seen) if seen.is_leading() => Ok((*log, (seen.seen_by, seen.archive.bytes))),
-        _ => bail!("{log} has no leader, so nobody can say what it has archived; see `wrenfield status`"),
+        _ => bail!(
+            "{log} has no leader, so nobody can say what it has archived; see `wrenfield status`"
+        ),
     };
-    status.logs.iter().filter(|(log, _)| *log != LogId::Control).map(leader).collect()
+    status
+        .logs
+        .iter()
+        .filter(|(log, _)| *log != LogId::Control)
+        .map(leader)
+        .collect()
 }
 
 /// Goes by each shard's leader, since other replicas may be behind.
@@ -132,9 +164,12 @@ fn objects_lacking(group: &mut Group, url: &str) -> anyhow::Result<u64> {
     let leaders = leaders(&group.ask(api::Client::status)?)?;
     let (lacking, mut objects) = (probe(group, url)?, 0);
     for (log, (leader, _)) in leaders {
-        let checked =
-            lacking.get(&leader).and_then(|shards| shards.iter().find(|(it, _)| LogId::Shard(*it) == log));
-        objects += checked.with_context(|| format!("server {leader} did not check {log}; try again"))?.1;
+        let checked = lacking
+            .get(&leader)
+            .and_then(|shards| shards.iter().find(|(it, _)| LogId::Shard(*it) == log));
+        objects += checked
+            .with_context(|| format!("server {leader} did not check {log}; try again"))?
+            .1;
     }
     Ok(objects)
 }
@@ -148,34 +183,63 @@ fn probe(group: &mut Group, url: &str) -> anyhow::Result<BTreeMap<ServerId, Lack
     let token = rand::random();
     let at_each = |steps: &[(ServerId, ProbeStep)]| {
         let call = |&(id, step): &(ServerId, ProbeStep)| {
-            (id, group.at(&layout.members[&id]).probe_archive(&ArchiveProbe { url: url.into(), token, step }))
+            (
+                id,
+                group.at(&layout.members[&id]).probe_archive(&ArchiveProbe {
+                    url: url.into(),
+                    token,
+                    step,
+                }),
+            )
         };
         let at_once = |steps: &[_]| {
             thread::scope(|scope| {
                 let calls = Vec::from_iter(steps.iter().map(|step| scope.spawn(|| call(step))));
-                Vec::from_iter(calls.into_iter().map(|call| call.join().expect("a call does not panic")))
+                Vec::from_iter(
+                    calls
+                        .into_iter()
+                        .map(|call| call.join().expect("a call does not panic")),
+                )
             })
         };
         Vec::from_iter(steps.chunks(PROBES_AT_ONCE).flat_map(at_once))
     };
 
-    let written = at_each(&Vec::from_iter(layout.servers().map(|(id, _)| (id, ProbeStep::Write))));
-    let (down, written): (Vec<_>, Vec<_>) =
-        written.into_iter().partition(|(_, outcome)| outcome.as_ref().is_err_and(api::Error::is_transient));
-    let writers = Vec::from_iter(written.iter().filter(|(_, outcome)| outcome.is_ok()).map(|(id, _)| *id));
+    let written = at_each(&Vec::from_iter(
+        layout.servers().map(|(id, _)| (id, ProbeStep::Write)),
+    ));
+    let (down, written): (Vec<_>, Vec<_>) = written
+        .into_iter()
+        .partition(|(_, outcome)| outcome.as_ref().is_err_and(api::Error::is_transient));
+    let writers = Vec::from_iter(
+        written
+            .iter()
+            .filter(|(_, outcome)| outcome.is_ok())
+            .map(|(id, _)| *id),
+    );
     let ring = writers.iter().zip(writers.iter().cycle().skip(1));
-    let read = at_each(&Vec::from_iter(ring.map(|(&id, &writer)| (id, ProbeStep::Read { writer }))));
-    at_each(&Vec::from_iter(writers.iter().map(|&id| (id, ProbeStep::Delete))));
+    let read = at_each(&Vec::from_iter(
+        ring.map(|(&id, &writer)| (id, ProbeStep::Read { writer })),
+    ));
+    at_each(&Vec::from_iter(
+        writers.iter().map(|&id| (id, ProbeStep::Delete)),
+    ));
 
     let mut lacking = BTreeMap::new();
-    for (id, outcome) in written.into_iter().filter(|(_, outcome)| outcome.is_err()).chain(read) {
+    for (id, outcome) in written
+        .into_iter()
+        .filter(|(_, outcome)| outcome.is_err())
+        .chain(read)
+    {
         let outcome = outcome.map_err(|error| match error {
             api::Error::Rejected { message, .. } => message,
             other => other.to_string(),
         });
         lacking.insert(
             id,
-            outcome.map_err(|why| anyhow::anyhow!("server {id} cannot use {url}: {why}"))?.lacking,
+            outcome
+                .map_err(|why| anyhow::anyhow!("server {id} cannot use {url}: {why}"))?
+                .lacking,
         );
     }
     ensure!(

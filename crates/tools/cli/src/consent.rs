@@ -28,7 +28,10 @@ impl Consent {
         eprint!("Type yes to go on: ");
         let mut answer = String::new();
         io::stdin().read_line(&mut answer)?;
-        ensure!(answer.trim().eq_ignore_ascii_case("yes"), "nothing was changed");
+        ensure!(
+            answer.trim().eq_ignore_ascii_case("yes"),
+            "nothing was changed"
+        );
         Ok(())
     }
 }

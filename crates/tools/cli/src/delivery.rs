@@ -18,12 +18,18 @@ pub enum Delivery {
     /// Standard output is a file, and syncing it confirms what has been written.
     File(File),
     /// A shell command is run for each batch, and confirms it by exiting with status 0.
-    Command { line: String, running: Option<Child> },
+    Command {
+        line: String,
+        running: Option<Child>,
+    },
 }
 
 impl Delivery {
     pub fn to_command(line: String) -> Self {
-        Self::Command { line, running: None }
+        Self::Command {
+            line,
+            running: None,
+        }
     }
 
     pub fn to_stdout() -> io::Result<Self> {
@@ -33,7 +39,11 @@ impl Delivery {
             return Ok(Self::Stream(out));
         }
         // A crash can leave half a line, which would swallow the first report that is appended to it.
-        if metadata.len().checked_sub(1).is_some_and(|last| byte_of_stdout(last).ok() != Some(b'\n')) {
+        if metadata
+            .len()
+            .checked_sub(1)
+            .is_some_and(|last| byte_of_stdout(last).ok() != Some(b'\n'))
+        {
             out.write_all(b"\n")?;
         }
         Ok(Self::File(out))
@@ -53,7 +63,9 @@ impl Delivery {
                     None => running.insert(start(line)?),
                 };
                 let written = child.stdin.as_mut().expect("it is piped").write_all(lines);
-                written.ok().with_context(|| format!("`{line}` did not read all its reports; {RERUN}"))
+                written
+                    .ok()
+                    .with_context(|| format!("`{line}` did not read all its reports; {RERUN}"))
             }
         }
     }
@@ -77,12 +89,17 @@ impl Delivery {
 const RERUN: &str = "no cursor has passed that batch, so the next run gives it again";
 
 fn start(line: &str) -> anyhow::Result<Child> {
-    let started = Command::new("/bin/sh").args(["-c", line]).stdin(Stdio::piped()).spawn();
+    let started = Command::new("/bin/sh")
+        .args(["-c", line])
+        .stdin(Stdio::piped())
+        .spawn();
     started.with_context(|| format!("cannot run `{line}`"))
 }
 
 /// The shell opened it only for writing, so it is opened again.
 fn byte_of_stdout(offset: u64) -> io::Result<u8> {
     let mut byte = [0];
-    File::open("/dev/stdout")?.read_exact_at(&mut byte, offset).map(|()| byte[0])
+    File::open("/dev/stdout")?
+        .read_exact_at(&mut byte, offset)
+        .map(|()| byte[0])
 }

@@ -27,14 +27,23 @@ pub struct Dossier {
 }
 
 impl Dossier {
-    pub fn gather(group: &mut Group, paths: &Paths, name: &Name, reports: u64) -> anyhow::Result<Self> {
+    pub fn gather(
+        group: &mut Group,
+        paths: &Paths,
+        name: &Name,
+        reports: u64,
+    ) -> anyhow::Result<Self> {
         let session = group.find_session(paths, name)?;
         let summary = group.ask(|server| server.summary(session))?;
         // The shard has just answered, so what fails now is most likely its history. The rest is still worth having.
-        let reports = group.ask(|server| match server.reports(session, Start::Last(reports)) {
-            Err(error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. })) => Err(error),
-            answer => Ok(answer),
-        })?;
+        let reports = group.ask(
+            |server| match server.reports(session, Start::Last(reports)) {
+                Err(error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. })) => {
+                    Err(error)
+                }
+                answer => Ok(answer),
+            },
+        )?;
         Ok(Self {
             name: name.to_string(),
             session,
@@ -48,13 +57,33 @@ impl Dossier {
     /// For people: each line with its heading.
     pub fn lines(&self) -> Vec<(&'static str, String)> {
         let Self { name, session, .. } = self;
-        let mut lines = vec![("vehicle", format!("{name}: session {session}, in shard {}", session.shard()))];
-        let Some(summary) = self.summary.as_ref().filter(|it| it.connected || it.revoked) else {
-            lines.push(("state", "has never connected; check its credentials, and where it sends to".into()));
+        let mut lines = vec![(
+            "vehicle",
+            format!("{name}: session {session}, in shard {}", session.shard()),
+        )];
+        let Some(summary) = self
+            .summary
+            .as_ref()
+            .filter(|it| it.connected || it.revoked)
+        else {
+            lines.push((
+                "state",
+                "has never connected; check its credentials, and where it sends to".into(),
+            ));
             return lines;
         };
-        let state = if summary.revoked { "REVOKED" } else { "in service" };
-        lines.push(("state", format!("{state}, with {} saved", text::count(summary.reports, "report"))));
+        let state = if summary.revoked {
+            "REVOKED"
+        } else {
+            "in service"
+        };
+        lines.push((
+            "state",
+            format!(
+                "{state}, with {} saved",
+                text::count(summary.reports, "report")
+            ),
+        ));
         if summary.supports != 0 {
             lines.push(("supports", format!("{:#06x}", summary.supports)));
         }
@@ -63,40 +92,69 @@ impl Dossier {
             let at = self.reports.last().map_or(heard, |report| report.received);
             lines.push(("last heard", self.when_and_where(at, via)));
         }
-        lines.extend(self.reports.last().map(|it| ("last report", format!("{}: {}", it.seq, excerpt(it)))));
-        lines.extend(self.unreadable.iter().map(|why| ("last report", format!("cannot be read: {why}"))));
-        let refusal = summary
-            .last_refusal
-            .map(|it| format!("{}: {}", self.when_and_where(it.at, it.via), explain(it.why)));
+        lines.extend(
+            self.reports
+                .last()
+                .map(|it| ("last report", format!("{}: {}", it.seq, excerpt(it)))),
+        );
+        lines.extend(
+            self.unreadable
+                .iter()
+                .map(|why| ("last report", format!("cannot be read: {why}"))),
+        );
+        let refusal = summary.last_refusal.map(|it| {
+            format!(
+                "{}: {}",
+                self.when_and_where(it.at, it.via),
+                explain(it.why)
+            )
+        });
         lines.push(("last refusal", refusal.unwrap_or("none known".into())));
         lines
     }
 
     fn when_and_where(&self, at: WallTime, via: ServerId) -> String {
         let layout = &self.status.layout;
-        let ago = self.status.date.map_or("some time".into(), |now| text::span(now.since(at)));
-        let site = layout.members.get(&via).and_then(|member| layout.sites.get(&member.site));
-        let site = site.map(|site| format!(" in site {}", site.name)).unwrap_or_default();
+        let ago = self
+            .status
+            .date
+            .map_or("some time".into(), |now| text::span(now.since(at)));
+        let site = layout
+            .members
+            .get(&via)
+            .and_then(|member| layout.sites.get(&member.site));
+        let site = site
+            .map(|site| format!(" in site {}", site.name))
+            .unwrap_or_default();
         format!("{ago} ago, through server {via}{site}")
     }
 }
 
 pub fn excerpt(Report { payload, .. }: &Report) -> String {
     let shown = escape::text(&payload[..payload.len().min(PAYLOAD_BYTES_SHOWN)]);
-    shown + if payload.len() > PAYLOAD_BYTES_SHOWN { "..." } else { "" }
+    shown
+        + if payload.len() > PAYLOAD_BYTES_SHOWN {
+            "..."
+        } else {
+            ""
+        }
 }
 
 fn explain(why: Dropped) -> &'static str {
     match why {
         Dropped::Revoked => "it has been revoked",
-        Dropped::Expired => "its ticket had expired. It should handshake, unless that was somebody's replay",
+        Dropped::Expired => {
+            "its ticket had expired. It should handshake, unless that was somebody's replay"
+        }
         Dropped::Stale => "its key had been replaced, and it was told which to use",
         Dropped::Superseded => {
             "a later handshake had replaced its key. Are two devices using its credentials?"
         }
         Dropped::DiskFull => "its shard's disks are nearly full. See `wrenfield status`",
         Dropped::Gap => "an earlier report had not arrived. Is its link losing packets?",
-        Dropped::OverQuota => "it was over its quota, and was told when to retry. See `wrenfield quota`",
+        Dropped::OverQuota => {
+            "it was over its quota, and was told when to retry. See `wrenfield quota`"
+        }
         _ => "its shard was overloaded, and told it to try again",
     }
 }

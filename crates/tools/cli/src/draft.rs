@@ -17,19 +17,27 @@ impl Draft {
     pub fn of(path: &Path) -> anyhow::Result<Self> {
         let file = NamedTempFile::new_in(path.parent().unwrap_or(path));
         let file = file.with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { file: BufWriter::with_capacity(256 << 10, file), path: path.to_owned() })
+        Ok(Self {
+            file: BufWriter::with_capacity(256 << 10, file),
+            path: path.to_owned(),
+        })
     }
 
     /// After this, committing needs no more room on the disk.
     pub fn sync(&mut self) -> anyhow::Result<()> {
-        let synced = self.file.flush().and_then(|()| self.file.get_ref().as_file().sync_all());
+        let synced = self
+            .file
+            .flush()
+            .and_then(|()| self.file.get_ref().as_file().sync_all());
         synced.with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     pub fn commit(mut self) -> anyhow::Result<()> {
         self.sync()?;
         let persisted = self.file.into_parts().0.persist(&self.path);
-        persisted.map(drop).with_context(|| format!("cannot replace {}", self.path.display()))
+        persisted
+            .map(drop)
+            .with_context(|| format!("cannot replace {}", self.path.display()))
     }
 }
 

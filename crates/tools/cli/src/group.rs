@@ -36,7 +36,12 @@ pub struct Target {
     #[arg(long = "server", value_name = "SERVER", conflicts_with = "api")]
     only: Option<String>,
     /// Ask these servers, rather than those that the group's directory lists
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', env = "WRENFIELD_API")]
+    #[arg(
+        long,
+        value_name = "HOST:PORT,...",
+        value_delimiter = ',',
+        env = "WRENFIELD_API"
+    )]
     api: Vec<String>,
     /// A folder with root.pem, cert.pem and key.pem [default: admin/ in the group's directory]
     #[arg(long, value_name = "DIR", env = "WRENFIELD_CREDENTIALS")]
@@ -76,7 +81,10 @@ impl Target {
             addresses.extend(members.into_values().map(|member| member.addresses.api));
         }
         let group = Group::new(&Credentials::load(&self.credentials(paths))?, &addresses)?;
-        Ok(Group { directory: self.only.is_none().then(Arc::default), ..group })
+        Ok(Group {
+            directory: self.only.is_none().then(Arc::default),
+            ..group
+        })
     }
 }
 
@@ -84,7 +92,12 @@ impl Target {
 #[derive(clap::Args)]
 pub struct TargetOrServer {
     /// Ask as the server that has this configuration: itself first, and then the other founders or --api
-    #[arg(long, value_name = "FILE", conflicts_with = "only", help_heading = "Reaching the group")]
+    #[arg(
+        long,
+        value_name = "FILE",
+        conflicts_with = "only",
+        help_heading = "Reaching the group"
+    )]
     config: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
@@ -92,7 +105,9 @@ pub struct TargetOrServer {
 
 impl TargetOrServer {
     pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
-        let Some(file) = &self.config else { return self.target.connect(paths) };
+        let Some(file) = &self.config else {
+            return self.target.connect(paths);
+        };
         let config = daemon::Config::load(file)?;
         let founding = daemon::read_founding_file(&config.founding_file)?;
         let founders = founding.layout.servers().filter(|(id, _)| *id != config.id);
@@ -106,17 +121,28 @@ impl TargetOrServer {
 /// Where a server's API is, from its own machine.
 pub fn own_api_address(config: &daemon::Config) -> SocketAddr {
     match config.listen.api {
-        SocketAddr::V4(any) if any.ip().is_unspecified() => (Ipv4Addr::LOCALHOST, any.port()).into(),
-        SocketAddr::V6(any) if any.ip().is_unspecified() => (Ipv6Addr::LOCALHOST, any.port()).into(),
+        SocketAddr::V4(any) if any.ip().is_unspecified() => {
+            (Ipv4Addr::LOCALHOST, any.port()).into()
+        }
+        SocketAddr::V6(any) if any.ip().is_unspecified() => {
+            (Ipv6Addr::LOCALHOST, any.port()).into()
+        }
         address => address,
     }
 }
 
 impl Group {
     fn new(credentials: &Credentials, addresses: &[String]) -> anyhow::Result<Self> {
-        let client =
-            Client::new(credentials, addresses.first().context("the group has no servers left")?).patient();
-        let as_server = if let Identity::Server(id) = credentials.identity() { Some(*id) } else { None };
+        let client = Client::new(
+            credentials,
+            addresses.first().context("the group has no servers left")?,
+        )
+        .patient();
+        let as_server = if let Identity::Server(id) = credentials.identity() {
+            Some(*id)
+        } else {
+            None
+        };
         Ok(Self {
             servers: addresses.iter().map(|it| client.at(it)).collect(),
             credentials: credentials.clone(),
@@ -130,7 +156,11 @@ impl Group {
         let credentials = self.credentials.refusing_only(revoked);
         let client = Client::new(&credentials, self.servers[0].address()).patient();
         Self {
-            servers: self.servers.iter().map(|it| client.at(it.address())).collect(),
+            servers: self
+                .servers
+                .iter()
+                .map(|it| client.at(it.address()))
+                .collect(),
             credentials,
             ..self.clone()
         }
@@ -146,9 +176,18 @@ impl Group {
     /// Any one server's copy may be behind.
     pub fn latest_directory(&mut self) -> anyhow::Result<PublicDirectory> {
         let first = self.ask(Client::directory)?;
-        let members = first.layout.servers().map(|(id, member)| (id, member.clone())).collect();
-        let others = self.at_each(&members, |server| server.with_timeout(PROBE_TIMEOUT).directory());
-        Ok(others.into_values().flatten().fold(first, |a, b| if b.version > a.version { b } else { a }))
+        let members = first
+            .layout
+            .servers()
+            .map(|(id, member)| (id, member.clone()))
+            .collect();
+        let others = self.at_each(&members, |server| {
+            server.with_timeout(PROBE_TIMEOUT).directory()
+        });
+        Ok(others
+            .into_values()
+            .flatten()
+            .fold(first, |a, b| if b.version > a.version { b } else { a }))
     }
 
     /// Makes the next call at another server, if there is one.
@@ -167,9 +206,14 @@ impl Group {
         call: impl Fn(&Client) -> Result<T, api::Error> + Sync,
     ) -> BTreeMap<ServerId, Result<T, api::Error>> {
         thread::scope(|scope| {
-            let calls: Vec<_> =
-                members.iter().map(|(&id, member)| (id, scope.spawn(|| call(&self.at(member))))).collect();
-            calls.into_iter().map(|(id, call)| (id, call.join().expect("a call does not panic"))).collect()
+            let calls: Vec<_> = members
+                .iter()
+                .map(|(&id, member)| (id, scope.spawn(|| call(&self.at(member)))))
+                .collect();
+            calls
+                .into_iter()
+                .map(|(id, call)| (id, call.join().expect("a call does not panic")))
+                .collect()
         })
     }
 
@@ -181,20 +225,29 @@ impl Group {
     /// The same servers, with `member` first if it is one of them.
     pub fn preferring(&self, member: &Member) -> Self {
         let mut servers = self.servers.clone();
-        let position = servers.iter().position(|server| server.address() == member.addresses.api);
+        let position = servers
+            .iter()
+            .position(|server| server.address() == member.addresses.api);
         servers.rotate_left(position.unwrap_or(0));
-        Self { servers, ..self.clone() }
+        Self {
+            servers,
+            ..self.clone()
+        }
     }
 
     /// Asks `member` no more, unless it is the only one to ask.
     pub fn avoid(&mut self, member: &Member) {
         if self.servers.len() > 1 {
-            self.servers.retain(|server| server.address() != member.addresses.api);
+            self.servers
+                .retain(|server| server.address() != member.addresses.api);
         }
     }
 
     /// Makes `call` at one server after another, for as long as a failover could explain its failing.
-    pub fn ask<T>(&mut self, mut call: impl FnMut(&Client) -> Result<T, api::Error>) -> anyhow::Result<T> {
+    pub fn ask<T>(
+        &mut self,
+        mut call: impl FnMut(&Client) -> Result<T, api::Error>,
+    ) -> anyhow::Result<T> {
         let deadline = Instant::now() + TIMEOUT;
         loop {
             match self.try_each(&mut call)? {
@@ -208,13 +261,18 @@ impl Group {
     /// Keeps track of the members from now on, so that [`Self::insist`], here or in a clone, can outlive
     /// every server that it was told of.
     pub fn watch_members(&self) {
-        let Some(latest) = self.directory.clone() else { return };
+        let Some(latest) = self.directory.clone() else {
+            return;
+        };
         let mut group = self.clone();
         thread::spawn(move || {
             while let Ok(seen) = group.insist(Client::directory) {
                 // A server that has come back on an empty disk knows only the founders.
                 let mut latest = latest.lock().unwrap_or_else(PoisonError::into_inner);
-                if latest.as_ref().is_none_or(|known| seen.version > known.version) {
+                if latest
+                    .as_ref()
+                    .is_none_or(|known| seen.version > known.version)
+                {
                     *latest = Some(seen);
                 }
                 drop(latest);
@@ -228,19 +286,37 @@ impl Group {
     /// since the members' own addresses may all be out of reach from here.
     fn find_another_server(&mut self) {
         let lock = |latest: &Arc<Mutex<Option<PublicDirectory>>>| latest.lock().ok()?.clone();
-        let Some(PublicDirectory { layout, .. }) = self.directory.as_ref().and_then(lock) else { return };
+        let Some(PublicDirectory { layout, .. }) = self.directory.as_ref().and_then(lock) else {
+            return;
+        };
         let is_at = |server: &Client, member: &Member| server.address() == member.addresses.api;
-        let unknown = layout.servers().filter(|(_, member)| !self.servers.iter().any(|it| is_at(it, member)));
-        let Some(other) = unknown.choose(&mut rand::rng()).map(|(_, member)| self.at(member)) else { return };
+        let unknown = layout
+            .servers()
+            .filter(|(_, member)| !self.servers.iter().any(|it| is_at(it, member)));
+        let Some(other) = unknown
+            .choose(&mut rand::rng())
+            .map(|(_, member)| self.at(member))
+        else {
+            return;
+        };
         if other.with_timeout(PROBE_TIMEOUT).health().is_ok() {
-            let removed = || layout.removed.iter().filter_map(|id| layout.members.get(id));
-            self.servers.retain(|server| !removed().any(|member| is_at(server, member)));
+            let removed = || {
+                layout
+                    .removed
+                    .iter()
+                    .filter_map(|id| layout.members.get(id))
+            };
+            self.servers
+                .retain(|server| !removed().any(|member| is_at(server, member)));
             self.servers.push_front(other);
         }
     }
 
     /// Like [`Self::ask`], but it outlasts any outage, and says so now and then.
-    pub fn insist<T>(&mut self, mut call: impl FnMut(&Client) -> Result<T, api::Error>) -> anyhow::Result<T> {
+    pub fn insist<T>(
+        &mut self,
+        mut call: impl FnMut(&Client) -> Result<T, api::Error>,
+    ) -> anyhow::Result<T> {
         let mut said_at = Instant::now();
         loop {
             match self.try_each(&mut call)? {
@@ -257,7 +333,11 @@ impl Group {
 
     /// The session of the vehicle that has `word` as its name or its session id, if the files here or the
     /// group know of one. Enrolment sees to it that no two vehicles answer to one word.
-    pub fn look_up_vehicle(&mut self, paths: &Paths, word: &Name) -> anyhow::Result<Option<SessionId>> {
+    pub fn look_up_vehicle(
+        &mut self,
+        paths: &Paths,
+        word: &Name,
+    ) -> anyhow::Result<Option<SessionId>> {
         match paths.look_up(word)? {
             Some(session) => Ok(Some(session)),
             None => self.ask(|server| server.look_up(word.as_str())),
@@ -266,7 +346,8 @@ impl Group {
 
     /// Likewise, but an unknown vehicle is an error.
     pub fn find_session(&mut self, paths: &Paths, word: &Name) -> anyhow::Result<SessionId> {
-        self.look_up_vehicle(paths, word)?.with_context(|| unknown_vehicle(word))
+        self.look_up_vehicle(paths, word)?
+            .with_context(|| unknown_vehicle(word))
     }
 
     /// Repeats a command until every log has carried it out, and meanwhile says which have not.
@@ -280,7 +361,10 @@ impl Group {
                 Ok(progress) if progress.is_done() => return Ok(()),
                 Ok(progress) => {
                     // It may be this server that is out of touch, and not those logs.
-                    if matches!(self.last_to_answer().health(), Ok(Health::NoTime | Health::CutOff)) {
+                    if matches!(
+                        self.last_to_answer().health(),
+                        Ok(Health::NoTime | Health::CutOff)
+                    ) {
                         self.servers.rotate_left(1);
                     }
                     format!("waiting for {}", text::logs(&progress.waiting_for))
@@ -313,9 +397,10 @@ impl Group {
                 None => None,
                 Some(Ok(answer)) => return Ok(Ok(answer)),
                 Some(Err(error)) if !error.is_transient() => return Err(error),
-                Some(Err(error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. }))) => {
-                    (untried == 0 || Instant::now() > deadline).then_some(Setback::NobodyAnswers(error))
-                }
+                Some(Err(
+                    error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. }),
+                )) => (untried == 0 || Instant::now() > deadline)
+                    .then_some(Setback::NobodyAnswers(error)),
                 Some(Err(error)) => Some(Setback::NotNow(error)),
             };
             self.servers.rotate_left(1);
@@ -327,7 +412,9 @@ impl Group {
 
     fn explain(&self, setback: Setback) -> anyhow::Error {
         match setback {
-            Setback::NobodyAnswers(api::Error::Unreachable { address, cause }) if self.servers.len() > 1 => {
+            Setback::NobodyAnswers(api::Error::Unreachable { address, cause })
+                if self.servers.len() > 1 =>
+            {
                 anyhow!(
                     "none of the group's servers answers (at {address}: {cause}); \
                  start them with `wrenfield up` or `wrenfield server`, and check that the credentials are theirs"
@@ -349,12 +436,16 @@ pub fn unknown_vehicle(word: &Name) -> String {
 /// but where it is offline the founding file must do.
 pub fn local_members(paths: &Paths) -> anyhow::Result<BTreeMap<ServerId, Member>> {
     let founders = paths.read_founding_file()?.layout.members;
-    Ok(paths.read_plan().map_or(Ok(founders), |plan| plan.members_in_service())?)
+    Ok(paths
+        .read_plan()
+        .map_or(Ok(founders), |plan| plan.members_in_service())?)
 }
 
 /// `wanted` is an id, or a name such as `lisbon.2`.
 pub fn find_server(members: &BTreeMap<ServerId, Member>, wanted: &str) -> anyhow::Result<ServerId> {
-    let found = members.iter().find(|(id, member)| member.name == wanted || id.to_string() == wanted);
+    let found = members
+        .iter()
+        .find(|(id, member)| member.name == wanted || id.to_string() == wanted);
     found
         .map(|(&id, _)| id)
         .with_context(|| format!("there is no server {wanted}; `wrenfield status` lists them"))

@@ -27,15 +27,20 @@ pub fn of_cutting_off(group: &mut Group, servers: &BTreeSet<ServerId>) -> Vec<St
         // The last command may have cut another off a moment ago.
         (objections, health::age_of_objections(status, Removal::Stop))
     };
-    if servers.is_empty() { Vec::new() } else { assess(group, judge) }
+    if servers.is_empty() {
+        Vec::new()
+    } else {
+        assess(group, judge)
+    }
 }
 
 /// The removal of a stolen server must not wait, and so `is_urgent` counts only harm that is certain.
 pub fn of_giving_up(group: &mut Group, server: ServerId, is_urgent: bool) -> Vec<String> {
     assess(group, |status| {
         let mut objections = health::objections(status, &[server].into(), Removal::Wipe, 0);
-        objections
-            .retain(|it| !is_urgent || matches!(it, Objection::Voters { .. } | Objection::Pieces { .. }));
+        objections.retain(|it| {
+            !is_urgent || matches!(it, Objection::Voters { .. } | Objection::Pieces { .. })
+        });
         (objections, Duration::ZERO)
     })
 }
@@ -47,10 +52,17 @@ pub fn servers_cut_off_by(
     group: &Group,
     seen: &PublicDirectory,
 ) -> BTreeSet<ServerId> {
-    let servers = seen.layout.servers().map(|(id, member)| (id, member.clone())).collect();
+    let servers = seen
+        .layout
+        .servers()
+        .map(|(id, member)| (id, member.clone()))
+        .collect();
     let refused_under = |list: &CredentialList| {
         let probe = |server: &Client| server.with_timeout(PROBE_TIMEOUT).health();
-        let answers = group.refusing_only(Revoked::from(list)).at_each(&servers, probe).into_iter();
+        let answers = group
+            .refusing_only(Revoked::from(list))
+            .at_each(&servers, probe)
+            .into_iter();
         BTreeSet::from_iter(
             answers
                 .filter(|(_, answer)| matches!(answer, Err(api::Error::Distrusted { .. })))
@@ -63,44 +75,68 @@ pub fn servers_cut_off_by(
 }
 
 /// `judge` also says how old its evidence may be.
-fn assess(group: &mut Group, judge: impl Fn(&api::GroupStatus) -> (Vec<Objection>, Duration)) -> Vec<String> {
+fn assess(
+    group: &mut Group,
+    judge: impl Fn(&api::GroupStatus) -> (Vec<Objection>, Duration),
+) -> Vec<String> {
     let assessed = Waiting::up_to(SETTLE_TIMEOUT).until_clear(|| {
         let (objections, age_of_evidence) = judge(&group.ask(Client::status)?);
         if let [Objection::OutOfTouch(_)] = objections[..] {
             group.move_on();
         }
         let seen = describe(objections);
-        Ok(Look { obstacle: seen.first().cloned(), seen, age_of_evidence })
+        Ok(Look {
+            obstacle: seen.first().cloned(),
+            seen,
+            age_of_evidence,
+        })
     });
-    assessed.unwrap_or_else(|error| vec![format!("* What that would do cannot be checked: {error:#}.")])
+    assessed.unwrap_or_else(|error| {
+        vec![format!(
+            "* What that would do cannot be checked: {error:#}."
+        )]
+    })
 }
 
 fn describe(objections: Vec<Objection>) -> Vec<String> {
     let mut logs_of = BTreeMap::<&str, Vec<LogId>>::new();
     for objection in objections {
         let (harm, log) = match objection {
-            Objection::OutOfTouch(_) => {
-                ("No server that is in touch with the group can say what that would do", None)
-            }
-            Objection::Unknown(log) => ("With no leader, nobody can say what that would do to", Some(log)),
+            Objection::OutOfTouch(_) => (
+                "No server that is in touch with the group can say what that would do",
+                None,
+            ),
+            Objection::Unknown(log) => (
+                "With no leader, nobody can say what that would do to",
+                Some(log),
+            ),
             Objection::Voters { spare: None, log } => ("That would stop", Some(log)),
             Objection::Voters { log, .. } => ("One more failure would then stop", Some(log)),
             Objection::Pieces { spare: None, log } => {
                 ("No other server could give some history of", Some(log))
             }
-            Objection::Pieces { log, .. } => {
-                ("One more failure could then cut off some history of", Some(log))
+            Objection::Pieces { log, .. } => (
+                "One more failure could then cut off some history of",
+                Some(log),
+            ),
+            Objection::Unverified { log, .. } => (
+                "The other servers have yet to verify their history of",
+                Some(log),
+            ),
+            Objection::Receivers { spare: None } => {
+                ("No server would be left to answer vehicles", None)
             }
-            Objection::Unverified { log, .. } => {
-                ("The other servers have yet to verify their history of", Some(log))
+            Objection::Receivers { .. } => {
+                ("Only one server would be left to answer vehicles", None)
             }
-            Objection::Receivers { spare: None } => ("No server would be left to answer vehicles", None),
-            Objection::Receivers { .. } => ("Only one server would be left to answer vehicles", None),
         };
         logs_of.entry(harm).or_default().extend(log);
     }
     let line = |(harm, logs): (&str, Vec<LogId>)| {
-        format!("* {harm} {}", text::logs(&logs)).trim_end().to_owned() + "."
+        format!("* {harm} {}", text::logs(&logs))
+            .trim_end()
+            .to_owned()
+            + "."
     };
     logs_of.into_iter().map(line).collect()
 }

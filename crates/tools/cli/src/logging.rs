@@ -31,12 +31,17 @@ impl Logging {
             .as_deref()
             .unwrap_or(DEFAULT_FILTER)
             .parse()
-            .with_context(|| format!("WRENFIELD_LOG should look like `debug` or `{DEFAULT_FILTER}`"))?;
+            .with_context(|| {
+                format!("WRENFIELD_LOG should look like `debug` or `{DEFAULT_FILTER}`")
+            })?;
         let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
         let lines = match self.log_format {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),
         };
-        Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
+        Ok(tracing_subscriber::registry()
+            .with(lines)
+            .with(filter)
+            .try_init()?)
     }
 }

@@ -28,7 +28,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Saves and acknowledges a fleet's reports, at whichever server of an anycast group they reach.
 #[derive(Parser)]
-#[command(name = "wrenfield", version, after_help = "New here? Run `wrenfield up`.", max_term_width = 110)]
+#[command(
+    name = "wrenfield",
+    version,
+    after_help = "New here? Run `wrenfield up`.",
+    max_term_width = 110
+)]
 struct Arguments {
     /// The group's directory, as `up` or `init` wrote it
     #[arg(
@@ -48,7 +53,9 @@ fn main() -> ExitCode {
     match command.run(&Paths::new(dir)) {
         Ok(code) => code,
         // As in `wrenfield query van | head`: the reader has all that it wanted.
-        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
+        Err(error)
+            if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
+        {
             ExitCode::SUCCESS
         }
         Err(error) => {

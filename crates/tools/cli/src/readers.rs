@@ -39,8 +39,12 @@ fn moment(text: &str) -> anyhow::Result<WallTime> {
     }
     let ago = || SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?);
     let time = humantime::parse_rfc3339_weak(text).ok().or_else(ago);
-    let time = time.context("give a time in UTC, like 2027-01-04T16:00:00Z, or a span, like 15min")?;
-    Ok(WallTime::from_unix(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()))
+    let time =
+        time.context("give a time in UTC, like 2027-01-04T16:00:00Z, or a span, like 15min")?;
+    Ok(WallTime::from_unix(
+        time.duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default(),
+    ))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,15 +61,25 @@ impl Selection {
         group: &mut Group,
         saved: &BTreeMap<ShardId, Cursor>,
     ) -> anyhow::Result<Vec<Cursor>> {
-        let all: BTreeSet<_> = group.ask(api::Client::directory)?.layout.shard_ids().collect();
+        let all: BTreeSet<_> = group
+            .ask(api::Client::directory)?
+            .layout
+            .shard_ids()
+            .collect();
         let chosen: BTreeSet<_> = self.shards.iter().copied().map(ShardId).collect();
         if let Some(shard) = chosen.difference(&all).next() {
             bail!("there is no shard {shard}; `wrenfield status` lists them");
         }
         let start = |shard| {
-            saved.get(&shard).copied().unwrap_or(Cursor::since(shard, self.since.unwrap_or_default()))
+            saved
+                .get(&shard)
+                .copied()
+                .unwrap_or(Cursor::since(shard, self.since.unwrap_or_default()))
         };
-        Ok(if chosen.is_empty() { all } else { chosen }.into_iter().map(start).collect())
+        Ok(if chosen.is_empty() { all } else { chosen }
+            .into_iter()
+            .map(start)
+            .collect())
     }
 }
 
@@ -82,10 +96,18 @@ pub fn read(
     }
     let (sender, pages) = mpsc::sync_channel(MAX_PAGES_WAITING);
     for &cursor in cursors {
-        let placement = layout.shards.get(usize::from(cursor.shard.0)).context("a shard has gone")?;
+        let placement = layout
+            .shards
+            .get(usize::from(cursor.shard.0))
+            .context("a shard has gone")?;
         // Pages then need not cross the links between servers, which reports need.
         let group = group.preferring(&layout.members[&placement.target[0]]);
-        let reader = Reader { group, cursor, skip_lost, pages: sender.clone() };
+        let reader = Reader {
+            group,
+            cursor,
+            skip_lost,
+            pages: sender.clone(),
+        };
         thread::spawn(move || reader.run(until));
     }
     Ok(pages)
@@ -116,10 +138,17 @@ impl Reader {
             // Asking the group costs a second call, to check on the server first.
             let page = match (fetch(&self.group.last_to_answer()), until) {
                 (Ok(page), _) => page,
-                (Err(api::Error::Refused(Refusal::Lost { gap, resume: Some(resume) })), _)
-                    if self.skip_lost =>
-                {
-                    eprintln!("shard {shard}: skipping {}, which were written off", reports_in(&gap));
+                (
+                    Err(api::Error::Refused(Refusal::Lost {
+                        gap,
+                        resume: Some(resume),
+                    })),
+                    _,
+                ) if self.skip_lost => {
+                    eprintln!(
+                        "shard {shard}: skipping {}, which were written off",
+                        reports_in(&gap)
+                    );
                     self.cursor = *resume;
                     continue;
                 }

@@ -27,8 +27,15 @@ pub fn objections(
             status = group.ask(api::Client::status)?;
             objections = health::objections(&status, servers, removal, spare);
         }
-        let (seen, age_of_evidence) = (describe(objections), health::age_of_objections(&status, removal));
-        Ok(Look { obstacle: seen.first().cloned(), seen, age_of_evidence })
+        let (seen, age_of_evidence) = (
+            describe(objections),
+            health::age_of_objections(&status, removal),
+        );
+        Ok(Look {
+            obstacle: seen.first().cloned(),
+            seen,
+            age_of_evidence,
+        })
     })
 }
 
@@ -39,35 +46,56 @@ fn describe(objections: Vec<Objection>) -> Vec<String> {
     let mut logs_of = BTreeMap::<(String, String), Vec<LogId>>::new();
     for objection in objections {
         let (log, what, remedy) = match objection {
-            Objection::OutOfTouch(id) => {
-                (None, format!("Server {id}, which was asked, is out of touch"), "Name another with --api.")
-            }
-            Objection::Unknown(log) => (Some(log), "No leader can say yet".into(), "See `wrenfield status`."),
+            Objection::OutOfTouch(id) => (
+                None,
+                format!("Server {id}, which was asked, is out of touch"),
+                "Name another with --api.",
+            ),
+            Objection::Unknown(log) => (
+                Some(log),
+                "No leader can say yet".into(),
+                "See `wrenfield status`.",
+            ),
             Objection::Voters { spare: None, log } => (
                 Some(log),
                 "Fewer than three voters with working disks and room would be left".into(),
                 "Bring another back first.",
             ),
-            Objection::Voters { log, .. } => (Some(log), "One more failure would then stop".into(), NO_SPARE),
-            Objection::Pieces { spare: None, log } => {
-                (Some(log), "The other servers cannot give all the history".into(), "Wait for its repair.")
-            }
-            Objection::Pieces { log, .. } => {
-                (Some(log), "History could then lose no further disk".into(), NO_SPARE)
-            }
+            Objection::Voters { log, .. } => (
+                Some(log),
+                "One more failure would then stop".into(),
+                NO_SPARE,
+            ),
+            Objection::Pieces { spare: None, log } => (
+                Some(log),
+                "The other servers cannot give all the history".into(),
+                "Wait for its repair.",
+            ),
+            Objection::Pieces { log, .. } => (
+                Some(log),
+                "History could then lose no further disk".into(),
+                NO_SPARE,
+            ),
             Objection::Unverified { server, log } => (
                 Some(log),
                 format!("Server {server} has yet to verify its share of the history"),
                 "`wrenfield status` says how long that will take.",
             ),
-            Objection::Receivers { spare: None } => {
-                (None, "No other server has keys and is in touch".into(), "Bring another back first.")
-            }
-            Objection::Receivers { .. } => {
-                (None, "Only one other server has keys and is in touch".into(), NO_SPARE)
-            }
+            Objection::Receivers { spare: None } => (
+                None,
+                "No other server has keys and is in touch".into(),
+                "Bring another back first.",
+            ),
+            Objection::Receivers { .. } => (
+                None,
+                "Only one other server has keys and is in touch".into(),
+                NO_SPARE,
+            ),
         };
-        logs_of.entry((what, remedy.into())).or_default().extend(log);
+        logs_of
+            .entry((what, remedy.into()))
+            .or_default()
+            .extend(log);
     }
     let sentence = |((what, remedy), logs): ((String, String), Vec<LogId>)| match logs[..] {
         [] => format!("{what}. {remedy}"),

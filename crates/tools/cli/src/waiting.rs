@@ -31,24 +31,36 @@ pub struct Look<T> {
 
 impl Waiting {
     pub fn up_to(timeout: Duration) -> Self {
-        Self { wait: true, timeout: Some(timeout) }
+        Self {
+            wait: true,
+            timeout: Some(timeout),
+        }
     }
 
     /// Returns the first look that is both clear and fresh, or else the last that it was willing to wait for.
-    pub fn until_clear<T>(&self, mut look: impl FnMut() -> anyhow::Result<Look<T>>) -> anyhow::Result<T> {
+    pub fn until_clear<T>(
+        &self,
+        mut look: impl FnMut() -> anyhow::Result<Look<T>>,
+    ) -> anyhow::Result<T> {
         let (began, mut said_at) = (Instant::now(), Instant::now());
         loop {
             let (looked_at, look) = (Instant::now(), look());
-            let may_wait = self.wait && self.timeout.is_none_or(|timeout| began.elapsed() < timeout);
+            let may_wait =
+                self.wait && self.timeout.is_none_or(|timeout| began.elapsed() < timeout);
             let obstacle = match look {
-                Ok(Look { seen, obstacle: None, age_of_evidence })
-                    if age_of_evidence <= looked_at - began =>
-                {
+                Ok(Look {
+                    seen,
+                    obstacle: None,
+                    age_of_evidence,
+                }) if age_of_evidence <= looked_at - began => {
                     return Ok(seen);
                 }
                 Ok(Look { obstacle: None, .. }) => "for fresh evidence".into(),
                 Ok(Look { seen, .. }) if !may_wait => return Ok(seen),
-                Ok(Look { obstacle: Some(obstacle), .. }) => obstacle,
+                Ok(Look {
+                    obstacle: Some(obstacle),
+                    ..
+                }) => obstacle,
                 Err(error) if !may_wait || is_lasting(&error) => return Err(error),
                 Err(error) => error.to_string(),
             };
@@ -56,12 +68,18 @@ impl Waiting {
                 eprintln!("waiting: {obstacle}");
                 said_at = Instant::now();
             }
-            thread::sleep(LOOK_INTERVAL.max(looked_at.elapsed() * (MAX_SHARE - 1)).min(PROGRESS_INTERVAL));
+            thread::sleep(
+                LOOK_INTERVAL
+                    .max(looked_at.elapsed() * (MAX_SHARE - 1))
+                    .min(PROGRESS_INTERVAL),
+            );
         }
     }
 }
 
 /// Such as credentials that have been revoked.
 fn is_lasting(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<api::Error>().is_some_and(|error| !error.is_transient())
+    error
+        .downcast_ref::<api::Error>()
+        .is_some_and(|error| !error.is_transient())
 }

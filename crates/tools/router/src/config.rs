@@ -53,7 +53,10 @@ pub enum ConfigError {
     #[error("cannot read {path}: {cause}; `wrenfield init` writes a router's configuration")]
     Unreadable { path: PathBuf, cause: io::Error },
     #[error("{path} is not a router's configuration: {cause}")]
-    Malformed { path: PathBuf, cause: Box<toml::de::Error> },
+    Malformed {
+        path: PathBuf,
+        cause: Box<toml::de::Error>,
+    },
     #[error(
         "anyone who reaches the control address {0} could steer the whole fleet; \
          use a loopback address, or set `allow_remote_control = true` on a network that you trust"
@@ -68,14 +71,25 @@ const MAX_THREADS: usize = 256;
 impl Config {
     pub fn new(listen: SocketAddr, control: SocketAddr, servers: Vec<Server>) -> Self {
         let (threads, converge_ms) = (default_threads(), default_converge_ms());
-        Self { listen, control, allow_remote_control: false, threads, converge_ms, servers }
+        Self {
+            listen,
+            control,
+            allow_remote_control: false,
+            threads,
+            converge_ms,
+            servers,
+        }
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text =
-            fs::read_to_string(path).map_err(|cause| ConfigError::Unreadable { path: path.into(), cause })?;
-        let config: Self = toml::from_str(&text)
-            .map_err(|cause| ConfigError::Malformed { path: path.into(), cause: cause.into() })?;
+        let text = fs::read_to_string(path).map_err(|cause| ConfigError::Unreadable {
+            path: path.into(),
+            cause,
+        })?;
+        let config: Self = toml::from_str(&text).map_err(|cause| ConfigError::Malformed {
+            path: path.into(),
+            cause: cause.into(),
+        })?;
         config.check()?;
         Ok(config)
     }

@@ -20,7 +20,14 @@ pub struct Counters {
 
 impl AddAssign for Counters {
     fn add_assign(&mut self, other: Self) {
-        let Self { to_servers, to_vehicles, no_route, oversized, stray, congested } = other;
+        let Self {
+            to_servers,
+            to_vehicles,
+            no_route,
+            oversized,
+            stray,
+            congested,
+        } = other;
         self.to_servers += to_servers;
         self.to_vehicles += to_vehicles;
         self.no_route += no_route;

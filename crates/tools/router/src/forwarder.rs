@@ -54,14 +54,19 @@ struct Switch {
 #[derive(Clone, Copy)]
 enum Hop {
     Server(SocketAddr),
-    Vehicle { address: SocketAddr, from: Option<IpAddr> },
+    Vehicle {
+        address: SocketAddr,
+        from: Option<IpAddr>,
+    },
 }
 
 impl Forwarder {
     pub fn new(mut vehicles: Socket, mut servers: Socket) -> io::Result<Self> {
         let poll = Poll::new()?;
-        poll.registry().register(&mut vehicles, Token(0), Interest::READABLE)?;
-        poll.registry().register(&mut servers, Token(1), Interest::READABLE)?;
+        poll.registry()
+            .register(&mut vehicles, Token(0), Interest::READABLE)?;
+        poll.registry()
+            .register(&mut servers, Token(1), Interest::READABLE)?;
         let switch = Switch {
             listen: vehicles.local_addr(),
             to_servers: Outgoing::default(),
@@ -71,7 +76,13 @@ impl Forwarder {
             rng: SmallRng::from_os_rng(),
             counters: Counters::default(),
         };
-        Ok(Self { vehicles, servers, poll, incoming: Incoming::for_trains(MAX_DATAGRAM_BYTES), switch })
+        Ok(Self {
+            vehicles,
+            servers,
+            poll,
+            incoming: Incoming::for_trains(MAX_DATAGRAM_BYTES),
+            switch,
+        })
     }
 
     pub fn run(mut self, shared: &Shared) -> io::Result<()> {
@@ -81,10 +92,17 @@ impl Forwarder {
                 BATCH.. => {}
                 2.. => thread::sleep(GATHER),
                 _ => {
-                    let next_due = self.switch.detoured.first_key_value().map(|((due, _), _)| *due);
-                    let sleep = next_due.map_or(LONGEST_SLEEP, |due| due.saturating_sub(shared.now()));
+                    let next_due = self
+                        .switch
+                        .detoured
+                        .first_key_value()
+                        .map(|((due, _), _)| *due);
+                    let sleep =
+                        next_due.map_or(LONGEST_SLEEP, |due| due.saturating_sub(shared.now()));
                     match self.poll.poll(&mut events, Some(sleep.min(LONGEST_SLEEP))) {
-                        Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+                        Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                            return Err(error);
+                        }
                         _ => {}
                     }
                 }
@@ -95,17 +113,29 @@ impl Forwarder {
 
     /// Moves one batch each way, and returns the size of the larger.
     fn turn(&mut self, shared: &Shared) -> io::Result<usize> {
-        let Self { vehicles, servers, incoming, switch, .. } = self;
+        let Self {
+            vehicles,
+            servers,
+            incoming,
+            switch,
+            ..
+        } = self;
         let (table, now) = (shared.table(), shared.now());
         let requests = vehicles.receive(incoming)?;
-        incoming.iter().for_each(|datagram| switch.on_request(datagram, &table, now));
+        incoming
+            .iter()
+            .for_each(|datagram| switch.on_request(datagram, &table, now));
         let replies = servers.receive(incoming)?;
-        incoming.iter().for_each(|datagram| switch.on_reply(datagram, &table, now));
+        incoming
+            .iter()
+            .for_each(|datagram| switch.on_reply(datagram, &table, now));
         drop(table);
         switch.release_detoured(now);
 
-        let (inward, outward) =
-            (servers.send(&mut switch.to_servers), vehicles.send(&mut switch.to_vehicles));
+        let (inward, outward) = (
+            servers.send(&mut switch.to_servers),
+            vehicles.send(&mut switch.to_vehicles),
+        );
         switch.counters.to_servers += inward.datagrams as u64;
         switch.counters.to_vehicles += outward.datagrams as u64;
         switch.counters.congested += (inward.dropped + outward.dropped) as u64;
@@ -127,7 +157,12 @@ impl Switch {
         };
         entry.forwarded.fetch_add(1, Ordering::Relaxed);
         let detour = table.detour(header.source.ip(), entry.server.site);
-        self.forward(Hop::Server(entry.server.address), &[&header.encode(), payload], detour, now);
+        self.forward(
+            Hop::Server(entry.server.address),
+            &[&header.encode(), payload],
+            detour,
+            now,
+        );
     }
 
     fn ends_of<'a>(&self, datagram: Datagram<'a>) -> (Header, &'a [u8]) {
@@ -136,21 +171,53 @@ impl Switch {
         {
             return (header, payload);
         }
-        let destination = SocketAddr::new(datagram.to.unwrap_or(self.listen.ip()), self.listen.port());
-        (Header { source: datagram.from, destination }, datagram.bytes)
+        let destination =
+            SocketAddr::new(datagram.to.unwrap_or(self.listen.ip()), self.listen.port());
+        (
+            Header {
+                source: datagram.from,
+                destination,
+            },
+            datagram.bytes,
+        )
     }
 
     fn on_reply(&mut self, datagram: Datagram<'_>, table: &Table, now: Duration) {
-        match (table.site_of_server(datagram.from), proxy::parse(datagram.bytes)) {
+        match (
+            table.site_of_server(datagram.from),
+            proxy::parse(datagram.bytes),
+        ) {
             _ if datagram.truncated => self.counters.oversized += 1,
-            (Some(site), Ok(Message::Relayed { header: Header { source, destination }, payload })) => {
+            (
+                Some(site),
+                Ok(Message::Relayed {
+                    header:
+                        Header {
+                            source,
+                            destination,
+                        },
+                    payload,
+                }),
+            ) => {
                 let is_wildcard = self.listen.ip().is_unspecified();
-                let is_ours =
-                    source.port() == self.listen.port() && (is_wildcard || source.ip() == self.listen.ip());
+                let is_ours = source.port() == self.listen.port()
+                    && (is_wildcard || source.ip() == self.listen.ip());
                 let (hop, bytes) = if is_ours || !source.ip().is_loopback() {
-                    (Hop::Vehicle { address: destination, from: is_wildcard.then_some(source.ip()) }, payload)
+                    (
+                        Hop::Vehicle {
+                            address: destination,
+                            from: is_wildcard.then_some(source.ip()),
+                        },
+                        payload,
+                    )
                 } else {
-                    (Hop::Vehicle { address: source, from: None }, datagram.bytes)
+                    (
+                        Hop::Vehicle {
+                            address: source,
+                            from: None,
+                        },
+                        datagram.bytes,
+                    )
                 };
                 self.forward(hop, &[bytes], table.detour(destination.ip(), site), now);
             }
@@ -163,14 +230,21 @@ impl Switch {
             self.push(hop, parts);
         } else if self.detoured.len() < MAX_DETOURED {
             self.detours_taken += 1;
-            self.detoured.insert((now.saturating_add(detour), self.detours_taken), (hop, parts.concat()));
+            self.detoured.insert(
+                (now.saturating_add(detour), self.detours_taken),
+                (hop, parts.concat()),
+            );
         } else {
             self.counters.congested += 1;
         }
     }
 
     fn release_detoured(&mut self, now: Duration) {
-        while let Some(first) = self.detoured.first_entry().filter(|first| first.key().0 <= now) {
+        while let Some(first) = self
+            .detoured
+            .first_entry()
+            .filter(|first| first.key().0 <= now)
+        {
             let (hop, bytes) = first.remove();
             self.push(hop, &[&bytes]);
         }

@@ -49,13 +49,28 @@ struct Answers {
 
 impl Liveness {
     pub fn on_answer(&mut self, healthy: bool, now: Duration, timing: Timing) {
-        let health = if healthy { Health::Healthy } else { Health::Unhealthy };
-        let run = self.answers.filter(|run| run.health == health && now <= run.last + timing.patience());
-        self.answers = Some(Answers { health, first: run.map_or(now, |run| run.first), last: now });
+        let health = if healthy {
+            Health::Healthy
+        } else {
+            Health::Unhealthy
+        };
+        let run = self
+            .answers
+            .filter(|run| run.health == health && now <= run.last + timing.patience());
+        self.answers = Some(Answers {
+            health,
+            first: run.map_or(now, |run| run.first),
+            last: now,
+        });
     }
 
     pub fn believed(&mut self, now: Duration, timing: Timing) -> Health {
-        if let Some(Answers { health, first, last }) = self.answers {
+        if let Some(Answers {
+            health,
+            first,
+            last,
+        }) = self.answers
+        {
             if now > last + timing.converge.max(timing.patience()) {
                 self.believed = Health::Silent;
             } else if last >= first + timing.converge {
@@ -72,7 +87,9 @@ mod tests {
 
     /// Each character is a 100 ms probe's result, or what is believed after it.
     fn beliefs(answers: &str) -> String {
-        let timing = Timing { converge: Duration::from_secs(1) };
+        let timing = Timing {
+            converge: Duration::from_secs(1),
+        };
         let mut liveness = Liveness::default();
         let believe = |(probe, answer)| {
             let now = timing.probe_every() * probe as u32;
@@ -91,7 +108,10 @@ mod tests {
     #[test]
     fn every_lasting_change_is_believed_one_convergence_time_late() {
         let truth = "HHHHHHHHHHHHHHH...............HHHHHHHHHHHHHHHuuuuuuuuuuuuuuuHHHHHHHHHHHHHHH";
-        assert_eq!(beliefs(truth), format!("..........{}", &truth[..truth.len() - 10]));
+        assert_eq!(
+            beliefs(truth),
+            format!("..........{}", &truth[..truth.len() - 10])
+        );
     }
 
     #[test]

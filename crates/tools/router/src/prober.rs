@@ -19,11 +19,18 @@ pub fn run(socket: &Socket, timing: Timing, shared: &Shared) -> io::Result<()> {
     let (mut incoming, mut outgoing) = (Incoming::new(proxy::PROBE.len()), Outgoing::default());
     let mut servers: HashMap<SocketAddr, Liveness> = HashMap::default();
     while !shared.is_stopping() {
-        let known: Vec<_> =
-            shared.table().servers().iter().map(|entry| (entry.server.clone(), entry.health)).collect();
+        let known: Vec<_> = shared
+            .table()
+            .servers()
+            .iter()
+            .map(|entry| (entry.server.clone(), entry.health))
+            .collect();
         let mut earlier = mem::take(&mut servers);
         for (server, _) in &known {
-            servers.insert(server.address, earlier.remove(&server.address).unwrap_or_default());
+            servers.insert(
+                server.address,
+                earlier.remove(&server.address).unwrap_or_default(),
+            );
             outgoing.push(server.address, None, &[&proxy::PROBE]);
         }
         socket.send(&mut outgoing);
@@ -40,7 +47,10 @@ pub fn run(socket: &Socket, timing: Timing, shared: &Shared) -> io::Result<()> {
             }
         }
         for (server, before) in known {
-            let health = servers.entry(server.address).or_default().believed(now, timing);
+            let health = servers
+                .entry(server.address)
+                .or_default()
+                .believed(now, timing);
             if health != before {
                 tracing::info!(server = server.name, ?health, "routes changed");
                 shared.table_mut().set_health(server.address, health);

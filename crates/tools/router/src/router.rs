@@ -27,7 +27,11 @@ use crate::{
 pub fn run(config: Config) -> Result<Infallible, StartError> {
     let router = Router::start(config)?;
     tracing::info!(address = %router.address(), control = %router.control_address(), "routing");
-    Err(router.failures.recv().expect("the router holds a sender").into())
+    Err(router
+        .failures
+        .recv()
+        .expect("the router holds a sender")
+        .into())
 }
 
 /// A running router. Dropping it stops it.
@@ -48,7 +52,11 @@ pub enum StartError {
     #[error(
         "cannot listen on {address}: {cause}; set the router's `{key}` to a free address of this machine"
     )]
-    Bind { key: &'static str, address: SocketAddr, cause: io::Error },
+    Bind {
+        key: &'static str,
+        address: SocketAddr,
+        cause: io::Error,
+    },
     #[error("the router failed: {0}")]
     System(#[from] io::Error),
 }
@@ -57,31 +65,58 @@ impl Router {
     pub fn start(config: Config) -> Result<Self, StartError> {
         config.check()?;
         let packet_info = config.listen.ip().is_unspecified();
-        let options = Options { packet_info, send_trains: true, receive_trains: true, ..Options::default() };
-        let vehicle_sockets = Socket::bind_shared(config.listen, options, config.threads)
-            .map_err(|cause| StartError::Bind { key: "listen", address: config.listen, cause })?;
+        let options = Options {
+            packet_info,
+            send_trains: true,
+            receive_trains: true,
+            ..Options::default()
+        };
+        let vehicle_sockets =
+            Socket::bind_shared(config.listen, options, config.threads).map_err(|cause| {
+                StartError::Bind {
+                    key: "listen",
+                    address: config.listen,
+                    cause,
+                }
+            })?;
         let listener = TcpListener::bind(config.control).map_err(|cause| StartError::Bind {
             key: "control",
             address: config.control,
             cause,
         })?;
 
-        let servers_use_ipv4 =
-            config.servers.first().map_or(config.listen, |server| server.address).is_ipv4();
-        let shared = Arc::new(Shared::new(vehicle_sockets[0].local_addr(), servers_use_ipv4));
+        let servers_use_ipv4 = config
+            .servers
+            .first()
+            .map_or(config.listen, |server| server.address)
+            .is_ipv4();
+        let shared = Arc::new(Shared::new(
+            vehicle_sockets[0].local_addr(),
+            servers_use_ipv4,
+        ));
         for server in config.servers {
-            shared.add_server(server).map_err(|refusal| StartError::Servers(refusal.to_string()))?;
+            shared
+                .add_server(server)
+                .map_err(|refusal| StartError::Servers(refusal.to_string()))?;
         }
 
         let (failed, failures) = mpsc::channel();
         let control_address = listener.local_addr()?;
-        let mut router = Self { shared, control_address, threads: Vec::new(), failed, failures };
+        let mut router = Self {
+            shared,
+            control_address,
+            threads: Vec::new(),
+            failed,
+            failures,
+        };
         for socket in vehicle_sockets {
             let forwarder = Forwarder::new(socket, router.shared.socket_towards_servers(true)?)?;
             router.spawn("forward", move |shared| forwarder.run(shared))?;
         }
         let socket = router.shared.socket_towards_servers(false)?;
-        let timing = Timing { converge: Duration::from_millis(config.converge_ms) };
+        let timing = Timing {
+            converge: Duration::from_millis(config.converge_ms),
+        };
         router.spawn("probe", move |shared| prober::run(&socket, timing, shared))?;
         router.spawn("control", move |shared| control::serve(&listener, shared))?;
         Ok(router)
@@ -102,11 +137,12 @@ impl Router {
         work: impl FnOnce(&Arc<Shared>) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let (shared, failed) = (self.shared.clone(), self.failed.clone());
-        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
-            if let Err(error) = work(&shared) {
-                failed.send(error).ok();
-            }
-        })?);
+        self.threads
+            .push(thread::Builder::new().name(name.into()).spawn(move || {
+                if let Err(error) = work(&shared) {
+                    failed.send(error).ok();
+                }
+            })?);
         Ok(())
     }
 }
@@ -137,7 +173,14 @@ const NOT_POISONED: &str = "no thread of the router has panicked";
 impl Shared {
     pub fn new(address: SocketAddr, servers_use_ipv4: bool) -> Self {
         let (table, counters, stopping) = Default::default();
-        Self { address, servers_use_ipv4, started: Instant::now(), table, counters, stopping }
+        Self {
+            address,
+            servers_use_ipv4,
+            started: Instant::now(),
+            table,
+            counters,
+            stopping,
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -168,11 +211,18 @@ impl Shared {
     }
 
     fn socket_towards_servers(&self, trains: bool) -> io::Result<Socket> {
-        let any: IpAddr =
-            if self.servers_use_ipv4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let any: IpAddr = if self.servers_use_ipv4 {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
         Socket::bind(
             (any, 0).into(),
-            Options { send_trains: trains, receive_trains: trains, ..Options::default() },
+            Options {
+                send_trains: trains,
+                receive_trains: trains,
+                ..Options::default()
+            },
         )
     }
 }

@@ -9,7 +9,9 @@ use std::{
 };
 
 use udp::proxy::{self, Header, Message};
-use wrenfield_router::{Client, Config, Detour, Geography, Home, Route, Router, Server, Shift, Site};
+use wrenfield_router::{
+    Client, Config, Detour, Geography, Home, Route, Router, Server, Shift, Site,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -26,12 +28,18 @@ struct Echo {
 impl Echo {
     fn start(site: u16) -> Self {
         let socket = UdpSocket::bind(any_port()).unwrap();
-        let server =
-            Server { name: site.to_string(), site: Site(site), address: socket.local_addr().unwrap() };
+        let server = Server {
+            name: site.to_string(),
+            site: Site(site),
+            address: socket.local_addr().unwrap(),
+        };
         let (name, alive) = (server.name.clone(), Arc::new(()));
         let watch = Arc::downgrade(&alive);
         thread::spawn(move || Self::serve(&socket, &name, &watch));
-        Self { server, _alive: alive }
+        Self {
+            server,
+            _alive: alive,
+        }
     }
 
     fn serve(socket: &UdpSocket, name: &str, alive: &Weak<()>) {
@@ -60,26 +68,53 @@ struct Network {
 impl Network {
     fn start(detours: Vec<Detour>) -> Self {
         let servers = vec![Echo::start(1), Echo::start(2)];
-        let config =
-            Config::new(any_port(), any_port(), servers.iter().map(|echo| echo.server.clone()).collect());
-        let router = Router::start(Config { threads: 2, converge_ms: 500, ..config }).unwrap();
+        let config = Config::new(
+            any_port(),
+            any_port(),
+            servers.iter().map(|echo| echo.server.clone()).collect(),
+        );
+        let router = Router::start(Config {
+            threads: 2,
+            converge_ms: 500,
+            ..config
+        })
+        .unwrap();
         let mut control = Client::connect(router.control_address()).unwrap();
-        let homes = vec![Home { sources: any_port().ip()..=any_port().ip(), site: Site(1) }];
+        let homes = vec![Home {
+            sources: any_port().ip()..=any_port().ip(),
+            site: Site(1),
+        }];
         control.set_geography(Geography { homes, detours }).unwrap();
         let vehicle = UdpSocket::bind(any_port()).unwrap();
         // Connected, so that it hears only what comes from the one address.
         vehicle.connect(router.address()).unwrap();
         vehicle.set_read_timeout(Some(TIMEOUT)).unwrap();
-        let mut network = Self { router, control, servers, vehicle };
+        let mut network = Self {
+            router,
+            control,
+            servers,
+            vehicle,
+        };
         network.await_announced(2);
         network
     }
 
     fn await_announced(&mut self, count: usize) {
         let deadline = Instant::now() + TIMEOUT;
-        while self.control.status().unwrap().servers.iter().filter(|server| server.announced).count() != count
+        while self
+            .control
+            .status()
+            .unwrap()
+            .servers
+            .iter()
+            .filter(|server| server.announced)
+            .count()
+            != count
         {
-            assert!(Instant::now() < deadline, "the router never announced {count} servers");
+            assert!(
+                Instant::now() < deadline,
+                "the router never announced {count} servers"
+            );
             thread::sleep(Duration::from_millis(10));
         }
     }
@@ -92,7 +127,13 @@ impl Network {
     }
 
     fn flap(&mut self) {
-        let shift = Shift { share: 1.0, to: Vec::new(), over: Duration::ZERO, hold: None, per_packet: false };
+        let shift = Shift {
+            share: 1.0,
+            to: Vec::new(),
+            over: Duration::ZERO,
+            hold: None,
+            per_packet: false,
+        };
         self.control.shift(shift).unwrap();
     }
 }
@@ -115,9 +156,18 @@ fn routes_leave_a_dead_server_and_find_its_replacement() {
     assert_eq!(network.ask(), "2 heard");
 
     let replacement = Echo::start(1);
-    assert!(network.control.add_server(replacement.server.clone()).is_err(), "the name is still taken");
+    assert!(
+        network
+            .control
+            .add_server(replacement.server.clone())
+            .is_err(),
+        "the name is still taken"
+    );
     network.control.remove_server("1").unwrap();
-    network.control.add_server(replacement.server.clone()).unwrap();
+    network
+        .control
+        .add_server(replacement.server.clone())
+        .unwrap();
     network.await_announced(2);
     assert_eq!(network.ask(), "1 heard");
 }
@@ -125,7 +175,11 @@ fn routes_leave_a_dead_server_and_find_its_replacement() {
 #[test]
 fn a_vehicle_routed_away_from_home_pays_for_the_detour() {
     let round_trip = Duration::from_millis(80);
-    let mut network = Network::start(vec![Detour { home: Site(1), site: Site(2), round_trip }]);
+    let mut network = Network::start(vec![Detour {
+        home: Site(1),
+        site: Site(2),
+        round_trip,
+    }]);
     network.flap();
     let asked = Instant::now();
     assert_eq!(network.ask(), "2 heard");
@@ -137,7 +191,11 @@ fn a_stranger_cannot_make_the_router_send_to_a_vehicle() {
     let mut network = Network::start(Vec::new());
     // A server in the vehicle's site is the only one to learn the router's inner port.
     let spy = UdpSocket::bind(any_port()).unwrap();
-    let server = Server { name: "spy".into(), site: Site(1), address: spy.local_addr().unwrap() };
+    let server = Server {
+        name: "spy".into(),
+        site: Site(1),
+        address: spy.local_addr().unwrap(),
+    };
     network.control.remove_server("1").unwrap();
     network.control.add_server(server).unwrap();
     let mut buffer = [0; 100];
@@ -150,11 +208,16 @@ fn a_stranger_cannot_make_the_router_send_to_a_vehicle() {
         network.vehicle.send(b"").unwrap();
     };
 
-    let header =
-        Header { source: network.router.address(), destination: network.vehicle.local_addr().unwrap() };
+    let header = Header {
+        source: network.router.address(),
+        destination: network.vehicle.local_addr().unwrap(),
+    };
     let stranger = UdpSocket::bind(any_port()).unwrap();
-    stranger.send_to(&[&header.encode(), &b"forged"[..]].concat(), inner_port).unwrap();
-    spy.send_to(&[&header.encode(), &b"honest"[..]].concat(), inner_port).unwrap();
+    stranger
+        .send_to(&[&header.encode(), &b"forged"[..]].concat(), inner_port)
+        .unwrap();
+    spy.send_to(&[&header.encode(), &b"honest"[..]].concat(), inner_port)
+        .unwrap();
     loop {
         let length = network.vehicle.recv(&mut buffer).unwrap();
         assert_ne!(&buffer[..length], b"forged");
@@ -168,10 +231,15 @@ fn a_stranger_cannot_make_the_router_send_to_a_vehicle() {
 fn a_command_of_another_version_is_refused() {
     let router = Router::start(Config::new(any_port(), any_port(), Vec::new())).unwrap();
     let mut stream = TcpStream::connect(router.control_address()).unwrap();
-    stream.write_all(b"{\"version\":2,\"command\":\"status\"}\n").unwrap();
+    stream
+        .write_all(b"{\"version\":2,\"command\":\"status\"}\n")
+        .unwrap();
     let mut answer = String::new();
     stream.read_to_string(&mut answer).unwrap();
-    assert_eq!(answer, "{\"refused\":\"that is not a command of version 1\"}\n");
+    assert_eq!(
+        answer,
+        "{\"refused\":\"that is not a command of version 1\"}\n"
+    );
 }
 
 #[test]
@@ -183,8 +251,12 @@ fn a_taken_port_or_an_open_control_port_is_explained() {
             .contains("set the router's `listen` to a free address")
     );
     assert!(
-        complaint(Config::new(any_port(), "0.0.0.0:0".parse().unwrap(), Vec::new()))
-            .contains("allow_remote_control")
+        complaint(Config::new(
+            any_port(),
+            "0.0.0.0:0".parse().unwrap(),
+            Vec::new()
+        ))
+        .contains("allow_remote_control")
     );
 }
 
@@ -192,14 +264,26 @@ fn a_taken_port_or_an_open_control_port_is_explained() {
 fn a_front_s_vehicles_are_routed_by_their_own_addresses() {
     let mut network = Network::start(Vec::new());
     let source: SocketAddr = "10.0.0.7:4000".parse().unwrap();
-    network.control.pin(&[source.ip()], Some(&Route::Site(Site(2)))).unwrap();
-    let header = Header { source, destination: network.vehicle.local_addr().unwrap() };
+    network
+        .control
+        .pin(&[source.ip()], Some(&Route::Site(Site(2))))
+        .unwrap();
+    let header = Header {
+        source,
+        destination: network.vehicle.local_addr().unwrap(),
+    };
 
-    network.vehicle.send(&[&header.encode(), &b" heard"[..]].concat()).unwrap();
+    network
+        .vehicle
+        .send(&[&header.encode(), &b" heard"[..]].concat())
+        .unwrap();
     let mut buffer = [0; 100];
     let length = network.vehicle.recv(&mut buffer).unwrap();
     assert_eq!(
         proxy::parse(&buffer[..length]),
-        Ok(Message::Relayed { header: header.reversed(), payload: b"2 heard" })
+        Ok(Message::Relayed {
+            header: header.reversed(),
+            payload: b"2 heard"
+        })
     );
 }

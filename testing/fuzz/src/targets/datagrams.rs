@@ -29,18 +29,28 @@ static KEY: LazyLock<Secret> = LazyLock::new(|| key(&GRANT));
 /// It lives on from one input to the next, so an input that breaks it may need its predecessors.
 static GROUP: LazyLock<Mutex<Group>> = LazyLock::new(|| Mutex::new(Group::start().0));
 
-pub const DATAGRAM: Target =
-    Target { name: "datagram", run: |input| _ = Datagram::parse(input), seeds: every_kind_of_datagram };
+pub const DATAGRAM: Target = Target {
+    name: "datagram",
+    run: |input| _ = Datagram::parse(input),
+    seeds: every_kind_of_datagram,
+};
 
 pub const PACKET_BODY: Target = Target {
     name: "packet-body",
     run: |input| {
         let bytes = seal_packet(input);
-        let Ok(Datagram::Packet(packet)) = Datagram::parse(&bytes) else { return };
+        let Ok(Datagram::Packet(packet)) = Datagram::parse(&bytes) else {
+            return;
+        };
         match packet.open(&KEY, &mut [0; _]) {
             Ok(body) => {
                 assert_eq!(body.reports.len(), body.reports.count());
-                assert!(body.extras.map(|extra| 2 + extra.value.len()).sum::<usize>() < input.len());
+                assert!(
+                    body.extras
+                        .map(|extra| 2 + extra.value.len())
+                        .sum::<usize>()
+                        < input.len()
+                );
             }
             Err(error) => assert_ne!(error, wire::Unreadable::Forged),
         }
@@ -52,15 +62,25 @@ pub const ACK_BODY: Target = Target {
     name: "ack-body",
     run: |input| {
         if let Ok(Datagram::Ack(ack)) = Datagram::parse(&seal_ack(&KEY, 0, input)) {
-            let expected = Expected { packet_number: 0, reports: 0, end: Position::default() };
-            assert_ne!(ack.open(&KEY, &expected).err(), Some(wire::Unreadable::Forged));
+            let expected = Expected {
+                packet_number: 0,
+                reports: 0,
+                end: Position::default(),
+            };
+            assert_ne!(
+                ack.open(&KEY, &expected).err(),
+                Some(wire::Unreadable::Forged)
+            );
         }
     },
     seeds: ack_bodies,
 };
 
-pub const DATAGRAM_TO_GROUP: Target =
-    Target { name: "datagram-to-group", run: draws_no_more_than_itself, seeds: every_kind_of_datagram };
+pub const DATAGRAM_TO_GROUP: Target = Target {
+    name: "datagram-to-group",
+    run: draws_no_more_than_itself,
+    seeds: every_kind_of_datagram,
+};
 
 pub const PACKET_TO_GROUP: Target = Target {
     name: "packet-to-group",
@@ -72,9 +92,21 @@ pub const REPLIES_TO_VEHICLE: Target = Target {
     name: "replies-to-vehicle",
     run: answer_a_vehicle,
     seeds: || {
-        let mut scripts: Vec<_> = every_kind_of_datagram().iter().map(|it| join(&[&[RAW], it])).collect();
+        let mut scripts: Vec<_> = every_kind_of_datagram()
+            .iter()
+            .map(|it| join(&[&[RAW], it]))
+            .collect();
         for ack in ack_bodies() {
-            scripts.push(join(&[&[WELCOME], &[], &[ACK], &ack_bodies()[0], &[ACK], &ack, &[HINT], &[]]));
+            scripts.push(join(&[
+                &[WELCOME],
+                &[],
+                &[ACK],
+                &ack_bodies()[0],
+                &[ACK],
+                &ack,
+                &[HINT],
+                &[],
+            ]));
         }
         scripts
     },
@@ -92,9 +124,18 @@ pub const PROXY: Target = Target {
     seeds: || {
         let header = |address: &str| {
             let address = address.parse().unwrap();
-            proxy::Header { source: address, destination: address }.encode().to_vec()
+            proxy::Header {
+                source: address,
+                destination: address,
+            }
+            .encode()
+            .to_vec()
         };
-        vec![header("127.0.0.1:1"), header("[::1]:1"), proxy::PROBE.into()]
+        vec![
+            header("127.0.0.1:1"),
+            header("[::1]:1"),
+            proxy::PROBE.into(),
+        ]
     },
 };
 
@@ -111,7 +152,11 @@ const HINT: u8 = 3;
 /// The input is pairs of an action and its bytes. The action's high bits are a wait.
 fn answer_a_vehicle(input: &[u8]) {
     static RESPONDER: LazyLock<Responder> = LazyLock::new(|| {
-        Responder::new(&FOUNDING.secret, &FOUNDING.directory.seeds, FOUNDING.directory.root)
+        Responder::new(
+            &FOUNDING.secret,
+            &FOUNDING.directory.seeds,
+            FOUNDING.directory.root,
+        )
     });
     let mut vehicle = Vehicle::new(FOUNDING.vehicle.clone(), MemoryOutbox::new(usize::MAX));
     let (mut now, mut rng, mut buffer) = (Duration::ZERO, rng(), [0; _]);
@@ -122,10 +167,16 @@ fn answer_a_vehicle(input: &[u8]) {
         now += Duration::from_millis(u64::from(action >> 2).pow(4));
         vehicle.push(b"north").unwrap();
         while let Some(transmit) = vehicle.poll_transmit(now, &mut rng, &mut buffer) {
-            match (Datagram::parse(&buffer[..transmit.len]).unwrap(), transmit.sent) {
+            match (
+                Datagram::parse(&buffer[..transmit.len]).unwrap(),
+                transmit.sent,
+            ) {
                 (Datagram::Hello(sent), _) => hello = Some(sent),
                 (Datagram::Packet(sent), Sent::Packet { header, .. }) => {
-                    (last, echo) = ((vehicle.ack_key(&header).unwrap(), header.packet_number), sent.tag);
+                    (last, echo) = (
+                        (vehicle.ack_key(&header).unwrap(), header.packet_number),
+                        sent.tag,
+                    );
                 }
                 (other, _) => panic!("a vehicle sent {other:?}"),
             }
@@ -142,7 +193,11 @@ fn answer_a_vehicle(input: &[u8]) {
                         reason: wire::BusyReason::Unavailable,
                     },
                 };
-                RESPONDER.greet(&hello, Secret::random(&mut rng)).unwrap().welcome(&welcome).to_vec()
+                RESPONDER
+                    .greet(&hello, Secret::random(&mut rng))
+                    .unwrap()
+                    .welcome(&welcome)
+                    .to_vec()
             }
             ACK => seal_ack(&last.0, last.1, bytes),
             _ => Reply::expired(echo, FOUNDING.vehicle.handshake_key.id()).to_vec(),
@@ -158,7 +213,11 @@ fn every_kind_of_datagram() -> Vec<Vec<u8>> {
         Reply::cookie(echo, Cookie::default()),
         Reply::new_key(echo, key),
     ];
-    Group::transcript().datagrams.into_iter().chain(unsealed.map(|reply| reply.to_vec())).collect()
+    Group::transcript()
+        .datagrams
+        .into_iter()
+        .chain(unsealed.map(|reply| reply.to_vec()))
+        .collect()
 }
 
 fn packet_bodies() -> Vec<Vec<u8>> {
@@ -170,8 +229,14 @@ fn ack_bodies() -> Vec<Vec<u8>> {
     let saved = |at: Position| [&[1], &at.next.to_be_bytes()[3..], &at.hash, &[0]].concat();
     let positions = [Position::default(), Position::default().after(b"north")].map(saved);
     let with_extras = &[6, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0xc1, 2, 7, 7, 0x80, 0];
-    let others: [&[u8]; 6] =
-        [with_extras, &[2], &[3, 1, 244, 0], &[4], &[5], &[6, 0, 17, 0, 0, 0, 1, 0, 0, 1, 0]];
+    let others: [&[u8]; 6] = [
+        with_extras,
+        &[2],
+        &[3, 1, 244, 0],
+        &[4],
+        &[5],
+        &[6, 0, 17, 0, 0, 0, 1, 0, 0, 1, 0],
+    ];
     positions.into_iter().chain(others.map(Vec::from)).collect()
 }
 
@@ -185,13 +250,25 @@ fn seal_packet(input: &[u8]) -> Vec<u8> {
 }
 
 fn seal_ack(key: &Secret, packet_number: u16, body: &[u8]) -> Vec<u8> {
-    seal(key, 1, &[&[0x32][..], &packet_number.to_be_bytes(), &[0; wire::AckNonce::BYTES]].concat(), body)
+    seal(
+        key,
+        1,
+        &[
+            &[0x32][..],
+            &packet_number.to_be_bytes(),
+            &[0; wire::AckNonce::BYTES],
+        ]
+        .concat(),
+        body,
+    )
 }
 
 fn seal(key: &Secret, direction: u8, header: &[u8], body: &[u8]) -> Vec<u8> {
     let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.expose()).unwrap());
     let nonce = Nonce::assume_unique_for_key([direction, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
     let mut sealed = body.to_vec();
-    cipher.seal_in_place_append_tag(nonce, Aad::from(header), &mut sealed).unwrap();
+    cipher
+        .seal_in_place_append_tag(nonce, Aad::from(header), &mut sealed)
+        .unwrap();
     [header, &sealed].concat()
 }

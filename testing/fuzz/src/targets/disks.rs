@@ -26,17 +26,33 @@ pub const COPY_REQUEST: Target = Target {
     run: |input| {
         static SOURCE: LazyLock<Mutex<(Storage, TempDir)>> = LazyLock::new(|| {
             let (folder, data_dir) = data_dir();
-            write_in(&folder, "shards/0/checkpoint", &seal(&postcard(&checkpoint())));
-            write_in(&folder, &format!("shards/0/{}", segments::file_name(segments::PIECE)), &segments::VALID);
+            write_in(
+                &folder,
+                "shards/0/checkpoint",
+                &seal(&postcard(&checkpoint())),
+            );
+            write_in(
+                &folder,
+                &format!("shards/0/{}", segments::file_name(segments::PIECE)),
+                &segments::VALID,
+            );
             let storage = open(&data_dir, no_peers()).unwrap().0;
             storage.submit(show_manifest());
             Mutex::new((storage, folder))
         });
-        SOURCE.lock().unwrap().0.copy_source().serve(Script::of(split(input).flat_map(message)));
+        SOURCE
+            .lock()
+            .unwrap()
+            .0
+            .copy_source()
+            .serve(Script::of(split(input).flat_map(message)));
     },
     seeds: || {
         let range = postcard(&(1u8, SHARD, segments::PIECE, 200u64, 100u32));
-        vec![join(&[&postcard(&(0u8, LogId::Shard(SHARD), 0u64))]), join(&[&range])]
+        vec![
+            join(&[&postcard(&(0u8, LogId::Shard(SHARD), 0u64))]),
+            join(&[&range]),
+        ]
     },
 };
 
@@ -47,25 +63,42 @@ pub const COPY_REPLY: Target = Target {
         let mut pieces = split(input);
         let fetch = Script::of(pieces.next().map(message).unwrap_or_default());
         let scripts = Mutex::new(vec![fetch]);
-        let dial: Dial =
-            Arc::new(move |_, _| Ok(Box::new(scripts.lock().unwrap().pop().ok_or(ErrorKind::NotFound)?)));
+        let dial: Dial = Arc::new(move |_, _| {
+            Ok(Box::new(
+                scripts.lock().unwrap().pop().ok_or(ErrorKind::NotFound)?,
+            ))
+        });
         let (_folder, data_dir) = data_dir();
         let (storage, events) = open(&data_dir, dial).unwrap();
-        storage.submit(Job::Fetch { log: LogId::Shard(SHARD), from: ServerId(2), after: 0 });
+        storage.submit(Job::Fetch {
+            log: LogId::Shard(SHARD),
+            from: ServerId(2),
+            after: 0,
+        });
         assert!(
             matches!(events.recv(), Ok(Event::Done(Done::Fetched { .. }))),
             "a peer took us out of service"
         );
         storage.set_directory(Arc::new(FOUNDING.directory.clone()));
         storage.submit(show_manifest());
-        let read =
-            HistoryRead { shard: SHARD, lookup: lookup(), silent: Vec::new(), time_left: Duration::MAX };
+        let read = HistoryRead {
+            shard: SHARD,
+            lookup: lookup(),
+            silent: Vec::new(),
+            time_left: Duration::MAX,
+        };
         storage.submit(Job::Read { id: 1, read });
         loop {
             match events.recv() {
-                Ok(Event::Done(Done::Send { to, message: ReadMessage::Request { call, .. } })) => {
+                Ok(Event::Done(Done::Send {
+                    to,
+                    message: ReadMessage::Request { call, .. },
+                })) => {
                     let reply = pieces.next().and_then(|it| postcard::from_bytes(it).ok());
-                    let message = ReadMessage::Reply { call, reply: reply.unwrap_or(ReadReply::Nothing) };
+                    let message = ReadMessage::Reply {
+                        call,
+                        reply: reply.unwrap_or(ReadReply::Nothing),
+                    };
                     storage.submit(Job::Receive { from: to, message });
                 }
                 Ok(Event::Done(Done::Read { .. })) => break,
@@ -75,12 +108,28 @@ pub const COPY_REPLY: Target = Target {
     },
     seeds: || {
         let path = scratch();
-        write_in(&path, &segments::file_name(segments::PIECE), &segments::VALID);
-        let description = Folder::open(path.path(), SHARD, Box::new(drop)).unwrap().list()[0].1;
-        let pieces = postcard(&ReadReply::Pieces(vec![(segments::PIECE.piece, description)]));
-        let range = postcard(&ReadReply::Range(description, segments::VALID.to_vec().into()));
+        write_in(
+            &path,
+            &segments::file_name(segments::PIECE),
+            &segments::VALID,
+        );
+        let description = Folder::open(path.path(), SHARD, Box::new(drop))
+            .unwrap()
+            .list()[0]
+            .1;
+        let pieces = postcard(&ReadReply::Pieces(vec![(
+            segments::PIECE.piece,
+            description,
+        )]));
+        let range = postcard(&ReadReply::Range(
+            description,
+            segments::VALID.to_vec().into(),
+        ));
         let fetched = postcard(&(0u8, checkpoint()));
-        vec![join(&[&fetched, &pieces, &pieces, &pieces, &pieces, &range]), join(&[&[2], &[3]])]
+        vec![
+            join(&[&fetched, &pieces, &pieces, &pieces, &pieces, &range]),
+            join(&[&[2], &[3]]),
+        ]
     },
 };
 
@@ -94,7 +143,11 @@ pub const SEALED_FILES: Target = Target {
         open(&data_dir, no_peers()).ok();
     },
     seeds: || {
-        vec![postcard(&(&FOUNDING.directory, 0u8)), postcard(&checkpoint()), seal(&postcard(&checkpoint()))]
+        vec![
+            postcard(&(&FOUNDING.directory, 0u8)),
+            postcard(&checkpoint()),
+            seal(&postcard(&checkpoint())),
+        ]
     },
 };
 
@@ -137,7 +190,10 @@ pub const OUTBOX: Target = Target {
         if let Ok(mut outbox) = DiskOutbox::open(folder.path(), &FOUNDING.vehicle.certificate, 99) {
             outbox.discard_holes().unwrap();
             if outbox.push(b"north").is_ok() {
-                assert_eq!(outbox.with_report(outbox.len() - 1, |report| report == b"north"), Some(true));
+                assert_eq!(
+                    outbox.with_report(outbox.len() - 1, |report| report == b"north"),
+                    Some(true)
+                );
             }
         }
     },
@@ -145,13 +201,20 @@ pub const OUTBOX: Target = Target {
         let folder = scratch();
         let mut outbox = DiskOutbox::open(folder.path(), &FOUNDING.vehicle.certificate, 9).unwrap();
         outbox.number_from(wire::Position::default()).unwrap();
-        outbox.save_handshake_key(FOUNDING.vehicle.handshake_key).unwrap();
+        outbox
+            .save_handshake_key(FOUNDING.vehicle.handshake_key)
+            .unwrap();
         outbox.push(b"north").unwrap();
-        outbox.release(1, wire::Position::default().after(b"north")).unwrap();
+        outbox
+            .release(1, wire::Position::default().after(b"north"))
+            .unwrap();
         outbox.push(b"east").unwrap();
         drop(outbox);
         let file = fs::read(folder.path().join("reports")).unwrap();
-        vec![join(&Vec::from_iter(file.chunks(OUTBOX_SECTOR_BYTES).map(|sector| &sector[..640])))]
+        vec![join(&Vec::from_iter(
+            file.chunks(OUTBOX_SECTOR_BYTES)
+                .map(|sector| &sector[..640]),
+        ))]
     },
 };
 
@@ -177,19 +240,34 @@ fn no_peers() -> Dial {
 
 /// A shard's, with one cut under it.
 fn checkpoint() -> Checkpoint {
-    Group::transcript().checkpoints.into_iter().find(|checkpoint| checkpoint.cuts == 1).unwrap()
+    Group::transcript()
+        .checkpoints
+        .into_iter()
+        .find(|checkpoint| checkpoint.cuts == 1)
+        .unwrap()
 }
 
 /// It lists the segment of [`segments::PIECE`].
 fn show_manifest() -> Job {
     let mut manifest = Manifest::default();
     manifest.flush(Milestone { term: 1, index: 1 });
-    Job::Manifest { shard: SHARD, manifest: Arc::new(manifest) }
+    Job::Manifest {
+        shard: SHARD,
+        manifest: Arc::new(manifest),
+    }
 }
 
 fn lookup() -> Lookup {
-    let kept = Kept { cuts: 0..1, since: Default::default() };
-    Lookup::Session { session: SESSION, seqs: 0..2, kept, most_bytes: 100 }
+    let kept = Kept {
+        cuts: 0..1,
+        since: Default::default(),
+    };
+    Lookup::Session {
+        session: SESSION,
+        seqs: 0..2,
+        kept,
+        most_bytes: 100,
+    }
 }
 
 fn postcard(value: &impl Serialize) -> Vec<u8> {

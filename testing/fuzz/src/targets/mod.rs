@@ -61,13 +61,18 @@ fn write_in(folder: &TempDir, name: &str, bytes: &[u8]) -> PathBuf {
 
 /// A transcript has thousands of near copies. One of each length covers its kinds.
 fn one_of_each_length(inputs: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<Vec<u8>> {
-    let by_length = inputs.into_iter().map(|input| (input.as_ref().len(), input.as_ref().to_vec()));
+    let by_length = inputs
+        .into_iter()
+        .map(|input| (input.as_ref().len(), input.as_ref().to_vec()));
     BTreeMap::from_iter(by_length).into_values().collect()
 }
 
 /// Several pieces as one input, each after its length.
 fn join(pieces: &[&[u8]]) -> Vec<u8> {
-    pieces.iter().flat_map(|piece| [&(piece.len() as u16).to_le_bytes(), *piece].concat()).collect()
+    pieces
+        .iter()
+        .flat_map(|piece| [&(piece.len() as u16).to_le_bytes(), *piece].concat())
+        .collect()
 }
 
 fn split(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {

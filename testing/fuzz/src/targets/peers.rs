@@ -17,15 +17,31 @@ pub const MESH_FRAMING: Target = Target {
     name: "mesh-framing",
     // How the stream is cut into reads makes no difference.
     run: |input| {
-        let Some((&piece_bytes, stream)) = input.split_first() else { return };
+        let Some((&piece_bytes, stream)) = input.split_first() else {
+            return;
+        };
         let read = |piece_bytes| {
             let (mut deframer, mut frames) = (framing::Deframer::default(), Vec::new());
-            let mut push = |piece| deframer.push(piece, &mut |frame| frames.push(frame)).is_ok();
+            let mut push = |piece| {
+                deframer
+                    .push(piece, &mut |frame| frames.push(frame))
+                    .is_ok()
+            };
             (stream.chunks(piece_bytes).all(&mut push), frames)
         };
         assert_eq!(read(usize::from(piece_bytes) + 1), read(usize::MAX));
     },
-    seeds: || vec![[&[2][..], &framing::prefix(b"frame"), b"frame", &framing::prefix(b"")].concat()],
+    seeds: || {
+        vec![
+            [
+                &[2][..],
+                &framing::prefix(b"frame"),
+                b"frame",
+                &framing::prefix(b""),
+            ]
+            .concat(),
+        ]
+    },
 };
 
 pub const FRAME: Target = Target {
@@ -39,8 +55,12 @@ pub const FRAME: Target = Target {
         // Version, an empty header, and a section with a directory: a group that agrees never sends one.
         let message = postcard::to_stdvec(&(5u8, &crate::group::FOUNDING.directory, 0u8)).unwrap();
         let version = Group::transcript().frames[0][0];
-        let directory =
-            [&[version, 0, 0, 0, 0, 1][..], &(message.len() as u32).to_le_bytes(), &message].concat();
+        let directory = [
+            &[version, 0, 0, 0, 0, 1][..],
+            &(message.len() as u32).to_le_bytes(),
+            &message,
+        ]
+        .concat();
         assert!(!Group::start().0.refuses(directory::ServerId(1), &directory));
         one_of_each_length(Group::transcript().frames.into_iter().chain([directory]))
     },
@@ -60,12 +80,16 @@ pub const FORWARDED: Target = Target {
 pub const REPLICATION: Target = Target {
     name: "replication",
     run: |input| {
-        let Ok(message) = Message::decode(Bytes::copy_from_slice(input)) else { return };
+        let Ok(message) = Message::decode(Bytes::copy_from_slice(input)) else {
+            return;
+        };
         let mut again = Vec::new();
         message.encode(&mut again);
         assert_eq!(Message::decode(again.into()), Ok(message));
     },
-    seeds: || one_of_each_length(tails_of_frames().filter(|tail| Message::decode(tail.clone()).is_ok())),
+    seeds: || {
+        one_of_each_length(tails_of_frames().filter(|tail| Message::decode(tail.clone()).is_ok()))
+    },
 };
 
 pub const LOG_ENTRY: Target = Target {
@@ -83,11 +107,20 @@ pub const CHECKPOINT: Target = Target {
         server::fuzzing::read_shard_state(Bytes::copy_from_slice(input));
         postcard::from_bytes::<Directory>(input).ok();
     },
-    seeds: || one_of_each_length(Group::transcript().checkpoints.into_iter().map(|it| it.state)),
+    seeds: || {
+        one_of_each_length(
+            Group::transcript()
+                .checkpoints
+                .into_iter()
+                .map(|it| it.state),
+        )
+    },
 };
 
 /// Whatever ends a frame is among these, so seeds can be picked out without knowing its layout.
 fn tails_of_frames() -> impl Iterator<Item = Bytes> {
-    let frames = one_of_each_length(Group::transcript().frames).into_iter().map(Bytes::from);
+    let frames = one_of_each_length(Group::transcript().frames)
+        .into_iter()
+        .map(Bytes::from);
     frames.flat_map(|frame| (0..frame.len()).map(move |start| frame.slice(start..)))
 }

@@ -10,8 +10,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Target, scratch, write_in};
 use crate::group::{SESSION, SHARD};
 
-pub const PIECE: PieceId =
-    PieceId { segment: SegmentId { first: 0, last: 0, term: 1 }, piece: Piece::PARTS[0] };
+pub const PIECE: PieceId = PieceId {
+    segment: SegmentId {
+        first: 0,
+        last: 0,
+        term: 1,
+    },
+    piece: Piece::PARTS[0],
+};
 const REPORTS: u64 = 3;
 const HEADER_FIELDS: std::ops::Range<usize> = 8..152;
 
@@ -23,7 +29,13 @@ pub static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
 });
 
 fn report(seq: u64) -> Report<&'static [u8]> {
-    Report { session: SESSION, seq, position_ms: seq, received_ms: seq, payload: b"north" }
+    Report {
+        session: SESSION,
+        seq,
+        position_ms: seq,
+        received_ms: seq,
+        payload: b"north",
+    }
 }
 
 pub const DAMAGED_SEGMENT: Target = Target {
@@ -31,7 +43,11 @@ pub const DAMAGED_SEGMENT: Target = Target {
     // Damage gives an error or the right answer, and a scrub finds any that there is.
     run: |input| {
         let (reports, is_sound) = read(input);
-        assert!(reports.iter().all(|(seq, payload)| payload == report(*seq).payload));
+        assert!(
+            reports
+                .iter()
+                .all(|(seq, payload)| payload == report(*seq).payload)
+        );
         assert_eq!(is_sound, input == *VALID);
     },
     seeds: || vec![VALID.clone()],
@@ -46,7 +62,10 @@ pub const SEGMENT_INDEX: Target = Target {
     },
     seeds: || {
         let mut mended = VALID.clone();
-        assert!(mend_checksums(&mut mended).is_some() && mended == *VALID, "the format has changed");
+        assert!(
+            mend_checksums(&mut mended).is_some() && mended == *VALID,
+            "the format has changed"
+        );
         vec![mended]
     },
 };
@@ -55,8 +74,13 @@ pub const SEGMENT_INDEX: Target = Target {
 fn read(file: &[u8]) -> (Vec<(u64, Vec<u8>)>, bool) {
     let (path, mut reports) = (scratch(), Vec::new());
     write_in(&path, &segments::file_name(PIECE), file);
-    let Ok(folder) = Folder::open(path.path(), SHARD, Box::new(drop)) else { return (reports, false) };
-    if let Ok(part) = folder.source(PIECE).and_then(|source| Part::open(source, SHARD, PIECE)) {
+    let Ok(folder) = Folder::open(path.path(), SHARD, Box::new(drop)) else {
+        return (reports, false);
+    };
+    if let Ok(part) = folder
+        .source(PIECE)
+        .and_then(|source| Part::open(source, SHARD, PIECE))
+    {
         part.whereabouts((SESSION, 1)).ok();
         let visited = interleave(&[part], FIRST_KEY, |report| {
             reports.push((report.seq, report.payload.to_vec()));
@@ -64,7 +88,13 @@ fn read(file: &[u8]) -> (Vec<(u64, Vec<u8>)>, bool) {
         });
         visited.ok();
     }
-    (reports, folder.checked(PIECE).and_then(|piece| piece.verify(&mut |_| Ok(()))).is_ok())
+    (
+        reports,
+        folder
+            .checked(PIECE)
+            .and_then(|piece| piece.verify(&mut |_| Ok(())))
+            .is_ok(),
+    )
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -74,22 +104,30 @@ type Key = (u64, u64);
 /// Makes the header's and the indexes' checksums true. Pages keep theirs: what is inside one is for
 /// the `parquet` crate to read, and it is only ever shown pages that we wrote.
 fn mend_checksums(file: &mut [u8]) -> Option<()> {
-    let header = Extent(HEADER_FIELDS.start as u64, HEADER_FIELDS.len() as u32, [0; 8]);
-    rewrite(file, header, |file, (_, _, root, _, sessions): &mut (u16, PieceId, Extent, Extent, Extent)| {
-        *sessions = rewrite(file, *sessions, |file, blocks: &mut Vec<(u64, Extent)>| {
-            for (_, block) in blocks {
-                *block = rewrite(file, *block, |_, (): &mut ()| Some(()))?;
-            }
+    let header = Extent(
+        HEADER_FIELDS.start as u64,
+        HEADER_FIELDS.len() as u32,
+        [0; 8],
+    );
+    rewrite(
+        file,
+        header,
+        |file, (_, _, root, _, sessions): &mut (u16, PieceId, Extent, Extent, Extent)| {
+            *sessions = rewrite(file, *sessions, |file, blocks: &mut Vec<(u64, Extent)>| {
+                for (_, block) in blocks {
+                    *block = rewrite(file, *block, |_, (): &mut ()| Some(()))?;
+                }
+                Some(())
+            })?;
+            *root = rewrite(file, *root, |file, row_groups: &mut Vec<(Key, Extent)>| {
+                for (_, index) in row_groups {
+                    *index = rewrite(file, *index, |_, (): &mut ()| Some(()))?;
+                }
+                Some(())
+            })?;
             Some(())
-        })?;
-        *root = rewrite(file, *root, |file, row_groups: &mut Vec<(Key, Extent)>| {
-            for (_, index) in row_groups {
-                *index = rewrite(file, *index, |_, (): &mut ()| Some(()))?;
-            }
-            Some(())
-        })?;
-        Some(())
-    })?;
+        },
+    )?;
     let checksum = xxh3_64(&file[..HEADER_FIELDS.end]).to_le_bytes();
     *file[HEADER_FIELDS.end..].first_chunk_mut()? = checksum;
     Some(())

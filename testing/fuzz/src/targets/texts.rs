@@ -33,7 +33,12 @@ pub const ROUTER_CONTROL: Target = Target {
             r#"{"remove_server":"a"}"#.into(),
             r#""status""#.into(),
         ];
-        vec![commands.map(|command| format!("{{\"version\":1,\"command\":{command}}}\n")).concat().into()]
+        vec![
+            commands
+                .map(|command| format!("{{\"version\":1,\"command\":{command}}}\n"))
+                .concat()
+                .into(),
+        ]
     },
 };
 
@@ -49,9 +54,12 @@ pub const CONFIG: Target = Target {
     seeds: || {
         let folder = scratch();
         let plan = Plan::load(&write_in(&folder, "plan.toml", PLAN)).unwrap();
-        let paths = Authority::found(folder.path().join("group"), &plan).unwrap().paths().clone();
-        let configs =
-            [paths.server_config(ServerId(1)), paths.router_config()].map(|it| fs::read(it).unwrap());
+        let paths = Authority::found(folder.path().join("group"), &plan)
+            .unwrap()
+            .paths()
+            .clone();
+        let configs = [paths.server_config(ServerId(1)), paths.router_config()]
+            .map(|it| fs::read(it).unwrap());
         configs.into_iter().chain([PLAN.into()]).collect()
     },
 };
@@ -70,8 +78,12 @@ pub const JSON: Target = Target {
         let layout = &directory["layout"];
         let new_server =
             serde_json::json!({ "member": layout["members"]["1"], "site": layout["sites"]["1"] });
-        let values =
-            [&serde_json::json!(FOUNDING.vehicle), &directory, &directory["seeds"]["handshake"], &new_server];
+        let values = [
+            &serde_json::json!(FOUNDING.vehicle),
+            &directory,
+            &directory["seeds"]["handshake"],
+            &new_server,
+        ];
         values.map(|value| value.to_string().into()).into()
     },
 };
@@ -80,9 +92,13 @@ pub const WORKLOAD: Target = Target {
     name: "workload",
     run: |input| _ = str::from_utf8(input).map(Workload::parse),
     seeds: || {
-        let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")).unwrap();
+        let files =
+            fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads")).unwrap();
         let files = files.map(|file| file.unwrap().path());
-        let files = files.filter(|file| file.extension().is_some_and(|extension| extension == "toml"));
+        let files = files.filter(|file| {
+            file.extension()
+                .is_some_and(|extension| extension == "toml")
+        });
         files.map(|file| fs::read(file).unwrap()).collect()
     },
 };
@@ -95,7 +111,9 @@ pub const RECORD: Target = Target {
     // The input is a file of notes, and a stream.
     run: |input| {
         let mut pieces = split(input);
-        let (Some(notes), Some(stream)) = (pieces.next(), pieces.next()) else { return };
+        let (Some(notes), Some(stream)) = (pieces.next(), pieces.next()) else {
+            return;
+        };
         let (folder, mut stream) = (scratch(), stream.to_vec());
         mend_chunks(&mut stream);
         write_in(&folder, WORKLOAD_FILE, SMOKE.as_bytes());
@@ -105,15 +123,28 @@ pub const RECORD: Target = Target {
     },
     seeds: || {
         let folder = scratch();
-        let mut writer = Writer::create(folder.path(), "a", &Workload::parse(SMOKE).unwrap()).unwrap();
+        let mut writer =
+            Writer::create(folder.path(), "a", &Workload::parse(SMOKE).unwrap()).unwrap();
         let at = Time::default();
         writer.note(Note::Began { at });
-        for seen in [Seen::Enrolled(SESSION), Seen::Due { lag_us: 1 }, Seen::Welcomed] {
+        for seen in [
+            Seen::Enrolled(SESSION),
+            Seen::Due { lag_us: 1 },
+            Seen::Welcomed,
+        ] {
             writer.vehicle(at, 0, &seen);
         }
-        writer.attack(at, 0, &Attack::Sent { kind: AttackKind::Replay, bytes: 48 });
+        writer.attack(
+            at,
+            0,
+            &Attack::Sent {
+                kind: AttackKind::Replay,
+                bytes: 48,
+            },
+        );
         writer.finish().unwrap();
-        let [notes, stream] = ["a.notes", "a.stream"].map(|name| fs::read(folder.path().join(name)).unwrap());
+        let [notes, stream] =
+            ["a.notes", "a.stream"].map(|name| fs::read(folder.path().join(name)).unwrap());
         let mut mended = stream.clone();
         mend_chunks(&mut mended);
         assert_eq!(mended, stream, "the format has changed");
@@ -125,7 +156,8 @@ fn mend_chunks(stream: &mut [u8]) -> Option<()> {
     let mut rest = stream.get_mut(STREAM_HEADER_BYTES..)?;
     loop {
         let (header, after) = rest.split_first_chunk_mut::<CHUNK_HEADER_BYTES>()?;
-        let [lane, length] = [0, 4].map(|at| u32::from_le_bytes(*header[at..].first_chunk().unwrap()));
+        let [lane, length] =
+            [0, 4].map(|at| u32::from_le_bytes(*header[at..].first_chunk().unwrap()));
         let items;
         (items, rest) = after.split_at_mut_checked(length as usize)?;
         header[8..].copy_from_slice(&xxh3_64_with_seed(items, lane.into()).to_le_bytes());

@@ -45,12 +45,18 @@ pub fn judge(dirs: &[impl AsRef<Path>]) -> Result<Verdict, Unreadable> {
 
 fn examine(record: &Record, scene: &Scene, part: u32) -> Result<(Evidence, Tally), Unreadable> {
     let (mut evidence, mut tally) = (Evidence::default(), Tally::default());
-    for seen in record.read(Lane::of_vehicle(part))?.chunk_by(|a, b| a.subject == b.subject) {
+    for seen in record
+        .read(Lane::of_vehicle(part))?
+        .chunk_by(|a, b| a.subject == b.subject)
+    {
         let story = Story::new(scene, seen)?;
         evidence.vehicle(scene, &story);
         tally.vehicle(scene, &story);
     }
-    for attacks in record.read(Lane::of_attacker(part))?.chunk_by(|a, b| a.subject == b.subject) {
+    for attacks in record
+        .read(Lane::of_attacker(part))?
+        .chunk_by(|a, b| a.subject == b.subject)
+    {
         evidence.attacker(scene, attacks);
         tally.attacker(attacks);
     }

@@ -47,7 +47,9 @@ pub(crate) struct DiskCopy {
 
 impl<'a> Scene<'a> {
     pub(crate) fn new(record: &'a Record) -> Result<Self, Unreadable> {
-        let Record { workload, notes, .. } = record;
+        let Record {
+            workload, notes, ..
+        } = record;
         let (mut began, mut drained) = (Vec::new(), Vec::new());
         let (mut changes, mut rekeys, mut surveys) = (Vec::new(), Vec::new(), Vec::new());
         for note in notes {
@@ -56,14 +58,24 @@ impl<'a> Scene<'a> {
                 Note::Drained { at } => drained.push(at),
                 Note::Changed { at, run, .. } => changes.push((run, at)),
                 Note::Rekeyed { issued, succeeded } => rekeys.push(issued..succeeded),
-                Note::Survey { survey, at, ref unread } => surveys.push(Survey { id: survey, at, unread }),
+                Note::Survey {
+                    survey,
+                    at,
+                    ref unread,
+                } => surveys.push(Survey {
+                    id: survey,
+                    at,
+                    unread,
+                }),
                 _ => {}
             }
         }
         let (Some(&zero), Some(&last_zero), Some(&drained)) =
             (began.iter().min(), began.iter().max(), drained.iter().max())
         else {
-            return Err(Unreadable::Inconsistent("does not say when the run began and ended".to_owned()));
+            return Err(Unreadable::Inconsistent(
+                "does not say when the run began and ended".to_owned(),
+            ));
         };
 
         // On separate machines each disk is read where it lies, and each reading notes the same survey.
@@ -74,8 +86,11 @@ impl<'a> Scene<'a> {
         let planned = |run: usize| zero + timeline.runs[run].at..zero + timeline.last_change(run);
         let mut spans: Vec<_> = (0..timeline.runs.len()).map(planned).collect();
         for (run, at) in changes {
-            let unknown =
-                || Unreadable::Inconsistent(format!("notes run {run}, which the workload does not have"));
+            let unknown = || {
+                Unreadable::Inconsistent(format!(
+                    "notes run {run}, which the workload does not have"
+                ))
+            };
             let span = spans.get_mut(run).ok_or_else(unknown)?;
             span.end = span.end.max(at);
         }
@@ -84,7 +99,12 @@ impl<'a> Scene<'a> {
         let mut copies: Vec<_> = held
             .map(|item| {
                 let (server, session, position) = item.what;
-                DiskCopy { survey: item.subject, server, position, session }
+                DiskCopy {
+                    survey: item.subject,
+                    server,
+                    position,
+                    session,
+                }
             })
             .collect();
         copies.par_sort_unstable_by_key(|copy| (copy.session, copy.survey, copy.server));
@@ -108,12 +128,16 @@ impl<'a> Scene<'a> {
 
     pub(crate) fn is_disturbed(&self, at: Time) -> bool {
         let next = self.disturbed.partition_point(|span| span.end <= at);
-        self.disturbed.get(next).is_some_and(|span| span.start <= at)
+        self.disturbed
+            .get(next)
+            .is_some_and(|span| span.start <= at)
     }
 
     pub(crate) fn copies_of(&self, session: SessionId) -> impl Iterator<Item = &DiskCopy> {
         let first = self.copies.partition_point(|copy| copy.session < session);
-        self.copies[first..].iter().take_while(move |copy| copy.session == session)
+        self.copies[first..]
+            .iter()
+            .take_while(move |copy| copy.session == session)
     }
 
     /// Seconds from time 0; negative before it.

@@ -38,7 +38,11 @@ pub(crate) struct Answer<'a> {
 impl Answer<'_> {
     /// Present if the shard said how far the session has got.
     pub(crate) fn position(&self) -> Option<Position> {
-        if let Outcome::Saved { position, .. } = self.ack.outcome { Some(position) } else { None }
+        if let Outcome::Saved { position, .. } = self.ack.outcome {
+            Some(position)
+        } else {
+            None
+        }
     }
 
     pub(crate) fn took_key(&self) -> bool {
@@ -64,17 +68,35 @@ impl<'a> Story<'a> {
                     }
                 }
                 Seen::Reply(datagram, Reply::Ack(ack)) => {
-                    answers.push(Answer { at, datagram, ack, packet: None, replayed: None });
+                    answers.push(Answer {
+                        at,
+                        datagram,
+                        ack,
+                        packet: None,
+                        replayed: None,
+                    });
                 }
-                Seen::ReplayAnswered { replayed, datagram, ack } => {
-                    answers.push(Answer { at, datagram, ack, packet: None, replayed: Some(*replayed) });
+                Seen::ReplayAnswered {
+                    replayed,
+                    datagram,
+                    ack,
+                } => {
+                    answers.push(Answer {
+                        at,
+                        datagram,
+                        ack,
+                        packet: None,
+                        replayed: Some(*replayed),
+                    });
                 }
                 _ => {}
             }
         }
         let (&[session], true) = (&sessions[..], vehicle < scene.workload.vehicle_count()) else {
             let times = sessions.len();
-            return Err(Unreadable::Inconsistent(format!("enrols vehicle {vehicle} {times} times")));
+            return Err(Unreadable::Inconsistent(format!(
+                "enrols vehicle {vehicle} {times} times"
+            )));
         };
 
         packets.sort_by_key(|(_, packet)| (packet.key, packet.number));
@@ -82,14 +104,23 @@ impl<'a> Story<'a> {
         for answer in &mut answers {
             let named = (answer.ack.key, answer.ack.packet);
             let first = packets.partition_point(|(_, packet)| (packet.key, packet.number) < named);
-            answer.packet =
-                packets.get(first).copied().filter(|(_, packet)| (packet.key, packet.number) == named);
-            acknowledged.raise(answer.at, answer.position().map_or(0, |position| position.next));
+            answer.packet = packets
+                .get(first)
+                .copied()
+                .filter(|(_, packet)| (packet.key, packet.number) == named);
+            acknowledged.raise(
+                answer.at,
+                answer.position().map_or(0, |position| position.next),
+            );
         }
 
         // In a group that outlives the run, the ack that opens a session says what earlier runs left in it.
-        let mut before_any_report = answers.iter().take_while(|answer| sent.before(answer.at) == 0);
-        let opening = before_any_report.find_map(Answer::position).filter(|_| !scene.founded);
+        let mut before_any_report = answers
+            .iter()
+            .take_while(|answer| sent.before(answer.at) == 0);
+        let opening = before_any_report
+            .find_map(Answer::position)
+            .filter(|_| !scene.founded);
         let mut positions = vec![opening.unwrap_or_default()];
         let (mut buffer, mut payload_bytes) = ([0; _], 0);
         for counter in 0..due {
@@ -97,7 +128,16 @@ impl<'a> Story<'a> {
             payload_bytes += report.len() as u64;
             positions.push(positions[counter as usize].after(report));
         }
-        Ok(Self { vehicle, session, seen, answers, sent, acknowledged, payload_bytes, positions })
+        Ok(Self {
+            vehicle,
+            session,
+            seen,
+            answers,
+            sent,
+            acknowledged,
+            payload_bytes,
+            positions,
+        })
     }
 
     /// The sequence number of this run's first report.
@@ -108,7 +148,9 @@ impl<'a> Story<'a> {
     /// Whether the session has been at `position`, as far as the reports that the vehicle had sent by `at` can
     /// tell. What earlier runs saved is taken on trust.
     pub(crate) fn could_be_at(&self, position: Position, at: Time) -> bool {
-        let Some(reports) = position.next.checked_sub(self.first_seq()) else { return true };
+        let Some(reports) = position.next.checked_sub(self.first_seq()) else {
+            return true;
+        };
         self.positions.get(reports as usize) == Some(&position)
             && (reports == 0 || position.next <= self.sent.by(at))
     }

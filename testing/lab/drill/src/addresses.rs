@@ -32,11 +32,19 @@ impl Addresses {
     pub fn claim() -> anyhow::Result<Self> {
         let claim = |_| {
             // `wrenfield up` keeps below 127.64, and vehicles from 127.128 up.
-            let block = [rand::random_range(64..128), BLOCK_SITES * rand::random_range(0..4)];
+            let block = [
+                rand::random_range(64..128),
+                BLOCK_SITES * rand::random_range(0..4),
+            ];
             let address = (Ipv4Addr::new(127, block[0], block[1], 1), CLAIM_PORT);
-            UdpSocket::bind(address).ok().map(|socket| Self { block, _claim: socket })
+            UdpSocket::bind(address).ok().map(|socket| Self {
+                block,
+                _claim: socket,
+            })
         };
-        (0..100).find_map(claim).context("cannot bind in 127.0.0.0/8; is the loopback interface up?")
+        (0..100)
+            .find_map(claim)
+            .context("cannot bind in 127.0.0.0/8; is the loopback interface up?")
     }
 
     pub fn router(&self) -> RouterPlan {
@@ -50,13 +58,23 @@ impl Addresses {
     }
 
     pub fn listen(&self, server: ServerName) -> Listen {
-        let [vehicles, peers, api] = [VEHICLES_PORT, PEERS_PORT, API_PORT].map(|port| self.of(server, port));
-        Listen { vehicles, peers, api }
+        let [vehicles, peers, api] =
+            [VEHICLES_PORT, PEERS_PORT, API_PORT].map(|port| self.of(server, port));
+        Listen {
+            vehicles,
+            peers,
+            api,
+        }
     }
 
     pub fn node(&self, server: ServerName) -> Node {
         let (front, behind) = (self.of(server, RELAY_PORT), self.of(server, PEERS_PORT));
-        Node { site: usize::from(server.site) - 1, front, behind, uplink: None }
+        Node {
+            site: usize::from(server.site) - 1,
+            front,
+            behind,
+            uplink: None,
+        }
     }
 
     /// Where datagrams for a server go if a relay is to slow its replies.
@@ -65,6 +83,15 @@ impl Addresses {
     }
 
     fn of(&self, server: ServerName, port: u16) -> SocketAddr {
-        ([127, self.block[0], self.block[1] + server.site as u8, server.number as u8], port).into()
+        (
+            [
+                127,
+                self.block[0],
+                self.block[1] + server.site as u8,
+                server.number as u8,
+            ],
+            port,
+        )
+            .into()
     }
 }

@@ -31,11 +31,23 @@ pub fn enroller(
 
 pub fn fit_router(config: &mut router::Config, workload: &Workload) -> anyhow::Result<()> {
     config.converge_ms = workload.cluster.converge.as_millis().try_into()?;
-    let rates = workload.groups.iter().map(|group| group.vehicles.len() as f64 / group.period.as_secs_f64());
+    let rates = workload
+        .groups
+        .iter()
+        .map(|group| group.vehicles.len() as f64 / group.period.as_secs_f64());
     let wanted = (rates.sum::<f64>() / REPORTS_PER_S_PER_ROUTER_THREAD).round() as usize;
-    let troubled = if workload.events.is_empty() { 0 } else { workload.vehicle_count() as usize };
+    let troubled = if workload.events.is_empty() {
+        0
+    } else {
+        workload.vehicle_count() as usize
+    };
     let wanted = wanted.max(troubled.div_ceil(TROUBLED_VEHICLES_PER_ROUTER_THREAD));
-    config.threads = wanted.clamp(1, thread::available_parallelism()?.get().min(MAX_ROUTER_THREADS));
+    config.threads = wanted.clamp(
+        1,
+        thread::available_parallelism()?
+            .get()
+            .min(MAX_ROUTER_THREADS),
+    );
     Ok(())
 }
 
@@ -73,7 +85,11 @@ fn describe(phase: Phase, before: Progress, now: Progress) -> String {
             now.query_errors,
             now.queries,
             now.worst_lag,
-            if phase == Phase::Draining { " (draining)" } else { "" },
+            if phase == Phase::Draining {
+                " (draining)"
+            } else {
+                ""
+            },
         ),
         Phase::Auditing | Phase::Done => format!("{} vehicles read back", now.audited),
     }

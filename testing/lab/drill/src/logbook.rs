@@ -12,13 +12,17 @@ pub struct Logbook(Mutex<Writer>);
 
 impl Logbook {
     pub fn create(record: &Path, name: &str, workload: &Workload) -> io::Result<Self> {
-        Writer::create(record, name, workload).map(Mutex::new).map(Self)
+        Writer::create(record, name, workload)
+            .map(Mutex::new)
+            .map(Self)
     }
 
     pub fn note(&self, note: Note) {
         match &note {
             Note::Changed { what, .. } => eprintln!("         {what}"),
-            Note::Exited { server, how, .. } => eprintln!("         server {server} EXITED UNASKED: {how}"),
+            Note::Exited { server, how, .. } => {
+                eprintln!("         server {server} EXITED UNASKED: {how}")
+            }
             Note::Unfinished { command } => eprintln!("         UNFINISHED: {command}"),
             _ => {}
         }
@@ -27,7 +31,11 @@ impl Logbook {
 
     /// A run of the timeline has just had this effect.
     pub fn changed(&self, run: usize, what: String) {
-        self.note(Note::Changed { at: Time::now(), run, what });
+        self.note(Note::Changed {
+            at: Time::now(),
+            run,
+            what,
+        });
     }
 
     pub fn disk(&self, survey: u32, server: ServerName, held: Vec<(SessionId, Position)>) {
@@ -35,6 +43,9 @@ impl Logbook {
     }
 
     pub fn finish(self) -> io::Result<()> {
-        self.0.into_inner().expect("a panic ends the drill").finish()
+        self.0
+            .into_inner()
+            .expect("a panic ends the drill")
+            .finish()
     }
 }

@@ -25,7 +25,10 @@ pub struct Needs {
 impl Needs {
     pub fn of(workload: &Workload, timeline: &Timeline) -> anyhow::Result<Self> {
         let hit_by = |wanted: fn(&Event) -> bool| {
-            let runs = timeline.runs.iter().filter(move |run| wanted(&workload.events[run.event]));
+            let runs = timeline
+                .runs
+                .iter()
+                .filter(move |run| wanted(&workload.events[run.event]));
             runs.flat_map(|run| run.servers.iter().copied())
         };
         let mut servers = Vec::from_iter(workload.cluster.servers());
@@ -39,13 +42,14 @@ impl Needs {
             servers,
             founders,
             network: workload.cluster.site_rtt.iter().any(|rtt| !rtt.is_zero())
-                || workload
-                    .events
-                    .iter()
-                    .any(|event| matches!(event.action, Action::Partition { .. } | Action::SlowNet(_))),
+                || workload.events.iter().any(|event| {
+                    matches!(event.action, Action::Partition { .. } | Action::SlowNet(_))
+                }),
             uplinks: hit_by(|event| matches!(event.action, Action::SlowNet(_))).collect(),
-            dials: hit_by(|event| matches!(event.action, Action::SlowDisk { .. } | Action::Clock { .. }))
-                .collect(),
+            dials: hit_by(|event| {
+                matches!(event.action, Action::SlowDisk { .. } | Action::Clock { .. })
+            })
+            .collect(),
             volumes: hit_by(undoes_unsynced_writes).collect(),
         })
     }
@@ -53,5 +57,10 @@ impl Needs {
 
 /// A power loss that is followed by an empty disk, an old one or no restart loses everything anyway.
 pub fn undoes_unsynced_writes(event: &Event) -> bool {
-    event.action == Action::Stop { how: StopHow::Power, disk: Disk::Kept } && event.lasts.is_some()
+    event.action
+        == Action::Stop {
+            how: StopHow::Power,
+            disk: Disk::Kept,
+        }
+        && event.lasts.is_some()
 }

@@ -19,37 +19,78 @@ pub fn weakness(
     spare: usize,
 ) -> Option<(u64, BTreeSet<ServerName>)> {
     let mut losses = BTreeSet::from([BTreeSet::new()]);
-    for (&one, &other) in disks.keys().flat_map(|one| disks.keys().map(move |other| (one, other))) {
+    for (&one, &other) in disks
+        .keys()
+        .flat_map(|one| disks.keys().map(move |other| (one, other)))
+    {
         losses.extend(Some(BTreeSet::from([one, other])).filter(|lost| lost.len() <= spare));
-        losses.extend((spare >= 2).then(|| disks.keys().copied().filter(|it| it.site == one.site).collect()));
+        losses.extend((spare >= 2).then(|| {
+            disks
+                .keys()
+                .copied()
+                .filter(|it| it.site == one.site)
+                .collect()
+        }));
     }
     // Later flushes are still in the logs, where the judge counts each report.
-    let manifest = &disks.values().max_by_key(|disk| disk.manifest.flushes())?.manifest;
+    let manifest = &disks
+        .values()
+        .max_by_key(|disk| disk.manifest.flushes())?
+        .manifest;
     let kept = manifest.segments().iter().filter(|it| it.lost.is_empty());
     let flushes = kept.flat_map(|segment| segment.id.flushes().map(move |flush| (segment, flush)));
     let is_archived = |flush| {
-        let parts = archived.iter().filter(|id| id.segment.flushes().contains(&flush));
-        parts.map(|id| id.piece).collect::<Pieces>().contains(Pieces::PARTS)
+        let parts = archived
+            .iter()
+            .filter(|id| id.segment.flushes().contains(&flush));
+        parts
+            .map(|id| id.piece)
+            .collect::<Pieces>()
+            .contains(Pieces::PARTS)
     };
-    flushes.filter(|(_, flush)| !is_archived(*flush)).find_map(|(segment, flush)| {
-        Some((flush, losses.iter().find(|lost| !survives(disks, lost, segment, flush))?.clone()))
-    })
+    flushes
+        .filter(|(_, flush)| !is_archived(*flush))
+        .find_map(|(segment, flush)| {
+            Some((
+                flush,
+                losses
+                    .iter()
+                    .find(|lost| !survives(disks, lost, segment, flush))?
+                    .clone(),
+            ))
+        })
 }
 
 fn survives(disks: &Disks<'_>, lost: &BTreeSet<ServerName>, listed: &Segment, flush: u64) -> bool {
-    let left = || disks.iter().filter(|(name, _)| !lost.contains(name)).map(|(_, disk)| *disk);
+    let left = || {
+        disks
+            .iter()
+            .filter(|(name, _)| !lost.contains(name))
+            .map(|(_, disk)| *disk)
+    };
     // It may have been compacted since the checkpoint that lists it.
-    let on_disks = left().flat_map(|disk| disk.pieces.keys()).map(|id| id.segment);
+    let on_disks = left()
+        .flat_map(|disk| disk.pieces.keys())
+        .map(|id| id.segment);
     let segments = BTreeSet::from_iter(on_disks.filter(|id| id.flushes().contains(&flush)));
     let suffices = |segment: SegmentId| {
-        let description =
-            |piece| disks.values().find_map(|disk| disk.pieces.get(&PieceId { segment, piece }).copied());
-        let sealed = listed.seal.filter(|_| listed.id == segment).map(|seal| seal.parts);
+        let description = |piece| {
+            disks
+                .values()
+                .find_map(|disk| disk.pieces.get(&PieceId { segment, piece }).copied())
+        };
+        let sealed = listed
+            .seal
+            .filter(|_| listed.id == segment)
+            .map(|seal| seal.parts);
         let parts = Piece::PARTS.map(description);
         let parts = sealed.or_else(|| Some([parts[0]?, parts[1]?, parts[2]?]));
-        let held = left().flat_map(|disk| &disk.pieces).filter(|(id, _)| id.segment == segment);
-        let fits =
-            held.filter(|(id, found)| parts.is_none_or(|parts| id.piece.description(&parts) == **found));
+        let held = left()
+            .flat_map(|disk| &disk.pieces)
+            .filter(|(id, _)| id.segment == segment);
+        let fits = held.filter(|(id, found)| {
+            parts.is_none_or(|parts| id.piece.description(&parts) == **found)
+        });
         fits.map(|(id, _)| id.piece).collect::<Pieces>().suffice()
     };
     left().any(|disk| disk.manifest.flushes() <= flush && disk.last_logged >= listed.last_index)
@@ -60,7 +101,9 @@ fn survives(disks: &Disks<'_>, lost: &BTreeSet<ServerName>, listed: &Segment, fl
 mod tests {
     use std::sync::Arc;
 
-    use directory::{Description, Holders, Manifest, ManifestChange, Milestone, Redundancy, ServerId};
+    use directory::{
+        Description, Holders, Manifest, ManifestChange, Milestone, Redundancy, ServerId,
+    };
 
     use super::*;
 
@@ -72,8 +115,14 @@ mod tests {
             Redundancy::Coded,
             None,
         )));
-        let (segment, manifest) = (manifest.flush(Milestone { term: 1, index: 9 }), Arc::new(manifest));
-        let parts = [1, 2, 3].map(|fingerprint| Description { bytes: 100, fingerprint });
+        let (segment, manifest) = (
+            manifest.flush(Milestone { term: 1, index: 9 }),
+            Arc::new(manifest),
+        );
+        let parts = [1, 2, 3].map(|fingerprint| Description {
+            bytes: 100,
+            fingerprint,
+        });
         let file = |&number: &u8| {
             Piece::try_from(number)
                 .map(|piece| (PieceId { segment, piece }, piece.description(&parts)))
@@ -105,9 +154,19 @@ mod tests {
     #[test]
     fn a_log_counts_as_a_copy_and_parity_of_other_files_does_not() {
         let still_logged = |disks: &mut [ShardOnDisk; 5]| disks[4].manifest = Arc::default();
-        assert_eq!(weakness_of([&[0], &[1], &[2], &[3], &[]], still_logged), None);
-        let mismatched =
-            |disks: &mut [ShardOnDisk; 5]| disks[4].pieces.values_mut().for_each(|it| it.fingerprint ^= 1);
-        assert_eq!(weakness_of([&[0], &[1], &[2], &[3], &[4]], mismatched), Some(2));
+        assert_eq!(
+            weakness_of([&[0], &[1], &[2], &[3], &[]], still_logged),
+            None
+        );
+        let mismatched = |disks: &mut [ShardOnDisk; 5]| {
+            disks[4]
+                .pieces
+                .values_mut()
+                .for_each(|it| it.fingerprint ^= 1)
+        };
+        assert_eq!(
+            weakness_of([&[0], &[1], &[2], &[3], &[4]], mismatched),
+            Some(2)
+        );
     }
 }

@@ -48,16 +48,27 @@ impl Drill {
     pub fn run(&self) -> anyhow::Result<Verdict> {
         let timeline = self.workload.timeline();
         let needs = Needs::of(&self.workload, &timeline)?;
-        let mounts = (!needs.volumes.is_empty()).then(PrivateMounts::enter).transpose()?;
+        let mounts = (!needs.volumes.is_empty())
+            .then(PrivateMounts::enter)
+            .transpose()?;
         let scratch = Scratch::create(&self.out)?;
         scratch.sweep_on_abrupt_exit(CANNOT_RUN)?;
         self.forget_last_run()?;
 
-        eprintln!("starting {} servers for {:?}", needs.founders, self.workload.name);
+        eprintln!(
+            "starting {} servers for {:?}",
+            needs.founders, self.workload.name
+        );
         let began = Instant::now();
         let (workload, program, logs) = (&self.workload, &self.program, &self.out.join("logs"));
-        let group =
-            Group::start(&Founding { workload, needs: &needs, mounts, scratch: &scratch, program, logs })?;
+        let group = Group::start(&Founding {
+            workload,
+            needs: &needs,
+            mounts,
+            scratch: &scratch,
+            program,
+            logs,
+        })?;
         eprintln!("the group is ready after {:.1?}", began.elapsed());
 
         // It is moved out only when whole, so that an interrupted run leaves none.
@@ -102,7 +113,12 @@ impl Drill {
             timeline,
             slice: Slice::WHOLE,
             router_control: group.router_control(),
-            servers: self.workload.cluster.servers().map(|name| group.servers[&name].for_load()).collect(),
+            servers: self
+                .workload
+                .cluster
+                .servers()
+                .map(|name| group.servers[&name].for_load())
+                .collect(),
             enroll: &enroller(&group.authority, "vehicle".to_owned()),
             record,
             remote: remote.clone(),
@@ -115,9 +131,16 @@ impl Drill {
         group.ask_counters();
         let clock = Clock::starting_at(Instant::now() + LEAD_IN);
         eprintln!("playing {:?} of workload", self.workload.duration);
-        let stage =
-            Stage { timeline, group, remote: &remote, logbook: &logbook, surveys: &surveys, clock: &clock };
-        let (drained, [at_zero, at_end]) = with_progress(&remote, clock.zero, || self.play(fleet, &stage))?;
+        let stage = Stage {
+            timeline,
+            group,
+            remote: &remote,
+            logbook: &logbook,
+            surveys: &surveys,
+            clock: &clock,
+        };
+        let (drained, [at_zero, at_end]) =
+            with_progress(&remote, clock.zero, || self.play(fleet, &stage))?;
 
         eprintln!("reading sessions back, and then the disks");
         let requests = || group.store.as_ref().map(|store| store.requests());
@@ -134,7 +157,12 @@ impl Drill {
         let at_rest = group.spent();
         let histories = surveys.finish(group, is_repaired, &logbook)?;
         for (nth, &server) in group.servers.keys().enumerate() {
-            let Spent { cpu, peak_rss_bytes, sent, .. } = at_end[nth].since(at_zero[nth]);
+            let Spent {
+                cpu,
+                peak_rss_bytes,
+                sent,
+                ..
+            } = at_end[nth].since(at_zero[nth]);
             let history = histories.get(&server).copied().unwrap_or_default();
             logbook.note(Note::Usage(Usage {
                 server,
@@ -152,7 +180,11 @@ impl Drill {
     }
 
     /// From time 0 to the end of the drain. Also returns what each server had used at those two times.
-    fn play<'a>(&self, fleet: Fleet<'a>, stage: &Stage) -> anyhow::Result<(Drained<'a>, [Vec<Spent>; 2])> {
+    fn play<'a>(
+        &self,
+        fleet: Fleet<'a>,
+        stage: &Stage,
+    ) -> anyhow::Result<(Drained<'a>, [Vec<Spent>; 2])> {
         let work = Work::default();
         thread::scope(|scope| {
             let load = scope.spawn(|| fleet.run(stage.clock.zero.into()));
@@ -165,19 +197,29 @@ impl Drill {
             watched.inspect_err(|_| stage.remote.interrupt())?;
             stage.group.ask_counters();
             let after = stage.group.spent();
-            Ok((load.join().expect("a panic ends the drill")?, [before, after]))
+            Ok((
+                load.join().expect("a panic ends the drill")?,
+                [before, after],
+            ))
         })
     }
 
     /// Returns when the load has drained, and every command has finished or run out of time.
-    fn watch(&self, stage: &Stage, work: &Work, has_drained: impl Fn() -> bool) -> anyhow::Result<()> {
+    fn watch(
+        &self,
+        stage: &Stage,
+        work: &Work,
+        has_drained: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
         let deadline = self.workload.duration + self.workload.drain;
         let mut sample_at = Duration::ZERO;
         loop {
             stage.group.watch(stage.logbook)?;
             if stage.clock.now() >= sample_at {
                 sample_at = stage.clock.now() + SAMPLE_DISK_EVERY;
-                disk_totals(&self.out).into_iter().for_each(|totals| stage.logbook.note(Note::Disk(totals)));
+                disk_totals(&self.out)
+                    .into_iter()
+                    .for_each(|totals| stage.logbook.note(Note::Disk(totals)));
             }
             let may_end = work.is_done()? || stage.clock.now() >= deadline;
             // A load that ends early has failed, and there is no point in the rest.

@@ -55,25 +55,48 @@ impl Surveys {
     pub fn plan(timeline: &Timeline, needs: &Needs) -> Self {
         // Once a disk has been lost, fewer than three copies may be nobody's fault.
         let loses_disks = |&run: &usize| match timeline.event_of(run).action {
-            Action::Stop { disk, .. } => disk != Disk::Kept || timeline.event_of(run).lasts.is_none(),
+            Action::Stop { disk, .. } => {
+                disk != Disk::Kept || timeline.event_of(run).lasts.is_none()
+            }
             ref other => *other == Action::Remove,
         };
-        let first_loss = (0..timeline.runs.len()).find(loses_disks).map(|run| timeline.runs[run].at);
+        let first_loss = (0..timeline.runs.len())
+            .find(loses_disks)
+            .map(|run| timeline.runs[run].at);
         let is_worth_it = |&run: &usize| {
-            matches!(timeline.event_of(run).action, Action::Stop { how: StopHow::Kill | StopHow::Power, .. })
-                && timeline.runs[run].servers.len() + MAX_UNREAD >= needs.servers.len()
+            matches!(
+                timeline.event_of(run).action,
+                Action::Stop {
+                    how: StopHow::Kill | StopHow::Power,
+                    ..
+                }
+            ) && timeline.runs[run].servers.len() + MAX_UNREAD >= needs.servers.len()
                 && first_loss.is_none_or(|loss| timeline.last_change(run) <= loss)
         };
-        let runs = (0..timeline.runs.len()).filter(is_worth_it).take(MAX_SURVEYS);
-        Self { runs: runs.map(|run| (run, Default::default())).collect(), loses_disks: first_loss.is_some() }
+        let runs = (0..timeline.runs.len())
+            .filter(is_worth_it)
+            .take(MAX_SURVEYS);
+        Self {
+            runs: runs.map(|run| (run, Default::default())).collect(),
+            loses_disks: first_loss.is_some(),
+        }
     }
 
     pub fn before_stop(&self, run: usize) {
-        self.runs.get(&run).map(|(began, _)| began.get_or_init(Time::now));
+        self.runs
+            .get(&run)
+            .map(|(began, _)| began.get_or_init(Time::now));
     }
 
-    pub fn after_stop(&self, run: usize, machine: &mut Machine, group: &Group) -> anyhow::Result<()> {
-        let Some((_, archive)) = self.runs.get(&run) else { return Ok(()) };
+    pub fn after_stop(
+        &self,
+        run: usize,
+        machine: &mut Machine,
+        group: &Group,
+    ) -> anyhow::Result<()> {
+        let Some((_, archive)) = self.runs.get(&run) else {
+            return Ok(());
+        };
         let mut archive = archive.locked();
         *archive = list_archive(group)?;
         drop(archive);
@@ -89,12 +112,18 @@ impl Surveys {
         logbook: &Logbook,
     ) -> anyhow::Result<BTreeMap<ServerName, History>> {
         let at = Time::now();
-        group.servers.par_iter().try_for_each(|(_, server)| server.machine.locked().kill())?;
+        group
+            .servers
+            .par_iter()
+            .try_for_each(|(_, server)| server.machine.locked().kill())?;
         group.watch(logbook)?;
 
         let disks = |of: &dyn Fn(&Machine) -> PathBuf| {
             BTreeMap::from_iter(
-                group.servers.iter().map(|(&name, server)| (name, of(&server.machine.locked()))),
+                group
+                    .servers
+                    .iter()
+                    .map(|(&name, server)| (name, of(&server.machine.locked()))),
             )
         };
         for (survey, (&run, (began, archive))) in (1..).zip(&self.runs) {
@@ -111,7 +140,11 @@ impl Surveys {
         }
         let mut last = disks(&|machine| machine.disk.data_dir());
         last.retain(|_, data_dir| data_dir.exists());
-        let spare = if self.loses_disks && !is_repaired { 0 } else { SPARE_REPLICAS };
+        let spare = if self.loses_disks && !is_repaired {
+            0
+        } else {
+            SPARE_REPLICAS
+        };
         Ok(read(0, at, last, &list_archive(group)?, spare, logbook))
     }
 }
@@ -123,12 +156,20 @@ pub fn compact_history(group: &Group) -> bool {
     // With a server down it cannot finish, so it is given up once no disk has changed for a while.
     let (mut disks, mut changed_at) = (Vec::new(), began);
     for server in servers.iter().cycle() {
-        if server.api.compact(id).is_ok_and(|progress| progress.is_done()) {
+        if server
+            .api
+            .compact(id)
+            .is_ok_and(|progress| progress.is_done())
+        {
             eprintln!("history was compacted in {:.0?}", began.elapsed());
             return true;
         }
-        let counters = servers.par_iter().filter_map(|server| server.api.counters().ok());
-        let now: Vec<_> = counters.flat_map_iter(|counters| counters.storage.replicas).collect();
+        let counters = servers
+            .par_iter()
+            .filter_map(|server| server.api.counters().ok());
+        let now: Vec<_> = counters
+            .flat_map_iter(|counters| counters.storage.replicas)
+            .collect();
         if now.iter().any(|replica| replica.tasks > 0) || mem::replace(&mut disks, now) != disks {
             changed_at = Instant::now();
         } else if changed_at.elapsed() > COMPACTION_STALL_TIMEOUT {
@@ -139,7 +180,9 @@ pub fn compact_history(group: &Group) -> bool {
         }
         thread::sleep(COMPACTION_POLL);
     }
-    eprintln!("not every shard finished compacting, so bytes written and stored may be understated");
+    eprintln!(
+        "not every shard finished compacting, so bytes written and stored may be understated"
+    );
     false
 }
 
@@ -170,12 +213,27 @@ fn read(
     let (present, missing): (BTreeMap<_, _>, BTreeMap<_, _>) =
         disks.into_iter().partition(|(_, dir)| dir.exists());
     let spare = spare.saturating_sub(missing.len());
-    logbook.note(Note::Survey { survey, at, unread: missing.into_keys().collect() });
+    logbook.note(Note::Survey {
+        survey,
+        at,
+        unread: missing.into_keys().collect(),
+    });
     let archived = archive.inspect(&Vec::from_iter(present.values().cloned()));
-    let archived = archived.inspect_err(|error| eprintln!("the archive: {error}")).unwrap_or_default();
+    let archived = archived
+        .inspect_err(|error| eprintln!("the archive: {error}"))
+        .unwrap_or_default();
     if survey == 0 {
-        let storage::ArchiveInspection { reports, bytes, bytes_nowhere_else, .. } = archived;
-        logbook.note(Note::Archive { reports, bytes, bytes_nowhere_else });
+        let storage::ArchiveInspection {
+            reports,
+            bytes,
+            bytes_nowhere_else,
+            ..
+        } = archived;
+        logbook.note(Note::Archive {
+            reports,
+            bytes,
+            bytes_nowhere_else,
+        });
     }
     let inspect = |(server, dir): (ServerName, PathBuf)| {
         let found = storage::inspect_after(&dir, &archived.positions)
@@ -191,14 +249,18 @@ fn read(
             .for_each(|(shard, held)| _ = shards.entry(*shard).or_default().insert(*server, held));
     }
     let weak = BTreeSet::from_iter(shards.into_iter().filter_map(|(shard, disks)| {
-        let (flush, lost) =
-            redundancy::weakness(&disks, archived.pieces.get(&shard).map_or(&[], Vec::as_slice), spare)?;
+        let (flush, lost) = redundancy::weakness(
+            &disks,
+            archived.pieces.get(&shard).map_or(&[], Vec::as_slice),
+            spare,
+        )?;
         let lost = Vec::from_iter(lost.iter().map(ServerName::to_string)).join(", ");
         eprintln!("flush {flush} of shard {shard} would not survive the loss of [{lost}]");
         Some(shard)
     }));
     let record = |(server, mut disk): (ServerName, storage::Inspection)| {
-        disk.sessions.retain(|(session, _)| !weak.contains(&session.shard()));
+        disk.sessions
+            .retain(|(session, _)| !weak.contains(&session.shard()));
         logbook.disk(survey, server, disk.sessions);
         (
             server,

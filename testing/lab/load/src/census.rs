@@ -43,23 +43,35 @@ impl Census {
             places[vehicle as usize] = place;
         }
         let ours = slice.share_of(workload.vehicle_count());
-        Self { sessions: vec![OnceLock::new(); line.len()], line, places, ours, convoys }
+        Self {
+            sessions: vec![OnceLock::new(); line.len()],
+            line,
+            places,
+            ours,
+            convoys,
+        }
     }
 
     pub fn geography(&self, workload: &Workload) -> Geography {
-        let neighbours = self.line.chunk_by(|&a, &b| workload.home(a) == workload.home(b));
+        let neighbours = self
+            .line
+            .chunk_by(|&a, &b| workload.home(a) == workload.home(b));
         let homes = neighbours.map(|vehicles| Home {
             sources: self.address(vehicles[0])..=self.address(vehicles[vehicles.len() - 1]),
             site: router::Site(workload.home(vehicles[0])),
         });
         let sites = || 1..=workload.cluster.sites;
-        let detours =
-            sites().flat_map(|home| sites().map(move |site| (home, site))).map(|(home, site)| Detour {
+        let detours = sites()
+            .flat_map(|home| sites().map(move |site| (home, site)))
+            .map(|(home, site)| Detour {
                 home: router::Site(home),
                 site: router::Site(site),
                 round_trip: workload.cluster.rtt(home, site),
             });
-        Geography { homes: homes.collect(), detours: detours.collect() }
+        Geography {
+            homes: homes.collect(),
+            detours: detours.collect(),
+        }
     }
 
     pub fn address(&self, vehicle: Vehicle) -> IpAddr {
@@ -68,8 +80,14 @@ impl Census {
 
     /// A convoy's vehicles and their addresses, by seat.
     pub fn convoy(&self, convoy: u32) -> impl Iterator<Item = (Vehicle, IpAddr)> {
-        let dealt = self.ours.clone().skip(convoy as usize).step_by(self.convoys as usize);
-        dealt.map(|place| self.line[place as usize]).map(|vehicle| (vehicle, self.address(vehicle)))
+        let dealt = self
+            .ours
+            .clone()
+            .skip(convoy as usize)
+            .step_by(self.convoys as usize);
+        dealt
+            .map(|place| self.line[place as usize])
+            .map(|vehicle| (vehicle, self.address(vehicle)))
     }
 
     pub fn is_ours(&self, vehicle: Vehicle) -> bool {
@@ -78,9 +96,14 @@ impl Census {
 
     /// `None` if the address is not one of this convoy's.
     pub fn seat(&self, convoy: u32, address: IpAddr) -> Option<Seat> {
-        let IpAddr::V4(address) = address else { return None };
+        let IpAddr::V4(address) = address else {
+            return None;
+        };
         let place = address.to_bits().wrapping_sub(FIRST_ADDRESS);
-        let nth = self.ours.contains(&place).then(|| place - self.ours.start)?;
+        let nth = self
+            .ours
+            .contains(&place)
+            .then(|| place - self.ours.start)?;
         (nth % self.convoys == convoy).then(|| nth / self.convoys)
     }
 
@@ -107,8 +130,8 @@ mod tests {
             let census = Census::new(&workload, slice.parse().unwrap(), convoys);
             for convoy in 0..convoys {
                 for (seat, (vehicle, address)) in (0..).zip(census.convoy(convoy)) {
-                    let seats =
-                        (0..convoys).filter_map(|convoy| Some((convoy, census.seat(convoy, address)?)));
+                    let seats = (0..convoys)
+                        .filter_map(|convoy| Some((convoy, census.seat(convoy, address)?)));
                     assert_eq!(Vec::from_iter(seats), [(convoy, seat)]);
                     assert!(census.is_ours(vehicle));
                     driven.push(vehicle);
@@ -126,7 +149,11 @@ mod tests {
             let census = Census::new(&workload, slice.parse().unwrap(), 1);
             Vec::from_iter(census.convoy(0).map(|(vehicle, _)| workload.home(vehicle)))
         };
-        assert!([homes("1/3"), homes("2/3"), homes("3/3")].concat().is_sorted());
+        assert!(
+            [homes("1/3"), homes("2/3"), homes("3/3")]
+                .concat()
+                .is_sorted()
+        );
     }
 
     #[test]
@@ -135,8 +162,13 @@ mod tests {
         let census = Census::new(&workload, Slice::WHOLE, 1);
         let homes = census.geography(&workload).homes;
         for vehicle in 0..500 {
-            let sites = homes.iter().filter(|home| home.sources.contains(&census.address(vehicle)));
-            assert_eq!(Vec::from_iter(sites.map(|home| home.site.0)), [workload.home(vehicle)]);
+            let sites = homes
+                .iter()
+                .filter(|home| home.sources.contains(&census.address(vehicle)));
+            assert_eq!(
+                Vec::from_iter(sites.map(|home| home.site.0)),
+                [workload.home(vehicle)]
+            );
         }
     }
 }

@@ -17,8 +17,8 @@ use check::record::{Note, Time, Writer};
 use workload::{Timeline, Workload};
 
 use crate::{
-    Error, Phase, Remote, Setup, Slice, census::Census, convoy::Convoy, flaps::Flaps, queries::Readers,
-    remote::lock,
+    Error, Phase, Remote, Setup, Slice, census::Census, convoy::Convoy, flaps::Flaps,
+    queries::Readers, remote::lock,
 };
 
 const MAX_CONVOYS: u32 = 16;
@@ -57,34 +57,65 @@ pub struct World<'a> {
 impl<'a> Fleet<'a> {
     /// Takes half of the cores for as long as the handshakes last, and leaves half to the servers.
     pub fn prepare(setup: Setup<'a>) -> Result<Self, Error> {
-        let Setup { workload, timeline, slice, router_control, servers, enroll, record, remote } = setup;
+        let Setup {
+            workload,
+            timeline,
+            slice,
+            router_control,
+            servers,
+            enroll,
+            record,
+            remote,
+        } = setup;
         let mut router = router::Client::connect(router_control)?;
         let address = router.status()?.address;
         if !(address.is_ipv4() && address.ip().is_loopback()) {
             return Err(Error::RouterNotLocal(address));
         }
         let cores = thread::available_parallelism().map_or(1, NonZero::get) as u32;
-        let convoys =
-            (workload.vehicle_count() / slice.of / VEHICLES_PER_CONVOY).min(cores / 2).clamp(1, MAX_CONVOYS);
+        let convoys = (workload.vehicle_count() / slice.of / VEHICLES_PER_CONVOY)
+            .min(cores / 2)
+            .clamp(1, MAX_CONVOYS);
         let census = Census::new(workload, slice, convoys);
         router.set_geography(census.geography(workload))?;
-        servers.into_iter().for_each(|server| remote.add_server(server));
+        servers
+            .into_iter()
+            .for_each(|server| remote.add_server(server));
         remote.confer(&mut router)?;
 
-        let world = Arc::new(World { workload, timeline, slice, census, router: address, remote, record });
+        let world = Arc::new(World {
+            workload,
+            timeline,
+            slice,
+            census,
+            router: address,
+            remote,
+            record,
+        });
         let (remote, record) = (&world.remote, Mutex::new(world.writer("readers")?));
-        let mut convoys =
-            in_parallel("enrol", remote, 0..convoys, |number| Convoy::enroll(world.clone(), number, enroll))?;
+        let mut convoys = in_parallel("enrol", remote, 0..convoys, |number| {
+            Convoy::enroll(world.clone(), number, enroll)
+        })?;
         remote.enter(Phase::Handshaking);
         await_routes(&world, &mut router)?;
         in_parallel("convoy", remote, &mut convoys, Convoy::warm_up)?;
         remote.enter(Phase::Ready);
-        Ok(Self { world, convoys, router, record })
+        Ok(Self {
+            world,
+            convoys,
+            router,
+            record,
+        })
     }
 
     /// Returns when the drain ends. `zero` should be a moment away, or the first reports are late.
     pub fn run(mut self, zero: Time) -> Result<Drained<'a>, Error> {
-        let Self { world, convoys, router, record } = &mut self;
+        let Self {
+            world,
+            convoys,
+            router,
+            record,
+        } = &mut self;
         let (world, remote) = (&**world, &world.remote);
         let (busy, is_over) = (&AtomicUsize::new(convoys.len()), &AtomicBool::new(false));
         let readers = &Readers { world, record };
@@ -93,14 +124,18 @@ impl<'a> Fleet<'a> {
         let mut jobs: Vec<Box<dyn FnOnce() -> Result<(), Error> + Send>> = Vec::new();
         for convoy in convoys {
             let drained = || _ = busy.fetch_sub(1, Ordering::Relaxed);
-            jobs.push(Box::new(move || convoy.run(zero, drained, || is_over.load(Ordering::Relaxed))));
+            jobs.push(Box::new(move || {
+                convoy.run(zero, drained, || is_over.load(Ordering::Relaxed))
+            }));
         }
         for index in 0..world.workload.queries.len() {
             jobs.push(Box::new(move || readers.stream(index, zero)));
         }
         jobs.push(Box::new(|| {
             let mut flaps = Flaps::new(world);
-            let steered = steer(world, zero, &mut flaps, router, || busy.load(Ordering::Relaxed) == 0);
+            let steered = steer(world, zero, &mut flaps, router, || {
+                busy.load(Ordering::Relaxed) == 0
+            });
             is_over.store(true, Ordering::Relaxed);
             lock(readers.record).note(Note::Drained { at: Time::now() });
             steered.and(flaps.send_home(router))
@@ -112,14 +147,28 @@ impl<'a> Fleet<'a> {
 
 impl Drained<'_> {
     pub fn audit(self) -> Result<(), Error> {
-        let Fleet { world, convoys, mut router, record } = self.fleet;
+        let Fleet {
+            world,
+            convoys,
+            mut router,
+            record,
+        } = self.fleet;
         world.remote.enter(Phase::Auditing);
         in_parallel("finish", &world.remote, convoys, Convoy::finish)?;
         // The audit may not fail, so it must not ask a server that the last event stopped.
-        world.remote.sleep(world.workload.cluster.converge + CONFER_EVERY)?;
+        world
+            .remote
+            .sleep(world.workload.cluster.converge + CONFER_EVERY)?;
         world.remote.confer(&mut router)?;
-        Readers { world: &world, record: &record }.audit()?;
-        record.into_inner().expect("no reader has panicked").finish()?;
+        Readers {
+            world: &world,
+            record: &record,
+        }
+        .audit()?;
+        record
+            .into_inner()
+            .expect("no reader has panicked")
+            .finish()?;
         world.remote.enter(Phase::Done);
         Ok(())
     }
@@ -128,7 +177,13 @@ impl Drained<'_> {
 /// A hello sent before any route exists would only be retried later.
 fn await_routes(world: &World<'_>, router: &mut router::Client) -> Result<(), Error> {
     let give_up = Time::now() + world.workload.cluster.converge * 2;
-    while !router.status()?.servers.iter().all(|server| server.announced) && Time::now() < give_up {
+    while !router
+        .status()?
+        .servers
+        .iter()
+        .all(|server| server.announced)
+        && Time::now() < give_up
+    {
         world.remote.sleep(CONFER_EVERY)?;
     }
     Ok(())
@@ -142,14 +197,20 @@ fn steer(
     router: &mut router::Client,
     is_drained: impl Fn() -> bool,
 ) -> Result<(), Error> {
-    let World { workload, remote, .. } = world;
+    let World {
+        workload, remote, ..
+    } = world;
     let mut conferred = Time::default();
     while let now = Time::now()
         && now < zero + workload.duration + workload.drain
         && !is_drained()
     {
         if now >= zero {
-            remote.enter(if now < zero + workload.duration { Phase::Running } else { Phase::Draining });
+            remote.enter(if now < zero + workload.duration {
+                Phase::Running
+            } else {
+                Phase::Draining
+            });
             flaps.catch_up(now.since(zero), router)?;
         }
         if now >= conferred + CONFER_EVERY {
@@ -164,7 +225,11 @@ fn steer(
 impl World<'_> {
     /// A stream of the record, named so that several drivers can share a directory.
     pub fn writer(&self, name: &str) -> io::Result<Writer> {
-        Writer::create(self.record, &format!("slice-{}-{name}", self.slice.nth()), self.workload)
+        Writer::create(
+            self.record,
+            &format!("slice-{}-{name}", self.slice.nth()),
+            self.workload,
+        )
     }
 
     /// A number below [`Self::lanes`] that no other convoy has, in any driver.
@@ -193,7 +258,10 @@ pub fn in_parallel<T: Send, R: Send>(
                 .inspect_err(|_| remote.interrupt())
         };
         let threads: Vec<_> = items.into_iter().map(spawn).collect();
-        threads.into_iter().map(|thread| thread?.join().expect("no thread of the driver panics")).collect()
+        threads
+            .into_iter()
+            .map(|thread| thread?.join().expect("no thread of the driver panics"))
+            .collect()
     });
     results.sort_by_key(|result| matches!(result, Err(Error::Interrupted)));
     results.into_iter().collect()

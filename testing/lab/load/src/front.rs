@@ -29,7 +29,11 @@ pub struct Front {
 
 impl Front {
     pub fn new(router: SocketAddr) -> io::Result<Self> {
-        let options = Options { send_trains: true, receive_trains: true, ..Options::default() };
+        let options = Options {
+            send_trains: true,
+            receive_trains: true,
+            ..Options::default()
+        };
         let sockets = (0..SOCKETS).map(|_| Socket::bind((Ipv4Addr::LOCALHOST, 0).into(), options));
         Ok(Self {
             router,
@@ -40,10 +44,18 @@ impl Front {
     }
 
     pub fn push(&mut self, from: SocketAddr, datagram: &[u8]) {
-        let mut header = Header { source: from, destination: self.sockets[0].local_addr() }.encode();
+        let mut header = Header {
+            source: from,
+            destination: self.sockets[0].local_addr(),
+        }
+        .encode();
         let zeros = usize::from(USUAL_BYTES).saturating_sub(datagram.len());
         header.pad(zeros as u8);
-        self.outgoing.push(self.router, None, &[&header, &[0; USUAL_BYTES as usize][..zeros], datagram]);
+        self.outgoing.push(
+            self.router,
+            None,
+            &[&header, &[0; USUAL_BYTES as usize][..zeros], datagram],
+        );
     }
 
     pub fn flush(&mut self) {
@@ -58,8 +70,10 @@ impl Front {
 
 /// Each reply, and the address that it is for.
 pub fn replies(incoming: &Incoming) -> impl Iterator<Item = (SocketAddr, &[u8])> {
-    incoming.iter().filter_map(|datagram| match proxy::parse(datagram.bytes) {
-        Ok(Message::Relayed { header, payload }) => Some((header.destination, payload)),
-        _ => None,
-    })
+    incoming
+        .iter()
+        .filter_map(|datagram| match proxy::parse(datagram.bytes) {
+            Ok(Message::Relayed { header, payload }) => Some((header.destination, payload)),
+            _ => None,
+        })
 }

@@ -22,8 +22,16 @@ impl Fate {
         }
         let is_duplicated = rng.random::<f64>() < link.duplicate;
         let mut delay = || {
-            let held = if rng.random::<f64>() < link.reorder { link.reorder_delay } else { Duration::ZERO };
-            let jitter = if link.jitter.is_zero() { link.jitter } else { link.jitter.mul_f64(rng.random()) };
+            let held = if rng.random::<f64>() < link.reorder {
+                link.reorder_delay
+            } else {
+                Duration::ZERO
+            };
+            let jitter = if link.jitter.is_zero() {
+                link.jitter
+            } else {
+                link.jitter.mul_f64(rng.random())
+            };
             link.rtt / 2 + jitter + held
         };
         Self([Some(delay()), is_duplicated.then(delay)])
@@ -52,12 +60,16 @@ impl InFlight {
     pub fn push(&mut self, arrives: Time, way: Way, bytes: &[u8]) {
         if self.datagrams.len() < MAX_IN_FLIGHT {
             self.departures += 1;
-            self.datagrams.insert((arrives, self.departures), (way, bytes.to_vec()));
+            self.datagrams
+                .insert((arrives, self.departures), (way, bytes.to_vec()));
         }
     }
 
     pub fn pop(&mut self, now: Time) -> Option<(Way, Vec<u8>)> {
-        self.datagrams.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+        self.datagrams
+            .first_entry()
+            .filter(|first| first.key().0 <= now)
+            .map(|first| first.remove())
     }
 }
 
@@ -83,12 +95,23 @@ mod tests {
         let fates: Vec<_> = (0..100_000).map(|_| Fate::draw(&link, &mut rng)).collect();
         let thousands = |count: usize| (count + 500) / 1000;
 
-        let with_copies =
-            |copies| thousands(fates.iter().filter(|fate| fate.delays().count() == copies).count());
+        let with_copies = |copies| {
+            thousands(
+                fates
+                    .iter()
+                    .filter(|fate| fate.delays().count() == copies)
+                    .count(),
+            )
+        };
         assert_eq!([0, 1, 2].map(with_copies), [20, 40, 40]);
         let delays = || fates.iter().flat_map(|fate| fate.delays());
-        let from =
-            |start| thousands(delays().filter(|delay| (ms(start)..ms(start + 5)).contains(delay)).count());
+        let from = |start| {
+            thousands(
+                delays()
+                    .filter(|delay| (ms(start)..ms(start + 5)).contains(delay))
+                    .count(),
+            )
+        };
         assert_eq!([20, 25, 220, 225].map(from), [45, 45, 15, 15]);
     }
 }

@@ -19,7 +19,13 @@ pub struct CountingOutbox<'a> {
 
 impl<'a> CountingOutbox<'a> {
     pub fn new(workload: &'a Workload, vehicle: Vehicle) -> Self {
-        Self { workload, vehicle, counters: 0..0, position: None, handshake_key: None }
+        Self {
+            workload,
+            vehicle,
+            counters: 0..0,
+            position: None,
+            handshake_key: None,
+        }
     }
 
     /// From the number of reports ever released, to the number ever pushed.
@@ -32,7 +38,10 @@ impl Outbox for CountingOutbox<'_> {
     type Error = io::Error;
 
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
-        assert_eq!(workload::payload_owner(report), Some((self.vehicle.into(), self.counters.end)));
+        assert_eq!(
+            workload::payload_owner(report),
+            Some((self.vehicle.into(), self.counters.end))
+        );
         self.counters.end += 1;
         Ok(())
     }

@@ -51,13 +51,30 @@ struct Errand {
 impl Readers<'_> {
     /// Plays the `index`th stream, open loop: a slow answer delays no other query.
     pub fn stream(&self, index: usize, zero: Time) -> Result<(), Error> {
-        let World { workload, census, remote, slice, .. } = self.world;
-        let QueryStream { per_s, vehicles, last } = &workload.queries[index];
-        let everyone = (0..workload.vehicle_count()).filter(|&vehicle| workload.matches(vehicles, vehicle));
-        let (ours, others): (Vec<_>, Vec<_>) = everyone.partition(|&vehicle| census.is_ours(vehicle));
+        let World {
+            workload,
+            census,
+            remote,
+            slice,
+            ..
+        } = self.world;
+        let QueryStream {
+            per_s,
+            vehicles,
+            last,
+        } = &workload.queries[index];
+        let everyone =
+            (0..workload.vehicle_count()).filter(|&vehicle| workload.matches(vehicles, vehicle));
+        let (ours, others): (Vec<_>, Vec<_>) =
+            everyone.partition(|&vehicle| census.is_ours(vehicle));
         let mean_gap = (ours.len() + others.len()) as f64 / ours.len() as f64 / per_s;
-        let asked = if *last == 0 { Asked::From(0) } else { Asked::Last(*last) };
-        let mut chance = Stream::Queries.rng(workload, (index as u64) << 32 | u64::from(slice.index));
+        let asked = if *last == 0 {
+            Asked::From(0)
+        } else {
+            Asked::Last(*last)
+        };
+        let mut chance =
+            Stream::Queries.rng(workload, (index as u64) << 32 | u64::from(slice.index));
 
         let (send, errands) = mpsc::sync_channel(MAX_READERS_PER_STREAM);
         let (errands, under_way) = (&Mutex::new(errands), &AtomicUsize::new(0));
@@ -69,24 +86,40 @@ impl Readers<'_> {
                     return Ok(());
                 }
                 remote.sleep(due.since(Time::now()))?;
-                let Some((vehicle, session)) = self.draw_session(&ours, &mut chance) else { continue };
-                if under_way.fetch_add(1, Ordering::Relaxed) >= readers && readers < MAX_READERS_PER_STREAM {
+                let Some((vehicle, session)) = self.draw_session(&ours, &mut chance) else {
+                    continue;
+                };
+                if under_way.fetch_add(1, Ordering::Relaxed) >= readers
+                    && readers < MAX_READERS_PER_STREAM
+                {
                     readers += 1;
-                    thread::Builder::new().name("query".into()).spawn_scoped(scope, move || {
-                        let next = || lock(errands).recv();
-                        while let Ok(errand) = next() {
-                            self.run(errand);
-                            under_way.fetch_sub(1, Ordering::Relaxed);
-                        }
-                    })?;
+                    thread::Builder::new()
+                        .name("query".into())
+                        .spawn_scoped(scope, move || {
+                            let next = || lock(errands).recv();
+                            while let Ok(errand) = next() {
+                                self.run(errand);
+                                under_way.fetch_sub(1, Ordering::Relaxed);
+                            }
+                        })?;
                 }
-                send.send(Errand { due, vehicle, session, asked, audit: false })
-                    .expect("the receiver is ours");
+                send.send(Errand {
+                    due,
+                    vehicle,
+                    session,
+                    asked,
+                    audit: false,
+                })
+                .expect("the receiver is ours");
             }
         })
     }
 
-    fn draw_session(&self, vehicles: &[Vehicle], chance: &mut SmallRng) -> Option<(Vehicle, SessionId)> {
+    fn draw_session(
+        &self,
+        vehicles: &[Vehicle],
+        chance: &mut SmallRng,
+    ) -> Option<(Vehicle, SessionId)> {
         (0..MAX_DRAWS).find_map(|_| self.with_session(*vehicles.choose(chance)?))
     }
 
@@ -96,7 +129,9 @@ impl Readers<'_> {
 
     /// Reads back the whole session of each audited vehicle that has had one.
     pub fn audit(&self) -> Result<(), Error> {
-        let World { workload, remote, .. } = self.world;
+        let World {
+            workload, remote, ..
+        } = self.world;
         let audited = (0..workload.vehicle_count()).filter(|&vehicle| workload.is_audited(vehicle));
         let mut sessions = Vec::from_iter(audited.filter_map(|vehicle| self.with_session(vehicle)));
         // In the order in which they are stored, or an archive would be fetched a hundred times over.
@@ -106,7 +141,13 @@ impl Readers<'_> {
         let auditors = in_parallel("audit", remote, 0..AUDITORS, |_| {
             while let Some((vehicle, session)) = next() {
                 remote.carry_on()?;
-                self.run(Errand { due: Time::now(), vehicle, session, asked: Asked::From(0), audit: true });
+                self.run(Errand {
+                    due: Time::now(),
+                    vehicle,
+                    session,
+                    asked: Asked::From(0),
+                    audit: true,
+                });
             }
             Ok(())
         });
@@ -114,8 +155,17 @@ impl Readers<'_> {
     }
 
     fn run(&self, errand: Errand) {
-        let Errand { due, vehicle, asked, audit, .. } = errand;
-        let answer = self.ask(&errand, due + if audit { AUDIT_TIMEOUT } else { Query::TIMEOUT });
+        let Errand {
+            due,
+            vehicle,
+            asked,
+            audit,
+            ..
+        } = errand;
+        let answer = self.ask(
+            &errand,
+            due + if audit { AUDIT_TIMEOUT } else { Query::TIMEOUT },
+        );
         let took_us = Time::now().since(due).as_micros() as u64;
         self.world.remote.count(Progress {
             queries: (!audit).into(),
@@ -126,7 +176,12 @@ impl Readers<'_> {
         lock(self.record).vehicle(
             due,
             vehicle,
-            &Seen::Query(Box::new(Query { audit, asked, took_us, answer })),
+            &Seen::Query(Box::new(Query {
+                audit,
+                asked,
+                took_us,
+                answer,
+            })),
         );
     }
 
@@ -136,7 +191,9 @@ impl Readers<'_> {
         if !errand.audit && Time::now().since(errand.due) > MAX_LATENESS {
             return Err("every reader was busy, so it was never sent".into());
         }
-        let server = remote.announced_server(&mut rand::rng()).ok_or("no server is announced")?;
+        let server = remote
+            .announced_server(&mut rand::rng())
+            .ok_or("no server is announced")?;
         let start = match errand.asked {
             Asked::From(seq) => Start::From(seq),
             Asked::Last(count) => Start::Last(count),
@@ -144,6 +201,9 @@ impl Readers<'_> {
         let api = server.api.with_timeout(deadline.since(Time::now()));
         let reports = if errand.audit { api.patient() } else { api }.reports(errand.session, start);
         let reports = reports.map_err(|error| format!("server {}: {error}", server.name))?;
-        Ok(reports.iter().map(|report| Returned::new(report.seq, &report.payload)).collect())
+        Ok(reports
+            .iter()
+            .map(|report| Returned::new(report.seq, &report.payload))
+            .collect())
     }
 }

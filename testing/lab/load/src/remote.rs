@@ -74,7 +74,16 @@ impl Progress {
 
 impl AddAssign for Progress {
     fn add_assign(&mut self, more: Self) {
-        let Self { enrolled, handshakes, due, acked, queries, query_errors, audited, worst_lag } = more;
+        let Self {
+            enrolled,
+            handshakes,
+            due,
+            acked,
+            queries,
+            query_errors,
+            audited,
+            worst_lag,
+        } = more;
         self.enrolled += enrolled;
         self.handshakes += handshakes;
         self.due += due;
@@ -102,17 +111,28 @@ impl Remote {
 
     /// The router is told within a moment, and announces the server once it answers.
     pub fn add_server(&self, server: Server) {
-        lock(&self.0.servers).push(Known { server, announced: false, news: Some(News::Added) });
+        lock(&self.0.servers).push(Known {
+            server,
+            announced: false,
+            news: Some(News::Added),
+        });
     }
 
     pub fn remove_server(&self, name: ServerName) {
-        for known in lock(&self.0.servers).iter_mut().filter(|known| known.server.name == name) {
+        for known in lock(&self.0.servers)
+            .iter_mut()
+            .filter(|known| known.server.name == name)
+        {
             known.news = Some(News::Removed);
         }
     }
 
     pub(crate) fn carry_on(&self) -> Result<(), Error> {
-        if self.0.interrupted.load(Ordering::Relaxed) { Err(Error::Interrupted) } else { Ok(()) }
+        if self.0.interrupted.load(Ordering::Relaxed) {
+            Err(Error::Interrupted)
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns early on an interrupt.
@@ -138,8 +158,15 @@ impl Remote {
         let status = router.status()?;
         let mut servers = lock(&self.0.servers);
         for known in servers.iter_mut() {
-            let Server { name, vehicles: address, .. } = known.server;
-            let listed = status.servers.iter().find(|listed| listed.server.address == address);
+            let Server {
+                name,
+                vehicles: address,
+                ..
+            } = known.server;
+            let listed = status
+                .servers
+                .iter()
+                .find(|listed| listed.server.address == address);
             known.announced = listed.is_some_and(|listed| listed.announced);
             match (known.news.take(), listed) {
                 (Some(News::Added), None) => {
@@ -158,7 +185,11 @@ impl Remote {
 
     pub(crate) fn announced_server(&self, rng: &mut impl Rng) -> Option<Server> {
         let servers = lock(&self.0.servers);
-        servers.iter().filter(|known| known.announced).choose(rng).map(|known| known.server.clone())
+        servers
+            .iter()
+            .filter(|known| known.announced)
+            .choose(rng)
+            .map(|known| known.server.clone())
     }
 
     pub(crate) fn addresses(&self, names: &[ServerName]) -> Vec<SocketAddr> {

@@ -25,7 +25,12 @@ pub fn start(workload: &Workload, vehicle: Vehicle) -> Option<Duration> {
 impl Schedule {
     pub fn new(workload: &Workload, vehicle: Vehicle) -> Self {
         let since = start(workload, vehicle).unwrap_or_default().as_secs_f64();
-        Self { since, gap: gap_before(0, workload, vehicle), pace: 1.0, reports: 0 }
+        Self {
+            since,
+            gap: gap_before(0, workload, vehicle),
+            pace: 1.0,
+            reports: 0,
+        }
     }
 
     /// `None` while it is parked, and once the workload's time is up.
@@ -67,7 +72,10 @@ mod tests {
     fn workload(group: &str) -> Workload {
         let cluster = "cluster = { sites = 5, servers_per_site = 1 }";
         let group = format!("group = [{{ name = 'vans', count = 9, {group} }}]");
-        Workload::parse(&format!("name = 'a'\nseed = 1\nduration_s = 20\n{cluster}\n{group}")).unwrap()
+        Workload::parse(&format!(
+            "name = 'a'\nseed = 1\nduration_s = 20\n{cluster}\n{group}"
+        ))
+        .unwrap()
     }
 
     /// Each of `paces` is a second, and the pace from then on.
@@ -88,15 +96,24 @@ mod tests {
     fn a_change_of_pace_keeps_the_part_of_the_period_already_run() {
         let workload = workload("period_s = 4, spread = 0, start_s = [2, 2]");
         assert_eq!(due_times(&workload, &[]), [2.0, 6.0, 10.0, 14.0, 18.0]);
-        assert_eq!(due_times(&workload, &[(4, 2.0), (8, 0.0), (15, 1.0)]), [2.0, 5.0, 7.0, 17.0]);
+        assert_eq!(
+            due_times(&workload, &[(4, 2.0), (8, 0.0), (15, 1.0)]),
+            [2.0, 5.0, 7.0, 17.0]
+        );
         assert_eq!(due_times(&workload, &[(0, 0.0), (13, 1.0)]), [13.0, 17.0]);
     }
 
     #[test]
     fn poisson_gaps_have_the_period_as_their_mean_and_are_exponential() {
         let times = due_times(&workload("period_s = 0.002, arrivals = 'poisson'"), &[]);
-        let longer_than_mean = times.windows(2).filter(|pair| pair[1] - pair[0] > 0.002).count();
+        let longer_than_mean = times
+            .windows(2)
+            .filter(|pair| pair[1] - pair[0] > 0.002)
+            .count();
         assert!((9_700..10_300).contains(&times.len()), "{}", times.len());
-        assert!((3_500..3_850).contains(&longer_than_mean), "1/e of them should be: {longer_than_mean}");
+        assert!(
+            (3_500..3_850).contains(&longer_than_mean),
+            "1/e of them should be: {longer_than_mean}"
+        );
     }
 }

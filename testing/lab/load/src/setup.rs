@@ -58,10 +58,14 @@ impl FromStr for Slice {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.split_once('/').map(|(nth, of)| (nth.parse::<u16>(), of.parse::<u16>())) {
-            Some((Ok(nth @ 1..), Ok(of))) if nth <= of => {
-                Ok(Self { index: u32::from(nth) - 1, of: of.into() })
-            }
+        match text
+            .split_once('/')
+            .map(|(nth, of)| (nth.parse::<u16>(), of.parse::<u16>()))
+        {
+            Some((Ok(nth @ 1..), Ok(of))) if nth <= of => Ok(Self {
+                index: u32::from(nth) - 1,
+                of: of.into(),
+            }),
             _ => Err("a slice is written like 2/8, for the second of eight drivers"),
         }
     }

@@ -28,13 +28,22 @@ pub struct Wheel {
 impl Wheel {
     pub fn new(origin: Time, seats: usize) -> Self {
         let slots = vec![Vec::new(); SLOTS as usize];
-        Self { origin, next: 0, slots, alarms: vec![NEVER; seats], rung: VecDeque::new() }
+        Self {
+            origin,
+            next: 0,
+            slots,
+            alarms: vec![NEVER; seats],
+            rung: VecDeque::new(),
+        }
     }
 
     /// Replaces the seat's alarm. It never rings early, and at most a tick late.
     pub fn set(&mut self, seat: Seat, at: Option<Time>) {
         let ticks = at.map(|at| at.since(self.origin).as_micros().div_ceil(TICK.as_micros()));
-        let tick = ticks.and_then(|ticks| u32::try_from(ticks).ok()).unwrap_or(NEVER).max(self.next);
+        let tick = ticks
+            .and_then(|ticks| u32::try_from(ticks).ok())
+            .unwrap_or(NEVER)
+            .max(self.next);
         if mem::replace(&mut self.alarms[seat as usize], tick) != tick && tick != NEVER {
             self.slots[(tick % SLOTS) as usize].push(seat);
         }
@@ -70,7 +79,14 @@ mod tests {
     #[test]
     fn only_the_latest_setting_rings_once_and_never_early() {
         let mut wheel = Wheel::new(Time(0), 4);
-        for (seat, at_us) in [(0, 5_000), (0, 900_000), (0, 5_000), (1, 1_500), (2, 20_000_000), (3, 7_000)] {
+        for (seat, at_us) in [
+            (0, 5_000),
+            (0, 900_000),
+            (0, 5_000),
+            (1, 1_500),
+            (2, 20_000_000),
+            (3, 7_000),
+        ] {
             wheel.set(seat, Some(Time(at_us)));
         }
         wheel.set(3, None);

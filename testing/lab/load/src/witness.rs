@@ -24,7 +24,10 @@ pub struct AckKey {
 
 impl AckKey {
     pub fn open(&self, sealed: &SealedAck<'_>) -> Option<Ack> {
-        sealed.open(&self.secret, &self.expected).ok().map(|ack| Ack::new(self.name, &ack))
+        sealed
+            .open(&self.secret, &self.expected)
+            .ok()
+            .map(|ack| Ack::new(self.name, &ack))
     }
 }
 
@@ -43,12 +46,22 @@ struct Packet {
 impl Witness {
     /// Notes a packet that is on its way to a server.
     pub fn on_packet(&mut self, key: AckKey, packet: &[u8], now: Time) {
-        let Ok(Datagram::Packet(sealed)) = Datagram::parse(packet) else { return };
-        while self.packets.pop_front_if(|packet| packet.keep_until < now).is_some() {}
+        let Ok(Datagram::Packet(sealed)) = Datagram::parse(packet) else {
+            return;
+        };
+        while self
+            .packets
+            .pop_front_if(|packet| packet.keep_until < now)
+            .is_some()
+        {}
         if self.packets.is_empty() && self.packets.capacity() != 1 {
             self.packets = VecDeque::with_capacity(1); // Most vehicles never have a second.
         }
-        self.packets.push_back(Packet { key, echo: sealed.tag.short(), keep_until: now + KEEP_UNANSWERED });
+        self.packets.push_back(Packet {
+            key,
+            echo: sealed.tag.short(),
+            keep_until: now + KEEP_UNANSWERED,
+        });
     }
 
     /// However late an ack is, it is read if `vehicle` could act on it.
@@ -62,11 +75,19 @@ impl Witness {
                     Some(ack)
                 });
                 let open = |(header, expected): (Header, Expected)| {
-                    let secret =
-                        sealed.may_answer(header.packet_number).then(|| vehicle.ack_key(&header))??;
-                    AckKey { name: Key::new(header.epoch, header.ticket), secret, expected }.open(&sealed)
+                    let secret = sealed
+                        .may_answer(header.packet_number)
+                        .then(|| vehicle.ack_key(&header))??;
+                    AckKey {
+                        name: Key::new(header.epoch, header.ticket),
+                        secret,
+                        expected,
+                    }
+                    .open(&sealed)
                 };
-                recent.or_else(|| vehicle.remembered().find_map(open)).map(Reply::Ack)
+                recent
+                    .or_else(|| vehicle.remembered().find_map(open))
+                    .map(Reply::Ack)
             }
             // A server that has yet to hear of the packet's series says nothing about its key.
             Ok(Datagram::Expired { echo, key }) => packets

@@ -34,7 +34,10 @@ impl Cluster {
     pub(crate) fn parse(keys: &mut Keys) -> Result<Self, Error> {
         let sites: Site = keys.required("sites")?;
         let servers_per_site: u16 = keys.required("servers_per_site")?;
-        keys.ensure((1..=MAX_SITES).contains(&sites), format!("`sites` must be from 1 to {MAX_SITES}"))?;
+        keys.ensure(
+            (1..=MAX_SITES).contains(&sites),
+            format!("`sites` must be from 1 to {MAX_SITES}"),
+        )?;
         keys.ensure(
             (1..=MAX_SERVERS).contains(&(usize::from(sites) * usize::from(servers_per_site))),
             format!("a group has from 1 to {MAX_SERVERS} servers"),
@@ -46,8 +49,12 @@ impl Cluster {
             Some(_) => return Err(keys.invalid("`site_rtt_ms` must be [near, far]")),
         };
         let weights = keys.optional("site_weights")?.unwrap_or(vec![Amount(1.0)]);
-        let site_weights: Vec<f64> =
-            weights.iter().map(|weight| weight.0).cycle().take(sites.into()).collect();
+        let site_weights: Vec<f64> = weights
+            .iter()
+            .map(|weight| weight.0)
+            .cycle()
+            .take(sites.into())
+            .collect();
         keys.ensure(
             site_weights.iter().any(|&weight| weight > 0.0),
             "`site_weights` leaves the vehicles no home",
@@ -63,7 +70,9 @@ impl Cluster {
             servers_per_site,
             site_rtt,
             site_weights,
-            converge: keys.seconds("converge_s")?.unwrap_or(Duration::from_secs(1)),
+            converge: keys
+                .seconds("converge_s")?
+                .unwrap_or(Duration::from_secs(1)),
             rekey_period: keys
                 .optional("rekey_period_s")?
                 .map_or(Duration::from_secs(3600), |Interval(time)| time),
@@ -80,11 +89,17 @@ impl Cluster {
     /// The servers that the group is founded with, by site and then number.
     pub fn servers(&self) -> impl Iterator<Item = ServerName> + use<> {
         let numbers = 1..=self.servers_per_site;
-        (1..=self.sites).flat_map(move |site| numbers.clone().map(move |number| ServerName { site, number }))
+        (1..=self.sites).flat_map(move |site| {
+            numbers
+                .clone()
+                .map(move |number| ServerName { site, number })
+        })
     }
 
     pub fn rtt(&self, a: Site, b: Site) -> Duration {
-        let Some(sites_between) = a.abs_diff(b).checked_sub(1) else { return Duration::ZERO };
+        let Some(sites_between) = a.abs_diff(b).checked_sub(1) else {
+            return Duration::ZERO;
+        };
         let [near, far] = self.site_rtt;
         let along = u32::from(sites_between);
         let whole = u32::from(self.sites.saturating_sub(2).max(1));

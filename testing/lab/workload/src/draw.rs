@@ -55,8 +55,8 @@ mod tests {
     #[test]
     fn a_weight_of_zero_is_never_drawn() {
         let weights = [0.0, 1.0, 0.0, 3.0, 0.0];
-        let drawn =
-            [0, u64::MAX / 4, u64::MAX / 4 + 1, u64::MAX].map(|draw| by_weight(draw, weights.into_iter()));
+        let drawn = [0, u64::MAX / 4, u64::MAX / 4 + 1, u64::MAX]
+            .map(|draw| by_weight(draw, weights.into_iter()));
         assert_eq!(drawn, [1, 1, 3, 3]);
     }
 }

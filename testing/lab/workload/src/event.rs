@@ -36,23 +36,49 @@ pub struct Event {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
-    Flap { to: Vec<Site>, per_packet: bool },
+    Flap {
+        to: Vec<Site>,
+        per_packet: bool,
+    },
     Link(LinkOverride),
     Rebind,
-    Offline { backlog: u32 },
+    Offline {
+        backlog: u32,
+    },
     Reboot,
-    Pace { factor: f64 },
-    Replay { per_s: f64, copies: u32, age: Duration },
-    Junk { kind: JunkKind, per_s: f64 },
+    Pace {
+        factor: f64,
+    },
+    Replay {
+        per_s: f64,
+        copies: u32,
+        age: Duration,
+    },
+    Junk {
+        kind: JunkKind,
+        per_s: f64,
+    },
     Rekey,
-    Stop { how: StopHow, disk: Disk },
+    Stop {
+        how: StopHow,
+        disk: Disk,
+    },
     Pause,
-    SlowDisk { sync: Duration },
+    SlowDisk {
+        sync: Duration,
+    },
     SlowNet(SlowNet),
-    Clock { of: ClockOf, offset_s: f64 },
-    Partition { one_way: bool },
+    Clock {
+        of: ClockOf,
+        offset_s: f64,
+    },
+    Partition {
+        one_way: bool,
+    },
     ArchiveDown,
-    Add { site: Site },
+    Add {
+        site: Site,
+    },
     Remove,
 }
 
@@ -103,7 +129,10 @@ enum Takes {
 
 impl Takes {
     fn check(self, keys: &Keys, key: &str) -> Result<bool, Error> {
-        keys.ensure(self != Self::Must || keys.has(key), format!("`{key}` is required"))?;
+        keys.ensure(
+            self != Self::Must || keys.has(key),
+            format!("`{key}` is required"),
+        )?;
         Ok(self != Self::No)
     }
 }
@@ -117,9 +146,9 @@ impl Event {
             (None, None) => (Duration::ZERO, 1),
             (Some(Interval(every)), Some(times @ 1..=MAX_TIMES)) => (every, times),
             _ => {
-                return Err(
-                    keys.invalid(format!("`every_s` goes with `times`, which is from 1 to {MAX_TIMES}"))
-                );
+                return Err(keys.invalid(format!(
+                    "`every_s` goes with `times`, which is from 1 to {MAX_TIMES}"
+                )));
             }
         };
         let action = Action::parse(&kind, keys, workload)?;
@@ -141,7 +170,8 @@ impl Event {
             event.vehicles = Some(VehicleFilter::parse(keys, workload)?);
         }
         if takes_servers.check(keys, "servers")? {
-            event.servers = Some(Servers::parse(keys, "servers", workload)?.unwrap_or_else(Servers::all));
+            event.servers =
+                Some(Servers::parse(keys, "servers", workload)?.unwrap_or_else(Servers::all));
         }
         if takes_for.check(keys, "for_s")? {
             event.lasts = keys.seconds("for_s")?;
@@ -155,9 +185,19 @@ impl Event {
 
         let lasts = event.lasts.unwrap_or_default();
         let end = at + every * (times - 1) + lasts;
-        keys.ensure(end <= workload.duration, format!("it runs until {end:?}, which is after `duration_s`"))?;
-        if let Action::Stop { disk: Disk::Old { from }, .. } = event.action {
-            keys.ensure(from < at + lasts, "`disk_from_s` must be before the restart")?;
+        keys.ensure(
+            end <= workload.duration,
+            format!("it runs until {end:?}, which is after `duration_s`"),
+        )?;
+        if let Action::Stop {
+            disk: Disk::Old { from },
+            ..
+        } = event.action
+        {
+            keys.ensure(
+                from < at + lasts,
+                "`disk_from_s` must be before the restart",
+            )?;
         }
         Ok(event)
     }
@@ -169,28 +209,48 @@ impl Action {
         let amount = |keys: &mut Keys, key| keys.required(key).map(|Amount(amount)| amount);
         Ok(match kind {
             "flap" => {
-                let to: Vec<Site> = keys.optional("to")?.unwrap_or_else(|| (1..=cluster.sites).collect());
+                let to: Vec<Site> = keys
+                    .optional("to")?
+                    .unwrap_or_else(|| (1..=cluster.sites).collect());
                 keys.ensure(!to.is_empty(), "`to` names no site")?;
-                to.iter().try_for_each(|&site| cluster.ensure_site(keys, site))?;
-                Self::Flap { to, per_packet: keys.optional("per_packet")?.unwrap_or(false) }
+                to.iter()
+                    .try_for_each(|&site| cluster.ensure_site(keys, site))?;
+                Self::Flap {
+                    to,
+                    per_packet: keys.optional("per_packet")?.unwrap_or(false),
+                }
             }
             "link" => Self::Link(LinkOverride::parse(keys)?),
             "rebind" => Self::Rebind,
-            "offline" => Self::Offline { backlog: keys.optional("backlog")?.unwrap_or(0) },
+            "offline" => Self::Offline {
+                backlog: keys.optional("backlog")?.unwrap_or(0),
+            },
             "reboot" => Self::Reboot,
-            "pace" => Self::Pace { factor: amount(keys, "factor")? },
+            "pace" => Self::Pace {
+                factor: amount(keys, "factor")?,
+            },
             "replay" => Self::Replay {
                 per_s: amount(keys, "per_s")?,
                 copies: keys.required("copies")?,
                 age: keys.seconds("age_s")?.unwrap_or_default(),
             },
-            "junk" => Self::Junk { kind: keys.required("kind")?, per_s: amount(keys, "per_s")? },
+            "junk" => Self::Junk {
+                kind: keys.required("kind")?,
+                per_s: amount(keys, "per_s")?,
+            },
             "rekey" => Self::Rekey,
-            "stop" => Self::Stop { how: keys.required("how")?, disk: Disk::parse(keys)? },
+            "stop" => Self::Stop {
+                how: keys.required("how")?,
+                disk: Disk::parse(keys)?,
+            },
             "pause" => Self::Pause,
-            "slow_disk" => Self::SlowDisk { sync: keys.required::<Millis>("sync_ms")?.0 },
+            "slow_disk" => Self::SlowDisk {
+                sync: keys.required::<Millis>("sync_ms")?.0,
+            },
             "slow_net" => {
-                let delay = keys.optional("delay_ms")?.map_or(Duration::ZERO, |Millis(delay)| delay);
+                let delay = keys
+                    .optional("delay_ms")?
+                    .map_or(Duration::ZERO, |Millis(delay)| delay);
                 let mbit_s = keys.optional("mbit_s")?.map(|Amount(mbit_s)| mbit_s);
                 keys.ensure(mbit_s != Some(0.0), "`mbit_s` must be more than 0")?;
                 Self::SlowNet(SlowNet { delay, mbit_s })
@@ -205,9 +265,14 @@ impl Action {
                 keys.ensure(offset_s.is_finite(), "`offset_s` must be a number")?;
                 Self::Clock { of, offset_s }
             }
-            "partition" => Self::Partition { one_way: keys.optional("one_way")?.unwrap_or(false) },
+            "partition" => Self::Partition {
+                one_way: keys.optional("one_way")?.unwrap_or(false),
+            },
             "archive_down" => {
-                keys.ensure(cluster.archive, "there is no archive; set `archive = true` in [cluster]")?;
+                keys.ensure(
+                    cluster.archive,
+                    "there is no archive; set `archive = true` in [cluster]",
+                )?;
                 Self::ArchiveDown
             }
             "add" => {
@@ -230,7 +295,10 @@ impl Action {
         use Takes::{May, Must, No};
         match self {
             Self::Flap { .. } | Self::Link(_) | Self::Pace { .. } => [Must, No, May, May],
-            Self::Clock { of: ClockOf::Vehicles, .. } => [Must, No, May, May],
+            Self::Clock {
+                of: ClockOf::Vehicles,
+                ..
+            } => [Must, No, May, May],
             Self::Rebind | Self::Reboot => [Must, No, No, May],
             Self::Offline { .. } => [Must, No, Must, May],
             Self::Replay { .. } => [May, May, Must, No],
@@ -248,13 +316,19 @@ impl Action {
 
     /// Whether it befalls its targets one by one, rather than as a whole.
     pub(crate) fn is_per_target(&self) -> bool {
-        !matches!(self, Self::Replay { .. } | Self::Junk { .. } | Self::Partition { .. } | Self::ArchiveDown)
+        !matches!(
+            self,
+            Self::Replay { .. } | Self::Junk { .. } | Self::Partition { .. } | Self::ArchiveDown
+        )
     }
 }
 
 impl Disk {
     fn parse(keys: &mut Keys) -> Result<Self, Error> {
-        match (keys.optional::<String>("disk")?.as_deref(), keys.seconds("disk_from_s")?) {
+        match (
+            keys.optional::<String>("disk")?.as_deref(),
+            keys.seconds("disk_from_s")?,
+        ) {
             (None | Some("kept"), None) => Ok(Self::Kept),
             (Some("empty"), None) => Ok(Self::Empty),
             (Some("old"), Some(from)) => Ok(Self::Old { from }),

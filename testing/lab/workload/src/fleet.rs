@@ -39,8 +39,9 @@ pub enum Arrivals {
 impl Group {
     pub(crate) fn parse_all(keys: &mut Keys) -> Result<Vec<Self>, Error> {
         let mut first = 0;
-        let groups =
-            keys.tables("group", |keys| Self::parse(keys, first).inspect(|it| first = it.vehicles.end))?;
+        let groups = keys.tables("group", |keys| {
+            Self::parse(keys, first).inspect(|it| first = it.vehicles.end)
+        })?;
         keys.ensure(first > 0, "there are no vehicles: add a [[group]]")?;
         Ok(groups)
     }
@@ -55,9 +56,14 @@ impl Group {
 
         let name = keys.required("name")?;
         let end = first.saturating_add(keys.required("count")?);
-        keys.ensure(end <= MAX_VEHICLES, format!("a fleet has at most {MAX_VEHICLES} vehicles"))?;
+        keys.ensure(
+            end <= MAX_VEHICLES,
+            format!("a fleet has at most {MAX_VEHICLES} vehicles"),
+        )?;
         let Interval(period) = keys.required("period_s")?;
-        let spread = keys.optional("spread")?.map_or(1.0, |Amount(spread)| spread);
+        let spread = keys
+            .optional("spread")?
+            .map_or(1.0, |Amount(spread)| spread);
         let arrivals = match keys.optional("arrivals")? {
             None | Some(Kind::Periodic) => Arrivals::Periodic { spread },
             Some(Kind::Poisson) => Arrivals::Poisson,
@@ -67,7 +73,14 @@ impl Group {
             Some(&[Seconds(from), Seconds(to)]) if from <= to => Some([from, to]),
             Some(_) => return Err(keys.invalid("`start_s` must be [] or [earliest, latest]")),
         };
-        Ok(Self { name, vehicles: first..end, period, arrivals, content: Content::parse(keys)?, start })
+        Ok(Self {
+            name,
+            vehicles: first..end,
+            period,
+            arrivals,
+            content: Content::parse(keys)?,
+            start,
+        })
     }
 }
 
@@ -89,13 +102,20 @@ impl VehicleFilter {
                 keys.ensure(exists, format!("no [[group]] is named \"{name}\""))?;
             }
             let homes: Option<Vec<Site>> = keys.optional("home")?;
-            homes.iter().flatten().try_for_each(|&site| workload.cluster.ensure_site(keys, site))?;
+            homes
+                .iter()
+                .flatten()
+                .try_for_each(|&site| workload.cluster.ensure_site(keys, site))?;
             let ranks = match keys.optional::<Vec<f64>>("slice")?.as_deref() {
                 None => None,
                 Some(&[from, to]) if 0.0 <= from && from <= to && to <= 1.0 => Some(from..to),
                 Some(_) => return Err(keys.invalid("`slice` must be [from, to], within 0 to 1")),
             };
-            Ok(Self { group, homes, ranks })
+            Ok(Self {
+                group,
+                homes,
+                ranks,
+            })
         })
     }
 }
@@ -127,7 +147,9 @@ impl Workload {
     /// # Panics
     /// If the workload has no such vehicle.
     pub fn group_of(&self, vehicle: Vehicle) -> &Group {
-        &self.groups[self.groups.partition_point(|group| group.vehicles.end <= vehicle)]
+        &self.groups[self
+            .groups
+            .partition_point(|group| group.vehicles.end <= vehicle)]
     }
 
     /// In `[0, 1)`.
@@ -136,7 +158,10 @@ impl Workload {
     }
 
     pub fn home(&self, vehicle: Vehicle) -> Site {
-        1 + draw::by_weight(self.draw(1, vehicle.into()), self.cluster.site_weights.iter().copied()) as Site
+        1 + draw::by_weight(
+            self.draw(1, vehicle.into()),
+            self.cluster.site_weights.iter().copied(),
+        ) as Site
     }
 
     pub fn is_audited(&self, vehicle: Vehicle) -> bool {
@@ -144,14 +169,25 @@ impl Workload {
     }
 
     pub fn matches(&self, filter: &VehicleFilter, vehicle: Vehicle) -> bool {
-        filter.ranks.as_ref().is_none_or(|ranks| ranks.contains(&self.rank(vehicle)))
-            && filter.group.as_ref().is_none_or(|name| self.group_of(vehicle).name == *name)
-            && filter.homes.as_ref().is_none_or(|homes| homes.contains(&self.home(vehicle)))
+        filter
+            .ranks
+            .as_ref()
+            .is_none_or(|ranks| ranks.contains(&self.rank(vehicle)))
+            && filter
+                .group
+                .as_ref()
+                .is_none_or(|name| self.group_of(vehicle).name == *name)
+            && filter
+                .homes
+                .as_ref()
+                .is_none_or(|homes| homes.contains(&self.home(vehicle)))
     }
 
     /// The vehicles that match, by rank.
     pub fn select(&self, filter: &VehicleFilter) -> Vec<Vehicle> {
-        let mut vehicles: Vec<_> = (0..self.vehicle_count()).filter(|&it| self.matches(filter, it)).collect();
+        let mut vehicles: Vec<_> = (0..self.vehicle_count())
+            .filter(|&it| self.matches(filter, it))
+            .collect();
         vehicles.sort_by_cached_key(|&vehicle| self.draw(0, vehicle.into()));
         vehicles
     }

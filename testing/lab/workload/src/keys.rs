@@ -19,17 +19,25 @@ pub(crate) struct Keys {
 
 impl Keys {
     pub(crate) fn new(place: String, table: Table) -> Self {
-        Self { place, left: table, known: Vec::new() }
+        Self {
+            place,
+            left: table,
+            known: Vec::new(),
+        }
     }
 
-    pub(crate) fn optional<T: DeserializeOwned>(&mut self, key: &'static str) -> Result<Option<T>, Error> {
+    pub(crate) fn optional<T: DeserializeOwned>(
+        &mut self,
+        key: &'static str,
+    ) -> Result<Option<T>, Error> {
         self.known.push(key);
         let value = self.left.remove(key).map(T::deserialize).transpose();
         value.map_err(|error| self.invalid(format!("`{key}`: {}", error.message())))
     }
 
     pub(crate) fn required<T: DeserializeOwned>(&mut self, key: &'static str) -> Result<T, Error> {
-        self.optional(key)?.ok_or_else(|| self.invalid(format!("`{key}` is required")))
+        self.optional(key)?
+            .ok_or_else(|| self.invalid(format!("`{key}` is required")))
     }
 
     pub(crate) fn seconds(&mut self, key: &'static str) -> Result<Option<Duration>, Error> {
@@ -73,16 +81,20 @@ impl Keys {
             .collect()
     }
 
-    fn parse_whole<T>(mut self, parse: impl FnOnce(&mut Self) -> Result<T, Error>) -> Result<T, Error> {
+    fn parse_whole<T>(
+        mut self,
+        parse: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let parsed = parse(&mut self)?;
         self.finish().map(|()| parsed)
     }
 
     pub(crate) fn finish(self) -> Result<(), Error> {
         match self.left.keys().next() {
-            Some(key) => {
-                Err(self.invalid(format!("unknown key `{key}`; the keys here are {}", self.known.join(", "))))
-            }
+            Some(key) => Err(self.invalid(format!(
+                "unknown key `{key}`; the keys here are {}",
+                self.known.join(", ")
+            ))),
             None => Ok(()),
         }
     }
@@ -92,11 +104,18 @@ impl Keys {
     }
 
     pub(crate) fn ensure(&self, holds: bool, problem: impl Display) -> Result<(), Error> {
-        if holds { Ok(()) } else { Err(self.invalid(problem)) }
+        if holds {
+            Ok(())
+        } else {
+            Err(self.invalid(problem))
+        }
     }
 
     pub(crate) fn invalid(&self, problem: impl Display) -> Error {
-        Error::Invalid { place: self.place.clone(), problem: problem.to_string() }
+        Error::Invalid {
+            place: self.place.clone(),
+            problem: problem.to_string(),
+        }
     }
 }
 
@@ -112,7 +131,9 @@ impl TryFrom<f64> for Seconds {
 
     fn try_from(seconds: f64) -> Result<Self, Self::Error> {
         let valid = (0.0..=LONGEST_SECONDS).contains(&seconds);
-        valid.then(|| Self(Duration::from_secs_f64(seconds))).ok_or("a time must be from 0 to 1e9 seconds")
+        valid
+            .then(|| Self(Duration::from_secs_f64(seconds)))
+            .ok_or("a time must be from 0 to 1e9 seconds")
     }
 }
 
@@ -137,7 +158,11 @@ impl TryFrom<Seconds> for Interval {
     type Error = &'static str;
 
     fn try_from(Seconds(time): Seconds) -> Result<Self, Self::Error> {
-        if time.is_zero() { Err("must be more than 0") } else { Ok(Self(time)) }
+        if time.is_zero() {
+            Err("must be more than 0")
+        } else {
+            Ok(Self(time))
+        }
     }
 }
 

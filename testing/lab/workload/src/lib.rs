@@ -64,11 +64,17 @@ pub enum Error {
 
 impl Workload {
     pub fn read(path: &Path) -> Result<Self, Error> {
-        Self::parse(&fs::read_to_string(path).map_err(|cause| Error::Read { path: path.to_owned(), cause })?)
+        Self::parse(&fs::read_to_string(path).map_err(|cause| Error::Read {
+            path: path.to_owned(),
+            cause,
+        })?)
     }
 
     pub fn parse(source: &str) -> Result<Self, Error> {
-        let mut keys = Keys::new("the workload".to_owned(), source.parse().map_err(Error::Syntax)?);
+        let mut keys = Keys::new(
+            "the workload".to_owned(),
+            source.parse().map_err(Error::Syntax)?,
+        );
         let mut workload = Self {
             name: keys.required("name")?,
             // TOML's integers are signed; the draws wrap.
@@ -77,7 +83,9 @@ impl Workload {
             drain: keys.seconds("drain_s")?.unwrap_or(Duration::from_secs(30)),
             audit: keys.share("audit")?.unwrap_or(1.0),
             cluster: keys.table("cluster", Cluster::parse)?,
-            link: keys.table("link", LinkOverride::parse)?.over(Link::default()),
+            link: keys
+                .table("link", LinkOverride::parse)?
+                .over(Link::default()),
             groups: Vec::new(),
             queries: Vec::new(),
             events: Vec::new(),

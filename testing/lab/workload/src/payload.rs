@@ -56,7 +56,8 @@ pub struct Bucket {
 impl Bucket {
     fn parse_all(keys: &mut Keys) -> Result<Vec<Self>, Error> {
         let rows: Vec<(Amount, usize, usize)> =
-            keys.optional("payload")?.unwrap_or(vec![(Amount(1.0), 40, 200)]);
+            keys.optional("payload")?
+                .unwrap_or(vec![(Amount(1.0), 40, 200)]);
         keys.ensure(
             rows.iter().all(|&(_, min, max)| HEADER_BYTES <= min && min <= max && max <= MAX_BYTES),
             format!(
@@ -67,13 +68,24 @@ impl Bucket {
             rows.iter().any(|&(Amount(weight), ..)| weight > 0.0),
             "`payload` needs a weight above 0",
         )?;
-        Ok(rows.into_iter().map(|(Amount(weight), min, max)| Self { weight, bytes: min..=max }).collect())
+        Ok(rows
+            .into_iter()
+            .map(|(Amount(weight), min, max)| Self {
+                weight,
+                bytes: min..=max,
+            })
+            .collect())
     }
 }
 
 impl Workload {
     /// The report that `vehicle` makes after `counter` earlier ones.
-    pub fn payload<'a>(&self, vehicle: Vehicle, counter: u64, buffer: &'a mut PayloadBuffer) -> &'a [u8] {
+    pub fn payload<'a>(
+        &self,
+        vehicle: Vehicle,
+        counter: u64,
+        buffer: &'a mut PayloadBuffer,
+    ) -> &'a [u8] {
         let vehicle_seed = self.draw(PAYLOAD_STREAM, vehicle.into());
         let seed = draw::mix(vehicle_seed.wrapping_add(counter));
         let (words, _) = buffer.as_chunks_mut::<8>();
@@ -89,7 +101,8 @@ impl Workload {
                 len
             }
             Content::Track => {
-                HEADER_BYTES + track::write(vehicle_seed, seed, counter, &mut buffer[HEADER_BYTES..])
+                HEADER_BYTES
+                    + track::write(vehicle_seed, seed, counter, &mut buffer[HEADER_BYTES..])
             }
         };
         &buffer[..len]
@@ -109,5 +122,8 @@ fn draw_len(buckets: &[Bucket], seed: u64) -> usize {
 /// The vehicle and counter that a payload claims, if it is long enough to claim any.
 pub fn payload_owner(payload: &[u8]) -> Option<(u64, u64)> {
     let (vehicle, rest) = payload.split_first_chunk()?;
-    Some((u64::from_le_bytes(*vehicle), u64::from_le_bytes(*rest.first_chunk()?)))
+    Some((
+        u64::from_le_bytes(*vehicle),
+        u64::from_le_bytes(*rest.first_chunk()?),
+    ))
 }

@@ -33,11 +33,23 @@ pub(crate) fn resolve(workload: &Workload) -> Result<Vec<Run>, Error> {
     }
     runs.sort_by_key(|run| (run.at, run.event));
 
-    let servers = workload.cluster.servers().map(|name| (name, Fate::default())).collect();
-    let mut roster = Roster { workload, servers, lost: BTreeSet::new(), quiet_from: Duration::ZERO };
+    let servers = workload
+        .cluster
+        .servers()
+        .map(|name| (name, Fate::default()))
+        .collect();
+    let mut roster = Roster {
+        workload,
+        servers,
+        lost: BTreeSet::new(),
+        quiet_from: Duration::ZERO,
+    };
     roster
         .ensure_enough_members()
-        .map_err(|problem| Error::Invalid { place: "[cluster]".to_owned(), problem })?;
+        .map_err(|problem| Error::Invalid {
+            place: "[cluster]".to_owned(),
+            problem,
+        })?;
     for run in &mut runs {
         let event = &workload.events[run.event];
         roster.play(event, run).map_err(|problem| Error::Invalid {
@@ -90,37 +102,53 @@ impl Roster<'_> {
                 self.hold_up_repair(run.at + event.lasts.unwrap_or_default());
             }
             Action::Add { site } => {
-                let number = 1 + self.servers.keys().filter(|name| name.site == site).count() as u16;
+                let number =
+                    1 + self.servers.keys().filter(|name| name.site == site).count() as u16;
                 run.servers = vec![ServerName { site, number }];
                 self.servers.insert(run.servers[0], Fate::default());
             }
-            Action::Remove => run.servers.iter().for_each(|&name| self.fate(name).removed = Some(run.at)),
+            Action::Remove => run
+                .servers
+                .iter()
+                .for_each(|&name| self.fate(name).removed = Some(run.at)),
             _ => {}
         }
         self.ensure_enough_members()
     }
 
     fn select(&self, servers: &Servers, run: &Run) -> Result<Vec<ServerName>, String> {
-        let members =
-            || self.servers.iter().filter(|(_, fate)| fate.removed.is_none_or(|removed| run.at < removed));
+        let members = || {
+            self.servers
+                .iter()
+                .filter(|(_, fate)| fate.removed.is_none_or(|removed| run.at < removed))
+        };
         let names = || members().map(|(&name, _)| name);
         let mut chosen = BTreeSet::new();
         for selector in &servers.0 {
             match selector {
                 Selector::All => chosen.extend(names()),
-                Selector::Sites(sites) => chosen.extend(names().filter(|name| sites.contains(&name.site))),
+                Selector::Sites(sites) => {
+                    chosen.extend(names().filter(|name| sites.contains(&name.site)))
+                }
                 Selector::Server(name) if self.servers.contains_key(name) => {
                     chosen.extend(names().find(|member| member == name));
                 }
                 Selector::Server(name) => return Err(format!("there is no server {name} by then")),
                 &Selector::Random(count) => {
-                    let is_up =
-                        |fate: &Fate| !fate.down.iter().any(|&[from, until]| (from..until).contains(&run.at));
-                    let mut up: Vec<_> =
-                        members().filter(|(_, fate)| is_up(fate)).map(|(&name, _)| name).collect();
+                    let is_up = |fate: &Fate| {
+                        !fate
+                            .down
+                            .iter()
+                            .any(|&[from, until]| (from..until).contains(&run.at))
+                    };
+                    let mut up: Vec<_> = members()
+                        .filter(|(_, fate)| is_up(fate))
+                        .map(|(&name, _)| name)
+                        .collect();
                     let stream = 1000 * (run.event as u64 + 1) + u64::from(run.repeat);
                     up.sort_by_key(|it| {
-                        self.workload.draw(stream, 1000 * u64::from(it.site) + u64::from(it.number))
+                        self.workload
+                            .draw(stream, 1000 * u64::from(it.site) + u64::from(it.number))
                     });
                     let drawn = up
                         .get(..count)
@@ -137,7 +165,11 @@ impl Roster<'_> {
             let from = run.at + event.stagger(nth, run.servers.len());
             let until = event.lasts.map_or(Duration::MAX, |lasts| from + lasts);
             let fate = self.fate(name);
-            if fate.down.iter().any(|&[other_from, other_until]| other_from < until && from < other_until) {
+            if fate
+                .down
+                .iter()
+                .any(|&[other_from, other_until]| other_from < until && from < other_until)
+            {
                 return Err(format!("server {name} is already stopped or paused"));
             }
             fate.down.push([from, until]);
@@ -169,9 +201,15 @@ impl Roster<'_> {
     }
 
     fn ensure_enough_members(&self) -> Result<(), String> {
-        let staying: Vec<_> = self.servers.iter().filter(|(_, fate)| fate.removed.is_none()).collect();
+        let staying: Vec<_> = self
+            .servers
+            .iter()
+            .filter(|(_, fate)| fate.removed.is_none())
+            .collect();
         let sites = staying.chunk_by(|(a, _), (b, _)| a.site == b.site);
-        let counted: usize = sites.map(|site| site.len().min(MEMBERS_COUNTED_PER_SITE)).sum();
+        let counted: usize = sites
+            .map(|site| site.len().min(MEMBERS_COUNTED_PER_SITE))
+            .sum();
         if counted < MIN_MEMBERS {
             return Err(format!(
                 "the group needs {MIN_MEMBERS} members, counting at most {MEMBERS_COUNTED_PER_SITE} a site, and would \

@@ -24,9 +24,14 @@ impl FromStr for ServerName {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = |(site, number): (&str, &str)| {
-            Some(Self { site: site.parse().ok()?, number: number.parse().ok()? })
+            Some(Self {
+                site: site.parse().ok()?,
+                number: number.parse().ok()?,
+            })
         };
-        text.split_once('.').and_then(parse).ok_or("a server is written like 3.2, for the second in site 3")
+        text.split_once('.')
+            .and_then(parse)
+            .ok_or("a server is written like 3.2, for the second in site 3")
     }
 }
 
@@ -72,11 +77,15 @@ impl Servers {
                 ))
             })?;
             if let Selector::Sites(sites) = &selector {
-                sites.clone().try_for_each(|site| workload.cluster.ensure_site(keys, site))?;
+                sites
+                    .clone()
+                    .try_for_each(|site| workload.cluster.ensure_site(keys, site))?;
             }
             Ok(selector)
         });
-        selectors.collect::<Result<_, _>>().map(|selectors| Some(Self(selectors)))
+        selectors
+            .collect::<Result<_, _>>()
+            .map(|selectors| Some(Self(selectors)))
     }
 }
 
@@ -92,7 +101,11 @@ impl Selector {
                 (!sites.is_empty()).then_some(Self::Sites(sites))
             }
             ("server", name) => name.parse().ok().map(Self::Server),
-            ("random", count) => count.parse().ok().filter(|&count| count > 0).map(Self::Random),
+            ("random", count) => count
+                .parse()
+                .ok()
+                .filter(|&count| count > 0)
+                .map(Self::Random),
             _ => None,
         }
     }

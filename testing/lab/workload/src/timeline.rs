@@ -62,7 +62,11 @@ impl Workload {
     /// Sorts each event's vehicles, which for a whole fleet takes a moment: make one and share it.
     pub fn timeline(&self) -> Timeline {
         let select = |event: &Event| {
-            event.vehicles.as_ref().filter(|_| event.action.is_per_target()).map(|filter| self.select(filter))
+            event
+                .vehicles
+                .as_ref()
+                .filter(|_| event.action.is_per_target())
+                .map(|filter| self.select(filter))
         };
         Timeline {
             runs: roster::resolve(self).expect("parsing resolved the same events"),
@@ -87,8 +91,14 @@ impl Timeline {
     /// When a run changes something for the last time.
     pub fn last_change(&self, run: usize) -> Duration {
         let last = self.target_count(run).saturating_sub(1);
-        let steps = [Phase::Begin, Phase::Undo, Phase::RemoveDead].map(|phase| self.step(run, phase, last));
-        steps.iter().flatten().map(|step| step.at).max().unwrap_or(self.runs[run].at)
+        let steps =
+            [Phase::Begin, Phase::Undo, Phase::RemoveDead].map(|phase| self.step(run, phase, last));
+        steps
+            .iter()
+            .flatten()
+            .map(|step| step.at)
+            .max()
+            .unwrap_or(self.runs[run].at)
     }
 
     /// The steps of the events that are `wanted`, in order. They are made as they are asked for, since one
@@ -96,18 +106,32 @@ impl Timeline {
     ///
     /// Ties run in file order, except that what earlier runs leave to do comes before new beginnings: a
     /// server may be stopped at the moment at which another event restarts it.
-    pub fn steps<F: Fn(&Event) -> bool>(&self, wanted: F) -> impl Iterator<Item = Step> + Send + use<'_, F> {
+    pub fn steps<F: Fn(&Event) -> bool>(
+        &self,
+        wanted: F,
+    ) -> impl Iterator<Item = Step> + Send + use<'_, F> {
         let entry = move |run: usize, phase: Phase, nth: usize| {
-            let Run { at: started, event, .. } = self.runs[run];
+            let Run {
+                at: started, event, ..
+            } = self.runs[run];
             let at = self.step(run, phase, nth)?.at;
             let is_brief = self.event_of(run).lasts == Some(Duration::ZERO);
             let goes_first = phase != Phase::Begin && at != started && !is_brief;
             Some(Reverse((at, !goes_first, event, run, phase, nth)))
         };
-        let phases = [Phase::CopyDisk, Phase::Begin, Phase::Undo, Phase::RemoveDead];
+        let phases = [
+            Phase::CopyDisk,
+            Phase::Begin,
+            Phase::Undo,
+            Phase::RemoveDead,
+        ];
         let mut upcoming: BinaryHeap<_> = (0..self.runs.len())
             .filter(|&run| wanted(self.event_of(run)))
-            .flat_map(|run| phases.into_iter().filter_map(move |phase| entry(run, phase, 0)))
+            .flat_map(|run| {
+                phases
+                    .into_iter()
+                    .filter_map(move |phase| entry(run, phase, 0))
+            })
             .collect();
         iter::from_fn(move || {
             let Reverse((.., run, phase, nth)) = upcoming.pop()?;
@@ -128,18 +152,32 @@ impl Timeline {
         let event = self.event_of(run);
         let target = match &self.vehicles[self.runs[run].event] {
             Some(vehicles) => Target::Vehicle(*vehicles.get(nth)?),
-            None if event.action.is_per_target() => Target::Server(*self.runs[run].servers.get(nth)?),
+            None if event.action.is_per_target() => {
+                Target::Server(*self.runs[run].servers.get(nth)?)
+            }
             None => (nth == 0).then_some(Target::Whole)?,
         };
         let begins = self.runs[run].at + event.stagger(nth, self.target_count(run));
         let at = match (phase, &event.action, event.lasts) {
-            (Phase::CopyDisk, &Action::Stop { disk: Disk::Old { from }, .. }, Some(_)) => from,
+            (
+                Phase::CopyDisk,
+                &Action::Stop {
+                    disk: Disk::Old { from },
+                    ..
+                },
+                Some(_),
+            ) => from,
             (Phase::Begin, ..) => begins,
             (Phase::Undo, _, Some(lasts)) => begins + lasts,
             (Phase::RemoveDead, Action::Stop { .. }, None) => begins + REMOVAL_DELAY,
             _ => return None,
         };
-        Some(Step { at, run, phase, target })
+        Some(Step {
+            at,
+            run,
+            phase,
+            target,
+        })
     }
 }
 

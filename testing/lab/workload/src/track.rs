@@ -13,8 +13,13 @@ const FIRST_TIME_S: u64 = 1_800_000_000;
 pub(crate) fn write(vehicle_seed: u64, report_seed: u64, n: u64, mut out: &mut [u8]) -> usize {
     let (mut of_vehicle, mut of_report) = (Draws(vehicle_seed), Draws(report_seed));
     let mut coordinate = |from: i64, to: i64| {
-        let (start, step) = (of_vehicle.between(from * MILLION, to * MILLION), of_vehicle.between(-400, 400));
-        let at = start.wrapping_add(step.wrapping_mul(n as i64)).wrapping_add(of_report.between(-100, 100));
+        let (start, step) = (
+            of_vehicle.between(from * MILLION, to * MILLION),
+            of_vehicle.between(-400, 400),
+        );
+        let at = start
+            .wrapping_add(step.wrapping_mul(n as i64))
+            .wrapping_add(of_report.between(-100, 100));
         Degrees(at)
     };
     let (lat, lon) = (coordinate(36, 60), coordinate(-9, 30));
@@ -23,8 +28,11 @@ pub(crate) fn write(vehicle_seed: u64, report_seed: u64, n: u64, mut out: &mut [
     let (fuel, tenths) = (tenths_of_fuel / 10, tenths_of_fuel % 10);
 
     let room = out.len();
-    write!(out, r#"{{"t":{t},"lat":{lat},"lon":{lon},"kmh":{kmh},"deg":{deg},"fuel":{fuel}.{tenths}}}"#)
-        .expect("the text is far shorter than the longest report");
+    write!(
+        out,
+        r#"{{"t":{t},"lat":{lat},"lon":{lon},"kmh":{kmh},"deg":{deg},"fuel":{fuel}.{tenths}}}"#
+    )
+    .expect("the text is far shorter than the longest report");
     room - out.len()
 }
 
@@ -45,6 +53,11 @@ struct Degrees(i64);
 impl std::fmt::Display for Degrees {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let sign = if self.0 < 0 { "-" } else { "" };
-        write!(out, "{sign}{}.{:06}", (self.0 / MILLION).abs(), (self.0 % MILLION).abs())
+        write!(
+            out,
+            "{sign}{}.{:06}",
+            (self.0 / MILLION).abs(),
+            (self.0 % MILLION).abs()
+        )
     }
 }

@@ -17,14 +17,24 @@ fn with_events(events: &str) -> Result<Workload, String> {
 }
 
 fn names(servers: &[ServerName]) -> String {
-    servers.iter().map(ServerName::to_string).collect::<Vec<_>>().join(" ")
+    servers
+        .iter()
+        .map(ServerName::to_string)
+        .collect::<Vec<_>>()
+        .join(" ")
 }
 
 #[test]
 fn every_workload_in_the_repository_is_valid() {
-    let list = |folder| fs::read_dir(format!("{}/../../../{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
-    let paths = ["workloads", "workloads/regions"].into_iter().flat_map(list).map(|it| it.unwrap().path());
-    let files: Vec<_> = paths.filter(|it| it.extension().is_some_and(|ending| ending == "toml")).collect();
+    let list =
+        |folder| fs::read_dir(format!("{}/../../../{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let paths = ["workloads", "workloads/regions"]
+        .into_iter()
+        .flat_map(list)
+        .map(|it| it.unwrap().path());
+    let files: Vec<_> = paths
+        .filter(|it| it.extension().is_some_and(|ending| ending == "toml"))
+        .collect();
     assert!(files.len() >= 6);
     for file in files {
         Workload::read(&file).unwrap_or_else(|error| panic!("{}: {error}", file.display()));
@@ -38,17 +48,26 @@ fn ranks_homes_and_round_trips_are_as_specified() {
         assert!((workload.rank(vehicle) - rank).abs() < 1e-6);
     }
     assert_eq!(
-        (0..12).map(|vehicle| workload.home(vehicle)).collect::<Vec<_>>(),
+        (0..12)
+            .map(|vehicle| workload.home(vehicle))
+            .collect::<Vec<_>>(),
         [1, 1, 3, 1, 4, 4, 1, 1, 4, 4, 1, 4]
     );
-    assert_eq!([1, 2, 3, 4, 5].map(|site| workload.cluster.rtt(site, 1).as_millis()), [0, 10, 30, 50, 70]);
+    assert_eq!(
+        [1, 2, 3, 4, 5].map(|site| workload.cluster.rtt(site, 1).as_millis()),
+        [0, 10, 30, 50, 70]
+    );
 }
 
 #[test]
 fn random_servers_are_drawn_among_those_that_are_up() {
-    let events = r#"{ at_s = 1, do = "pause", servers = "random:2", for_s = 5, every_s = 2, times = 2 }"#;
+    let events =
+        r#"{ at_s = 1, do = "pause", servers = "random:2", for_s = 5, every_s = 2, times = 2 }"#;
     let runs = with_events(events).unwrap().timeline().runs;
-    assert_eq!([names(&runs[0].servers), names(&runs[1].servers)], ["3.1 5.1", "3.2 4.1"]);
+    assert_eq!(
+        [names(&runs[0].servers), names(&runs[1].servers)],
+        ["3.1 5.1", "3.2 4.1"]
+    );
 }
 
 #[test]
@@ -59,7 +78,10 @@ fn targets_follow_additions_and_removals() {
            { at_s = 2, do = "add", site = 5 }"#,
     );
     let partition = &workload.unwrap().timeline().runs[2];
-    assert_eq!([names(&partition.servers), names(&partition.peers)], ["1.1 1.2 3.1 3.2 4.1 4.2", "5.1 5.3"]);
+    assert_eq!(
+        [names(&partition.servers), names(&partition.peers)],
+        ["1.1 1.2 3.1 3.2 4.1 4.2", "5.1 5.3"]
+    );
 }
 
 #[test]
@@ -90,17 +112,27 @@ fn vehicles_are_staggered_by_rank() {
     let events = r#"{ at_s = 1, do = "offline", vehicles = { home = [3], slice = [0.2, 0.6] }, for_s = 9, over_s = 2 }"#;
     let workload = with_events(events).unwrap();
     let timeline = workload.timeline();
-    let begun: Vec<_> = timeline.steps(|_| true).filter(|step| step.phase == Phase::Begin).collect();
-    let mut expected: Vec<_> =
-        (0..1000).filter(|&it| workload.home(it) == 3 && (0.2..0.6).contains(&workload.rank(it))).collect();
+    let begun: Vec<_> = timeline
+        .steps(|_| true)
+        .filter(|step| step.phase == Phase::Begin)
+        .collect();
+    let mut expected: Vec<_> = (0..1000)
+        .filter(|&it| workload.home(it) == 3 && (0.2..0.6).contains(&workload.rank(it)))
+        .collect();
     expected.sort_by(|&a, &b| workload.rank(a).total_cmp(&workload.rank(b)));
 
     assert_eq!(begun.len(), expected.len());
     for ((nth, step), vehicle) in (0..).zip(&begun).zip(expected) {
         assert_eq!(step.target, Target::Vehicle(vehicle));
-        assert_eq!(step.at, Duration::from_secs(1) + Duration::from_secs(2) * nth / begun.len() as u32);
+        assert_eq!(
+            step.at,
+            Duration::from_secs(1) + Duration::from_secs(2) * nth / begun.len() as u32
+        );
     }
-    assert_eq!(timeline.last_change(0), begun.last().unwrap().at + Duration::from_secs(9));
+    assert_eq!(
+        timeline.last_change(0),
+        begun.last().unwrap().at + Duration::from_secs(9)
+    );
 }
 
 #[test]
@@ -114,7 +146,13 @@ fn payloads_name_their_owner_and_follow_the_buckets() {
         assert_eq!(payload_owner(payload), Some((9, counter)));
         of_size[payload.len()] += 1;
     }
-    assert!(of_size[16..=20].iter().all(|count| (2_800..3_200).contains(count)), "{:?}", &of_size[16..=20]);
+    assert!(
+        of_size[16..=20]
+            .iter()
+            .all(|count| (2_800..3_200).contains(count)),
+        "{:?}",
+        &of_size[16..=20]
+    );
     assert_eq!(of_size[16..=20].iter().sum::<u32>() + of_size[1024], 20_000);
 }
 
@@ -131,24 +169,63 @@ fn an_invalid_event_is_refused_with_its_reason() {
     for (events, reason) in [
         (three_lost(91).as_str(), "3 disks are lost"),
         (r#"{ at_s = 1, do = "explode" }"#, "`do` must be flap"),
-        (r#"{ at_s = 1, do = "rebind", vehicles = {}, for_s = 1 }"#, "event 1 (rebind): unknown key `for_s`"),
-        (r#"{ at_s = 1, do = "rebind", vehicles = { colour = 1 } }"#, "unknown key `colour`"),
-        (r#"{ at_s = 1, do = "rebind", vehicles = { group = "bikes" } }"#, "no [[group]] is named"),
+        (
+            r#"{ at_s = 1, do = "rebind", vehicles = {}, for_s = 1 }"#,
+            "event 1 (rebind): unknown key `for_s`",
+        ),
+        (
+            r#"{ at_s = 1, do = "rebind", vehicles = { colour = 1 } }"#,
+            "unknown key `colour`",
+        ),
+        (
+            r#"{ at_s = 1, do = "rebind", vehicles = { group = "bikes" } }"#,
+            "no [[group]] is named",
+        ),
         (r#"{ at_s = 1, do = "rebind" }"#, "`vehicles` is required"),
-        (r#"{ at_s = -1, do = "rebind", vehicles = {} }"#, "`at_s`: a time must be from 0"),
-        (r#"{ at_s = 1, do = "rebind", vehicles = {}, times = 2 }"#, "`every_s` goes with `times`"),
-        (r#"{ at_s = 1, do = "link", vehicles = {}, loss = 2 }"#, "`loss` must be from 0 to 1"),
-        (r#"{ at_s = 1, do = "flap", vehicles = {}, to = [6] }"#, "there is no site 6"),
-        (r#"{ at_s = 1, do = "rekey", servers = "site:1" }"#, "exactly one"),
-        (r#"{ at_s = 1, do = "rekey", servers = "server:1.3" }"#, "there is no server 1.3"),
-        (r#"{ at_s = 1, do = "remove", servers = "rack:1" }"#, "is not like all"),
-        (r#"{ at_s = 1, do = "remove", servers = "site:1-3" }"#, "needs 5 members"),
-        (r#"{ at_s = 1, do = "clock", offset_s = 5 }"#, "either `servers` or `vehicles`"),
+        (
+            r#"{ at_s = -1, do = "rebind", vehicles = {} }"#,
+            "`at_s`: a time must be from 0",
+        ),
+        (
+            r#"{ at_s = 1, do = "rebind", vehicles = {}, times = 2 }"#,
+            "`every_s` goes with `times`",
+        ),
+        (
+            r#"{ at_s = 1, do = "link", vehicles = {}, loss = 2 }"#,
+            "`loss` must be from 0 to 1",
+        ),
+        (
+            r#"{ at_s = 1, do = "flap", vehicles = {}, to = [6] }"#,
+            "there is no site 6",
+        ),
+        (
+            r#"{ at_s = 1, do = "rekey", servers = "site:1" }"#,
+            "exactly one",
+        ),
+        (
+            r#"{ at_s = 1, do = "rekey", servers = "server:1.3" }"#,
+            "there is no server 1.3",
+        ),
+        (
+            r#"{ at_s = 1, do = "remove", servers = "rack:1" }"#,
+            "is not like all",
+        ),
+        (
+            r#"{ at_s = 1, do = "remove", servers = "site:1-3" }"#,
+            "needs 5 members",
+        ),
+        (
+            r#"{ at_s = 1, do = "clock", offset_s = 5 }"#,
+            "either `servers` or `vehicles`",
+        ),
         (
             r#"{ at_s = 1, do = "stop", servers = "all", how = "kill", disk = "old" }"#,
             "`disk_from_s` goes with old",
         ),
-        (r#"{ at_s = 199, do = "pause", servers = "all", for_s = 2 }"#, "after `duration_s`"),
+        (
+            r#"{ at_s = 199, do = "pause", servers = "all", for_s = 2 }"#,
+            "after `duration_s`",
+        ),
         (
             r#"{ at_s = 1, do = "pause", servers = "all", for_s = 2, every_s = 1, times = 2 }"#,
             "already stopped",
@@ -171,7 +248,9 @@ fn an_invalid_setting_is_refused_with_its_reason() {
         ("period_s = 5", "period_s = 0", "more than 0"),
         ("[3, 16, 20]", "[3, 15, 20]", "16 <= min"),
     ] {
-        let error = Workload::parse(&BASE.replace(from, to)).unwrap_err().to_string();
+        let error = Workload::parse(&BASE.replace(from, to))
+            .unwrap_err()
+            .to_string();
         assert!(error.contains(reason), "{to}: {error}");
     }
 }
@@ -190,10 +269,17 @@ fn a_track_drifts_by_its_vehicles_own_step() {
         let payload = workload.payload(vehicle, counter, &mut [0; _]).to_vec();
         assert_eq!(payload_owner(&payload), Some((vehicle.into(), counter)));
         let text = String::from_utf8(payload[16..].to_vec()).unwrap();
-        let fields = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap().split(',');
-        let (names, values): (Vec<_>, Vec<_>) = fields.map(|field| field.split_once(':').unwrap()).unzip();
+        let fields = text
+            .strip_prefix('{')
+            .and_then(|text| text.strip_suffix('}'))
+            .unwrap()
+            .split(',');
+        let (names, values): (Vec<_>, Vec<_>) =
+            fields.map(|field| field.split_once(':').unwrap()).unzip();
         assert_eq!(names.concat(), r#""t""lat""lon""kmh""deg""fuel""#);
-        let decimals = values.iter().map(|value| value.split_once('.').map_or(0, |(_, after)| after.len()));
+        let decimals = values
+            .iter()
+            .map(|value| value.split_once('.').map_or(0, |(_, after)| after.len()));
         assert_eq!(Vec::from_iter(decimals), [0, 6, 6, 0, 0, 1]);
         Vec::from_iter(values.iter().map(|value| value.parse::<f64>().unwrap()))
     };

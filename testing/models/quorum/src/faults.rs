@@ -40,20 +40,32 @@ impl Scenario {
             if self.fives.len() == 1 {
                 offer(Fault::Reboot(id));
             }
-            [Fault::Wipe(id), Fault::Remove(id)].into_iter().for_each(&mut offer);
+            [Fault::Wipe(id), Fault::Remove(id)]
+                .into_iter()
+                .for_each(&mut offer);
             for last in state.log(server.disk.last).filter(|_| server.disk.joined) {
                 if self.start != Start::RunningOnBadDisks {
                     offer(Fault::Restore(id, last));
                     continue;
                 }
                 let loses_a_move = state.entry(last).stage < state.entry(server.disk.last).stage;
-                offer(Fault::Damage { id, last, is_noticed: true });
+                offer(Fault::Damage {
+                    id,
+                    last,
+                    is_noticed: true,
+                });
                 if !loses_a_move || self.flaw == Some(Flaw::DamageGoesUnnoticed) {
-                    offer(Fault::Damage { id, last, is_noticed: false });
+                    offer(Fault::Damage {
+                        id,
+                        last,
+                        is_noticed: false,
+                    });
                 }
             }
             if server.lineage.is_some() {
-                [Fault::Crash(id), Fault::Migrate(id)].into_iter().for_each(&mut offer);
+                [Fault::Crash(id), Fault::Migrate(id)]
+                    .into_iter()
+                    .for_each(&mut offer);
             }
             if server.former_machine.is_some() {
                 offer(Fault::GoBack(id));
@@ -66,15 +78,30 @@ impl Scenario {
         match fault {
             Fault::Reboot(id) => self.restart(state, id),
             Fault::Wipe(id) => {
-                (state.servers[id].disk, state.servers[id].loss) = (Disk::default(), Some(Loss::Destroyed));
+                (state.servers[id].disk, state.servers[id].loss) =
+                    (Disk::default(), Some(Loss::Destroyed));
                 self.restart(state, id);
             }
-            Fault::Restore(id, last) => {
-                self.restore(state, id, Disk { term: state.entry(last).term, last, joined: true })
-            }
-            Fault::Damage { id, last, is_noticed } => {
+            Fault::Restore(id, last) => self.restore(
+                state,
+                id,
+                Disk {
+                    term: state.entry(last).term,
+                    last,
+                    joined: true,
+                },
+            ),
+            Fault::Damage {
+                id,
+                last,
+                is_noticed,
+            } => {
                 let server = &mut state.servers[id];
-                server.disk = Disk { term: state.entries[usize::from(last)].term, last, joined: !is_noticed };
+                server.disk = Disk {
+                    term: state.entries[usize::from(last)].term,
+                    last,
+                    joined: !is_noticed,
+                };
                 server.loss = Some(Loss::Destroyed);
                 self.restart(state, id);
             }
@@ -83,17 +110,28 @@ impl Scenario {
                 let lineage = state.servers[id].lineage;
                 self.restart(state, id);
                 let server = &mut state.servers[id];
-                server.lineage = lineage.map(|it| it.continued_by(Incarnation(server.incarnation.into())));
+                server.lineage =
+                    lineage.map(|it| it.continued_by(Incarnation(server.incarnation.into())));
             }
             Fault::Migrate(id) => {
-                let Server { disk, incarnation, lineage, .. } = state.servers[id];
-                state.servers[id].former_machine =
-                    lineage.map(|lineage| FormerMachine { disk, incarnation, lineage });
+                let Server {
+                    disk,
+                    incarnation,
+                    lineage,
+                    ..
+                } = state.servers[id];
+                state.servers[id].former_machine = lineage.map(|lineage| FormerMachine {
+                    disk,
+                    incarnation,
+                    lineage,
+                });
                 self.restart(state, id);
             }
             Fault::GoBack(id) => {
-                let FormerMachine { disk, lineage, .. } =
-                    state.servers[id].former_machine.take().expect("it was offered");
+                let FormerMachine { disk, lineage, .. } = state.servers[id]
+                    .former_machine
+                    .take()
+                    .expect("it was offered");
                 self.restore(state, id, disk);
                 let server = &mut state.servers[id];
                 server.lineage = Some(lineage.continued_by(Incarnation(server.incarnation.into())));
@@ -109,23 +147,44 @@ impl Scenario {
 
     fn restart(&self, state: &mut State, id: usize) {
         let server = &mut state.servers[id];
-        (server.leads, server.lineage, server.is_trusted, server.is_named) = (None, None, false, false);
+        (
+            server.leads,
+            server.lineage,
+            server.is_trusted,
+            server.is_named,
+        ) = (None, None, false, false);
         server.incarnation += u8::from(self.has_proofs());
     }
 
     /// The limit, as `docs/limits.md` states it. At most two of the log's voters are lost or removed.
     /// A five that the log has left does not count, unless one of them runs on a copy from before it left.
     pub fn is_within_the_limit(&self, state: &State) -> bool {
-        let newest = state.entries.iter().map(|entry| entry.stage).max().unwrap_or(0);
+        let newest = state
+            .entries
+            .iter()
+            .map(|entry| entry.stage)
+            .max()
+            .unwrap_or(0);
         (0..=newest.div_ceil(2)).all(|five| {
-            let (voters, left_at) = (state.servers.iter().filter(|it| it.is_among(five)), 2 * five + 2);
+            let (voters, left_at) = (
+                state.servers.iter().filter(|it| it.is_among(five)),
+                2 * five + 2,
+            );
             let is_from_before =
                 |it: &Server| matches!(it.loss, Some(Loss::Restored(stage)) if stage < left_at);
             let is_revived =
                 voters.clone().any(is_from_before) && self.flaw != Some(Flaw::AnyCopyMayBeRestored);
             let counts = state.entry(state.committed).stage < left_at || is_revived;
-            let most = if self.flaw == Some(Flaw::ThreeMayBeLost) { 3 } else { 2 };
-            !counts || voters.filter(|it| it.is_removed || it.loss.is_some()).count() <= most
+            let most = if self.flaw == Some(Flaw::ThreeMayBeLost) {
+                3
+            } else {
+                2
+            };
+            !counts
+                || voters
+                    .filter(|it| it.is_removed || it.loss.is_some())
+                    .count()
+                    <= most
         })
     }
 }

@@ -105,28 +105,64 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
     use {Flaw::*, Start::*};
     let scenario = |name, start, fives: &[[u16; 5]], bounds| {
         let fives = fives.iter().map(|five| five.map(ServerId).into()).collect();
-        Scenario { name, start, fives, bounds, flaw: None }
+        Scenario {
+            name,
+            start,
+            fives,
+            bounds,
+            flaw: None,
+        }
     };
-    let bounds =
-        |entries, failed_rounds, elections, faults| Bounds { entries, failed_rounds, elections, faults };
+    let bounds = |entries, failed_rounds, elections, faults| Bounds {
+        entries,
+        failed_rounds,
+        elections,
+        faults,
+    };
     let (first, second, far) = ([0, 1, 2, 3, 4], [0, 1, 2, 3, 5], [0, 1, 5, 6, 7]);
     vec![
-        (scenario("founding", Named, &[first], bounds(2, 2, 1, None)), vec![ThreeMayBeLost]),
+        (
+            scenario("founding", Named, &[first], bounds(2, 2, 1, None)),
+            vec![ThreeMayBeLost],
+        ),
         (
             scenario("a move", Running, &[first, second], bounds(3, 2, 0, None)),
             vec![BlankDisksCount, AnyCopyMayBeRestored],
         ),
         (
-            scenario("a move by a new leader", Running, &[first, second], bounds(4, 0, 1, Some(3))),
+            scenario(
+                "a move by a new leader",
+                Running,
+                &[first, second],
+                bounds(4, 0, 1, Some(3)),
+            ),
             vec![BlankDisksCount],
         ),
-        (scenario("there and back", Running, &[first, second, first], bounds(5, 0, 0, Some(2))), vec![]),
         (
-            scenario("three voters move", Running, &[first, far], bounds(3, 0, 0, Some(4))),
+            scenario(
+                "there and back",
+                Running,
+                &[first, second, first],
+                bounds(5, 0, 0, Some(2)),
+            ),
+            vec![],
+        ),
+        (
+            scenario(
+                "three voters move",
+                Running,
+                &[first, far],
+                bounds(3, 0, 0, Some(4)),
+            ),
             vec![BlankDisksCount],
         ),
         (
-            scenario("damage and a move", RunningOnBadDisks, &[first, second], bounds(3, 2, 0, None)),
+            scenario(
+                "damage and a move",
+                RunningOnBadDisks,
+                &[first, second],
+                bounds(3, 2, 0, None),
+            ),
             vec![DamageGoesUnnoticed],
         ),
         (
@@ -139,11 +175,21 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
             vec![DamageGoesUnnoticed],
         ),
         (
-            scenario("proofs", RunningWithProofs, &[first], bounds(4, 0, 1, Some(3))),
+            scenario(
+                "proofs",
+                RunningWithProofs,
+                &[first],
+                bounds(4, 0, 1, Some(3)),
+            ),
             vec![ProofsAreBelieved, AnyVouchConfirmsAProof],
         ),
         (
-            scenario("more proofs", RunningWithProofs, &[first], bounds(3, 0, 0, Some(4))),
+            scenario(
+                "more proofs",
+                RunningWithProofs,
+                &[first],
+                bounds(3, 0, 0, Some(4)),
+            ),
             vec![ProofsAreBelieved],
         ),
     ]
@@ -161,11 +207,20 @@ impl Model for Scenario {
 
     fn init_states(&self) -> Vec<State> {
         let server = |id: &ServerId| {
-            let fives =
-                (0..).zip(&self.fives).fold(0, |set, (nth, five)| set | u8::from(five.contains(id)) << nth);
-            Server { fives, disk: Disk::default(), is_named: fives & 1 == 1, ..Server::default() }
+            let fives = (0..).zip(&self.fives).fold(0, |set, (nth, five)| {
+                set | u8::from(five.contains(id)) << nth
+            });
+            Server {
+                fives,
+                disk: Disk::default(),
+                is_named: fives & 1 == 1,
+                ..Server::default()
+            }
         };
-        let servers = BTreeSet::from_iter(self.fives.iter().flatten()).into_iter().map(server).collect();
+        let servers = BTreeSet::from_iter(self.fives.iter().flatten())
+            .into_iter()
+            .map(server)
+            .collect();
         let named = State {
             entries: vec![Entry::default()],
             servers,
@@ -182,11 +237,25 @@ impl Model for Scenario {
         let running = |leader| {
             let (mut state, followers) = (named.clone(), u8::MAX >> (8 - named.servers.len()));
             let lead = [
-                Step::Elect { candidate: leader, applied: 0, voters: 0b11111 },
-                Step::Replicate { leader, what: Proposal::Vouch, followers },
+                Step::Elect {
+                    candidate: leader,
+                    applied: 0,
+                    voters: 0b11111,
+                },
+                Step::Replicate {
+                    leader,
+                    what: Proposal::Vouch,
+                    followers,
+                },
             ];
-            (0..5).map(Step::Found).chain(lead).for_each(|step| self.take(&mut state, step));
-            State { elections: 0, ..state }
+            (0..5)
+                .map(Step::Found)
+                .chain(lead)
+                .for_each(|step| self.take(&mut state, step));
+            State {
+                elections: 0,
+                ..state
+            }
         };
         (0..5).map(running).collect()
     }
@@ -202,7 +271,8 @@ impl Model for Scenario {
             Action::Step(step) => self.take(&mut state, step),
             Action::Fault(fault) => self.inflict(&mut state, fault),
         }
-        (state.servers != before.servers && state.failed_rounds <= self.bounds.failed_rounds).then_some(state)
+        (state.servers != before.servers && state.failed_rounds <= self.bounds.failed_rounds)
+            .then_some(state)
     }
 
     fn within_boundary(&self, state: &State) -> bool {
@@ -228,10 +298,21 @@ impl Model for Scenario {
 /// Whether it loses entries exactly if it has a flaw.
 fn check(scenario: Scenario, options: &Options) -> bool {
     let (name, flaw, began) = (scenario.name, scenario.flaw, Instant::now());
-    let checker = scenario.checker().threads(options.threads).symmetry().spawn_dfs().join();
-    let (loss, is_idle) =
-        (checker.discovery(NOTHING_IS_LOST), checker.discovery(EVERY_MOVE_IS_MADE).is_none());
-    let is_as_expected = if flaw.is_some() { loss.is_some() } else { loss.is_none() && !is_idle };
+    let checker = scenario
+        .checker()
+        .threads(options.threads)
+        .symmetry()
+        .spawn_dfs()
+        .join();
+    let (loss, is_idle) = (
+        checker.discovery(NOTHING_IS_LOST),
+        checker.discovery(EVERY_MOVE_IS_MADE).is_none(),
+    );
+    let is_as_expected = if flaw.is_some() {
+        loss.is_some()
+    } else {
+        loss.is_none() && !is_idle
+    };
     println!(
         "{} {name}{}: {} in {} states, {:.1?}",
         if is_as_expected { "ok    " } else { "FAILED" },
@@ -247,19 +328,37 @@ fn check(scenario: Scenario, options: &Options) -> bool {
         began.elapsed()
     );
     if let Some(path) = loss.filter(|_| options.trace || !is_as_expected) {
-        path.into_actions().iter().for_each(|action| println!("         {action:?}"));
+        path.into_actions()
+            .iter()
+            .for_each(|action| println!("         {action:?}"));
     }
     is_as_expected
 }
 
 fn main() -> ExitCode {
     let (options, mut all_pass) = (Options::parse(), true);
-    for (scenario, flaws) in scenarios().into_iter().filter(|(it, _)| it.name.contains(&options.only)) {
+    for (scenario, flaws) in scenarios()
+        .into_iter()
+        .filter(|(it, _)| it.name.contains(&options.only))
+    {
         for flaw in [None].into_iter().chain(flaws.into_iter().map(Some)) {
-            let bounds =
-                Bounds { entries: scenario.bounds.entries + options.more_entries, ..scenario.bounds };
-            all_pass &= check(Scenario { flaw, bounds, ..scenario.clone() }, &options);
+            let bounds = Bounds {
+                entries: scenario.bounds.entries + options.more_entries,
+                ..scenario.bounds
+            };
+            all_pass &= check(
+                Scenario {
+                    flaw,
+                    bounds,
+                    ..scenario.clone()
+                },
+                &options,
+            );
         }
     }
-    if all_pass { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if all_pass {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
 }

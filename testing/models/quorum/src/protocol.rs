@@ -20,9 +20,17 @@ pub enum Step {
     /// `bootstrap` reaches this server, however late.
     Found(usize),
     /// The candidate has `applied` this much, which decides whose votes it needs.
-    Elect { candidate: usize, applied: EntryId, voters: Set },
+    Elect {
+        candidate: usize,
+        applied: EntryId,
+        voters: Set,
+    },
     /// The leader appends an entry, and `followers` take its whole log. If they make a quorum, all apply it.
-    Replicate { leader: usize, what: Proposal, followers: Set },
+    Replicate {
+        leader: usize,
+        what: Proposal,
+        followers: Set,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,22 +61,34 @@ impl Scenario {
                         let is_new = smallest.iter().all(|smaller| smaller & !voters != 0);
                         if is_new && self.is_quorum(state, me, applied, voters) {
                             smallest.push(voters);
-                            offer(Step::Elect { candidate: me, applied, voters });
+                            offer(Step::Elect {
+                                candidate: me,
+                                applied,
+                                voters,
+                            });
                         }
                     }
                 }
             }
             for what in self.proposals(state, server) {
                 let reachable = set_of(state, |it| it.disk.term <= server.disk.term);
-                subsets(reachable, me)
-                    .for_each(|followers| offer(Step::Replicate { leader: me, what, followers }));
+                subsets(reachable, me).for_each(|followers| {
+                    offer(Step::Replicate {
+                        leader: me,
+                        what,
+                        followers,
+                    })
+                });
             }
         }
     }
 
     /// Whether a server that lacks a committed entry could win an election now, or have a read confirmed.
     pub fn could_follow_a_stale_log(&self, state: &State) -> bool {
-        members(set_of(state, |it| !state.holds(it.disk.last, state.committed))).any(|stale| {
+        members(set_of(state, |it| {
+            !state.holds(it.disk.last, state.committed)
+        }))
+        .any(|stale| {
             let Server { leads, disk, .. } = state.servers[stale];
             let loyal = set_of(state, |it| it.disk.term <= disk.term);
             leads.is_some_and(|applied| self.is_quorum(state, stale, applied, loyal))
@@ -82,16 +102,30 @@ impl Scenario {
                 let server = &mut state.servers[me];
                 (server.is_named, server.is_trusted, server.disk.joined) = (false, true, true);
             }
-            Step::Elect { candidate, applied, voters } => {
-                let term = 1 + members(voters).map(|it| state.servers[it].disk.term).max().unwrap_or(0);
-                members(voters)
-                    .for_each(|it| (state.servers[it].disk.term, state.servers[it].leads) = (term, None));
+            Step::Elect {
+                candidate,
+                applied,
+                voters,
+            } => {
+                let term = 1 + members(voters)
+                    .map(|it| state.servers[it].disk.term)
+                    .max()
+                    .unwrap_or(0);
+                members(voters).for_each(|it| {
+                    (state.servers[it].disk.term, state.servers[it].leads) = (term, None)
+                });
                 state.servers[candidate].leads = Some(applied);
                 state.has_forked |= term <= state.term;
                 (state.term, state.elections) = (term, state.elections + 1);
             }
-            Step::Replicate { leader, what, followers } => {
-                let applied = state.servers[leader].leads.expect("only a leader was offered this");
+            Step::Replicate {
+                leader,
+                what,
+                followers,
+            } => {
+                let applied = state.servers[leader]
+                    .leads
+                    .expect("only a leader was offered this");
                 let last = self.append(state, leader, applied, what);
                 let Entry { term, stage, .. } = state.entry(last);
                 for server in members(followers) {
@@ -103,7 +137,8 @@ impl Scenario {
                     state.has_forked |= !state.holds(last, state.committed);
                     state.committed = last;
                     members(followers).for_each(|server| self.apply_vouches(state, server));
-                    state.servers[leader].leads = state.servers[leader].votes_at(stage).then_some(last);
+                    state.servers[leader].leads =
+                        state.servers[leader].votes_at(stage).then_some(last);
                 } else {
                     state.failed_rounds += 1;
                 }
@@ -116,19 +151,24 @@ impl Scenario {
     fn campaigns(&self, state: &State, candidate: usize) -> impl Iterator<Item = (EntryId, Set)> {
         let server = &state.servers[candidate];
         let least = state.entry(server.disk.last).commit;
-        let most = state.log(server.disk.last).find(|&id| state.holds(state.committed, id));
+        let most = state
+            .log(server.disk.last)
+            .find(|&id| state.holds(state.committed, id));
         let most = most.filter(|&most| state.entry(most).stage != state.entry(least).stage);
         [least].into_iter().chain(most).filter_map(move |applied| {
             let stage = state.entry(applied).stage;
-            let willing =
-                set_of(state, |it| it.votes_at(stage) && state.recency(it) <= state.recency(server));
+            let willing = set_of(state, |it| {
+                it.votes_at(stage) && state.recency(it) <= state.recency(server)
+            });
             (server.votes_at(stage) && self.is_quorum(state, candidate, applied, willing))
                 .then_some((applied, willing))
         })
     }
 
     fn proposals(&self, state: &State, leader: &Server) -> Vec<Proposal> {
-        let Some(applied) = leader.leads.map(|applied| state.entry(applied)) else { return Vec::new() };
+        let Some(applied) = leader.leads.map(|applied| state.entry(applied)) else {
+            return Vec::new();
+        };
         let (stage, mut proposals) = (state.entry(leader.disk.last).stage, vec![Proposal::Vouch]);
         let is_ready = |it: &Server| it.votes_at(stage) || !it.votes_at(stage + 1) || it.is_trusted;
         if usize::from(stage) < 2 * (self.fives.len() - 1)
@@ -139,8 +179,9 @@ impl Scenario {
         }
         if self.has_proofs() {
             proposals.push(Proposal::Report);
-            proposals
-                .extend(members(set_of(state, |it| it.former_machine.is_some())).map(Proposal::LateVouch));
+            proposals.extend(
+                members(set_of(state, |it| it.former_machine.is_some())).map(Proposal::LateVouch),
+            );
         }
         proposals
     }
@@ -148,11 +189,25 @@ impl Scenario {
     fn append(&self, state: &mut State, leader: usize, commit: EntryId, what: Proposal) -> EntryId {
         let (disk, id) = (state.servers[leader].disk, state.entries.len());
         let stage = state.entry(disk.last).stage + u8::from(what == Proposal::Reconfigure);
-        state.entries.push(Entry { parent: disk.last, term: disk.term, stage, commit });
-        for (other, server) in state.servers.iter_mut().enumerate().filter(|_| self.has_proofs()) {
+        state.entries.push(Entry {
+            parent: disk.last,
+            term: disk.term,
+            stage,
+            commit,
+        });
+        for (other, server) in state
+            .servers
+            .iter_mut()
+            .enumerate()
+            .filter(|_| self.has_proofs())
+        {
             server.vouches[id] = match what {
-                Proposal::Vouch if !server.is_trusted || server.lineage.is_none() => Some(server.incarnation),
-                Proposal::LateVouch(late) if late == other => server.former_machine.map(|it| it.incarnation),
+                Proposal::Vouch if !server.is_trusted || server.lineage.is_none() => {
+                    Some(server.incarnation)
+                }
+                Proposal::LateVouch(late) if late == other => {
+                    server.former_machine.map(|it| it.incarnation)
+                }
                 _ => None,
             };
         }
@@ -163,7 +218,9 @@ impl Scenario {
     fn apply_vouches(&self, state: &mut State, me: usize) {
         let mut server = state.servers[me];
         let ours = Incarnation(server.incarnation.into());
-        let vouch = state.vouches(&server, server.disk.last).find(|vouch| vouch.incarnation == ours);
+        let vouch = state
+            .vouches(&server, server.disk.last)
+            .find(|vouch| vouch.incarnation == ours);
         if vouch.is_some() || !self.has_proofs() {
             (server.is_trusted, server.is_named, server.disk.joined) = (true, false, true);
             (server.loss, server.lineage) = (None, vouch.map(Lineage::of));
@@ -175,12 +232,24 @@ impl Scenario {
     fn is_quorum(&self, state: &State, judge: usize, applied: EntryId, servers: Set) -> bool {
         let counts_without = |removed: Set| {
             let removed = members(removed).map(|id| ServerId(id as u16)).collect();
-            let halves = fives_at(state.entry(applied).stage).map(|five| &self.fives[usize::from(five)]);
+            let halves =
+                fives_at(state.entry(applied).stage).map(|five| &self.fives[usize::from(five)]);
             let claim = |ServerId(id)| Claim {
                 reached: u64::from(servers >> id & 1),
-                trust: self.trust_in(state, &state.servers[judge], &state.servers[usize::from(id)]),
+                trust: self.trust_in(
+                    state,
+                    &state.servers[judge],
+                    &state.servers[usize::from(id)],
+                ),
             };
-            quorum::reached(halves, &Roster { removed, ..Roster::default() }, claim) > 0
+            quorum::reached(
+                halves,
+                &Roster {
+                    removed,
+                    ..Roster::default()
+                },
+                claim,
+            ) > 0
         };
         let removed = set_of(state, |it| it.is_removed);
         counts_without(0) || removed != 0 && counts_without(removed)
@@ -208,7 +277,9 @@ impl Scenario {
 }
 
 fn set_of(state: &State, is_in: impl Fn(&Server) -> bool) -> Set {
-    (0..).zip(&state.servers).fold(0, |set, (id, server)| set | Set::from(is_in(server)) << id)
+    (0..)
+        .zip(&state.servers)
+        .fold(0, |set, (id, server)| set | Set::from(is_in(server)) << id)
 }
 
 fn members(set: Set) -> impl Iterator<Item = usize> {

@@ -107,7 +107,10 @@ impl State {
     pub fn vouches(&self, server: &Server, last: EntryId) -> impl Iterator<Item = Vouch> {
         self.log(last).filter_map(|id| {
             let incarnation = Incarnation(server.vouches[usize::from(id)]?.into());
-            Some(Vouch { index: id.into(), incarnation })
+            Some(Vouch {
+                index: id.into(),
+                incarnation,
+            })
         })
     }
 }

@@ -29,9 +29,13 @@ fn sectors(bytes: &Range<usize>) -> Range<usize> {
 
 impl File {
     pub fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<usize> {
-        let [start, end] = [offset, offset.saturating_add(buffer.len())].map(|at| at.min(self.cached.len()));
-        if let Some((_, errno)) =
-            self.bad_pages.range(start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).next().filter(|_| start < end)
+        let [start, end] =
+            [offset, offset.saturating_add(buffer.len())].map(|at| at.min(self.cached.len()));
+        if let Some((_, errno)) = self
+            .bad_pages
+            .range(start / PAGE_BYTES..end.div_ceil(PAGE_BYTES))
+            .next()
+            .filter(|_| start < end)
         {
             return Err(io::Error::from_raw_os_error(*errno));
         }
@@ -43,8 +47,9 @@ impl File {
         let range = offset..offset + bytes.len();
         self.set_len(self.cached.len().max(range.end));
         self.cached[range.clone()].copy_from_slice(bytes);
-        self.bad_pages
-            .retain(|page, _| !(offset.div_ceil(PAGE_BYTES)..range.end / PAGE_BYTES).contains(page));
+        self.bad_pages.retain(|page, _| {
+            !(offset.div_ceil(PAGE_BYTES)..range.end / PAGE_BYTES).contains(page)
+        });
         if let Some(undamaged) = &mut self.undamaged {
             undamaged.resize(undamaged.len().max(range.end), 0);
             undamaged[range.clone()].copy_from_slice(bytes);
@@ -69,8 +74,10 @@ impl File {
         self.durable.resize(self.cached.len(), 0);
         let dirty = std::mem::take(&mut self.dirty);
         dirty.iter().for_each(|range| self.persist(range.clone()));
-        let span =
-            dirty.into_iter().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+        let span = dirty
+            .into_iter()
+            .reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+            .unwrap_or_default();
         span.start.min(self.durable.len())..span.end.min(self.durable.len())
     }
 
@@ -82,7 +89,10 @@ impl File {
             return;
         }
         let between = rng.random_range(old.min(new)..=old.max(new)) / SECTOR_BYTES * SECTOR_BYTES;
-        self.durable.resize([old, new, between.max(old.min(new))][rng.random_range(0..3)], 0);
+        self.durable.resize(
+            [old, new, between.max(old.min(new))][rng.random_range(0..3)],
+            0,
+        );
         let luck = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
         let mut dirty = Vec::from_iter(self.dirty.drain(..).flat_map(|range| sectors(&range)));
         dirty.sort_unstable();
@@ -121,14 +131,19 @@ impl File {
         self.undamaged.get_or_insert_with(|| self.cached.clone());
         for bytes in [&mut self.cached, &mut self.durable] {
             match damage {
-                Damage::Flip { offset, bit } => {
-                    bytes.get_mut(offset).into_iter().for_each(|byte| *byte ^= 1 << bit)
-                }
-                Damage::ZeroSector { offset } => {
-                    bytes.chunks_mut(SECTOR_BYTES).nth(offset / SECTOR_BYTES).unwrap_or_default().fill(0)
-                }
+                Damage::Flip { offset, bit } => bytes
+                    .get_mut(offset)
+                    .into_iter()
+                    .for_each(|byte| *byte ^= 1 << bit),
+                Damage::ZeroSector { offset } => bytes
+                    .chunks_mut(SECTOR_BYTES)
+                    .nth(offset / SECTOR_BYTES)
+                    .unwrap_or_default()
+                    .fill(0),
                 Damage::Truncate { len } => bytes.truncate(len),
-                Damage::BadSector { offset, errno } => _ = self.bad_pages.insert(offset / PAGE_BYTES, errno),
+                Damage::BadSector { offset, errno } => {
+                    _ = self.bad_pages.insert(offset / PAGE_BYTES, errno)
+                }
                 Damage::Delete => unreachable!("that is done to a folder"),
             }
         }

@@ -19,7 +19,10 @@ pub(crate) use self::{
 };
 use crate::written::Written;
 
-const UNLIMITED: DiskSpace = DiskSpace { total_bytes: 1 << 50, free_bytes: 1 << 50 };
+const UNLIMITED: DiskSpace = DiskSpace {
+    total_bytes: 1 << 50,
+    free_bytes: 1 << 50,
+};
 
 /// What is done to one file. It lasts until the server replaces that file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,12 +79,20 @@ pub enum Effect {
 
 impl DiskFault {
     pub const fn of(calls: Calls, paths: &'static str, effect: Effect) -> Self {
-        Self { calls, paths, after: 0, effect }
+        Self {
+            calls,
+            paths,
+            after: 0,
+            effect,
+        }
     }
 
     /// Storage cannot tell that from damage, and may give up what it could not read.
     pub(crate) fn fails_reads(self) -> bool {
-        matches!((self.calls, self.effect), (Calls::All | Calls::Reads, Effect::Fail(_)))
+        matches!(
+            (self.calls, self.effect),
+            (Calls::All | Calls::Reads, Effect::Fail(_))
+        )
     }
 }
 
@@ -139,7 +150,9 @@ impl Disk {
 
     pub fn state(&self) -> MutexGuard<'_, State> {
         // A check may fail while it looks at the disk, and the world must still be cleared away.
-        self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+        self.0
+            .lock()
+            .unwrap_or_else(|poisoned| poisoned.into_inner())
     }
 
     /// What a thread waits for while its call hangs.
@@ -157,7 +170,8 @@ impl State {
     }
 
     pub fn space(&self) -> DiskSpace {
-        self.empty.map_or(UNLIMITED, |empty| empty.after(self.image.tree.used_bytes()))
+        self.empty
+            .map_or(UNLIMITED, |empty| empty.after(self.image.tree.used_bytes()))
     }
 
     pub fn cut_power(&mut self) {
@@ -173,7 +187,12 @@ impl State {
 
     /// Does nothing if there is no such file.
     pub fn damage(&mut self, path: &str, damage: Damage) {
-        let Image { tree, written, is_suspect, is_log_damaged } = &mut self.image;
+        let Image {
+            tree,
+            written,
+            is_suspect,
+            is_log_damaged,
+        } = &mut self.image;
         let Ok(inode) = tree.find(path) else { return };
         match damage {
             Damage::Delete => tree.lose(path).map(|()| written.deleted_files.push(inode)),

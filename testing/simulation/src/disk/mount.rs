@@ -48,7 +48,13 @@ struct Opened {
 
 impl Mounted {
     pub fn new(disk: Disk, root: PathBuf, notices: Notices) -> Self {
-        Self(Arc::new(Shared { disk, root, notices, is_revoked: false.into(), is_starting: false.into() }))
+        Self(Arc::new(Shared {
+            disk,
+            root,
+            notices,
+            is_revoked: false.into(),
+            is_starting: false.into(),
+        }))
     }
 
     pub fn root(&self) -> &Path {
@@ -71,7 +77,8 @@ impl Mounted {
     }
 
     fn relative<'a>(&self, path: &'a Path) -> &'a str {
-        path.to_str().expect("every name is text")[self.0.root.as_os_str().len()..].trim_start_matches('/')
+        path.to_str().expect("every name is text")[self.0.root.as_os_str().len()..]
+            .trim_start_matches('/')
     }
 
     fn take_time(&self, delay: impl FnOnce(&mut State) -> Duration) {
@@ -101,8 +108,14 @@ impl Mounted {
             }
             let mut state = disk.state();
             let place = state.faults.iter_mut().position(|fault| {
-                let applies = [Calls::All, call].contains(&fault.calls) && path.contains(fault.paths);
-                applies && fault.after.checked_sub(1).map(|after| fault.after = after).is_none()
+                let applies =
+                    [Calls::All, call].contains(&fault.calls) && path.contains(fault.paths);
+                applies
+                    && fault
+                        .after
+                        .checked_sub(1)
+                        .map(|after| fault.after = after)
+                        .is_none()
             });
             let Some(place) = place else { return Ok(state) };
             match state.faults[place].effect {
@@ -130,7 +143,12 @@ impl Mounted {
 fn describe(state: &State, inode: Inode) -> Metadata {
     let file = state.image.tree.file(inode);
     let len = file.map_or(0, |file| file.cached.len() as u64);
-    Metadata { len, allocated_bytes: len, is_dir: file.is_none(), modified: SystemTime::now() }
+    Metadata {
+        len,
+        allocated_bytes: len,
+        is_dir: file.is_none(),
+        modified: SystemTime::now(),
+    }
 }
 
 impl FileSystem for Mounted {
@@ -142,18 +160,29 @@ impl FileSystem for Mounted {
             _ => Calls::Reads,
         };
         let tree = &mut self.call(call, path)?.image.tree;
-        let inode = tree
-            .find(path)
-            .or_else(|error| if options.create { tree.create_file(path) } else { Err(error) })?;
+        let inode = tree.find(path).or_else(|error| {
+            if options.create {
+                tree.create_file(path)
+            } else {
+                Err(error)
+            }
+        })?;
         if options.truncate {
             tree.file_mut(inode)?.set_len(0);
         }
-        Ok(Box::new(Opened { mounted: self.clone(), inode, path: path.to_owned() }))
+        Ok(Box::new(Opened {
+            mounted: self.clone(),
+            inode,
+            path: path.to_owned(),
+        }))
     }
 
     fn metadata(&self, path: &Path) -> io::Result<Metadata> {
         let state = self.call(Calls::Reads, self.relative(path))?;
-        Ok(describe(&state, state.image.tree.find(self.relative(path))?))
+        Ok(describe(
+            &state,
+            state.image.tree.find(self.relative(path))?,
+        ))
     }
 
     fn read_dir(&self, folder: &Path) -> io::Result<Vec<PathBuf>> {
@@ -168,12 +197,20 @@ impl FileSystem for Mounted {
     }
 
     fn create_dir_all(&self, folder: &Path) -> io::Result<()> {
-        self.call(Calls::Names, self.relative(folder))?.image.tree.create_folders(self.relative(folder))
+        self.call(Calls::Names, self.relative(folder))?
+            .image
+            .tree
+            .create_folders(self.relative(folder))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        self.call(Calls::Names, self.relative(path))?.image.tree.remove(self.relative(path))?;
-        self.0.notices.post(Notice::Removed(self.relative(path).to_owned()));
+        self.call(Calls::Names, self.relative(path))?
+            .image
+            .tree
+            .remove(self.relative(path))?;
+        self.0
+            .notices
+            .post(Notice::Removed(self.relative(path).to_owned()));
         Ok(())
     }
 
@@ -191,7 +228,10 @@ impl FileSystem for Mounted {
 
     fn space(&self, path: &Path) -> io::Result<Space> {
         let space = self.call(Calls::Reads, self.relative(path))?.space();
-        Ok(Space { total_bytes: space.total_bytes, free_bytes: space.free_bytes })
+        Ok(Space {
+            total_bytes: space.total_bytes,
+            free_bytes: space.free_bytes,
+        })
     }
 
     fn show_names_to_std(&self, folder: &Path) -> io::Result<()> {
@@ -234,37 +274,62 @@ impl OpenFile for Opened {
         let offset = offset as usize;
         let write_some = |state: &mut State| {
             let done = &bytes[..state.rng.random_range(0..=bytes.len())];
-            state.image.tree.file_mut(self.inode).into_iter().for_each(|file| file.write(done, offset));
+            state
+                .image
+                .tree
+                .file_mut(self.inode)
+                .into_iter()
+                .for_each(|file| file.write(done, offset));
         };
-        let mut state = self.mounted.call_or(Calls::Writes, &self.path, write_some)?;
+        let mut state = self
+            .mounted
+            .call_or(Calls::Writes, &self.path, write_some)?;
         let fitting = &bytes[..bytes.len().min(self.longest(&state).saturating_sub(offset))];
         if fitting.is_empty() && !bytes.is_empty() {
             return Err(no_space());
         }
-        state.image.tree.file_mut(self.inode)?.write(fitting, offset);
+        state
+            .image
+            .tree
+            .file_mut(self.inode)?
+            .write(fitting, offset);
         state.unsynced_bytes += fitting.len() as u64;
         Ok(fitting.len())
     }
 
     fn set_len(&self, bytes: u64) -> io::Result<()> {
         let mut state = self.mounted.call(Calls::Writes, &self.path)?;
-        state.image.tree.file_mut(self.inode).map(|file| file.set_len(bytes as usize))
+        state
+            .image
+            .tree
+            .file_mut(self.inode)
+            .map(|file| file.set_len(bytes as usize))
     }
 
     fn metadata(&self) -> io::Result<Metadata> {
-        Ok(describe(&*self.mounted.call(Calls::Reads, &self.path)?, self.inode))
+        Ok(describe(
+            &*self.mounted.call(Calls::Reads, &self.path)?,
+            self.inode,
+        ))
     }
 
     fn sync_data(&self) -> io::Result<()> {
         let is_log = self.path.starts_with("log");
         let mut bytes = 0;
         self.mounted.take_time(|state| {
-            if state.image.tree.file(self.inode).is_some_and(|file| file.is_clean()) {
+            if state
+                .image
+                .tree
+                .file(self.inode)
+                .is_some_and(|file| file.is_clean())
+            {
                 return Duration::ZERO;
             }
             let longest_ms = state.longest_sync_ms + if is_log { 0 } else { LONGEST_FILE_SYNC_MS };
             bytes = std::mem::take(&mut state.unsynced_bytes);
-            state.delay + state.write_for_a_second(&mut bytes) + ms(state.rng.random_range(1..=longest_ms))
+            state.delay
+                + state.write_for_a_second(&mut bytes)
+                + ms(state.rng.random_range(1..=longest_ms))
         });
         // The rate is read again each second, or a long sync would stay slow after its limit was lifted.
         while bytes > 0 {
@@ -275,7 +340,11 @@ impl OpenFile for Opened {
             });
         }
         let tear = |State { image, rng, .. }: &mut State| {
-            image.tree.file_mut(self.inode).into_iter().for_each(|file| file.tear(rng))
+            image
+                .tree
+                .file_mut(self.inode)
+                .into_iter()
+                .for_each(|file| file.tear(rng))
         };
         let image = &mut self.mounted.call_or(Calls::Syncs, &self.path, tear)?.image;
         let Ok(file) = image.tree.file_mut(self.inode) else {
@@ -284,7 +353,9 @@ impl OpenFile for Opened {
         };
         let span = file.sync();
         if is_log {
-            let entries = image.written.take_durable(&image.tree, &self.path, self.inode, span);
+            let entries = image
+                .written
+                .take_durable(&image.tree, &self.path, self.inode, span);
             if !entries.is_empty() {
                 self.mounted.0.notices.post(Notice::Durable(entries));
             }

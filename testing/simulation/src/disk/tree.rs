@@ -53,13 +53,18 @@ fn split(path: &str) -> (&str, &str) {
 
 impl Default for Tree {
     fn default() -> Self {
-        Self { files: BTreeMap::new(), folders: [(ROOT, Folder::default())].into(), inodes: ROOT }
+        Self {
+            files: BTreeMap::new(),
+            folders: [(ROOT, Folder::default())].into(),
+            inodes: ROOT,
+        }
     }
 }
 
 impl Tree {
     pub fn find(&self, path: &str) -> io::Result<Inode> {
-        self.follow(path, |folder| &folder.cached).ok_or_else(not_found)
+        self.follow(path, |folder| &folder.cached)
+            .ok_or_else(not_found)
     }
 
     /// Where `path` would lead after a power cut, unless a later change of names got there.
@@ -67,8 +72,14 @@ impl Tree {
         self.follow(path, |folder| &folder.durable)
     }
 
-    fn follow(&self, path: &str, names: impl Fn(&Folder) -> &BTreeMap<String, Inode>) -> Option<Inode> {
-        path.split_terminator('/').try_fold(ROOT, |at, name| names(self.folders.get(&at)?).get(name).copied())
+    fn follow(
+        &self,
+        path: &str,
+        names: impl Fn(&Folder) -> &BTreeMap<String, Inode>,
+    ) -> Option<Inode> {
+        path.split_terminator('/').try_fold(ROOT, |at, name| {
+            names(self.folders.get(&at)?).get(name).copied()
+        })
     }
 
     /// `None` for a folder.
@@ -77,23 +88,44 @@ impl Tree {
     }
 
     pub fn file_mut(&mut self, inode: Inode) -> io::Result<&mut File> {
-        self.files.get_mut(&inode).ok_or_else(|| io::Error::from_raw_os_error(libc::EISDIR))
+        self.files
+            .get_mut(&inode)
+            .ok_or_else(|| io::Error::from_raw_os_error(libc::EISDIR))
     }
 
     /// Oldest first. The order of names would depend on other worlds, which share a count of temporary files.
     pub fn list(&self, folder: &str) -> io::Result<Vec<(&str, Inode)>> {
-        let folder = self.folders.get(&self.find(folder)?).ok_or_else(not_found)?;
-        let mut names = Vec::from_iter(folder.cached.iter().map(|(name, inode)| (name.as_str(), *inode)));
+        let folder = self
+            .folders
+            .get(&self.find(folder)?)
+            .ok_or_else(not_found)?;
+        let mut names = Vec::from_iter(
+            folder
+                .cached
+                .iter()
+                .map(|(name, inode)| (name.as_str(), *inode)),
+        );
         names.sort_unstable_by_key(|(_, inode)| *inode);
         Ok(names)
     }
 
     /// Every file under a folder, with its path.
     pub fn files_under(&self, folder: &str) -> Vec<(String, &File)> {
-        let found = self.list(folder).into_iter().flatten().flat_map(|(name, inode)| {
-            let path = if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") };
-            self.file(inode).map_or_else(|| self.files_under(&path), |file| vec![(path.clone(), file)])
-        });
+        let found = self
+            .list(folder)
+            .into_iter()
+            .flatten()
+            .flat_map(|(name, inode)| {
+                let path = if folder.is_empty() {
+                    name.to_owned()
+                } else {
+                    format!("{folder}/{name}")
+                };
+                self.file(inode).map_or_else(
+                    || self.files_under(&path),
+                    |file| vec![(path.clone(), file)],
+                )
+            });
         found.collect()
     }
 
@@ -104,12 +136,17 @@ impl Tree {
     fn bytes_in(&self, inode: Inode) -> u64 {
         match self.file(inode) {
             Some(file) => file.cached.len() as u64,
-            None => self.folders[&inode].cached.values().map(|inode| self.bytes_in(*inode)).sum(),
+            None => self.folders[&inode]
+                .cached
+                .values()
+                .map(|inode| self.bytes_in(*inode))
+                .sum(),
         }
     }
 
     pub fn create_file(&mut self, path: &str) -> io::Result<Inode> {
-        self.create(path).inspect(|inode| drop(self.files.insert(*inode, File::default())))
+        self.create(path)
+            .inspect(|inode| drop(self.files.insert(*inode, File::default())))
     }
 
     pub fn create_folders(&mut self, path: &str) -> io::Result<()> {
@@ -117,7 +154,8 @@ impl Tree {
             return Ok(());
         }
         self.create_folders(split(path).0)?;
-        self.create(path).map(|inode| drop(self.folders.insert(inode, Folder::default())))
+        self.create(path)
+            .map(|inode| drop(self.folders.insert(inode, Folder::default())))
     }
 
     fn create(&mut self, path: &str) -> io::Result<Inode> {
@@ -130,8 +168,14 @@ impl Tree {
     /// A folder's contents go first, one by one.
     pub fn remove(&mut self, path: &str) -> io::Result<()> {
         self.find(path)?;
-        let inside = self.list(path).into_iter().flatten().map(|(name, _)| format!("{path}/{name}"));
-        Vec::from_iter(inside).iter().try_for_each(|path| self.remove(path))?;
+        let inside = self
+            .list(path)
+            .into_iter()
+            .flatten()
+            .map(|(name, _)| format!("{path}/{name}"));
+        Vec::from_iter(inside)
+            .iter()
+            .try_for_each(|path| self.remove(path))?;
         let (folder, name) = split(path);
         self.change(folder, vec![(name.to_owned(), None)]).map(drop)
     }
@@ -147,7 +191,11 @@ impl Tree {
     pub fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
         let (inode, (folder, old), (other, new)) = (self.find(from)?, split(from), split(to));
         assert_eq!(folder, other, "a rename between folders is not simulated");
-        self.change(folder, vec![(old.to_owned(), None), (new.to_owned(), Some(inode))]).map(drop)
+        self.change(
+            folder,
+            vec![(old.to_owned(), None), (new.to_owned(), Some(inode))],
+        )
+        .map(drop)
     }
 
     fn change(&mut self, folder: &str, change: Change) -> io::Result<&mut Folder> {
@@ -160,19 +208,32 @@ impl Tree {
 
     pub fn sync_folder(&mut self, inode: Inode) {
         let folder = self.folders.get_mut(&inode).expect("it is a folder");
-        folder.unsynced.drain(..).for_each(|change| apply(&mut folder.durable, &change));
+        folder
+            .unsynced
+            .drain(..)
+            .for_each(|change| apply(&mut folder.durable, &change));
     }
 
     /// As the kernel does by itself within half a minute.
     pub fn sync_everything(&mut self) {
         self.files.values_mut().for_each(|file| _ = file.sync());
-        Vec::from_iter(self.folders.keys().copied()).into_iter().for_each(|inode| self.sync_folder(inode));
+        Vec::from_iter(self.folders.keys().copied())
+            .into_iter()
+            .for_each(|inode| self.sync_folder(inode));
     }
 
     pub fn cut_power(&mut self, rng: &mut impl Rng) {
-        for Folder { cached, durable, unsynced } in self.folders.values_mut() {
+        for Folder {
+            cached,
+            durable,
+            unsynced,
+        } in self.folders.values_mut()
+        {
             let luck = [0.0, 0.5, 1.0][rng.random_range(0..3)];
-            unsynced.drain(..).filter(|_| rng.random_bool(luck)).for_each(|change| apply(durable, &change));
+            unsynced
+                .drain(..)
+                .filter(|_| rng.random_bool(luck))
+                .for_each(|change| apply(durable, &change));
             // A file that survives under its new name no longer has its old one.
             cached.retain(|name, inode| durable.get(name) == Some(inode));
             let renamed = BTreeSet::from_iter(cached.values().copied());

@@ -9,13 +9,24 @@ use super::Spell;
 use crate::{Calls, Damage, DiskFault, Effect, Fault, OnDisk};
 
 /// The log, the record of its synced lengths, history, checkpoints, the directory, new files, and everything.
-const PLACES: [&str; 9] =
-    ["log/", "log/synced", "shards/", ".par", "checkpoint", "directory", ".tmp", "", ""];
+const PLACES: [&str; 9] = [
+    "log/",
+    "log/synced",
+    "shards/",
+    ".par",
+    "checkpoint",
+    "directory",
+    ".tmp",
+    "",
+    "",
+];
 
 impl Spell<'_> {
     /// Damages the files of a server that runs on, and has to notice by itself, or that is down.
     pub(super) fn damage_files(&mut self) {
-        let Some(id) = self.some_up(1..2).pop().filter(|_| self.lose_disk()) else { return };
+        let Some(id) = self.some_up(1..2).pop().filter(|_| self.lose_disk()) else {
+            return;
+        };
         if self.rng.random() {
             let down = self.up_to(5000);
             self.stop(id, down, OnDisk::Kept);
@@ -42,20 +53,33 @@ impl Spell<'_> {
     /// One file, a few, or nearly all. Kinds of file are drawn first, or the many pieces would take all the damage.
     pub(super) fn damage_some_files(&mut self, id: ServerId) {
         for _ in 0..*[1, 1, 3, 8, 30].choose(self.rng).expect("some") {
-            let (place, mut files) = (PLACES.choose(self.rng).expect("some"), self.world.files_on(id));
+            let (place, mut files) = (
+                PLACES.choose(self.rng).expect("some"),
+                self.world.files_on(id),
+            );
             if files.iter().any(|(path, _)| path.contains(place)) {
                 files.retain(|(path, _)| path.contains(place));
             }
-            let Some((path, bytes)) = files.choose(self.rng).cloned() else { return };
+            let Some((path, bytes)) = files.choose(self.rng).cloned() else {
+                return;
+            };
             // A torn write is at the end, so that is where damage can best pass for one.
             let back = (bytes as f64 + 1.0).powf(self.rng.random()) as usize;
-            let offset =
-                if self.rng.random() { self.rng.random_range(0..=bytes) } else { bytes.saturating_sub(back) };
+            let offset = if self.rng.random() {
+                self.rng.random_range(0..=bytes)
+            } else {
+                bytes.saturating_sub(back)
+            };
             let damage = match self.rng.random_range(0..8) {
-                0..4 => Damage::Flip { offset, bit: self.rng.random_range(0..8) },
+                0..4 => Damage::Flip {
+                    offset,
+                    bit: self.rng.random_range(0..8),
+                },
                 4 => Damage::ZeroSector { offset },
                 5 => {
-                    let errno = *[libc::EIO, libc::EBADMSG, libc::EUCLEAN].choose(self.rng).expect("some");
+                    let errno = *[libc::EIO, libc::EBADMSG, libc::EUCLEAN]
+                        .choose(self.rng)
+                        .expect("some");
                     Damage::BadSector { offset, errno }
                 }
                 6 => Damage::Truncate { len: offset },
@@ -70,7 +94,13 @@ impl Spell<'_> {
     }
 
     pub(super) fn fail_disks(&mut self) {
-        let errors = [libc::EIO, libc::ENOSPC, libc::EROFS, libc::EMFILE, libc::EACCES];
+        let errors = [
+            libc::EIO,
+            libc::ENOSPC,
+            libc::EROFS,
+            libc::EMFILE,
+            libc::EACCES,
+        ];
         let errno = *errors.choose(self.rng).expect("some");
         self.trouble_calls(1..4, Effect::Fail(errno));
     }
@@ -81,12 +111,25 @@ impl Spell<'_> {
     }
 
     fn trouble_calls(&mut self, servers: Range<usize>, effect: Effect) {
-        let calls = [Calls::All, Calls::Reads, Calls::Writes, Calls::Syncs, Calls::Names];
-        let (calls, paths) =
-            (*calls.choose(self.rng).expect("some"), *PLACES.choose(self.rng).expect("some"));
+        let calls = [
+            Calls::All,
+            Calls::Reads,
+            Calls::Writes,
+            Calls::Syncs,
+            Calls::Names,
+        ];
+        let (calls, paths) = (
+            *calls.choose(self.rng).expect("some"),
+            *PLACES.choose(self.rng).expect("some"),
+        );
         let lasts = self.up_to(15_000);
         for id in self.some_up(servers) {
-            let fault = DiskFault { calls, paths, after: 30_f64.powf(self.rng.random()) as u32 - 1, effect };
+            let fault = DiskFault {
+                calls,
+                paths,
+                after: 30_f64.powf(self.rng.random()) as u32 - 1,
+                effect,
+            };
             if !fault.fails_reads() || self.lose_disk() {
                 self.world.inflict(Fault::FailDisk(id, fault));
                 self.later(lasts, Fault::MendDisk(id));

@@ -84,7 +84,10 @@ pub enum ManifestChange {
 
 impl Segment {
     pub fn ends_at(&self) -> Milestone {
-        Milestone { term: self.id.term, index: self.last_index }
+        Milestone {
+            term: self.id.term,
+            index: self.last_index,
+        }
     }
 }
 
@@ -99,7 +102,9 @@ impl Manifest {
 
     /// The first flush that has not expired.
     pub fn first_kept(&self) -> u64 {
-        self.segments.first().map_or(self.flushes, |first| first.id.first)
+        self.segments
+            .first()
+            .map_or(self.flushes, |first| first.id.first)
     }
 
     /// The segment that holds a flush, unless that has expired or is yet to be made.
@@ -119,9 +124,17 @@ impl Manifest {
     }
 
     fn places_of(&self, flushes: Range<u64>) -> Range<usize> {
-        let start = self.segments.partition_point(|segment| segment.id.last < flushes.start);
-        let end = self.segments.partition_point(|segment| segment.id.first < flushes.end);
-        if flushes.is_empty() { start..start } else { start..end }
+        let start = self
+            .segments
+            .partition_point(|segment| segment.id.last < flushes.start);
+        let end = self
+            .segments
+            .partition_point(|segment| segment.id.first < flushes.end);
+        if flushes.is_empty() {
+            start..start
+        } else {
+            start..end
+        }
     }
 
     /// Where a segment's pieces belong.
@@ -131,19 +144,24 @@ impl Manifest {
 
     /// Whether `server` must keep this file if it has it.
     pub fn keeps(&self, server: ServerId, PieceId { segment: id, piece }: PieceId) -> bool {
-        let assigns = |holders: Option<Holders>| holders.is_some_and(|it| it.of(server).contains(piece));
+        let assigns =
+            |holders: Option<Holders>| holders.is_some_and(|it| it.of(server).contains(piece));
         match self.holding(id.last).filter(|segment| segment.id == id) {
             Some(segment) if segment.archived.is_some() => false,
-            Some(segment) => segment
-                .seal
-                .is_none_or(|seal| assigns(Some(seal.holders)) || assigns(self.holders_wanted(segment))),
+            Some(segment) => segment.seal.is_none_or(|seal| {
+                assigns(Some(seal.holders)) || assigns(self.holders_wanted(segment))
+            }),
             None => self.compacting == Some(id) || id.last >= self.flushes,
         }
     }
 
     /// Adds the flush that ends with the log entry `at`, and returns its segment.
     pub fn flush(&mut self, at: Milestone) -> SegmentId {
-        let id = SegmentId { first: self.flushes, last: self.flushes, term: at.term };
+        let id = SegmentId {
+            first: self.flushes,
+            last: self.flushes,
+            term: at.term,
+        };
         self.segments.push(Segment {
             id,
             last_index: at.index,
@@ -157,19 +175,27 @@ impl Manifest {
 
     /// Lets go of the segments that hold nothing after the first `flushes`.
     pub fn expire(&mut self, flushes: u64) {
-        let expired = self.segments.partition_point(|segment| segment.id.last < flushes);
+        let expired = self
+            .segments
+            .partition_point(|segment| segment.id.last < flushes);
         self.segments.drain(..expired);
         self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
     }
 
     /// The segments that compaction into `id` would replace, if they are exactly its flushes and intact.
     pub fn inputs_of(&self, id: SegmentId) -> Option<&[Segment]> {
-        let inputs @ [first, .., last] = self.overlapping(id.flushes()) else { return None };
-        let is_exact = id == SegmentId { first: first.id.first, ..last.id };
+        let inputs @ [first, .., last] = self.overlapping(id.flushes()) else {
+            return None;
+        };
+        let is_exact = id
+            == SegmentId {
+                first: first.id.first,
+                ..last.id
+            };
         (is_exact
-            && inputs
-                .iter()
-                .all(|input| input.seal.is_some() && input.lost.is_empty() && input.archived.is_none()))
+            && inputs.iter().all(|input| {
+                input.seal.is_some() && input.lost.is_empty() && input.archived.is_none()
+            }))
         .then_some(inputs)
     }
 
@@ -183,7 +209,11 @@ impl Manifest {
             ManifestChange::Degraded(is_degraded) => self.is_degraded = is_degraded,
             ManifestChange::Seal(id, seal) if self.compacting == Some(id) => {
                 let inputs = self.places_of(id.flushes());
-                let compacted = Segment { id, seal: Some(seal), ..self.segments[inputs.end - 1] };
+                let compacted = Segment {
+                    id,
+                    seal: Some(seal),
+                    ..self.segments[inputs.end - 1]
+                };
                 self.segments.splice(inputs, [compacted]);
                 self.compacting = None;
             }
@@ -193,39 +223,63 @@ impl Manifest {
                 self.compacting = self.inputs_of(id).map(|_| id);
                 self.revision += 1;
             }
-            ManifestChange::CompactBefore(flush) => self.compact_before = self.compact_before.max(flush),
-            ManifestChange::ArchiveEpoch(epoch) => self.archive_epoch = self.archive_epoch.max(epoch),
-            ManifestChange::Archived { id, epoch, parts, checksums } => {
-                let is_next =
-                    |next: &Segment| next.id == id && next.seal.is_none_or(|seal| seal.parts == parts);
+            ManifestChange::CompactBefore(flush) => {
+                self.compact_before = self.compact_before.max(flush)
+            }
+            ManifestChange::ArchiveEpoch(epoch) => {
+                self.archive_epoch = self.archive_epoch.max(epoch)
+            }
+            ManifestChange::Archived {
+                id,
+                epoch,
+                parts,
+                checksums,
+            } => {
+                let is_next = |next: &Segment| {
+                    next.id == id && next.seal.is_none_or(|seal| seal.parts == parts)
+                };
                 if epoch == self.archive_epoch
                     && let Some(next) = self.next_to_archive().copied().filter(is_next)
                     && let Some(holders) = next.seal.map(|seal| seal.holders).or(self.target)
                 {
                     let (seal, archived) = (Some(Seal { parts, holders }), Some(checksums));
-                    self.change(id, |segment| *segment = Segment { seal, archived, ..next });
+                    self.change(id, |segment| {
+                        *segment = Segment {
+                            seal,
+                            archived,
+                            ..next
+                        }
+                    });
                     self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
                 }
             }
-            ManifestChange::BadObject(object, Some(fault)) => drop(self.bad_objects.insert(object, fault)),
+            ManifestChange::BadObject(object, Some(fault)) => {
+                drop(self.bad_objects.insert(object, fault))
+            }
             ManifestChange::BadObject(object, None) => drop(self.bad_objects.remove(&object)),
             // The seal names the objects of its other parts.
             ManifestChange::Lose(id, parts) if self.is_archived(id) => {
                 self.change(id, |segment| segment.lost = segment.lost | parts)
             }
             ManifestChange::Lose(id, parts) => {
-                self.change(id, |segment| (segment.seal, segment.lost) = (None, segment.lost | parts));
+                self.change(id, |segment| {
+                    (segment.seal, segment.lost) = (None, segment.lost | parts)
+                });
                 self.compacting = None;
             }
         }
     }
 
     pub fn is_archived(&self, id: SegmentId) -> bool {
-        self.holding(id.last).is_some_and(|segment| segment.id == id && segment.archived.is_some())
+        self.holding(id.last)
+            .is_some_and(|segment| segment.id == id && segment.archived.is_some())
     }
 
     fn change(&mut self, id: SegmentId, change: impl FnOnce(&mut Segment)) {
         let place = self.places_of(id.flushes()).start;
-        self.segments.get_mut(place).filter(|segment| segment.id == id).map(change);
+        self.segments
+            .get_mut(place)
+            .filter(|segment| segment.id == id)
+            .map(change);
     }
 }

@@ -11,6 +11,6 @@ mod pieces;
 pub use manifest::{FLUSHES_IN_A_SEGMENT, Manifest, ManifestChange, Seal, Segment};
 pub use objects::{Object, ObjectFault};
 pub use pieces::{
-    Description, Holders, PARITY, PARITY_FILE, PARTS, Piece, PieceId, Pieces, Redundancy, RedundancySetting,
-    SegmentId,
+    Description, Holders, PARITY, PARITY_FILE, PARTS, Piece, PieceId, Pieces, Redundancy,
+    RedundancySetting, SegmentId,
 };

@@ -37,39 +37,75 @@ impl Object {
     /// `None` for anything that we did not put there.
     pub fn from_name(name: &str) -> Option<Self> {
         let fields = Vec::from_iter(name.strip_suffix(".parquet")?.split('-'));
-        let [first, last, term, piece, fingerprint] = fields[..] else { return None };
-        let segment =
-            SegmentId { first: first.parse().ok()?, last: last.parse().ok()?, term: term.parse().ok()? };
-        let id = PieceId { segment, piece: *Piece::PARTS.get(piece.parse::<usize>().ok()?)? };
-        let object = Self { id, fingerprint: u64::from_str_radix(fingerprint, 16).ok()? };
+        let [first, last, term, piece, fingerprint] = fields[..] else {
+            return None;
+        };
+        let segment = SegmentId {
+            first: first.parse().ok()?,
+            last: last.parse().ok()?,
+            term: term.parse().ok()?,
+        };
+        let id = PieceId {
+            segment,
+            piece: *Piece::PARTS.get(piece.parse::<usize>().ok()?)?,
+        };
+        let object = Self {
+            id,
+            fingerprint: u64::from_str_radix(fingerprint, 16).ok()?,
+        };
         (object.to_string() == name && segment.first <= segment.last).then_some(object)
     }
 }
 
 impl fmt::Display for Object {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let PieceId { segment: SegmentId { first, last, term }, piece } = self.id;
-        write!(f, "{first:010}-{last:010}-{term}-{}-{:016x}.parquet", piece.index(), self.fingerprint)
+        let PieceId {
+            segment: SegmentId { first, last, term },
+            piece,
+        } = self.id;
+        write!(
+            f,
+            "{first:010}-{last:010}-{term}-{}-{:016x}.parquet",
+            piece.index(),
+            self.fingerprint
+        )
     }
 }
 
 impl Segment {
     /// The object that a part is, or would be, and its length. A part that is lost has none.
     pub fn object(&self, part: Piece) -> Option<(Object, u64)> {
-        let description = *self.seal.filter(|_| !self.lost.contains(part))?.parts.get(part.index())?;
-        let id = PieceId { segment: self.id, piece: part };
-        Some((Object { id, fingerprint: description.fingerprint }, description.bytes))
+        let description = *self
+            .seal
+            .filter(|_| !self.lost.contains(part))?
+            .parts
+            .get(part.index())?;
+        let id = PieceId {
+            segment: self.id,
+            piece: part,
+        };
+        Some((
+            Object {
+                id,
+                fingerprint: description.fingerprint,
+            },
+            description.bytes,
+        ))
     }
 
     pub fn objects(&self) -> impl Iterator<Item = (Object, u64)> {
-        Piece::PARTS.into_iter().filter_map(|part| self.object(part))
+        Piece::PARTS
+            .into_iter()
+            .filter_map(|part| self.object(part))
     }
 }
 
 impl Manifest {
     /// Segments are archived in order, so these are the oldest.
     pub fn archived(&self) -> &[Segment] {
-        &self.segments()[..self.segments().partition_point(|segment| segment.archived.is_some())]
+        &self.segments()[..self
+            .segments()
+            .partition_point(|segment| segment.archived.is_some())]
     }
 
     pub fn next_to_archive(&self) -> Option<&Segment> {
@@ -97,7 +133,10 @@ impl Manifest {
     pub fn is_superseded(&self, object: Object) -> bool {
         let PieceId { segment: id, piece } = object.id;
         let stands_in = |segment: &Segment| {
-            segment.archived.is_some() && segment.object(piece).is_some_and(|(other, _)| other != object)
+            segment.archived.is_some()
+                && segment
+                    .object(piece)
+                    .is_some_and(|(other, _)| other != object)
         };
         id.last < self.flushes() && self.overlapping(id.flushes()).iter().all(stands_in)
     }

@@ -25,8 +25,11 @@ pub struct ParityFormat {
     pub unit_bytes: u64,
 }
 
-pub const PARITY_FILE: ParityFormat =
-    ParityFormat { header_bytes: 128, block_bytes: 16 << 10, unit_bytes: 64 };
+pub const PARITY_FILE: ParityFormat = ParityFormat {
+    header_bytes: 128,
+    block_bytes: 16 << 10,
+    unit_bytes: 64,
+};
 
 /// The bits of a session's id that are a hash, and so spread sessions evenly over the parts.
 const HASH_BITS: u32 = 48;
@@ -72,8 +75,16 @@ impl Piece {
         if self.is_part() {
             return parts[self.index()];
         }
-        let ParityFormat { header_bytes, block_bytes, unit_bytes } = PARITY_FILE;
-        let longest = parts.iter().map(|part| part.bytes).max().unwrap_or_default();
+        let ParityFormat {
+            header_bytes,
+            block_bytes,
+            unit_bytes,
+        } = PARITY_FILE;
+        let longest = parts
+            .iter()
+            .map(|part| part.bytes)
+            .max()
+            .unwrap_or_default();
         let parity_bytes = longest.min(u64::MAX / 2).next_multiple_of(unit_bytes);
         // The parts' fingerprints are hashes already, and need only be kept in order.
         let mix = |hash: u64, part: &Description| {
@@ -98,9 +109,12 @@ impl TryFrom<u8> for Piece {
     type Error = &'static str;
 
     fn try_from(number: u8) -> Result<Self, Self::Error> {
-        (Pieces::ALL.0.checked_shr(number.into()).is_some_and(|rest| rest != 0))
-            .then_some(Self(number))
-            .ok_or("a segment has no such piece")
+        (Pieces::ALL
+            .0
+            .checked_shr(number.into())
+            .is_some_and(|rest| rest != 0))
+        .then_some(Self(number))
+        .ok_or("a segment has no such piece")
     }
 }
 
@@ -119,7 +133,11 @@ pub struct PieceId {
 
 impl fmt::Display for PieceId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "piece {} of flushes {} to {}", self.piece.0, self.segment.first, self.segment.last)
+        write!(
+            f,
+            "piece {} of flushes {} to {}",
+            self.piece.0, self.segment.first, self.segment.last
+        )
     }
 }
 
@@ -155,7 +173,9 @@ impl Pieces {
     }
 
     pub fn iter(self) -> impl Iterator<Item = Piece> {
-        (0..Self::ALL.0.count_ones() as u8).filter(move |number| self.0 >> number & 1 == 1).map(Piece)
+        (0..Self::ALL.0.count_ones() as u8)
+            .filter(move |number| self.0 >> number & 1 == 1)
+            .map(Piece)
     }
 }
 
@@ -167,7 +187,9 @@ impl From<Piece> for Pieces {
 
 impl<P: Into<Pieces>> FromIterator<P> for Pieces {
     fn from_iter<I: IntoIterator<Item = P>>(pieces: I) -> Self {
-        pieces.into_iter().fold(Self::NONE, |all, more| all | more.into())
+        pieces
+            .into_iter()
+            .fold(Self::NONE, |all, more| all | more.into())
     }
 }
 
@@ -226,19 +248,32 @@ pub struct Holders([(ServerId, Pieces); REPLICAS]);
 impl Holders {
     /// Shares the pieces out among `voters`. Those that were among the holders `before` keep their
     /// places, so that replacing one server moves only that server's pieces.
-    pub fn among(voters: [ServerId; REPLICAS], redundancy: Redundancy, before: Option<Self>) -> Self {
+    pub fn among(
+        voters: [ServerId; REPLICAS],
+        redundancy: Redundancy,
+        before: Option<Self>,
+    ) -> Self {
         let staying = before.map_or([None; REPLICAS], |before| {
-            before.0.map(|(server, _)| voters.contains(&server).then_some(server))
+            before
+                .0
+                .map(|(server, _)| voters.contains(&server).then_some(server))
         });
-        let mut joining = voters.into_iter().filter(|voter| !staying.contains(&Some(*voter)));
+        let mut joining = voters
+            .into_iter()
+            .filter(|voter| !staying.contains(&Some(*voter)));
         Self(std::array::from_fn(|place| {
-            let server = staying[place].or_else(|| joining.next()).expect("as many join as leave");
+            let server = staying[place]
+                .or_else(|| joining.next())
+                .expect("as many join as leave");
             (server, redundancy.pieces_at(place))
         }))
     }
 
     pub fn of(&self, server: ServerId) -> Pieces {
-        self.iter().filter(|(holder, _)| *holder == server).map(|(_, pieces)| pieces).collect()
+        self.iter()
+            .filter(|(holder, _)| *holder == server)
+            .map(|(_, pieces)| pieces)
+            .collect()
     }
 
     pub fn are_among(&self, voters: [ServerId; REPLICAS]) -> bool {
@@ -261,7 +296,10 @@ mod tests {
         let mut next = SessionId::new(shard, 0);
         for part in Piece::PARTS {
             let (first, last) = part.sessions(shard).into_inner();
-            assert_eq!((first, Piece::of(first), Piece::of(last)), (next, part, part));
+            assert_eq!(
+                (first, Piece::of(first), Piece::of(last)),
+                (next, part, part)
+            );
             next = SessionId(last.0 + 1);
         }
         assert_eq!(next, SessionId::new(ShardId(10), 0));
@@ -270,7 +308,11 @@ mod tests {
     #[test]
     fn a_new_voter_takes_the_place_of_the_one_that_left_however_they_are_listed() {
         let before = Holders::among([1, 2, 3, 4, 5].map(ServerId), Redundancy::Coded, None);
-        let after = Holders::among([6, 5, 4, 3, 1].map(ServerId), Redundancy::Coded, Some(before));
+        let after = Holders::among(
+            [6, 5, 4, 3, 1].map(ServerId),
+            Redundancy::Coded,
+            Some(before),
+        );
         assert_eq!(after.0.map(|(server, _)| server.0), [1, 6, 3, 4, 5]);
     }
 }

@@ -140,11 +140,18 @@ impl Message {
         if let Body::Append { mut after, .. } = header.body {
             while !bytes.is_empty() {
                 let entry = take_entry(&mut bytes, after)?;
-                after = EntryId { index: entry.index, term: entry.term };
+                after = EntryId {
+                    index: entry.index,
+                    term: entry.term,
+                };
                 entries.push(entry);
             }
         }
-        if bytes.is_empty() { Ok(Self { header, entries }) } else { Err(Malformed::Garbled) }
+        if bytes.is_empty() {
+            Ok(Self { header, entries })
+        } else {
+            Err(Malformed::Garbled)
+        }
     }
 }
 
@@ -154,7 +161,11 @@ fn take_entry(bytes: &mut Bytes, after: EntryId) -> Result<Entry, Malformed> {
     if length > bytes.len() || term < after.term {
         return Err(Malformed::Garbled);
     }
-    let entry = Entry { index, term, ..kind.entry(bytes.split_to(length)) };
+    let entry = Entry {
+        index,
+        term,
+        ..kind.entry(bytes.split_to(length))
+    };
     Command::parse(&entry).ok_or(Malformed::Garbled)?;
     Ok(entry)
 }
@@ -188,7 +199,10 @@ mod tests {
 
     #[test]
     fn an_append_has_fixed_bytes_and_is_read_without_copying_its_data() {
-        let body = Body::Append { after: EntryId { index: 10, term: 2 }, commit: 9 };
+        let body = Body::Append {
+            after: EntryId { index: 10, term: 2 },
+            commit: 9,
+        };
         let header = Header {
             from: Incarnation(7),
             to: Some(Incarnation(8)),
@@ -198,9 +212,19 @@ mod tests {
             term: 3,
             body,
         };
-        let commands = [Command::Application("hi".into()), Command::Vouch(ServerId(4), Incarnation(5))];
-        let entries = (11..).zip(commands).map(|(index, it)| Entry { index, term: 3, ..it.into_entry() });
-        let message = Message { header, entries: entries.collect() };
+        let commands = [
+            Command::Application("hi".into()),
+            Command::Vouch(ServerId(4), Incarnation(5)),
+        ];
+        let entries = (11..).zip(commands).map(|(index, it)| Entry {
+            index,
+            term: 3,
+            ..it.into_entry()
+        });
+        let message = Message {
+            header,
+            entries: entries.collect(),
+        };
 
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
@@ -208,12 +232,19 @@ mod tests {
 
         let decoded = Message::decode(Bytes::from_static(APPEND)).unwrap();
         assert_eq!(decoded, message);
-        assert!(APPEND.as_ptr_range().contains(&decoded.entries[0].data.as_ptr()));
+        assert!(
+            APPEND
+                .as_ptr_range()
+                .contains(&decoded.entries[0].data.as_ptr())
+        );
     }
 
     #[test]
     fn an_unknown_version_is_refused_by_name() {
-        assert_eq!(Message::decode(Bytes::from_static(b"\x09anything")), Err(Malformed::Version(9)));
+        assert_eq!(
+            Message::decode(Bytes::from_static(b"\x09anything")),
+            Err(Malformed::Version(9))
+        );
     }
 
     #[test]

@@ -16,9 +16,12 @@ impl Replica {
     /// It does not wait for our own disk: three others may have the entry first.
     pub fn next_committed(&mut self) -> Option<(Index, Bytes)> {
         while self.applied.index < self.commit() {
-            let entry =
-                self.log().get(self.applied.index + 1).expect("unapplied entries are never forgotten");
-            let command = Command::parse(entry).expect("entries are checked on their way into the log");
+            let entry = self
+                .log()
+                .get(self.applied.index + 1)
+                .expect("unapplied entries are never forgotten");
+            let command =
+                Command::parse(entry).expect("entries are checked on their way into the log");
             (self.applied.index, self.applied.entry_term) = (entry.index, entry.term);
             self.raft.raft_log.applied = self.applied.index;
             match command {
@@ -26,7 +29,13 @@ impl Replica {
                 Command::Application(data) => return Some((self.applied.index, data)),
                 Command::Vouch(server, incarnation) => {
                     let vouches = self.applied.vouched.entry(server).or_default();
-                    vouches.insert(0, Vouch { index: self.applied.index, incarnation });
+                    vouches.insert(
+                        0,
+                        Vouch {
+                            index: self.applied.index,
+                            incarnation,
+                        },
+                    );
                     vouches.truncate(VOUCHES_KEPT);
                     self.notice_vouch();
                     self.count_acks();
@@ -55,7 +64,11 @@ impl Replica {
     /// The life of a member that we are in touch with.
     pub fn incarnation_of(&self, server: ServerId) -> Option<Incarnation> {
         match self.peers.get(&server) {
-            Some(peer) => self.applied.membership.has_member(server).then_some(peer.incarnation),
+            Some(peer) => self
+                .applied
+                .membership
+                .has_member(server)
+                .then_some(peer.incarnation),
             None => (server == self.setup.me).then_some(self.setup.incarnation),
         }
     }
@@ -63,19 +76,28 @@ impl Replica {
     /// Our state at [`Self::applied`]. Straight after [`Self::next_committed`], that is the entry
     /// that it returned.
     pub fn checkpoint(&self) -> Checkpointed {
-        Checkpointed { replica_term: self.raft.term, ..self.applied.clone() }
+        Checkpointed {
+            replica_term: self.raft.term,
+            ..self.applied.clone()
+        }
     }
 
     fn reconfigure(&mut self, next: Membership) {
         for change in self.applied.membership.changes_to(&next) {
-            self.raft.apply_conf_change(&change).expect("a leader proposes only the next step");
+            self.raft
+                .apply_conf_change(&change)
+                .expect("a leader proposes only the next step");
         }
-        self.applied.vouched.retain(|&server, _| next.has_member(server));
+        self.applied
+            .vouched
+            .retain(|&server, _| next.has_member(server));
         self.applied.membership = next;
         self.applied.generation += 1;
         self.collect();
         if let Some(leadership) = &mut self.leadership {
-            leadership.followers.retain(|&server, _| self.applied.membership.has_member(server));
+            leadership
+                .followers
+                .retain(|&server, _| self.applied.membership.has_member(server));
             if self.applied.membership.has_voter(self.setup.me) {
                 self.count_acks();
             } else {

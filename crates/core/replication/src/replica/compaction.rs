@@ -10,7 +10,10 @@ const MAX_RETAINED_BYTES: usize = 96 << 20;
 impl Replica {
     /// `saved` came from [`Self::checkpoint`] and is now durable, so the log under it can go.
     pub fn compact(&mut self, saved: &Checkpointed) {
-        assert!(saved.index <= self.applied.index, "a fetched checkpoint must be installed");
+        assert!(
+            saved.index <= self.applied.index,
+            "a fetched checkpoint must be installed"
+        );
         if saved.index > self.checkpointed {
             self.discard_through(saved.index);
             self.forget_entries();
@@ -24,7 +27,10 @@ impl Replica {
             return false;
         }
         // Entries beyond the checkpoint stay if they follow from it: we may have acked them.
-        let log = MemoryLog::after(fetched, self.log().entries_after(fetched.index - 1).cloned());
+        let log = MemoryLog::after(
+            fetched,
+            self.log().entries_after(fetched.index - 1).cloned(),
+        );
         let persisted = self.persisted().clamp(fetched.index, log.last());
         self.discard_through(fetched.index);
         self.durability.is_restarting = true;
@@ -57,10 +63,20 @@ impl Replica {
         if limit <= log.base() {
             return;
         }
-        let followers = self.leadership.iter().flat_map(|leadership| leadership.followers.values());
-        let needed_after = followers.filter(|it| it.is_live()).map(|it| it.acked).min().unwrap_or(limit);
-        let fits = |&index: &Index| log.bytes_after(index) - log.bytes_after(limit) <= MAX_RETAINED_BYTES;
-        let through = (needed_after.max(log.base())..limit).find(fits).unwrap_or(limit);
+        let followers = self
+            .leadership
+            .iter()
+            .flat_map(|leadership| leadership.followers.values());
+        let needed_after = followers
+            .filter(|it| it.is_live())
+            .map(|it| it.acked)
+            .min()
+            .unwrap_or(limit);
+        let fits =
+            |&index: &Index| log.bytes_after(index) - log.bytes_after(limit) <= MAX_RETAINED_BYTES;
+        let through = (needed_after.max(log.base())..limit)
+            .find(fits)
+            .unwrap_or(limit);
         self.raft.mut_store().forget_through(through);
     }
 }

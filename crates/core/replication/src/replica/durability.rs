@@ -52,7 +52,11 @@ impl Durability {
     pub fn new(log: &MemoryLog) -> Self {
         Self {
             written: log.last(),
-            discard: Some(if log.last() > log.base() { Discard::Through(log.base()) } else { Discard::All }),
+            discard: Some(if log.last() > log.base() {
+                Discard::Through(log.base())
+            } else {
+                Discard::All
+            }),
             is_restarting: true,
             hard_state: HardState::default(),
             has_synced: false,
@@ -73,7 +77,9 @@ impl Durability {
     pub fn rewind_to(&mut self, index: Index) {
         if index < self.written {
             self.written = index;
-            self.unsynced.iter_mut().for_each(|write| write.last = write.last.min(index));
+            self.unsynced
+                .iter_mut()
+                .for_each(|write| write.last = write.last.min(index));
         }
     }
 }
@@ -82,7 +88,11 @@ impl Replica {
     /// Every batch up to and including this one will survive a power cut.
     pub fn synced(&mut self, batch: u64) {
         let mut newest = None;
-        while let Some(write) = self.durability.unsynced.pop_front_if(|write| write.batch <= batch) {
+        while let Some(write) = self
+            .durability
+            .unsynced
+            .pop_front_if(|write| write.batch <= batch)
+        {
             newest = Some(write);
         }
         let Some(write) = newest else { return };
@@ -114,31 +124,45 @@ impl Replica {
     /// Moves the entries that `raft` has just appended into the log.
     pub(super) fn collect_entries(&mut self) {
         let log = &mut self.raft.raft_log;
-        let Some(first) = log.unstable.entries.first() else { return };
+        let Some(first) = log.unstable.entries.first() else {
+            return;
+        };
         self.durability.rewind_to(first.index - 1);
-        log.unstable.entries.drain(..).for_each(|entry| log.store.push(entry));
+        log.unstable
+            .entries
+            .drain(..)
+            .for_each(|entry| log.store.push(entry));
         log.unstable.entries_size = 0;
         log.unstable.offset = log.store.last() + 1;
     }
 
     pub(super) fn hard_state(&self) -> HardState {
-        HardState { term: self.raft.term, commit: self.commit(), joined: self.has_joined() }
+        HardState {
+            term: self.raft.term,
+            commit: self.commit(),
+            joined: self.has_joined(),
+        }
     }
 
     pub(super) fn take_write(&mut self, batch: u64) -> Option<LogWrite> {
         let hard_state = self.hard_state();
         let (log, disk) = (self.raft.store(), &mut self.durability);
-        let changes_trust = mem::take(&mut disk.is_restarting) || hard_state.joined != disk.hard_state.joined;
+        let changes_trust =
+            mem::take(&mut disk.is_restarting) || hard_state.joined != disk.hard_state.joined;
         let new_promise = changes_trust || hard_state.term != disk.hard_state.term;
         if !new_promise && disk.written == log.last() && disk.discard.is_none() {
             return None;
         }
         let entries: Vec<_> = log.entries_after(disk.written).cloned().collect();
-        let moves = entries.iter().any(|entry| Kind::of(entry) == Some(Kind::Reconfigure));
+        let moves = entries
+            .iter()
+            .any(|entry| Kind::of(entry) == Some(Kind::Reconfigure));
         let write = LogWrite {
             is_critical: changes_trust || moves,
             // A discard comes first in its write, so it must not cover that write's own entries.
-            discard: disk.discard.take_if(|it| !matches!(*it, Discard::Through(at) if at > disk.written)),
+            discard: disk
+                .discard
+                .take_if(|it| !matches!(*it, Discard::Through(at) if at > disk.written)),
             entries,
             // The commit index is worth no write of its own, but must go with entries: a log that
             // holds a membership change must also show that the change before it was committed.
@@ -147,7 +171,11 @@ impl Replica {
         };
         (disk.written, disk.hard_state) = (log.last(), hard_state);
         if write.must_sync() {
-            disk.unsynced.push_back(Unsynced { batch, hard_state, last: disk.written });
+            disk.unsynced.push_back(Unsynced {
+                batch,
+                hard_state,
+                last: disk.written,
+            });
         }
         Some(write)
     }
@@ -160,14 +188,22 @@ impl Replica {
             // An ack of nothing is how `raft` tells a deposed leader our term. Others are to ours.
             Body::Appended { through } if through > 0 => {
                 let earlier = self.durability.owed.take();
-                let (matched, told) = earlier.map_or((0, self.persisted()), |it| (it.matched, it.told));
-                self.durability.owed = Some(OwedAck { to, header, matched: matched.max(through), told });
+                let (matched, told) =
+                    earlier.map_or((0, self.persisted()), |it| (it.matched, it.told));
+                self.durability.owed = Some(OwedAck {
+                    to,
+                    header,
+                    matched: matched.max(through),
+                    told,
+                });
                 true
             }
             _ if self.term_is_synced() => false,
             body => {
                 let held = &mut self.durability.held;
-                held.retain(|(peer, it)| *peer != to || discriminant(&it.body) != discriminant(&body));
+                held.retain(|(peer, it)| {
+                    *peer != to || discriminant(&it.body) != discriminant(&body)
+                });
                 held.push((to, header));
                 true
             }
@@ -179,13 +215,32 @@ impl Replica {
             return;
         }
         let persisted = self.persisted();
-        let mut release = |to, header| self.messages.push((to, Message { header, entries: Vec::new() }));
-        self.durability.held.drain(..).for_each(|(to, header)| release(to, header));
+        let mut release = |to, header| {
+            self.messages.push((
+                to,
+                Message {
+                    header,
+                    entries: Vec::new(),
+                },
+            ))
+        };
+        self.durability
+            .held
+            .drain(..)
+            .for_each(|(to, header)| release(to, header));
 
-        let Some(owed) = &mut self.durability.owed else { return };
+        let Some(owed) = &mut self.durability.owed else {
+            return;
+        };
         let through = owed.matched.min(persisted);
         if through == owed.matched || through > owed.told {
-            release(owed.to, Header { body: Body::Appended { through }, ..owed.header });
+            release(
+                owed.to,
+                Header {
+                    body: Body::Appended { through },
+                    ..owed.header
+                },
+            );
             owed.told = through;
         }
         self.durability.owed.take_if(|owed| owed.matched == through);

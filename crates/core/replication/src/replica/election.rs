@@ -100,7 +100,10 @@ impl Election {
 
     /// Two candidates that can speak but not hear would otherwise hold off everyone else by turns.
     pub fn mark_long_shot(&self, mut body: Body) -> Body {
-        if let Body::VoteRequest { ballot: ballot @ Ballot::PreVote, .. } = &mut body
+        if let Body::VoteRequest {
+            ballot: ballot @ Ballot::PreVote,
+            ..
+        } = &mut body
             && self.is_long_shot
         {
             *ballot = Ballot::LongShot;
@@ -114,7 +117,13 @@ impl Election {
 
     /// Keeps a request for real votes, so that it can be repeated.
     pub fn note_sent(&mut self, body: Body) {
-        if matches!(body, Body::VoteRequest { ballot: Ballot::Vote | Ballot::HandOver, .. }) {
+        if matches!(
+            body,
+            Body::VoteRequest {
+                ballot: Ballot::Vote | Ballot::HandOver,
+                ..
+            }
+        ) {
             self.request = Some(body);
         }
     }
@@ -148,7 +157,9 @@ impl Replica {
         }
         if self.trust() == Trust::Blank && self.raft.election_elapsed.is_multiple_of(HELLO_TICKS) {
             // It may never campaign, and status must tell a voter that is blank from one that is down.
-            self.electors().into_iter().for_each(|elector| self.send(elector, 0, Body::Hello, Vec::new()));
+            self.electors()
+                .into_iter()
+                .for_each(|elector| self.send(elector, 0, Body::Hello, Vec::new()));
         } else if self.raft.election_elapsed.is_multiple_of(ASK_AGAIN_TICKS) {
             self.ask_again();
         }
@@ -156,7 +167,8 @@ impl Replica {
 
     /// Returns whether it did.
     pub(super) fn campaign_if_due(&mut self) -> bool {
-        let is_due = self.election.backing.is_none() && self.raft.election_elapsed >= self.timeout_ticks();
+        let is_due =
+            self.election.backing.is_none() && self.raft.election_elapsed >= self.timeout_ticks();
         if !is_due || !self.may_campaign() {
             return false;
         }
@@ -167,7 +179,10 @@ impl Replica {
         self.election.start_over();
         self.election.campaigns += 1;
         self.election.starting_ticks = None;
-        let hup = RaftMessage { msg_type: MessageType::MsgHup, ..RaftMessage::default() };
+        let hup = RaftMessage {
+            msg_type: MessageType::MsgHup,
+            ..RaftMessage::default()
+        };
         self.raft.step(hup).expect("raft refuses only proposals");
         self.collect();
         // The last voter left has nobody to wait for.
@@ -178,7 +193,9 @@ impl Replica {
     /// When it takes all five, one lost request or grant would otherwise waste the whole term.
     fn ask_again(&mut self) {
         let is_standing = self.raft.state == StateRole::Candidate && self.term_is_synced();
-        let Some(request) = self.election.request.filter(|_| is_standing) else { return };
+        let Some(request) = self.election.request.filter(|_| is_standing) else {
+            return;
+        };
         for elector in self.electors() {
             if !self.election.has_grant_from(elector) {
                 self.send(elector, self.raft.term, request, Vec::new());
@@ -189,14 +206,21 @@ impl Replica {
     /// The others whose votes we would ask for.
     pub(super) fn electors(&self) -> Vec<ServerId> {
         let membership = &self.applied.membership;
-        let can_vote =
-            |server: &ServerId| membership.has_voter(*server) && !self.roster.removed.contains(server);
-        let voters = membership.members().filter(|server| *server != self.setup.me && can_vote(server));
+        let can_vote = |server: &ServerId| {
+            membership.has_voter(*server) && !self.roster.removed.contains(server)
+        };
+        let voters = membership
+            .members()
+            .filter(|server| *server != self.setup.me && can_vote(server));
         voters.chain(self.witnesses()).collect()
     }
 
     fn standing(&self) -> Standing {
-        (self.raft.raft_log.last_term(), self.log().last(), Reverse(self.setup.me))
+        (
+            self.raft.raft_log.last_term(),
+            self.log().last(),
+            Reverse(self.setup.me),
+        )
     }
 
     fn timeout_ticks(&self) -> usize {
@@ -207,7 +231,11 @@ impl Replica {
         if let Some(ticks) = self.election.starting_ticks {
             return ticks;
         }
-        let extra = if self.lineage.is_some() || self.is_trusted() { 0 } else { DOUBTFUL_EXTRA_TICKS };
+        let extra = if self.lineage.is_some() || self.is_trusted() {
+            0
+        } else {
+            DOUBTFUL_EXTRA_TICKS
+        };
         if let Some(ticks) = self.first_timeout_ticks() {
             return ticks + extra;
         }
@@ -221,7 +249,8 @@ impl Replica {
 
     fn may_campaign(&self) -> bool {
         // Even where a write-off has left it the only voter, an empty disk must not begin a log.
-        let has_standing = self.could_lead() && (self.log().last() > 0 || self.trust() != Trust::Blank);
+        let has_standing =
+            self.could_lead() && (self.log().last() > 0 || self.trust() != Trust::Blank);
         let is_removed = self.roster.removed.contains(&self.setup.me);
         has_standing && self.term_is_synced() && self.raft.promotable() && !is_removed
     }
@@ -233,7 +262,13 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_vote_request(&mut self, from: ServerId, header: &Header, ballot: Ballot, last: EntryId) {
+    pub(super) fn on_vote_request(
+        &mut self,
+        from: ServerId,
+        header: &Header,
+        ballot: Ballot,
+        last: EntryId,
+    ) {
         if matches!(ballot, Ballot::PreVote | Ballot::LongShot)
             && header.term > self.raft.term
             && self.is_loyal()
@@ -245,7 +280,11 @@ impl Replica {
         let (theirs, ours) = ((last.term, last.index, Reverse(from)), self.standing());
         let is_up_to_date = (last.term, last.index) >= (ours.0, ours.1);
         if ballot == Ballot::PreVote && header.term > self.raft.term && is_up_to_date {
-            if self.election.backing.is_some_and(|(backed, _)| backed > theirs) {
+            if self
+                .election
+                .backing
+                .is_some_and(|(backed, _)| backed > theirs)
+            {
                 return;
             }
             self.election.backing = Some((theirs, BACKING_TICKS));
@@ -257,30 +296,51 @@ impl Replica {
         self.step_raft(from, header.term, header.body, Vec::new());
     }
 
-    pub(super) fn on_grant(&mut self, from: ServerId, header: &Header, pre_vote: bool, committed: EntryId) {
+    pub(super) fn on_grant(
+        &mut self,
+        from: ServerId,
+        header: &Header,
+        pre_vote: bool,
+        committed: EntryId,
+    ) {
         if self.asking_for() == Some((pre_vote, header.term))
             && !(self.is_short() && self.would_overrule(committed))
         {
-            self.election.grants.insert(from, self.weigh(from, header.trust, header.resumed));
+            self.election
+                .grants
+                .insert(from, self.weigh(from, header.trust, header.resumed));
             self.count_grants();
         }
     }
 
     /// Shows `raft` the grants only once they make a quorum, since it would settle for any three.
     pub(super) fn count_grants(&mut self) {
-        let Some((pre_vote, term)) = self.asking_for() else { return };
+        let Some((pre_vote, term)) = self.asking_for() else {
+            return;
+        };
         let claim_of = |voter| match self.election.grants.get(&voter) {
             Some(&trust) => Claim { reached: 1, trust },
-            None if voter == self.setup.me => Claim { reached: 1, trust: self.own_weight() },
+            None if voter == self.setup.me => Claim {
+                reached: 1,
+                trust: self.own_weight(),
+            },
             None => Claim::default(),
         };
         let is_on_disk = self.term_is_synced() && self.persisted() == self.log().last();
         let has_won = quorum::reached(self.applied.membership.halves(), &self.roster, claim_of) > 0
-            && self.witnesses().into_iter().all(|witness| self.election.has_grant_from(witness));
+            && self
+                .witnesses()
+                .into_iter()
+                .all(|witness| self.election.has_grant_from(witness));
         if has_won && (pre_vote || is_on_disk) {
-            let grant = Body::VoteReply { pre_vote, granted: true, commit: EntryId::default() };
-            for voter in
-                std::mem::take(&mut self.election.grants).into_keys().chain(self.written_off_voters())
+            let grant = Body::VoteReply {
+                pre_vote,
+                granted: true,
+                commit: EntryId::default(),
+            };
+            for voter in std::mem::take(&mut self.election.grants)
+                .into_keys()
+                .chain(self.written_off_voters())
             {
                 self.step_raft(voter, term, grant, Vec::new());
             }

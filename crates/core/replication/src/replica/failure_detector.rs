@@ -39,9 +39,12 @@ pub(super) struct FailureDetector {
 impl FailureDetector {
     /// `gap` is the time since the last message from the same process.
     pub fn hear(&mut self, body: Body, gap: Duration) {
-        if NEAR_MISS.contains(&gap) && matches!(body, Body::Heartbeat { .. } | Body::Append { .. }) {
+        if NEAR_MISS.contains(&gap) && matches!(body, Body::Heartbeat { .. } | Body::Append { .. })
+        {
             let ticks = gap.as_millis().div_ceil(TICK.as_millis()) as usize + 2 - SILENT_TICKS;
-            self.slack = self.slack.max(ticks.min(MAX_SLACK_TICKS) * SLACK_FADES_EVERY_TICKS);
+            self.slack = self
+                .slack
+                .max(ticks.min(MAX_SLACK_TICKS) * SLACK_FADES_EVERY_TICKS);
         }
     }
 
@@ -51,8 +54,9 @@ impl FailureDetector {
 
     pub fn tick(&mut self) {
         self.slack = self.slack.saturating_sub(1);
-        self.deferred =
-            self.deferred.and_then(|(from, request, ticks)| Some((from, request, ticks.checked_sub(1)?)));
+        self.deferred = self
+            .deferred
+            .and_then(|(from, request, ticks)| Some((from, request, ticks.checked_sub(1)?)));
     }
 
     fn timeout_ticks(&self) -> usize {
@@ -68,21 +72,26 @@ impl Replica {
     /// Ourselves if we lead, or else a leader that we have not given up on.
     pub fn leader(&self) -> Option<ServerId> {
         let is_recent = self.raft.election_elapsed < self.detector.timeout_ticks();
-        (is_recent && self.raft.leader_id != raft::INVALID_ID).then(|| server_id(self.raft.leader_id))
+        (is_recent && self.raft.leader_id != raft::INVALID_ID)
+            .then(|| server_id(self.raft.leader_id))
     }
 
     /// If `server` is our leader, acts as if it had been silent for a whole timeout. A false alarm costs one
     /// round of pre-votes, which the voters that still hear it ignore.
     pub fn leader_lost(&mut self, server: ServerId) {
         if self.follows_a_leader() && self.raft.leader_id == raft_id(server) {
-            self.raft.election_elapsed = self.raft.election_elapsed.max(self.detector.timeout_ticks());
+            self.raft.election_elapsed = self
+                .raft
+                .election_elapsed
+                .max(self.detector.timeout_ticks());
             self.answer_deferred();
             self.campaign_if_due();
         }
     }
 
     pub(super) fn is_loyal(&self) -> bool {
-        self.follows_a_leader() && self.raft.election_elapsed < LOYAL_TICKS + self.detector.slack_ticks()
+        self.follows_a_leader()
+            && self.raft.election_elapsed < LOYAL_TICKS + self.detector.slack_ticks()
     }
 
     pub(super) fn answer_deferred(&mut self) {
@@ -98,7 +107,8 @@ impl Replica {
     /// left our vote its weight. The others may have been waiting for just that.
     pub(super) fn first_timeout_ticks(&self) -> Option<usize> {
         let has_just_resumed = self.resumed_lineage().is_some() && self.election.campaigns == 0;
-        let is_first = self.follows_a_leader() || has_just_resumed && self.raft.state == StateRole::Follower;
+        let is_first =
+            self.follows_a_leader() || has_just_resumed && self.raft.state == StateRole::Follower;
         is_first.then(|| self.detector.timeout_ticks())
     }
 

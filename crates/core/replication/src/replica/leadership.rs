@@ -86,7 +86,8 @@ impl Follower {
 impl Replica {
     /// Our term, once we lead and have applied everything that earlier leaders committed.
     pub fn leading(&self) -> Option<u64> {
-        (self.leadership.is_some() && self.applied.entry_term == self.raft.term).then_some(self.raft.term)
+        (self.leadership.is_some() && self.applied.entry_term == self.raft.term)
+            .then_some(self.raft.term)
     }
 
     pub fn can_propose(&self) -> bool {
@@ -96,7 +97,8 @@ impl Replica {
     /// Returns where `data` will be committed, unless our term ends first. Nothing here limits how
     /// much may wait: the caller must watch [`Self::uncommitted_bytes`] and [`Self::unsynced_bytes`].
     pub fn propose(&mut self, data: Bytes) -> Option<Index> {
-        self.can_propose().then(|| self.append(Command::Application(data)))
+        self.can_propose()
+            .then(|| self.append(Command::Application(data)))
     }
 
     pub fn uncommitted_bytes(&self) -> usize {
@@ -104,20 +106,33 @@ impl Replica {
     }
 
     pub(super) fn append(&mut self, command: Command) -> Index {
-        assert!(self.raft.append_entry(&mut [command.into_entry()]), "raft was given no limit to enforce");
-        self.leadership.as_mut().expect("only a leader appends").has_unsent = true;
+        assert!(
+            self.raft.append_entry(&mut [command.into_entry()]),
+            "raft was given no limit to enforce"
+        );
+        self.leadership
+            .as_mut()
+            .expect("only a leader appends")
+            .has_unsent = true;
         self.collect();
         self.log().last()
     }
 
     /// Sends the turn's entries together. Followers whose windows are full get them as they ack.
     pub(super) fn send_proposals(&mut self) {
-        let Some(leadership) = &mut self.leadership else { return };
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
         if !mem::take(&mut leadership.has_unsent) {
             return;
         }
         let last = self.log().last();
-        for member in self.applied.membership.members().filter(|&member| member != self.setup.me) {
+        for member in self
+            .applied
+            .membership
+            .members()
+            .filter(|&member| member != self.setup.me)
+        {
             limit_bytes_in_flight(&mut self.raft, member);
             let mut next = 0;
             while let Some(progress) = self.raft.prs().get(raft_id(member))
@@ -132,13 +147,18 @@ impl Replica {
 
     pub(super) fn tick_leadership(&mut self, now: Duration) {
         let (commit, last) = (self.commit(), self.log().last());
-        let Some(leadership) = &mut self.leadership else { return };
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
         leadership.past_commits.rotate_right(1);
         leadership.past_commits[0] = commit.max(leadership.past_commits[1]);
         for follower in leadership.followers.values_mut() {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
-            follower.stalled_ticks =
-                if follower.acked < last { follower.stalled_ticks.saturating_add(1) } else { 0 };
+            follower.stalled_ticks = if follower.acked < last {
+                follower.stalled_ticks.saturating_add(1)
+            } else {
+                0
+            };
         }
         self.note_commit_progress(now);
         self.tick_hand_over();
@@ -153,18 +173,31 @@ impl Replica {
         if self.raft.lead_transferee.is_some() {
             return;
         }
-        let own = (self.setup.me, self.setup.incarnation, self.vouched_at.is_some());
-        let Some(leadership) = &mut self.leadership else { return };
+        let own = (
+            self.setup.me,
+            self.setup.incarnation,
+            self.vouched_at.is_some(),
+        );
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
         let mut newcomers = Vec::new();
         for (&server, follower) in &mut leadership.followers {
             if !mem::replace(&mut follower.is_vouched_for, true) {
-                newcomers.push((server, self.peers[&server].incarnation, follower.trust == Trust::Trusted));
+                newcomers.push((
+                    server,
+                    self.peers[&server].incarnation,
+                    follower.trust == Trust::Trusted,
+                ));
             }
         }
         newcomers.extend((!mem::replace(&mut leadership.is_vouched_for, true)).then_some(own));
         for (server, incarnation, is_trusted) in newcomers {
             if !is_trusted
-                || self.vouches_for(server).next().is_none_or(|last| last.incarnation != incarnation)
+                || self
+                    .vouches_for(server)
+                    .next()
+                    .is_none_or(|last| last.incarnation != incarnation)
             {
                 self.append(Command::Vouch(server, incarnation));
             }
@@ -173,7 +206,9 @@ impl Replica {
 
     pub(super) fn on_follower_reply(&mut self, from: ServerId, header: &Header) {
         let weight = self.weigh(from, header.trust, header.resumed);
-        let Some(leadership) = &mut self.leadership else { return };
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
         if header.term != self.raft.term || !self.applied.membership.has_member(from) {
             return;
         }
@@ -182,7 +217,10 @@ impl Replica {
         // Trust is believed only from a reply in our own term. A replica that a later leader has
         // vouched for would lend its weight to what it told us while it was doubtful.
         let gained_trust = weight > follower.weight;
-        (follower.trust, follower.weight) = (follower.trust.max(header.trust), follower.weight.max(weight));
+        (follower.trust, follower.weight) = (
+            follower.trust.max(header.trust),
+            follower.weight.max(weight),
+        );
         match header.body {
             Body::Appended { through } if through > follower.acked => {
                 (follower.acked, follower.stalled_ticks) = (through, 0);
@@ -204,20 +242,31 @@ impl Replica {
     /// hears of a doubtful ack only as far as a quorum has got. Dropping such acks would be as
     /// safe, but `raft` sends a follower more only as it acks.
     pub(super) fn count_acks(&mut self) {
-        let Some(leadership) = &self.leadership else { return };
-        let own = Claim { reached: self.persisted(), trust: self.own_weight() };
+        let Some(leadership) = &self.leadership else {
+            return;
+        };
+        let own = Claim {
+            reached: self.persisted(),
+            trust: self.own_weight(),
+        };
         let claim_of = |server| match leadership.followers.get(&server) {
-            Some(follower) => Claim { reached: follower.acked, trust: follower.weight },
+            Some(follower) => Claim {
+                reached: follower.acked,
+                trust: follower.weight,
+            },
             None if server == self.setup.me => own,
             None => Claim::default(),
         };
-        let safe =
-            quorum::reached(self.applied.membership.halves(), &self.roster, claim_of).max(self.commit());
+        let safe = quorum::reached(self.applied.membership.halves(), &self.roster, claim_of)
+            .max(self.commit());
         let written_off = self.written_off_voters();
         let news = self.raft.prs().iter().filter_map(|(&id, progress)| {
             let credit = match claim_of(server_id(id)) {
                 _ if written_off.contains(&server_id(id)) => safe,
-                Claim { reached, trust: Trust::Trusted } => reached,
+                Claim {
+                    reached,
+                    trust: Trust::Trusted,
+                } => reached,
                 Claim { reached, .. } => reached.min(safe),
             };
             (credit > progress.matched).then_some((server_id(id), credit))
@@ -228,7 +277,12 @@ impl Replica {
                 self.raft.maybe_commit();
             } else {
                 limit_bytes_in_flight(&mut self.raft, server);
-                self.step_raft(server, self.raft.term, Body::Appended { through }, Vec::new());
+                self.step_raft(
+                    server,
+                    self.raft.term,
+                    Body::Appended { through },
+                    Vec::new(),
+                );
             }
         }
     }
@@ -236,9 +290,19 @@ impl Replica {
     /// Recovers from lost messages. Shown heartbeat replies, `raft` would do so itself, but with
     /// one more append for every reply from a follower that is merely a round trip behind.
     fn prod_if_stalled(&mut self, server: ServerId) {
-        let &mut Progress { state, next_idx, .. } = self.progress(server);
-        let patience = if state == ProgressState::Snapshot { OFFER_AGAIN_TICKS } else { STALLED_TICKS };
-        let Some(follower) = self.leadership.as_mut().and_then(|it| it.followers.get_mut(&server)) else {
+        let &mut Progress {
+            state, next_idx, ..
+        } = self.progress(server);
+        let patience = if state == ProgressState::Snapshot {
+            OFFER_AGAIN_TICKS
+        } else {
+            STALLED_TICKS
+        };
+        let Some(follower) = self
+            .leadership
+            .as_mut()
+            .and_then(|it| it.followers.get_mut(&server))
+        else {
             return;
         };
         if follower.stalled_ticks < patience {
@@ -248,7 +312,15 @@ impl Replica {
         match (state, self.log().id_at(next_idx - 1)) {
             // This adds nothing to what is in flight, and is refused if any of that was lost.
             (ProgressState::Replicate, Some(after)) => {
-                self.send(server, self.raft.term, Body::Append { after, commit: self.commit() }, Vec::new());
+                self.send(
+                    server,
+                    self.raft.term,
+                    Body::Append {
+                        after,
+                        commit: self.commit(),
+                    },
+                    Vec::new(),
+                );
             }
             _ => {
                 let progress = self.progress(server);
@@ -269,7 +341,9 @@ impl Replica {
 
     /// Forgets what `server` held, and starts to find out afresh.
     pub(super) fn forget_follower(&mut self, server: ServerId) {
-        let Some(leadership) = &mut self.leadership else { return };
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
         leadership.followers.remove(&server);
         if self.applied.membership.has_member(server) {
             *self.progress(server) = Progress::new(self.log().last(), MAX_APPENDS_IN_FLIGHT);
@@ -279,15 +353,24 @@ impl Replica {
     }
 
     fn progress(&mut self, member: ServerId) -> &mut Progress {
-        self.raft.mut_prs().get_mut(raft_id(member)).expect("raft tracks every member")
+        self.raft
+            .mut_prs()
+            .get_mut(raft_id(member))
+            .expect("raft tracks every member")
     }
 }
 
 /// `raft` limits appends in flight by number. Once a follower lacks more than we would have in
 /// flight, allow only as many as would fit if every one were full.
 fn limit_bytes_in_flight(raft: &mut Raft<MemoryLog>, member: ServerId) {
-    let Some(progress) = raft.prs().get(raft_id(member)) else { return };
+    let Some(progress) = raft.prs().get(raft_id(member)) else {
+        return;
+    };
     let all_would_fit = raft.store().bytes_after(progress.matched) <= MAX_BYTES_IN_FLIGHT;
-    let appends = if all_would_fit { MAX_APPENDS_IN_FLIGHT } else { MAX_BYTES_IN_FLIGHT / MAX_APPEND_BYTES };
+    let appends = if all_would_fit {
+        MAX_APPENDS_IN_FLIGHT
+    } else {
+        MAX_BYTES_IN_FLIGHT / MAX_APPEND_BYTES
+    };
     raft.adjust_max_inflight_msgs(raft_id(member), appends);
 }

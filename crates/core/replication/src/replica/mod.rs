@@ -39,7 +39,9 @@ use crate::lineage::Lineage;
 use crate::membership::{Membership, raft_id, server_id};
 use crate::memory_log::{EntryId, MemoryLog};
 use crate::message::Body;
-use crate::{Checkpointed, Entry, HardState, Incarnation, Index, LogWrite, Message, Roster, SavedLog};
+use crate::{
+    Checkpointed, Entry, HardState, Incarnation, Index, LogWrite, Message, Roster, SavedLog,
+};
 
 /// A follower whose disk is this far behind drops appends. The leader sends them again.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
@@ -105,9 +107,15 @@ impl Replica {
     /// Starts from whatever the disk holds. A log that does not fit the checkpoint is discarded,
     /// which is safe for the same reason that an empty disk is.
     pub fn new(setup: Setup, checkpoint: Option<&Checkpointed>, log: SavedLog) -> Self {
-        let blank = || Checkpointed { membership: Membership::of(setup.founders), ..Checkpointed::default() };
+        let blank = || Checkpointed {
+            membership: Membership::of(setup.founders),
+            ..Checkpointed::default()
+        };
         let applied = checkpoint.cloned().unwrap_or_else(blank);
-        let readable = log.entries.into_iter().take_while(|entry| Command::parse(entry).is_some());
+        let readable = log
+            .entries
+            .into_iter()
+            .take_while(|entry| Command::parse(entry).is_some());
         let mut memory_log = MemoryLog::after(&applied, readable);
         let is_whole = log.hard_state.commit <= memory_log.last();
         if !is_whole {
@@ -145,16 +153,22 @@ impl Replica {
             return;
         }
         match header.body {
-            Body::VoteRequest { ballot, last, .. } => self.on_vote_request(from, &header, ballot, last),
-            Body::VoteReply { granted: true, pre_vote, commit } => {
-                self.on_grant(from, &header, pre_vote, commit)
+            Body::VoteRequest { ballot, last, .. } => {
+                self.on_vote_request(from, &header, ballot, last)
             }
-            Body::Appended { .. } | Body::HeartbeatReply { .. } if header.term <= self.raft.term => {
+            Body::VoteReply {
+                granted: true,
+                pre_vote,
+                commit,
+            } => self.on_grant(from, &header, pre_vote, commit),
+            Body::Appended { .. } | Body::HeartbeatReply { .. }
+                if header.term <= self.raft.term =>
+            {
                 self.on_follower_reply(from, &header)
             }
             Body::Superseded { generation } => self.on_superseded(generation),
-            Body::Append { after, .. } | Body::Offer { base: after } if self.notices_fork(&header, after) => {
-            }
+            Body::Append { after, .. } | Body::Offer { base: after }
+                if self.notices_fork(&header, after) => {}
             Body::Append { .. } if self.unsynced_bytes() > MAX_UNSYNCED_BYTES => {}
             Body::Append { commit, .. } => {
                 self.leaders_commit = commit;
@@ -192,7 +206,10 @@ impl Replica {
         self.send_round_if_awaited(now);
         self.release_durable_replies();
         if let Some(write) = self.take_write(batch) {
-            assert!(out.write.replace(write).is_none(), "the last drain's write was not taken");
+            assert!(
+                out.write.replace(write).is_none(),
+                "the last drain's write was not taken"
+            );
         }
         out.messages.append(&mut self.messages);
         out.events.append(&mut self.events);
@@ -200,9 +217,13 @@ impl Replica {
 
     fn step_raft(&mut self, from: ServerId, term: u64, body: Body, entries: Vec<Entry>) {
         // To `raft`, term 0 marks a local order, which is obeyed in any term.
-        let Some(mut message) = body.to_raft().filter(|_| term > 0) else { return };
+        let Some(mut message) = body.to_raft().filter(|_| term > 0) else {
+            return;
+        };
         (message.from, message.term, message.entries) = (raft_id(from), term, entries.into());
-        self.raft.step(message).expect("raft refuses only proposals");
+        self.raft
+            .step(message)
+            .expect("raft refuses only proposals");
         self.collect();
     }
 
@@ -213,25 +234,41 @@ impl Replica {
         if self.election.notice_term(self.raft.term) {
             self.durability.drop_held_replies();
         }
-        match (self.raft.state == StateRole::Leader, self.leadership.is_some()) {
+        match (
+            self.raft.state == StateRole::Leader,
+            self.leadership.is_some(),
+        ) {
             (true, false) => self.leadership = Some(Leadership::new(self.log().last())),
             (false, true) => self.leadership = None,
             _ => {}
         }
         let (mut sent, mut request) = (mem::take(&mut self.raft.msgs), None);
         for mut message in sent.drain(..) {
-            let mut body = self.election.mark_long_shot(Body::from_raft(&message, self.round));
+            let mut body = self
+                .election
+                .mark_long_shot(Body::from_raft(&message, self.round));
             match &mut body {
                 Body::VoteRequest { .. } => request = Some((message.term, body)),
-                Body::VoteReply { granted: true, commit, .. } => *commit = self.last_committed(),
+                Body::VoteReply {
+                    granted: true,
+                    commit,
+                    ..
+                } => *commit = self.last_committed(),
                 _ => {}
             }
-            self.send(server_id(message.to), message.term, body, message.take_entries().into());
+            self.send(
+                server_id(message.to),
+                message.term,
+                body,
+                message.take_entries().into(),
+            );
         }
         self.raft.msgs = sent;
         if let Some((term, request)) = request {
             self.election.note_sent(request);
-            self.witnesses().into_iter().for_each(|witness| self.send(witness, term, request, Vec::new()));
+            self.witnesses()
+                .into_iter()
+                .for_each(|witness| self.send(witness, term, request, Vec::new()));
         }
     }
 
@@ -260,16 +297,26 @@ impl Replica {
     }
 
     fn last_entry(&self) -> EntryId {
-        EntryId { index: self.log().last(), term: self.raft.raft_log.last_term() }
+        EntryId {
+            index: self.log().last(),
+            term: self.raft.raft_log.last_term(),
+        }
     }
 
     fn last_committed(&self) -> EntryId {
-        self.log().id_at(self.commit()).expect("the log starts at or before the commit index")
+        self.log()
+            .id_at(self.commit())
+            .expect("the log starts at or before the commit index")
     }
 }
 
 /// Builds `raft` as a follower that has applied `checkpoint`, which `log` follows.
-fn start_raft(me: ServerId, log: MemoryLog, checkpoint: &Checkpointed, saved: HardState) -> Raft<MemoryLog> {
+fn start_raft(
+    me: ServerId,
+    log: MemoryLog,
+    checkpoint: &Checkpointed,
+    saved: HardState,
+) -> Raft<MemoryLog> {
     let config = raft::Config {
         id: raft_id(me),
         heartbeat_tick: 1,
@@ -282,10 +329,17 @@ fn start_raft(me: ServerId, log: MemoryLog, checkpoint: &Checkpointed, saved: Ha
         max_inflight_msgs: leadership::MAX_APPENDS_IN_FLIGHT,
         ..raft::Config::default()
     };
-    let commit = if saved.commit > log.last() { 0 } else { saved.commit };
+    let commit = if saved.commit > log.last() {
+        0
+    } else {
+        saved.commit
+    };
     let mut raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
         .expect("the settings are fixed, and the membership is one that raft has accepted before");
-    raft.term = saved.term.max(checkpoint.replica_term).max(raft.raft_log.last_term());
+    raft.term = saved
+        .term
+        .max(checkpoint.replica_term)
+        .max(raft.raft_log.last_term());
     raft.vote = election::NOBODY;
     raft.raft_log.commit_to(commit);
     // What was read back may have come from the page cache, so it counts only after our first sync.

@@ -58,10 +58,17 @@ impl Replica {
         }
         // Incarnations have no order, so a late message can switch us back to a dead one. That
         // costs a round trip: the live one answers our next message with a hello.
-        let known =
-            self.peers.insert(from, Peer { incarnation: header.from, trust: header.trust, heard_at: now });
+        let known = self.peers.insert(
+            from,
+            Peer {
+                incarnation: header.from,
+                trust: header.trust,
+                heard_at: now,
+            },
+        );
         if let Some(known) = known.filter(|known| known.incarnation == header.from) {
-            self.detector.hear(header.body, now.saturating_sub(known.heard_at));
+            self.detector
+                .hear(header.body, now.saturating_sub(known.heard_at));
         } else {
             self.forget_voter(from);
             self.forget_follower(from);

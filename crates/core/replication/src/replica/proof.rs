@@ -31,27 +31,39 @@ impl Replica {
     pub fn proof(&self) -> Option<Proof> {
         if !self.durability.has_synced {
             // We have yet to promise anything, or to save that the proof has made us blank.
-            return self
-                .inherited
-                .map(|proof| Proof { lineage: self.lineage.unwrap_or(proof.lineage), ..proof });
+            return self.inherited.map(|proof| Proof {
+                lineage: self.lineage.unwrap_or(proof.lineage),
+                ..proof
+            });
         }
         let lineage = self.lineage?;
         let last = self.log().id_at(self.persisted().max(self.log().base()))?;
-        Some(Proof { lineage, term: self.durability.synced_term, last })
+        Some(Proof {
+            lineage,
+            term: self.durability.synced_term,
+            last,
+        })
     }
 
     /// Takes up where the last process left off, if the disk is as `proof` says. Call it before all else.
     pub fn resume(&mut self, proof: Proof) {
-        let Proof { lineage, term, last } = proof;
-        let holds_last = last.index < self.log().base() || self.log().id_at(last.index) == Some(last);
+        let Proof {
+            lineage,
+            term,
+            last,
+        } = proof;
+        let holds_last =
+            last.index < self.log().base() || self.log().id_at(last.index) == Some(last);
         // A disk that lacks that entry but has gone further may have seen it overruled, which is no damage.
         let ours = self.last_entry();
         let is_behind = (self.raft.term, ours.term, ours.index) < (term, last.term, last.index);
         if is_behind {
             (self.had_joined, self.inherited) = (false, Some(proof));
         } else if self.had_joined && holds_last {
-            (self.lineage, self.inherited) =
-                (Some(lineage.continued_by(self.setup.incarnation)), Some(proof));
+            (self.lineage, self.inherited) = (
+                Some(lineage.continued_by(self.setup.incarnation)),
+                Some(proof),
+            );
         }
     }
 
@@ -62,7 +74,8 @@ impl Replica {
 
     /// What a replica counts for in a quorum of ours, given what it says of itself.
     pub(super) fn weigh(&self, server: ServerId, trust: Trust, resumed: Option<Lineage>) -> Trust {
-        let is_unbroken = resumed.is_some_and(|lineage| lineage.is_unbroken(self.vouches_for(server)));
+        let is_unbroken =
+            resumed.is_some_and(|lineage| lineage.is_unbroken(self.vouches_for(server)));
         if is_unbroken { Trust::Trusted } else { trust }
     }
 

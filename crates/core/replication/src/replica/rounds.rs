@@ -38,7 +38,10 @@ impl Replica {
     /// Asks for an [`Event::Confirmed`] with this token or a later one. Tokens must rise. None comes
     /// if we are not [`Self::leading`], or stop leading first.
     pub fn confirm(&mut self, token: u64) {
-        let read = self.leading().map(|_| Read { token, index: self.commit() });
+        let read = self.leading().map(|_| Read {
+            token,
+            index: self.commit(),
+        });
         if let Some(leadership) = &mut self.leadership {
             leadership.rounds.next_read = read;
         }
@@ -51,7 +54,9 @@ impl Replica {
     }
 
     pub(super) fn tick_rounds(&mut self, now: Duration) {
-        let Some(leadership) = &mut self.leadership else { return };
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
         leadership.rounds.unanswered_ticks += 1;
         if leadership.rounds.unanswered_ticks > UNANSWERED_TICKS {
             self.stand_down();
@@ -62,13 +67,19 @@ impl Replica {
 
     /// Neither a read nor a new leader's lease waits for the next tick.
     pub(super) fn send_round_if_awaited(&mut self, now: Duration) {
-        if self.leadership.as_ref().is_some_and(|it| it.rounds.next_read.is_some() || it.rounds.sent == 0) {
+        if self
+            .leadership
+            .as_ref()
+            .is_some_and(|it| it.rounds.next_read.is_some() || it.rounds.sent == 0)
+        {
             self.send_round(now);
         }
     }
 
     fn send_round(&mut self, now: Duration) {
-        let Some(leadership) = &mut self.leadership else { return };
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
         let rounds = &mut leadership.rounds;
         rounds.sent += 1;
         rounds.unanswered.push_back(Round {
@@ -86,19 +97,34 @@ impl Replica {
     /// A doubtful replica may have forgotten electing our successor, so its answer is not enough.
     pub(super) fn count_rounds(&mut self) {
         let trust = self.own_weight();
-        let Some(leadership) = &mut self.leadership else { return };
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
         let rounds = &mut leadership.rounds;
         let answered = quorum::reached(self.applied.membership.halves(), &self.roster, |server| {
             match leadership.followers.get(&server) {
-                Some(follower) => Claim { reached: follower.answered_round, trust: follower.weight },
-                None if server == self.setup.me => Claim { reached: rounds.sent, trust },
+                Some(follower) => Claim {
+                    reached: follower.answered_round,
+                    trust: follower.weight,
+                },
+                None if server == self.setup.me => Claim {
+                    reached: rounds.sent,
+                    trust,
+                },
                 None => Claim::default(),
             }
         });
-        while let Some(round) = rounds.unanswered.pop_front_if(|round| round.number <= answered) {
+        while let Some(round) = rounds
+            .unanswered
+            .pop_front_if(|round| round.number <= answered)
+        {
             rounds.confirmed_at = Some(round.sent_at);
             rounds.unanswered_ticks = 0;
-            self.events.extend(round.read.map(|Read { token, index }| Event::Confirmed { token, index }));
+            self.events.extend(
+                round
+                    .read
+                    .map(|Read { token, index }| Event::Confirmed { token, index }),
+            );
         }
     }
 }

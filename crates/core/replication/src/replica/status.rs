@@ -53,15 +53,21 @@ pub struct FollowerStatus {
 impl Replica {
     pub fn status(&self, now: Duration) -> Status {
         let membership = &self.applied.membership;
-        let others = membership.members().filter(|&member| member != self.setup.me);
+        let others = membership
+            .members()
+            .filter(|&member| member != self.setup.me);
         let is_stuck = match &self.leadership {
-            Some(_) => self.confirmed_at().is_none_or(|at| now.saturating_sub(at) > STUCK_AFTER),
+            Some(_) => self
+                .confirmed_at()
+                .is_none_or(|at| now.saturating_sub(at) > STUCK_AFTER),
             None => self.leader().is_none(),
         };
         let is_awaited = |&server: &ServerId| {
             let peer = self.peers.get(&server);
-            let is_absent = peer.is_none_or(|peer| now.saturating_sub(peer.heard_at) > ABSENT_AFTER);
-            let objects = self.is_short() && self.is_campaigning() && !self.election.has_grant_from(server);
+            let is_absent =
+                peer.is_none_or(|peer| now.saturating_sub(peer.heard_at) > ABSENT_AFTER);
+            let objects =
+                self.is_short() && self.is_campaigning() && !self.election.has_grant_from(server);
             is_stuck && (is_absent && membership.has_voter(server) || objects)
         };
         let mut waiting_for: Vec<_> = self.electors().into_iter().filter(is_awaited).collect();
@@ -70,11 +76,17 @@ impl Replica {
             waiting_for.extend(voters.filter(|&server| self.is_stalled_on(server, now)));
         }
         let is_blank = |server: &ServerId| match self.peers.get(server) {
-            Some(peer) => peer.trust == Trust::Blank && now.saturating_sub(peer.heard_at) <= ABSENT_AFTER,
+            Some(peer) => {
+                peer.trust == Trust::Blank && now.saturating_sub(peer.heard_at) <= ABSENT_AFTER
+            }
             None => *server == self.setup.me && self.trust() == Trust::Blank,
         };
         Status {
-            blank: membership.members().filter(|&it| membership.has_voter(it)).filter(is_blank).collect(),
+            blank: membership
+                .members()
+                .filter(|&it| membership.has_voter(it))
+                .filter(is_blank)
+                .collect(),
             trusted: self.is_trusted(),
             short: self.is_short(),
             forked: self.has_forked(),
@@ -86,7 +98,9 @@ impl Replica {
             voters: membership.voters.iter().copied().collect(),
             outgoing: membership.outgoing.iter().copied().collect(),
             learners: membership.learners.iter().copied().collect(),
-            followers: others.filter_map(|server| self.follower_status(server)).collect(),
+            followers: others
+                .filter_map(|server| self.follower_status(server))
+                .collect(),
             waiting_for,
         }
     }

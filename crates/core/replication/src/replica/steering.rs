@@ -36,13 +36,18 @@ impl Replica {
             self.hand_over(None);
             return;
         }
-        let Some(leadership) = self.leadership.as_ref().filter(|_| !self.raft.has_pending_conf()) else {
+        let Some(leadership) = self
+            .leadership
+            .as_ref()
+            .filter(|_| !self.raft.has_pending_conf())
+        else {
             return;
         };
         let is_ready = |server| {
             let follower = leadership.followers.get(&server);
-            follower
-                .is_some_and(|it| it.trust == Trust::Trusted && it.is_live() && leadership.is_caught_up(it))
+            follower.is_some_and(|it| {
+                it.trust == Trust::Trusted && it.is_live() && leadership.is_caught_up(it)
+            })
         };
         if let Some(next) = self.applied.membership.towards(target, is_ready) {
             self.raft.pending_conf_index = self.append(Command::Reconfigure(next));
@@ -57,12 +62,19 @@ impl Replica {
     /// How far we have applied. Taken once [`Self::settled_on`], it is the roster's `settled_at`.
     pub fn position(&self) -> LogPosition {
         let Milestone { term, index } = self.milestone();
-        LogPosition { generation: self.applied.generation, term, index }
+        LogPosition {
+            generation: self.applied.generation,
+            term,
+            index,
+        }
     }
 
     /// The last applied entry.
     pub fn milestone(&self) -> Milestone {
-        Milestone { term: self.applied.entry_term, index: self.applied.index }
+        Milestone {
+            term: self.applied.entry_term,
+            index: self.applied.index,
+        }
     }
 
     /// Starts to hand our leadership to `to`, or to the best successor. Returns whether such a
@@ -72,9 +84,15 @@ impl Replica {
     }
 
     fn hand_over_among(&mut self, is_wanted: impl Fn(ServerId) -> bool) -> bool {
-        let Some(leadership) = &mut self.leadership else { return false };
+        let Some(leadership) = &mut self.leadership else {
+            return false;
+        };
         if leadership.hand_over.rest_ticks > 0 {
-            return self.raft.lead_transferee.map(server_id).is_some_and(is_wanted);
+            return self
+                .raft
+                .lead_transferee
+                .map(server_id)
+                .is_some_and(is_wanted);
         }
         let recent_commit = leadership.past_commits[SUCCESSOR_LAG_TICKS as usize];
         let fit = leadership.followers.iter().filter(|&(&server, it)| {
@@ -99,7 +117,9 @@ impl Replica {
     }
 
     pub(super) fn tick_hand_over(&mut self) {
-        let Some(Leadership { hand_over, .. }) = &mut self.leadership else { return };
+        let Some(Leadership { hand_over, .. }) = &mut self.leadership else {
+            return;
+        };
         hand_over.rest_ticks = hand_over.rest_ticks.saturating_sub(1);
         if hand_over.rest_ticks == HAND_OVER_REST_TICKS - HAND_OVER_TICKS {
             self.raft.abort_leader_transfer();

@@ -28,7 +28,9 @@ pub(super) struct Rebuffs {
 impl Rebuffs {
     pub fn tick(&mut self) {
         let (generation, ticks) = self.generation;
-        self.generation = ticks.checked_sub(1).map_or((0, 0), |ticks| (generation, ticks));
+        self.generation = ticks
+            .checked_sub(1)
+            .map_or((0, 0), |ticks| (generation, ticks));
     }
 }
 
@@ -81,7 +83,12 @@ impl Replica {
         let is_comparable = header.term >= self.raft.term
             && header.generation > self.log().generation()
             && theirs.index <= self.commit();
-        if is_comparable && self.log().id_at(theirs.index).is_some_and(|ours| ours != theirs) {
+        if is_comparable
+            && self
+                .log()
+                .id_at(theirs.index)
+                .is_some_and(|ours| ours != theirs)
+        {
             self.rebuffs.is_contradicted = true;
             self.stand_down();
         }
@@ -101,12 +108,17 @@ impl Replica {
 
     /// Whether a peer's checkpoint has got past a move that it does not hold, and so must not be installed.
     pub fn is_of_a_fork(&self, fetched: &Checkpointed) -> bool {
-        let lacks =
-            |known: LogPosition| fetched.index >= known.index && fetched.generation < known.generation;
+        let lacks = |known: LogPosition| {
+            fetched.index >= known.index && fetched.generation < known.generation
+        };
         lacks(self.position()) || lacks(self.roster.settled_at)
     }
 }
 
 fn position(generation: u32, EntryId { term, index }: EntryId) -> LogPosition {
-    LogPosition { generation, term, index }
+    LogPosition {
+        generation,
+        term,
+        index,
+    }
 }

@@ -36,7 +36,10 @@ impl Replica {
     pub fn trust(&self) -> Trust {
         if !self.had_joined && !self.durability.synced_joined {
             Trust::Blank
-        } else if self.vouched_at.is_some_and(|index| index <= self.persisted()) {
+        } else if self
+            .vouched_at
+            .is_some_and(|index| index <= self.persisted())
+        {
             Trust::Trusted
         } else {
             Trust::Doubtful
@@ -54,8 +57,15 @@ impl Replica {
 
     /// Called whenever we may have applied or synced an entry that vouches for us.
     pub(super) fn notice_vouch(&mut self) {
-        let mut vouches = self.applied.vouched.get(&self.setup.me).into_iter().flatten();
-        let Some(&vouch) = vouches.find(|it| it.incarnation == self.setup.incarnation) else { return };
+        let mut vouches = self
+            .applied
+            .vouched
+            .get(&self.setup.me)
+            .into_iter()
+            .flatten();
+        let Some(&vouch) = vouches.find(|it| it.incarnation == self.setup.incarnation) else {
+            return;
+        };
         self.vouched_at.get_or_insert(vouch.index);
         if self.is_trusted() && vouch.index <= self.persisted() {
             self.lineage = Some(Lineage::of(vouch));
@@ -64,13 +74,21 @@ impl Replica {
 
     /// Our log's vouches for `server`, newest first, committed or not.
     pub(super) fn vouches_for(&self, server: ServerId) -> impl Iterator<Item = Vouch> {
-        let unapplied =
-            (self.applied.index + 1..=self.log().last()).rev().filter_map(move |index| match Command::parse(
-                self.log().get(index)?,
-            )? {
-                Command::Vouch(named, incarnation) if named == server => Some(Vouch { index, incarnation }),
+        let unapplied = (self.applied.index + 1..=self.log().last())
+            .rev()
+            .filter_map(move |index| match Command::parse(self.log().get(index)?)? {
+                Command::Vouch(named, incarnation) if named == server => {
+                    Some(Vouch { index, incarnation })
+                }
                 _ => None,
             });
-        unapplied.chain(self.applied.vouched.get(&server).into_iter().flatten().copied())
+        unapplied.chain(
+            self.applied
+                .vouched
+                .get(&server)
+                .into_iter()
+                .flatten()
+                .copied(),
+        )
     }
 }

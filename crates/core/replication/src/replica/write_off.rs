@@ -15,7 +15,10 @@ use crate::memory_log::EntryId;
 impl Replica {
     /// Whether fewer than three voters are left, so that a commit no longer means three copies.
     pub fn is_short(&self) -> bool {
-        self.applied.membership.halves().any(|half| self.roster.leaves_short(half))
+        self.applied
+            .membership
+            .halves()
+            .any(|half| self.roster.leaves_short(half))
     }
 
     /// The holders that are not voters, but must agree to the leader of a group that is short. One may
@@ -24,8 +27,13 @@ impl Replica {
         if !self.is_short() {
             return Vec::new();
         }
-        let left = self.roster.holders.difference(&self.roster.removed).copied();
-        left.filter(|&holder| holder != self.setup.me && !self.applied.membership.has_voter(holder)).collect()
+        let left = self
+            .roster
+            .holders
+            .difference(&self.roster.removed)
+            .copied();
+        left.filter(|&holder| holder != self.setup.me && !self.applied.membership.has_voter(holder))
+            .collect()
     }
 
     /// The voters whose part we must play to `raft`, which counts to three whatever happens.
@@ -33,7 +41,12 @@ impl Replica {
         if !self.is_short() {
             return Vec::new();
         }
-        self.roster.written_off.iter().copied().filter(|&id| self.applied.membership.has_voter(id)).collect()
+        self.roster
+            .written_off
+            .iter()
+            .copied()
+            .filter(|&id| self.applied.membership.has_voter(id))
+            .collect()
     }
 
     /// Whether to lead would be to replace an entry that another replica has `committed`.

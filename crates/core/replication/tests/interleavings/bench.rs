@@ -73,16 +73,31 @@ impl Bench {
 
     /// What its machine would be left with if the process ended now.
     pub fn machine(&self, id: u16) -> (SavedLog, Option<Proof>) {
-        (self.servers[&id].log.clone(), self.servers[&id].replica.proof())
+        (
+            self.servers[&id].log.clone(),
+            self.servers[&id].replica.proof(),
+        )
     }
 
     pub fn resume(&mut self, id: u16, (log, proof): (SavedLog, Option<Proof>)) {
         self.starts += 1;
         let (incarnation, founders) = (Incarnation(self.starts), ALL.map(ServerId));
-        let setup = Setup { me: ServerId(id), incarnation, founders, seed: self.starts };
+        let setup = Setup {
+            me: ServerId(id),
+            incarnation,
+            founders,
+            seed: self.starts,
+        };
         let mut replica = Replica::new(setup, None, log.clone());
         proof.into_iter().for_each(|proof| replica.resume(proof));
-        let server = Server { replica, log, applied: vec![], events: vec![], batch: 0, disk_is_stuck: false };
+        let server = Server {
+            replica,
+            log,
+            applied: vec![],
+            events: vec![],
+            batch: 0,
+            disk_is_stuck: false,
+        };
         self.servers.insert(id, server);
         self.end_turn(id);
     }
@@ -94,7 +109,10 @@ impl Bench {
     /// Tells `id` alone that these servers have been removed.
     pub fn remove(&mut self, id: u16, removed: &[u16]) {
         let removed = removed.iter().copied().map(ServerId).collect();
-        self.server(id).replica.set_roster(Roster { removed, ..Roster::default() });
+        self.server(id).replica.set_roster(Roster {
+            removed,
+            ..Roster::default()
+        });
     }
 
     pub fn status(&self, id: u16) -> Status {

@@ -11,7 +11,9 @@ const NEWCOMERS: [u16; 5] = [6, 7, 8, 9, 10];
 fn moved() -> (Bench, SavedLog) {
     let mut bench = Bench::founded();
     let old_disk = bench.server(3).log.clone();
-    NEWCOMERS.into_iter().for_each(|id| bench.start(id, SavedLog::default()));
+    NEWCOMERS
+        .into_iter()
+        .for_each(|id| bench.start(id, SavedLog::default()));
     bench.forget_leader(&[4, 5]);
     bench.elect(3, &[4, 5]);
     let (present, target) = (Vec::from_iter(3..=10), NEWCOMERS.map(ServerId));
@@ -40,9 +42,14 @@ fn assert_nobody_commits(bench: &mut Bench, candidate: u16) {
 
 #[test]
 fn empty_and_removed_former_voters_do_not_revive_the_old_five() {
-    for (removed, candidate) in [&[][..], &[5], &[4, 5]].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+    for (removed, candidate) in [&[][..], &[5], &[4, 5]]
+        .into_iter()
+        .flat_map(|it| [(it, 1), (it, 2)])
+    {
         let (mut bench, _) = moved();
-        ALL[2..].iter().for_each(|&id| bench.start(id, SavedLog::default()));
+        ALL[2..]
+            .iter()
+            .for_each(|&id| bench.start(id, SavedLog::default()));
         ALL.into_iter().for_each(|id| bench.remove(id, removed));
         assert_nobody_commits(&mut bench, candidate);
     }
@@ -51,7 +58,9 @@ fn empty_and_removed_former_voters_do_not_revive_the_old_five() {
 #[test]
 fn entries_from_a_deposed_leader_do_not_make_an_empty_disk_count() {
     let (mut bench, _) = moved();
-    ALL[2..].iter().for_each(|&id| bench.start(id, SavedLog::default()));
+    ALL[2..]
+        .iter()
+        .for_each(|&id| bench.start(id, SavedLog::default()));
     (0..2).for_each(|_| bench.work(1, &ALL));
     for id in ALL {
         let disk = bench.server(id).log.clone();
@@ -67,8 +76,13 @@ fn an_old_disk_does_not_revive_them_once_it_knows_where_the_log_has_moved() {
         let (mut bench, old_disk) = moved();
         let settled_at = bench.server(6).replica.position();
         bench.start(3, old_disk);
-        bench.server(3).replica.set_roster(Roster { settled_at, ..Roster::default() });
-        [4, 5].into_iter().for_each(|id| bench.start(id, SavedLog::default()));
+        bench.server(3).replica.set_roster(Roster {
+            settled_at,
+            ..Roster::default()
+        });
+        [4, 5]
+            .into_iter()
+            .for_each(|id| bench.start(id, SavedLog::default()));
         assert_nobody_commits(&mut bench, candidate);
     }
 }
@@ -76,10 +90,13 @@ fn an_old_disk_does_not_revive_them_once_it_knows_where_the_log_has_moved() {
 /// Beyond the limit: server 3 is restored from before the move, and the first five elect it, in many terms.
 fn revived() -> Bench {
     let (mut bench, old_disk) = moved();
-    [4, 5].into_iter().for_each(|id| bench.start(id, SavedLog::default()));
+    [4, 5]
+        .into_iter()
+        .for_each(|id| bench.start(id, SavedLog::default()));
     bench.start(3, old_disk);
     for _ in 0..8 {
-        ALL.into_iter().for_each(|id| bench.start(id, bench.machine(id).0));
+        ALL.into_iter()
+            .for_each(|id| bench.start(id, bench.machine(id).0));
         bench.campaign(3);
         (0..3).for_each(|_| bench.work(3, &ALL));
     }
@@ -94,7 +111,10 @@ fn revived() -> Bench {
 fn a_revived_leader_stands_down_for_good_when_the_directory_tells_of_the_move() {
     let mut bench = revived();
     let settled_at = bench.server(6).replica.position();
-    bench.server(3).replica.set_roster(Roster { settled_at, ..Roster::default() });
+    bench.server(3).replica.set_roster(Roster {
+        settled_at,
+        ..Roster::default()
+    });
     assert!(!bench.leads(3) && bench.status(3).forked);
     (0..10).for_each(|_| bench.work(3, &ALL));
     assert!(!bench.leads(3));
@@ -103,7 +123,10 @@ fn a_revived_leader_stands_down_for_good_when_the_directory_tells_of_the_move() 
 #[test]
 fn or_no_longer_lists_it() {
     let mut bench = revived();
-    let roster = Roster { holders: NEWCOMERS.map(ServerId).into(), ..Roster::default() };
+    let roster = Roster {
+        holders: NEWCOMERS.map(ServerId).into(),
+        ..Roster::default()
+    };
     bench.server(3).replica.set_roster(roster);
     (0..10).for_each(|_| bench.work(3, &ALL));
     assert!(!bench.leads(3));
@@ -122,9 +145,16 @@ fn or_when_it_meets_a_replica_that_has_made_the_move_which_it_does_not_disturb()
 #[test]
 fn its_followers_leave_it_when_they_hear_of_the_move() {
     let mut bench = revived();
-    let settled_at = LogPosition { generation: 4, term: 1, index: 1000 };
+    let settled_at = LogPosition {
+        generation: 4,
+        term: 1,
+        index: 1000,
+    };
     for id in [1, 2, 4] {
-        bench.server(id).replica.set_roster(Roster { settled_at, ..Roster::default() });
+        bench.server(id).replica.set_roster(Roster {
+            settled_at,
+            ..Roster::default()
+        });
     }
     bench.propose(3, "later");
     bench.work(3, &ALL);
@@ -134,7 +164,10 @@ fn its_followers_leave_it_when_they_hear_of_the_move() {
 #[test]
 fn its_checkpoint_is_refused_by_whoever_knows_of_the_move_however_far_it_has_got() {
     let mut bench = revived();
-    let (settled_at, rightful) = (bench.server(6).replica.position(), bench.server(6).replica.checkpoint());
+    let (settled_at, rightful) = (
+        bench.server(6).replica.position(),
+        bench.server(6).replica.checkpoint(),
+    );
     while bench.server(3).replica.applied() <= settled_at.index {
         bench.propose(3, "later");
         bench.work(3, &ALL);
@@ -144,7 +177,10 @@ fn its_checkpoint_is_refused_by_whoever_knows_of_the_move_however_far_it_has_got
 
     bench.start(7, SavedLog::default());
     let empty = &mut bench.server(7).replica;
-    empty.set_roster(Roster { settled_at, ..Roster::default() });
+    empty.set_roster(Roster {
+        settled_at,
+        ..Roster::default()
+    });
     assert!(empty.is_of_a_fork(&forked) && !empty.is_of_a_fork(&rightful));
 }
 

@@ -59,8 +59,12 @@ fn two_replicas_that_time_out_together_after_a_blackout_do_not_spoil_the_term() 
     let stronger = ALL.map(|voter| (voter, bench.intercept(2, voter)));
 
     // Every request arrives before any answer does.
-    weaker.into_iter().for_each(|(voter, request)| bench.deliver(3, voter, request));
-    stronger.into_iter().for_each(|(voter, request)| bench.deliver(2, voter, request));
+    weaker
+        .into_iter()
+        .for_each(|(voter, request)| bench.deliver(3, voter, request));
+    stronger
+        .into_iter()
+        .for_each(|(voter, request)| bench.deliver(2, voter, request));
     for (voter, candidate) in ALL.into_iter().flat_map(|voter| [(voter, 3), (voter, 2)]) {
         let answers = bench.intercept(voter, candidate);
         bench.deliver(voter, candidate, answers);
@@ -100,7 +104,9 @@ fn a_pre_vote_that_overtakes_the_news_of_a_crash_is_answered_when_that_comes() {
     (0..2).for_each(|_| bench.round_trip(2, &[3, 4]));
     assert_eq!(bench.status(2).term, 1, "one voter's word deposes nobody");
 
-    [3, 4].into_iter().for_each(|id| hear_of_the_crash(&mut bench, id));
+    [3, 4]
+        .into_iter()
+        .for_each(|id| hear_of_the_crash(&mut bench, id));
     (0..2).for_each(|_| bench.round_trip(2, &[3, 4]));
 
     assert!(bench.leads(2));
@@ -246,8 +252,14 @@ fn a_leader_keeps_only_so_much_log_for_a_follower_that_is_behind() {
         bench.lose_mail();
 
         (0..2).for_each(|_| bench.work(1, &ALL));
-        let fetches = bench.server(5).events.contains(&Event::NeedsCheckpoint { from: ServerId(1) });
-        assert_eq!((fetches, bench.server(5).applied.len() == behind_mib), (must_fetch, !must_fetch));
+        let fetches = bench
+            .server(5)
+            .events
+            .contains(&Event::NeedsCheckpoint { from: ServerId(1) });
+        assert_eq!(
+            (fetches, bench.server(5).applied.len() == behind_mib),
+            (must_fetch, !must_fetch)
+        );
         assert!(bench.server(1).log.entries.is_empty());
     }
 }

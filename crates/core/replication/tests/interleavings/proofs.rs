@@ -13,7 +13,11 @@ fn commits_with_2_and_3(bench: &mut Bench, leader: u16) -> bool {
         bench.work(leader, &[1, 2, 3]);
         bench.forget_leader(&[3]);
     }
-    bench.server(leader).applied.iter().any(|data| data == "probe")
+    bench
+        .server(leader)
+        .applied
+        .iter()
+        .any(|data| data == "probe")
 }
 
 /// Server 4 is elected and commits something, unknown to servers 1 and 2.
@@ -103,7 +107,12 @@ fn a_disk_that_is_behind_its_proof_is_blank_even_if_the_process_dies_before_it_h
     let (old_disk, _) = bench.machine(3);
     bench.propose(1, "acknowledged");
     bench.work(1, &[3, 4]);
-    let setup = Setup { me: ServerId(3), incarnation: Incarnation(99), founders: ALL.map(ServerId), seed: 0 };
+    let setup = Setup {
+        me: ServerId(3),
+        incarnation: Incarnation(99),
+        founders: ALL.map(ServerId),
+        seed: 0,
+    };
     let mut short_lived = Replica::new(setup, None, old_disk.clone());
     short_lived.resume(bench.machine(3).1.unwrap());
 

@@ -17,7 +17,12 @@ fn servers(ids: &[u16]) -> BTreeSet<ServerId> {
 fn write_off(bench: &mut Bench, lost: &[u16], left: &[u16]) {
     for &id in left {
         let (removed, holders) = (servers(lost), servers(&[lost, left].concat()));
-        let roster = Roster { written_off: removed.clone(), removed, holders, ..Roster::default() };
+        let roster = Roster {
+            written_off: removed.clone(),
+            removed,
+            holders,
+            ..Roster::default()
+        };
         bench.server(id).replica.set_roster(roster);
     }
     bench.lose_mail();
@@ -99,7 +104,13 @@ fn a_voter_with_a_later_log_does_not_overrule_what_the_other_has_committed() {
     bench.lose_mail();
     bench.tick(1, 1);
     bench.round_trip(1, &[4]);
-    assert_eq!((bench.server(4).applied.len(), bench.server(4).log.entries.len()), (1, entries + 1));
+    assert_eq!(
+        (
+            bench.server(4).applied.len(),
+            bench.server(4).log.entries.len()
+        ),
+        (1, entries + 1)
+    );
 
     write_off(&mut bench, &LOST, &[4, 5]);
     bench.forget_leader(&[4]);

@@ -27,7 +27,13 @@ impl Checker {
 
     /// Every replica applies the same proposals at the same indexes, and so none is ever lost. The
     /// first to apply one would ack it, so by then three disks must have it.
-    pub fn on_apply(&mut self, index: Index, proposal: u64, previous: u64, copies: impl FnOnce() -> usize) {
+    pub fn on_apply(
+        &mut self,
+        index: Index,
+        proposal: u64,
+        previous: u64,
+        copies: impl FnOnce() -> usize,
+    ) {
         self.on_progress(index - 1, previous);
         if index > self.applied {
             let copies = copies();
@@ -42,7 +48,11 @@ impl Checker {
     }
 
     pub fn on_progress(&mut self, applied: Index, last_proposal: u64) {
-        assert_eq!(last_proposal, self.proposal_through(applied), "divergence: at or before entry {applied}");
+        assert_eq!(
+            last_proposal,
+            self.proposal_through(applied),
+            "divergence: at or before entry {applied}"
+        );
         self.applied = self.applied.max(applied);
     }
 
@@ -50,12 +60,22 @@ impl Checker {
     pub fn on_write_off(&mut self, applied: Index, lost: &BTreeSet<ServerId>, proposals_made: u64) {
         (self.applied, self.written_off_through) = (applied, proposals_made);
         self.proposals.retain(|&index, _| index <= applied);
-        self.leaders.retain(|_, (server, ..)| !lost.contains(server));
+        self.leaders
+            .retain(|_, (server, ..)| !lost.contains(server));
     }
 
-    pub fn on_leader(&mut self, term: u64, server: ServerId, incarnation: Incarnation, now: Duration) {
+    pub fn on_leader(
+        &mut self,
+        term: u64,
+        server: ServerId,
+        incarnation: Incarnation,
+        now: Duration,
+    ) {
         if let Some(&(first, its_incarnation, _)) = self.leaders.get(&term) {
-            assert!(its_incarnation == incarnation, "two leaders: {first:?} and {server:?} in term {term}");
+            assert!(
+                its_incarnation == incarnation,
+                "two leaders: {first:?} and {server:?} in term {term}"
+            );
         } else {
             self.leaders.insert(term, (server, incarnation, now));
             self.saw("election");
@@ -64,7 +84,10 @@ impl Checker {
 
     pub fn on_lease(&self, term: u64, confirmed_at: Duration) {
         for (later, &(.., elected_at)) in self.leaders.range(term + 1..) {
-            assert!(elected_at >= confirmed_at, "stale lease: term {term} was confirmed after {later} began");
+            assert!(
+                elected_at >= confirmed_at,
+                "stale lease: term {term} was confirmed after {later} began"
+            );
         }
     }
 
@@ -77,6 +100,9 @@ impl Checker {
     }
 
     fn proposal_through(&self, index: Index) -> u64 {
-        self.proposals.range(..=index).next_back().map_or(0, |(_, &proposal)| proposal)
+        self.proposals
+            .range(..=index)
+            .next_back()
+            .map_or(0, |(_, &proposal)| proposal)
     }
 }

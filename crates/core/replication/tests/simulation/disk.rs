@@ -36,7 +36,10 @@ impl Disk {
     }
 
     pub fn sync(&mut self, through_batch: u64) {
-        while let Some((_, write)) = self.cached.pop_front_if(|(batch, _)| *batch <= through_batch) {
+        while let Some((_, write)) = self
+            .cached
+            .pop_front_if(|(batch, _)| *batch <= through_batch)
+        {
             self.durable.log.apply(&write);
         }
     }
@@ -49,7 +52,11 @@ impl Disk {
 
     /// Keeps `checkpoint` if it is the newest.
     pub fn save(&mut self, checkpoint: &Checkpoint) {
-        let saved = self.durable.checkpoint.as_ref().map_or(0, |saved| saved.replication.index);
+        let saved = self
+            .durable
+            .checkpoint
+            .as_ref()
+            .map_or(0, |saved| saved.replication.index);
         if checkpoint.replication.index > saved {
             self.durable.checkpoint = Some(checkpoint.clone());
         }
@@ -58,6 +65,10 @@ impl Disk {
 
 impl Contents {
     pub fn holds(&self, data: &[u8]) -> bool {
-        self.log.entries.iter().rev().any(|entry| entry.data == data)
+        self.log
+            .entries
+            .iter()
+            .rev()
+            .any(|entry| entry.data == data)
     }
 }

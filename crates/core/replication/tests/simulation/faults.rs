@@ -35,8 +35,8 @@ enum Fault {
 const FAULTS: [Fault; 13] = {
     use Fault::*;
     [
-        Crash, Blackout, BadDisks, Pause, SlowDisk, Partition, BreakLinks, Ambush, Move, HandOver, Removal,
-        Migration, Alarm,
+        Crash, Blackout, BadDisks, Pause, SlowDisk, Partition, BreakLinks, Ambush, Move, HandOver,
+        Removal, Migration, Alarm,
     ]
 };
 
@@ -65,7 +65,8 @@ impl World {
 
     /// Stops early in the middle of an election or a move, which chance alone would seldom hit.
     fn run_until_a_change(&mut self, limit: Duration) {
-        let phase = |world: &Self| SERVERS.map(|id| world.status(id).map(|it| (it.term, it.outgoing)));
+        let phase =
+            |world: &Self| SERVERS.map(|id| world.status(id).map(|it| (it.term, it.outgoing)));
         let (before, end) = (phase(self), self.now + limit);
         while self.now < end && phase(self) == before {
             self.run_for(ms(20));
@@ -111,19 +112,28 @@ impl World {
             }
             Fault::Partition => {
                 let others = self.rng.random_range(0..3);
-                let side: Vec<_> =
-                    SERVERS.choose_multiple(&mut self.rng, others).copied().chain([victim]).collect();
+                let side: Vec<_> = SERVERS
+                    .choose_multiple(&mut self.rng, others)
+                    .copied()
+                    .chain([victim])
+                    .collect();
                 let (until, ways) = (self.within(200..6000), self.rng.random_range(0..4));
-                self.break_links(until, |from, to| match (side.contains(&from), side.contains(&to)) {
-                    (true, false) => ways != 0,
-                    (false, true) => ways != 1,
-                    _ => false,
+                self.break_links(until, |from, to| {
+                    match (side.contains(&from), side.contains(&to)) {
+                        (true, false) => ways != 0,
+                        (false, true) => ways != 1,
+                        _ => false,
+                    }
                 });
             }
             Fault::BreakLinks => {
-                let (until, broken) =
-                    (self.within(200..6000), self.rng.random::<u64>() & self.rng.random::<u64>());
-                self.break_links(until, |from, to| broken >> ((from.0 - 1) * 8 + to.0 - 1) & 1 == 1);
+                let (until, broken) = (
+                    self.within(200..6000),
+                    self.rng.random::<u64>() & self.rng.random::<u64>(),
+                );
+                self.break_links(until, |from, to| {
+                    broken >> ((from.0 - 1) * 8 + to.0 - 1) & 1 == 1
+                });
             }
             Fault::Ambush => self.ambush(),
             Fault::Move => self.move_replicas(),
@@ -136,7 +146,8 @@ impl World {
             Fault::Alarm => {
                 let told = self.rng.random_range(1..=SERVERS.len());
                 let told = Vec::from_iter(SERVERS.choose_multiple(&mut self.rng, told).copied());
-                told.into_iter().for_each(|id| self.close_connection(victim, id));
+                told.into_iter()
+                    .for_each(|id| self.close_connection(victim, id));
             }
             Fault::Removal => self.condemn(victim),
             Fault::Migration => self.migrate(victim),
@@ -145,7 +156,9 @@ impl World {
 
     fn victim(&mut self) -> ServerId {
         let anyone = *self.target().choose(&mut self.rng).unwrap();
-        self.leader().filter(|_| self.rng.random_bool(0.3)).unwrap_or(anyone)
+        self.leader()
+            .filter(|_| self.rng.random_bool(0.3))
+            .unwrap_or(anyone)
     }
 
     /// The case that the rule exists for. Three replicas move on without the other two, which may
@@ -164,7 +177,9 @@ impl World {
         }
         self.back_up_disks();
         let until = self.within(500..3000);
-        self.break_links(until, |from, to| behind.contains(&from) != behind.contains(&to));
+        self.break_links(until, |from, to| {
+            behind.contains(&from) != behind.contains(&to)
+        });
         if self.rng.random() {
             self.server(behind[0]).paused_until = until;
         }
@@ -172,7 +187,9 @@ impl World {
         let (forgetful, witnesses) = ahead.split_at(self.rng.random_range(1..=2));
         forgetful.iter().for_each(|&id| self.spoil_disk(id));
         let until = self.within(1000..6000);
-        self.break_links(until, |from, to| witnesses.contains(&from) != witnesses.contains(&to));
+        self.break_links(until, |from, to| {
+            witnesses.contains(&from) != witnesses.contains(&to)
+        });
     }
 
     fn break_links(&mut self, until: Duration, is_broken: impl Fn(ServerId, ServerId) -> bool) {
@@ -180,20 +197,30 @@ impl World {
         for from in SERVERS {
             for to in SERVERS.into_iter().filter(|&to| is_broken(from, to)) {
                 let link = self.network.link(from, to);
-                *(if stalls { &mut link.stalled_until } else { &mut link.cut_until }) = until;
+                *(if stalls {
+                    &mut link.stalled_until
+                } else {
+                    &mut link.cut_until
+                }) = until;
             }
         }
     }
 
     /// Kills the process, cuts the power half of the time, and starts it again within `down_ms`.
     pub fn restart(&mut self, id: ServerId, down_ms: u64) {
-        if self.rng.random() { self.reboot(id, down_ms) } else { self.crash(id, down_ms) }
+        if self.rng.random() {
+            self.reboot(id, down_ms)
+        } else {
+            self.crash(id, down_ms)
+        }
     }
 
     pub fn reboot(&mut self, id: ServerId, down_ms: u64) {
         self.crash(id, down_ms);
         let server = self.servers.get_mut(&id).unwrap();
-        server.disk.lose_power(self.rng.random_range(0..=server.disk.cached.len()));
+        server
+            .disk
+            .lose_power(self.rng.random_range(0..=server.disk.cached.len()));
         server.proof = None;
     }
 
@@ -213,7 +240,9 @@ impl World {
     }
 
     pub fn close_connection(&mut self, from: ServerId, to: ServerId) {
-        let (Some(life), now) = (self.life_of(to), self.now) else { return };
+        let (Some(life), now) = (self.life_of(to), self.now) else {
+            return;
+        };
         for at in self.network.arrivals(from, to, now, &mut self.rng) {
             self.schedule(at, Happening::Local(to, life, Input::Closed(from)));
         }
@@ -243,11 +272,27 @@ impl World {
             return self.crash(id, 20);
         }
         let disk = &self.servers[&id].disk;
-        let any_backup = disk.backups.choose(&mut self.rng).cloned().unwrap_or_default();
+        let any_backup = disk
+            .backups
+            .choose(&mut self.rng)
+            .cloned()
+            .unwrap_or_default();
         let (what, contents) = match self.rng.random_range(0..6) {
             0 => ("empty disk", Contents::default()),
-            1 => ("old log", Contents { log: any_backup.log, ..disk.durable.clone() }),
-            2 => ("old checkpoint", Contents { checkpoint: any_backup.checkpoint, ..disk.durable.clone() }),
+            1 => (
+                "old log",
+                Contents {
+                    log: any_backup.log,
+                    ..disk.durable.clone()
+                },
+            ),
+            2 => (
+                "old checkpoint",
+                Contents {
+                    checkpoint: any_backup.checkpoint,
+                    ..disk.durable.clone()
+                },
+            ),
             3 => ("old disk", any_backup),
             _ => ("old disk", disk.backups.last().cloned().unwrap_or_default()),
         };
@@ -260,7 +305,9 @@ impl World {
 
     pub fn replace_disk(&mut self, id: ServerId, contents: Contents) {
         let server = self.server(id);
-        server.lost.push(mem::replace(&mut server.disk.durable, contents));
+        server
+            .lost
+            .push(mem::replace(&mut server.disk.durable, contents));
         server.disk.cached.clear();
         (server.process, server.has_forgotten) = (None, true);
     }
@@ -272,7 +319,9 @@ impl World {
             let server = &self.servers[id];
             more.contains(id) || server.is_condemned || server.has_forgotten
         };
-        self.targets.iter().all(|voters| voters.iter().filter(is_lost).count() <= 2)
+        self.targets
+            .iter()
+            .all(|voters| voters.iter().filter(is_lost).count() <= 2)
     }
 
     fn move_replicas(&mut self) {
@@ -286,7 +335,12 @@ impl World {
 
     /// Replaces `id` at once, and removes it a while later. It may in fact still be running.
     fn condemn(&mut self, id: ServerId) {
-        let Some(target) = self.plan(&[id], Some(id)).filter(|_| self.target().contains(&id)) else { return };
+        let Some(target) = self
+            .plan(&[id], Some(id))
+            .filter(|_| self.target().contains(&id))
+        else {
+            return;
+        };
         self.server(id).is_condemned = true;
         if self.rng.random() {
             self.kill_for_good(id);
@@ -298,10 +352,14 @@ impl World {
     /// The voters with spare servers in place of `leaving`, if that is within the promise.
     fn plan(&mut self, leaving: &[ServerId], condemned: Option<ServerId>) -> Option<[ServerId; 5]> {
         let current = self.target();
-        let spare = SERVERS.into_iter().filter(|id| !current.contains(id) && !self.servers[id].is_condemned);
+        let spare = SERVERS
+            .into_iter()
+            .filter(|id| !current.contains(id) && !self.servers[id].is_condemned);
         let newcomers = spare.choose_multiple(&mut self.rng, leaving.len());
         let staying = current.into_iter().filter(|id| !leaving.contains(id));
-        let target = Vec::from_iter(staying.chain(newcomers.iter().copied())).try_into().ok()?;
+        let target = Vec::from_iter(staying.chain(newcomers.iter().copied()))
+            .try_into()
+            .ok()?;
 
         self.targets.push(target);
         let is_allowed = self.can_lose(condemned.as_slice());
@@ -329,7 +387,9 @@ impl World {
     /// Deletes some of the replicas that the group no longer needs. The rest linger.
     fn retire_replicas(&mut self) {
         let target = self.target();
-        let Some(leader) = self.leader().and_then(|id| self.replica(id)) else { return };
+        let Some(leader) = self.leader().and_then(|id| self.replica(id)) else {
+            return;
+        };
         if !leader.settled_on(target) || leader.applied() < self.checker.applied {
             return;
         }
@@ -340,7 +400,8 @@ impl World {
                 self.checker.saw("retirement");
                 self.replace_disk(id, Contents::default());
                 let server = self.server(id);
-                (server.has_replica, server.has_forgotten, server.disk) = (false, false, Disk::default());
+                (server.has_replica, server.has_forgotten, server.disk) =
+                    (false, false, Disk::default());
             }
         }
     }

@@ -37,7 +37,11 @@ fn random_overlapping_faults_never_break_a_promise() {
             "no run saw any {what}, so they prove nothing about it"
         );
     }
-    assert!(seen.get("lost bootstrap").is_none_or(|lost| lost * 100 < seen["election"]), "{seen:?}");
+    assert!(
+        seen.get("lost bootstrap")
+            .is_none_or(|lost| lost * 100 < seen["election"]),
+        "{seen:?}"
+    );
 }
 
 #[test]
@@ -51,20 +55,31 @@ fn run_seeds(run: fn(u64, bool) -> checker::Seen) -> checker::Seen {
         return run(seed, true);
     }
     let seeds = setting("REPLICATION_SEEDS").unwrap_or(DEFAULT_SEEDS);
-    let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
-    let share =
-        |first| (first..seeds).step_by(threads).map(move |seed| (seed, catch_unwind(|| run(seed, false))));
+    let threads = thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(8);
+    let share = |first| {
+        (first..seeds)
+            .step_by(threads)
+            .map(move |seed| (seed, catch_unwind(|| run(seed, false))))
+    };
     let outcomes: Vec<_> = thread::scope(|scope| {
-        let workers: Vec<_> =
-            (0..threads as u64).map(|n| scope.spawn(move || Vec::from_iter(share(n)))).collect();
-        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+        let workers: Vec<_> = (0..threads as u64)
+            .map(|n| scope.spawn(move || Vec::from_iter(share(n))))
+            .collect();
+        workers
+            .into_iter()
+            .flat_map(|worker| worker.join().unwrap())
+            .collect()
     });
 
     let mut failed = Vec::new();
     let mut seen = checker::Seen::new();
     for (seed, outcome) in outcomes {
         match outcome {
-            Ok(run) => run.into_iter().for_each(|(what, count)| *seen.entry(what).or_default() += count),
+            Ok(run) => run
+                .into_iter()
+                .for_each(|(what, count)| *seen.entry(what).or_default() += count),
             Err(_) => failed.push(seed),
         }
     }
@@ -97,5 +112,9 @@ fn is_replay() -> bool {
 }
 
 fn setting(name: &str) -> Option<u64> {
-    std::env::var(name).ok().map(|value| value.parse().unwrap_or_else(|_| panic!("{name} must be a number")))
+    std::env::var(name).ok().map(|value| {
+        value
+            .parse()
+            .unwrap_or_else(|_| panic!("{name} must be a number"))
+    })
 }

@@ -38,7 +38,10 @@ impl Network {
         now: Duration,
         rng: &mut impl Rng,
     ) -> Vec<Duration> {
-        let (delay, chance) = (self.delay.mul_f64(rng.random_range(0.5..1.0)), self.mishap_chance);
+        let (delay, chance) = (
+            self.delay.mul_f64(rng.random_range(0.5..1.0)),
+            self.mishap_chance,
+        );
         let link = self.link(from, to);
         if now < link.cut_until || rng.random_bool(chance) {
             return Vec::new();

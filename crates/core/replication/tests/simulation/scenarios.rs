@@ -23,7 +23,9 @@ const FOLLOWERS: [ServerId; 4] = [FOUNDERS[1], FOUNDERS[2], FOUNDERS[3], FOUNDER
 
 #[track_caller]
 fn wait_for_new_leader(world: &mut World, limit: Duration) -> Duration {
-    world.run_until("a new leader", limit, |world| world.leader().is_some_and(|leader| leader != LEADER))
+    world.run_until("a new leader", limit, |world| {
+        world.leader().is_some_and(|leader| leader != LEADER)
+    })
 }
 
 /// Returns the median and the 99th percentile.
@@ -46,7 +48,9 @@ fn the_first_founder_leads_a_new_group_within_a_second() {
 #[test]
 fn a_group_that_has_run_is_not_founded_again_on_empty_disks() {
     let mut world = founded(0);
-    FOUNDERS.into_iter().for_each(|id| world.replace_disk(id, Contents::default()));
+    FOUNDERS
+        .into_iter()
+        .for_each(|id| world.replace_disk(id, Contents::default()));
     FOUNDERS.into_iter().for_each(|id| world.start(id));
     world.run_for(secs(20));
     assert_eq!(world.leader(), None);
@@ -69,7 +73,9 @@ fn a_leader_whose_connections_close_is_replaced_in_three_round_trips() {
     let failovers = (0..500).map(|seed| {
         let mut world = founded(seed);
         world.kill_for_good(LEADER);
-        FOLLOWERS.into_iter().for_each(|id| world.close_connection(LEADER, id));
+        FOLLOWERS
+            .into_iter()
+            .for_each(|id| world.close_connection(LEADER, id));
         wait_for_new_leader(&mut world, secs(5))
     });
     let (median, p99) = print_spread("failover after a crash", failovers.collect());
@@ -83,7 +89,10 @@ fn two_candidates_that_are_heard_but_cannot_hear_do_not_stop_an_election() {
         let mut world = founded(seed);
         world.workload.chance = 0.0;
         world.run_for(secs(1));
-        for (from, deaf) in FOUNDERS.into_iter().flat_map(|from| [(from, LEADER), (from, FOLLOWERS[0])]) {
+        for (from, deaf) in FOUNDERS
+            .into_iter()
+            .flat_map(|from| [(from, LEADER), (from, FOLLOWERS[0])])
+        {
             world.network.link(from, deaf).cut_until = Duration::MAX;
         }
         wait_for_new_leader(&mut world, secs(10))
@@ -96,7 +105,9 @@ fn a_group_recovers_from_a_blackout_with_two_empty_disks() {
     let recoveries = (0..500).map(|seed| {
         let mut world = founded(seed);
         FOUNDERS.into_iter().for_each(|id| world.restart(id, 100));
-        FOUNDERS[..2].iter().for_each(|&id| world.replace_disk(id, Contents::default()));
+        FOUNDERS[..2]
+            .iter()
+            .for_each(|&id| world.replace_disk(id, Contents::default()));
         world.expect_recovery(secs(10))
     });
     print_spread("blackout", recoveries.collect());
@@ -107,7 +118,9 @@ fn elections_finish_when_syncs_take_seconds() {
     let failovers = (0..200).map(|seed| {
         let mut world = founded(seed);
         // Worst of all is one fast disk, whose owner runs out of patience first.
-        FOLLOWERS[seed as usize % 2..].iter().for_each(|&id| world.server(id).sync_ms = SLOW_SYNC_MS);
+        FOLLOWERS[seed as usize % 2..]
+            .iter()
+            .for_each(|&id| world.server(id).sync_ms = SLOW_SYNC_MS);
         world.kill_for_good(LEADER);
         wait_for_new_leader(&mut world, secs(30))
     });
@@ -117,7 +130,9 @@ fn elections_finish_when_syncs_take_seconds() {
 #[test]
 fn two_stuck_disks_delay_no_commit_even_if_one_is_the_leaders() {
     let mut world = founded(0);
-    FOUNDERS[..2].iter().for_each(|&id| world.server(id).sync_ms = 60_000..60_001);
+    FOUNDERS[..2]
+        .iter()
+        .for_each(|&id| world.server(id).sync_ms = 60_000..60_001);
     for _ in 0..20 {
         world.propose(LEADER);
         let proposal = world.proposals_made;
@@ -129,7 +144,9 @@ fn two_stuck_disks_delay_no_commit_even_if_one_is_the_leaders() {
 #[test]
 fn a_lease_is_renewed_while_every_disk_is_stuck() {
     let mut world = founded(0);
-    FOUNDERS.into_iter().for_each(|id| world.server(id).sync_ms = 60_000..60_001);
+    FOUNDERS
+        .into_iter()
+        .for_each(|id| world.server(id).sync_ms = 60_000..60_001);
     world.run_for(secs(10));
     assert!(world.now - world.process(LEADER).replica.confirmed_at().unwrap() < ms(200));
 }
@@ -231,8 +248,9 @@ fn doubt_in_either_half_of_a_joint_membership_stops_commits() {
     for half in [[3, 4, 5], [6, 7, 8]] {
         let mut world = founded(0);
         world.aim_at([1, 2, 6, 7, 8].map(ServerId));
-        world
-            .run_until("a joint change", secs(5), |world| !world.status(LEADER).unwrap().outgoing.is_empty());
+        world.run_until("a joint change", secs(5), |world| {
+            !world.status(LEADER).unwrap().outgoing.is_empty()
+        });
         let [dead, restarted @ ..] = half.map(ServerId);
         world.kill_for_good(dead);
         restarted.into_iter().for_each(|id| world.reboot(id, 10));

@@ -91,12 +91,26 @@ impl World {
             return;
         }
         let incarnation = Incarnation(self.rng.random());
-        let setup = Setup { me, incarnation, founders: FOUNDERS, seed: self.rng.random() };
-        let (checkpoint, log) = (server.disk.durable.checkpoint.as_ref(), server.disk.read_log());
+        let setup = Setup {
+            me,
+            incarnation,
+            founders: FOUNDERS,
+            seed: self.rng.random(),
+        };
+        let (checkpoint, log) = (
+            server.disk.durable.checkpoint.as_ref(),
+            server.disk.read_log(),
+        );
         self.log(format_args!("{me:?} starts as {incarnation:?} on {log:?}"));
         let mut replica = Replica::new(setup, checkpoint.map(|it| &it.replication), log);
-        server.proof.into_iter().for_each(|proof| replica.resume(proof));
-        replica.set_roster(Roster { settled_at: server.disk.durable.settled_at, ..Roster::default() });
+        server
+            .proof
+            .into_iter()
+            .for_each(|proof| replica.resume(proof));
+        replica.set_roster(Roster {
+            settled_at: server.disk.durable.settled_at,
+            ..Roster::default()
+        });
         let process = Process {
             replica,
             incarnation,
@@ -140,8 +154,11 @@ impl World {
             Input::Fetched { from } => {
                 self.process(me).is_fetching = false;
                 // No server dials one that has been written off.
-                let source = Some(&self.servers[&from]).filter(|_| !self.written_off.contains(&from));
-                if let Some(checkpoint) = source.and_then(|source| source.disk.durable.checkpoint.clone()) {
+                let source =
+                    Some(&self.servers[&from]).filter(|_| !self.written_off.contains(&from));
+                if let Some(checkpoint) =
+                    source.and_then(|source| source.disk.durable.checkpoint.clone())
+                {
                     self.server(me).disk.save(&checkpoint);
                     self.later(me, 0..50, Input::Install(checkpoint));
                 }
@@ -173,7 +190,12 @@ impl World {
         if self.rng.random_bool(0.1) {
             let (removed, written_off) = (self.removed.clone(), self.written_off.clone());
             let settled_at = self.settled_at;
-            process.replica.set_roster(Roster { removed, written_off, holders: SERVERS.into(), settled_at });
+            process.replica.set_roster(Roster {
+                removed,
+                written_off,
+                holders: SERVERS.into(),
+                settled_at,
+            });
         }
         // The operator's command is repeated for ever.
         process.replica.found(&self.bootstrapped);
@@ -221,22 +243,28 @@ impl World {
         while let Some((index, data)) = self.process(me).replica.next_committed() {
             let proposal = data.clone().get_u64();
             let previous = mem::replace(&mut self.process(me).last_proposal, proposal);
-            let has_copy =
-                |it: &&Server| it.disk.durable.holds(&data) || it.lost.iter().any(|it| it.holds(&data));
-            self.checker
-                .on_apply(index, proposal, previous, || self.servers.values().filter(has_copy).count());
+            let has_copy = |it: &&Server| {
+                it.disk.durable.holds(&data) || it.lost.iter().any(|it| it.holds(&data))
+            };
+            self.checker.on_apply(index, proposal, previous, || {
+                self.servers.values().filter(has_copy).count()
+            });
             if proposal % self.workload.proposals_per_checkpoint == 0 {
                 let replication = self.process(me).replica.checkpoint();
                 assert_eq!(replication.index, index);
                 self.later(
                     me,
                     1..500,
-                    Input::Checkpointed(Checkpoint { replication, last_proposal: proposal }),
+                    Input::Checkpointed(Checkpoint {
+                        replication,
+                        last_proposal: proposal,
+                    }),
                 );
             }
         }
         let process = self.servers[&me].process.as_ref().unwrap();
-        self.checker.on_progress(process.replica.applied(), process.last_proposal);
+        self.checker
+            .on_progress(process.replica.applied(), process.last_proposal);
     }
 
     fn transmit(&mut self, from: ServerId, to: ServerId, message: &Message) {
@@ -245,7 +273,14 @@ impl World {
         let bytes = Bytes::from(bytes);
         self.network.messages_sent += 1;
         for at in self.network.arrivals(from, to, self.now, &mut self.rng) {
-            self.schedule(at, Happening::Arrival { from, to, bytes: bytes.clone() });
+            self.schedule(
+                at,
+                Happening::Arrival {
+                    from,
+                    to,
+                    bytes: bytes.clone(),
+                },
+            );
         }
     }
 
@@ -253,7 +288,11 @@ impl World {
     fn start_sync(&mut self, me: ServerId) {
         let server = self.server(me);
         let (batch, sync_ms) = (server.writes, server.sync_ms.clone());
-        let is_wanted = server.disk.cached.iter().any(|(_, write)| write.must_sync());
+        let is_wanted = server
+            .disk
+            .cached
+            .iter()
+            .any(|(_, write)| write.must_sync());
         if is_wanted && !mem::replace(&mut self.process(me).is_syncing, true) {
             self.later(me, sync_ms, Input::Synced(batch));
         }
@@ -262,7 +301,9 @@ impl World {
     fn on_event(&mut self, me: ServerId, event: Event) {
         match event {
             Event::Confirmed { token, index } => {
-                while let Some((_, applied)) = self.process(me).reads.pop_front_if(|read| read.0 <= token) {
+                while let Some((_, applied)) =
+                    self.process(me).reads.pop_front_if(|read| read.0 <= token)
+                {
                     self.checker.on_read(index, applied);
                 }
             }
@@ -280,7 +321,11 @@ impl World {
     }
 
     fn check_leadership(&mut self, me: ServerId) {
-        let Process { replica, incarnation, .. } = self.servers[&me].process.as_ref().unwrap();
+        let Process {
+            replica,
+            incarnation,
+            ..
+        } = self.servers[&me].process.as_ref().unwrap();
         if replica.leader() == Some(me) {
             let term = replica.status(self.now).term;
             self.checker.on_leader(term, me, *incarnation, self.now);
@@ -291,7 +336,10 @@ impl World {
     }
 
     fn later(&mut self, me: ServerId, milliseconds: Range<u64>, input: Input) {
-        self.schedule_within(milliseconds, Happening::Local(me, self.life_of(me).unwrap(), input));
+        self.schedule_within(
+            milliseconds,
+            Happening::Local(me, self.life_of(me).unwrap(), input),
+        );
     }
 
     pub fn process(&mut self, id: ServerId) -> &mut Process {

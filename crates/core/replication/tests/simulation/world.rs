@@ -15,10 +15,24 @@ use crate::checker::Checker;
 use crate::network::Network;
 use crate::server::{Input, Server};
 
-pub const SERVERS: [ServerId; 8] =
-    [ServerId(1), ServerId(2), ServerId(3), ServerId(4), ServerId(5), ServerId(6), ServerId(7), ServerId(8)];
+pub const SERVERS: [ServerId; 8] = [
+    ServerId(1),
+    ServerId(2),
+    ServerId(3),
+    ServerId(4),
+    ServerId(5),
+    ServerId(6),
+    ServerId(7),
+    ServerId(8),
+];
 /// Not in order, so that nothing can confuse the first founder with the lowest id.
-pub const FOUNDERS: [ServerId; 5] = [ServerId(2), ServerId(1), ServerId(3), ServerId(4), ServerId(5)];
+pub const FOUNDERS: [ServerId; 5] = [
+    ServerId(2),
+    ServerId(1),
+    ServerId(3),
+    ServerId(4),
+    ServerId(5),
+];
 
 pub struct World {
     pub seed: u64,
@@ -78,14 +92,23 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             now: Duration::ZERO,
             trace: false,
-            servers: SERVERS.map(|id| (id, Server::new(FOUNDERS.contains(&id)))).into(),
-            network: Network { delay: ms(35), ..Network::default() },
+            servers: SERVERS
+                .map(|id| (id, Server::new(FOUNDERS.contains(&id))))
+                .into(),
+            network: Network {
+                delay: ms(35),
+                ..Network::default()
+            },
             checker: Checker::default(),
             targets: vec![FOUNDERS],
             settled_at: LogPosition::default(),
             removed: BTreeSet::new(),
             written_off: BTreeSet::new(),
-            workload: Workload { chance: 0.8, proposal_bytes: 8, proposals_per_checkpoint: 40 },
+            workload: Workload {
+                chance: 0.8,
+                proposal_bytes: 8,
+                proposals_per_checkpoint: 40,
+            },
             bootstrapped: Vec::new(),
             proposals_made: 0,
             queue: BTreeMap::new(),
@@ -104,8 +127,12 @@ impl World {
             self.now = at;
             match happening {
                 Happening::Start(id) => self.start(id),
-                Happening::Arrival { from, to, bytes } => self.handle(to, Input::Message { from, bytes }),
-                Happening::Local(id, life, input) if self.life_of(id) == Some(life) => self.handle(id, input),
+                Happening::Arrival { from, to, bytes } => {
+                    self.handle(to, Input::Message { from, bytes })
+                }
+                Happening::Local(id, life, input) if self.life_of(id) == Some(life) => {
+                    self.handle(id, input)
+                }
                 Happening::Local(..) => {}
                 Happening::Removal(id) => self.remove(id),
             }
@@ -115,12 +142,22 @@ impl World {
 
     /// Returns how long it took.
     #[track_caller]
-    pub fn run_until(&mut self, what: &str, limit: Duration, is_done: impl Fn(&Self) -> bool) -> Duration {
+    pub fn run_until(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> Duration {
         let start = self.now;
         while !is_done(self) {
             if self.now - start >= limit {
-                let statuses = SERVERS.map(|id| format!("{id:?} {:?}", self.status(id))).join("\n");
-                panic!("no recovery: seed {} waited {limit:?} for {what}\n{statuses}", self.seed);
+                let statuses = SERVERS
+                    .map(|id| format!("{id:?} {:?}", self.status(id)))
+                    .join("\n");
+                panic!(
+                    "no recovery: seed {} waited {limit:?} for {what}\n{statuses}",
+                    self.seed
+                );
             }
             self.run_for(ms(10));
         }
@@ -131,15 +168,20 @@ impl World {
     #[track_caller]
     pub fn expect_recovery(&mut self, limit: Duration) -> Duration {
         let proposals_made = self.proposals_made;
-        self.run_until("a whole and working group", limit, |world| world.has_recovered_since(proposals_made))
+        self.run_until("a whole and working group", limit, |world| {
+            world.has_recovered_since(proposals_made)
+        })
     }
 
     /// Whether three founders were lost or restarted in the midst of the bootstrap, before any commit.
     /// The operator is then told to create another group.
     pub fn has_lost_its_bootstrap(&self) -> bool {
         let can_found = |id: &ServerId| {
-            let is_named = self.life_of(*id).is_some_and(|life| self.bootstrapped.contains(&life));
-            !self.removed.contains(id) && (is_named || self.servers[id].disk.read_log().hard_state.joined)
+            let is_named = self
+                .life_of(*id)
+                .is_some_and(|life| self.bootstrapped.contains(&life));
+            !self.removed.contains(id)
+                && (is_named || self.servers[id].disk.read_log().hard_state.joined)
         };
         self.checker.applied == 0
             && !self.bootstrapped.is_empty()
@@ -151,7 +193,9 @@ impl World {
         target.iter().all(|id| {
             self.servers[id].process.as_ref().is_some_and(|process| {
                 let is_current = process.last_proposal > proposals_made;
-                is_current && process.replica.settled_on(target) && process.replica.status(self.now).trusted
+                is_current
+                    && process.replica.settled_on(target)
+                    && process.replica.status(self.now).trusted
             })
         })
     }
@@ -169,7 +213,10 @@ impl World {
     /// A random moment, that many milliseconds from now.
     pub fn within(&mut self, milliseconds: Range<u64>) -> Duration {
         self.now
-            + Duration::from_micros(self.rng.random_range(milliseconds.start * 1000..milliseconds.end * 1000))
+            + Duration::from_micros(
+                self.rng
+                    .random_range(milliseconds.start * 1000..milliseconds.end * 1000),
+            )
     }
 
     pub fn target(&self) -> [ServerId; 5] {
@@ -178,7 +225,11 @@ impl World {
 
     /// The running leader with the highest term.
     pub fn leader(&self) -> Option<ServerId> {
-        SERVERS.into_iter().filter_map(|id| Some((self.replica(id)?.leading()?, id))).max().map(|(_, id)| id)
+        SERVERS
+            .into_iter()
+            .filter_map(|id| Some((self.replica(id)?.leading()?, id)))
+            .max()
+            .map(|(_, id)| id)
     }
 
     pub fn server(&mut self, id: ServerId) -> &mut Server {

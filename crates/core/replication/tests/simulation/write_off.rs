@@ -37,7 +37,10 @@ fn judge(seen: Seen) {
     if crate::is_replay() {
         return;
     }
-    assert!(count("loss") > 0, "no run lost anything, so they prove nothing");
+    assert!(
+        count("loss") > 0,
+        "no run lost anything, so they prove nothing"
+    );
     assert!(count("recovery") > 10 * count("wait"), "{seen:?}");
 }
 
@@ -54,7 +57,9 @@ fn run(mut world: World) -> Seen {
         lost.extend((lost.len() < LOST).then_some(voter));
     }
     let left = Vec::from_iter(SERVERS.into_iter().filter(|id| !lost.contains(id)));
-    let Ok(target) = left.try_into() else { return Seen::new() };
+    let Ok(target) = left.try_into() else {
+        return Seen::new();
+    };
     lost.iter().for_each(|&id| world.kill_for_good(id));
     world.end_faults();
     world.aim_at(target);
@@ -62,24 +67,37 @@ fn run(mut world: World) -> Seen {
     world.run_for(secs(8));
 
     let had_begun = world.checker.applied > 0;
-    let applied = target.iter().map(|&id| world.process(id).replica.applied()).max().unwrap();
+    let applied = target
+        .iter()
+        .map(|&id| world.process(id).replica.applied())
+        .max()
+        .unwrap();
     if applied < world.checker.applied {
         world.checker.saw("loss");
     }
     // A read that is under way must still see all that is not lost.
     for id in target {
-        world.process(id).reads.iter_mut().for_each(|(_, must_see)| *must_see = applied.min(*must_see));
+        world
+            .process(id)
+            .reads
+            .iter_mut()
+            .for_each(|(_, must_see)| *must_see = applied.min(*must_see));
     }
     let proposals_made = world.proposals_made;
     world.checker.on_write_off(applied, &lost, proposals_made);
     (world.removed, world.written_off) = (lost.clone(), lost);
-    world.log(format_args!("WRITE OFF {:?}, with {applied} applied", world.written_off));
+    world.log(format_args!(
+        "WRITE OFF {:?}, with {applied} applied",
+        world.written_off
+    ));
     world.run_for(secs(30));
-    world.checker.saw(match world.has_recovered_since(proposals_made) {
-        true => "recovery",
-        false if had_begun => "wait",
-        // Founding takes all five, and a group that has committed nothing has nothing to go on from.
-        false => "never begun",
-    });
+    world
+        .checker
+        .saw(match world.has_recovered_since(proposals_made) {
+            true => "recovery",
+            false if had_begun => "wait",
+            // Founding takes all five, and a group that has committed nothing has nothing to go on from.
+            false => "never begun",
+        });
     world.checker.seen
 }

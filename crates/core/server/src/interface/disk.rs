@@ -3,17 +3,18 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use keys::{GroupTime, WrappedSecret};
 use directory::{
-    Description, Directory, DiskSpace, LogId, Manifest, Object, ObjectFault, PARTS, Piece, PieceId, Pieces,
-    SegmentId, ServerId,
+    Description, Directory, DiskSpace, LogId, Manifest, Object, ObjectFault, PARTS, Piece, PieceId,
+    Pieces, SegmentId, ServerId,
 };
+use keys::{GroupTime, WrappedSecret};
 use replication::{Checkpointed, Index, LogWrite, Proof, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Batch, Cut, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep, SweptAsOf, Transfer, Transferred,
+    Batch, Cut, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep, SweptAsOf, Transfer,
+    Transferred,
 };
 
 /// What a starting server found on its disk. Any part may be old or missing.
@@ -44,7 +45,9 @@ pub type Proofs = Vec<(LogId, Proof)>;
 impl Saved {
     pub fn add_proofs(&mut self, proofs: &[(LogId, Proof)]) {
         for (log, proof) in proofs {
-            self.replicas.entry(*log).and_modify(|replica| replica.proof = Some(*proof));
+            self.replicas
+                .entry(*log)
+                .and_modify(|replica| replica.proof = Some(*proof));
         }
     }
 }
@@ -144,9 +147,13 @@ pub struct Task {
 impl Task {
     /// Orders can be late, or from a leader that has been deposed, and a task can outlast its reason.
     pub fn is_wanted(&self, manifest: &Manifest, by: ServerId) -> bool {
-        let listed = manifest.holding(self.piece.segment.last).filter(|it| it.id == self.piece.segment);
+        let listed = manifest
+            .holding(self.piece.segment.last)
+            .filter(|it| it.id == self.piece.segment);
         let is_current = match (listed, self.recipe) {
-            (Some(segment), Recipe::Rebuild(parts)) => segment.seal.is_none_or(|seal| seal.parts == parts),
+            (Some(segment), Recipe::Rebuild(parts)) => {
+                segment.seal.is_none_or(|seal| seal.parts == parts)
+            }
             _ => manifest.compacting == Some(self.piece.segment),
         };
         is_current && manifest.keeps(by, self.piece)
@@ -161,10 +168,21 @@ impl Task {
         manifest: &Manifest,
         has: impl Fn(PieceId) -> bool,
     ) -> bool {
-        let listed = manifest.holding(self.piece.segment.last).filter(|it| it.id == self.piece.segment);
+        let listed = manifest
+            .holding(self.piece.segment.last)
+            .filter(|it| it.id == self.piece.segment);
         let frees_room = listed.is_some_and(|it| it.seal.is_none())
-            && Piece::PARTS.into_iter().all(|piece| has(PieceId { piece, ..self.piece }));
-        if frees_room { space.can_lend(bytes) } else { space.can_spare(bytes) }
+            && Piece::PARTS.into_iter().all(|piece| {
+                has(PieceId {
+                    piece,
+                    ..self.piece
+                })
+            });
+        if frees_room {
+            space.can_lend(bytes)
+        } else {
+            space.can_spare(bytes)
+        }
     }
 }
 
@@ -179,7 +197,12 @@ pub enum Recipe {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Lookup {
     /// One session's reports, starting at `seqs.start`. Having read `most_bytes` it may stop.
-    Session { session: SessionId, seqs: Range<u64>, kept: Kept, most_bytes: usize },
+    Session {
+        session: SessionId,
+        seqs: Range<u64>,
+        kept: Kept,
+        most_bytes: usize,
+    },
     /// Every session's reports, for the feed.
     Scan(Scan),
 }
@@ -215,7 +238,10 @@ impl Scan {
     /// The part that it has got to. It stops at the end of that, since the next may be on another server.
     pub fn part(&self, shard: ShardId) -> Piece {
         let is_unread = |part: &Piece| *part.sessions(shard).end() >= self.first_key().0;
-        Piece::PARTS.into_iter().find(is_unread).unwrap_or(Piece::PARTS[PARTS - 1])
+        Piece::PARTS
+            .into_iter()
+            .find(is_unread)
+            .unwrap_or(Piece::PARTS[PARTS - 1])
     }
 
     /// What a scan has stopped after when it has finished `part`. `None` after the last.
@@ -235,10 +261,7 @@ pub enum Done {
         checkpoint: Checkpoint,
     },
     /// This checkpoint, or a later one, is durable.
-    Checkpointed {
-        log: LogId,
-        checkpoint: Checkpoint,
-    },
+    Checkpointed { log: LogId, checkpoint: Checkpoint },
     /// `None` if no peer could give one this time. The server asks again if it still needs one.
     Fetched {
         log: LogId,
@@ -250,15 +273,9 @@ pub enum Done {
         changes: Vec<(PieceId, Option<Description>)>,
     },
     /// `None` if no server that could be reached had what was needed.
-    Read {
-        id: u64,
-        found: Option<Found>,
-    },
+    Read { id: u64, found: Option<Found> },
     /// For a peer's disk.
-    Send {
-        to: ServerId,
-        message: ReadMessage,
-    },
+    Send { to: ServerId, message: ReadMessage },
     Transferred {
         shard: ShardId,
         id: u64,
@@ -295,7 +312,10 @@ pub enum Found {
     /// The first asked for has expired. `first_kept` is `None` if all in the segments have.
     Expired { first_kept: Option<u64> },
     /// `stopped_after` is the last key looked at, or `None` if the scan reached the end.
-    Scanned { reports: Batch, stopped_after: Option<ReportKey> },
+    Scanned {
+        reports: Batch,
+        stopped_after: Option<ReportKey>,
+    },
     /// What comes next was, or may have been, in a part that has been written off.
     Lost { segment: SegmentId, part: Piece },
     /// What comes next is, or may be, in the archive, which was not asked or did not answer.
@@ -316,11 +336,26 @@ mod tests {
     fn only_a_piece_that_will_let_a_whole_copy_go_is_made_on_a_disk_that_is_low() {
         let mut manifest = Manifest::default();
         let segment = manifest.flush(Milestone { term: 1, index: 1 });
-        let piece = PieceId { segment, piece: Pieces::ALL.iter().last().unwrap() };
-        let task = Task { piece, recipe: Recipe::Rebuild(Default::default()), spare_disks: 2 };
+        let piece = PieceId {
+            segment,
+            piece: Pieces::ALL.iter().last().unwrap(),
+        };
+        let task = Task {
+            piece,
+            recipe: Recipe::Rebuild(Default::default()),
+            spare_disks: 2,
+        };
         // A reserve is 100 bytes.
         let fits = |(free_bytes, has_whole_copy)| {
-            task.fits(10, DiskSpace { total_bytes: 2000, free_bytes }, &manifest, |_| has_whole_copy)
+            task.fits(
+                10,
+                DiskSpace {
+                    total_bytes: 2000,
+                    free_bytes,
+                },
+                &manifest,
+                |_| has_whole_copy,
+            )
         };
         assert_eq!(
             [(700, false), (300, false), (300, true), (200, true)].map(fits),

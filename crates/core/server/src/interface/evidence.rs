@@ -94,23 +94,34 @@ impl Spread {
     pub fn spare_disks(&self, count: impl Fn(ServerId) -> bool) -> Option<u8> {
         let disks = Vec::from_iter(self.held.iter().filter(|(server, _)| count(*server)));
         let survives = |gone: &[usize]| {
-            let left = disks.iter().enumerate().filter(|(disk, _)| !gone.contains(disk));
+            let left = disks
+                .iter()
+                .enumerate()
+                .filter(|(disk, _)| !gone.contains(disk));
             (left.map(|(_, (_, pieces))| *pieces).collect::<Pieces>() | self.lost).suffice()
         };
         let survives_one = (0..disks.len()).all(|one| survives(&[one]));
-        let survives_two = (0..disks.len()).all(|one| (0..one).all(|other| survives(&[one, other])));
+        let survives_two =
+            (0..disks.len()).all(|one| (0..one).all(|other| survives(&[one, other])));
         survives(&[]).then_some(u8::from(survives_one) + u8::from(survives_one && survives_two))
     }
 
     pub fn survives_any_site<Site: PartialEq>(&self, site_of: impl Fn(ServerId) -> Site) -> bool {
-        self.held.iter().all(|(lost, _)| self.spare_disks(|it| site_of(it) != site_of(*lost)).is_some())
+        self.held.iter().all(|(lost, _)| {
+            self.spare_disks(|it| site_of(it) != site_of(*lost))
+                .is_some()
+        })
     }
 
     /// Keeps only what `other` has too, so that this stands for both and flatters neither.
     pub(crate) fn narrow_to(&mut self, other: &Self) {
         let common = |ours: Pieces, theirs: Pieces| ours - (ours - theirs);
         for (server, pieces) in &mut self.held {
-            let theirs = other.held.iter().filter(|(it, _)| it == server).map(|(_, pieces)| *pieces);
+            let theirs = other
+                .held
+                .iter()
+                .filter(|(it, _)| it == server)
+                .map(|(_, pieces)| *pieces);
             *pieces = common(*pieces, theirs.collect());
         }
         self.lost = common(self.lost, other.lost);
@@ -123,8 +134,15 @@ mod tests {
 
     #[test]
     fn three_pieces_in_one_site_survive_any_two_disks_but_not_that_site() {
-        let held = (1..).map(ServerId).zip(Pieces::ALL.iter().map(|piece| [piece].into_iter().collect()));
-        let spread = Spread { held: held.collect(), lost: Pieces::NONE };
+        let held = (1..).map(ServerId).zip(
+            Pieces::ALL
+                .iter()
+                .map(|piece| [piece].into_iter().collect()),
+        );
+        let spread = Spread {
+            held: held.collect(),
+            lost: Pieces::NONE,
+        };
 
         assert_eq!(spread.spare_disks(|_| true), Some(2));
         assert!(spread.survives_any_site(|server| server.0 % 3));

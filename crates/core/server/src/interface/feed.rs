@@ -38,12 +38,20 @@ pub(crate) struct PartlyRead {
 impl Cursor {
     /// At the first report at position `from` or later. From 0 means from the oldest that is kept.
     pub fn new(shard: ShardId, from: GroupTime) -> Self {
-        Self { shard, from, partly_read: None, since: None }
+        Self {
+            shard,
+            from,
+            partly_read: None,
+            since: None,
+        }
     }
 
     /// At the first report dated `date` or later. Date 0 means the oldest that is kept.
     pub fn since(shard: ShardId, date: WallTime) -> Self {
-        Self { since: Some(date).filter(|date| date.0 > 0), ..Self::new(shard, GroupTime(0)) }
+        Self {
+            since: Some(date).filter(|date| date.0 > 0),
+            ..Self::new(shard, GroupTime(0))
+        }
     }
 }
 
@@ -53,8 +61,13 @@ impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{CURSOR_VERSION}-{}-{}", self.shard, self.from.0)?;
         match self.partly_read {
-            Some(PartlyRead { until, last: (session, seq) }) => write!(f, "-{}-{session}-{seq}", until.0),
-            None => self.since.map_or(Ok(()), |date| write!(f, "-since-{}", date.0)),
+            Some(PartlyRead {
+                until,
+                last: (session, seq),
+            }) => write!(f, "-{}-{session}-{seq}", until.0),
+            None => self
+                .since
+                .map_or(Ok(()), |date| write!(f, "-since-{}", date.0)),
         }
     }
 }
@@ -73,7 +86,9 @@ impl FromStr for Cursor {
             text.parse().map_err(|_| BadCursor)
         }
         let fields: Vec<_> = text.split('-').collect();
-        let [CURSOR_VERSION, shard, from, ref rest @ ..] = fields[..] else { return Err(BadCursor) };
+        let [CURSOR_VERSION, shard, from, ref rest @ ..] = fields[..] else {
+            return Err(BadCursor);
+        };
         let mut cursor = Self::new(ShardId(field(shard)?), GroupTime(field(from)?));
         match *rest {
             [] => {}
@@ -124,9 +139,20 @@ impl Batch {
     pub fn iter(&self) -> impl Iterator<Item = BatchedReport<'_>> {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {
-            let (session, seq) = (SessionId(rest.try_get_u64_le().ok()?), rest.try_get_u64_le().ok()?);
-            let (received, length) = (WallTime(rest.try_get_u64_le().ok()?), rest.try_get_u16_le().ok()?);
-            Some(BatchedReport { session, seq, received, payload: rest.split_off(..usize::from(length))? })
+            let (session, seq) = (
+                SessionId(rest.try_get_u64_le().ok()?),
+                rest.try_get_u64_le().ok()?,
+            );
+            let (received, length) = (
+                WallTime(rest.try_get_u64_le().ok()?),
+                rest.try_get_u16_le().ok()?,
+            );
+            Some(BatchedReport {
+                session,
+                seq,
+                received,
+                payload: rest.split_off(..usize::from(length))?,
+            })
         })
     }
 }
@@ -144,16 +170,35 @@ mod tests {
 
     #[test]
     fn a_saved_cursor_keeps_its_meaning_and_anything_else_is_refused() {
-        let partly_read = Some(PartlyRead { until: GroupTime(90), last: (SessionId(0xabc), 7) });
+        let partly_read = Some(PartlyRead {
+            until: GroupTime(90),
+            last: (SessionId(0xabc), 7),
+        });
         let whole = Cursor::new(ShardId(3), GroupTime(50));
         for (text, cursor) in [
             ("v1-3-50", whole),
             ("v1-3-0-since-70", Cursor::since(ShardId(3), WallTime(70))),
-            ("v1-3-50-90-0000000000000abc-7", Cursor { partly_read, ..whole }),
+            (
+                "v1-3-50-90-0000000000000abc-7",
+                Cursor {
+                    partly_read,
+                    ..whole
+                },
+            ),
         ] {
-            assert_eq!((text.parse().ok(), cursor.to_string()), (Some(cursor), text.into()));
+            assert_eq!(
+                (text.parse().ok(), cursor.to_string()),
+                (Some(cursor), text.into())
+            );
         }
-        for text in ["", "v2-3-50", "v1-3", "v1-70000-50", "v1-3-50-90", "v1-3-50-90-xyz-7"] {
+        for text in [
+            "",
+            "v2-3-50",
+            "v1-3",
+            "v1-70000-50",
+            "v1-3-50-90",
+            "v1-3-50-90-xyz-7",
+        ] {
             assert!(text.parse::<Cursor>().is_err(), "{text:?}");
         }
     }

@@ -22,8 +22,8 @@ pub struct Histogram {
 impl Histogram {
     /// From a fast disk's sync to a long stall. The goal for acks, 250 ms, is one of them, so its alert is exact.
     const BOUNDS_US: [u64; 13] = [
-        500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 150_000, 250_000, 500_000, 1_000_000,
-        2_500_000,
+        500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 150_000, 250_000, 500_000,
+        1_000_000, 2_500_000,
     ];
 
     pub(crate) fn record(&mut self, took: Duration) {
@@ -34,10 +34,13 @@ impl Histogram {
 
     /// Each bound, with how many took no longer than it.
     pub fn cumulative(&self) -> impl Iterator<Item = (Duration, u64)> {
-        Self::BOUNDS_US.into_iter().zip(self.counts).scan(0, |so_far, (bound, count)| {
-            *so_far += count;
-            Some((Duration::from_micros(bound), *so_far))
-        })
+        Self::BOUNDS_US
+            .into_iter()
+            .zip(self.counts)
+            .scan(0, |so_far, (bound, count)| {
+                *so_far += count;
+                Some((Duration::from_micros(bound), *so_far))
+            })
     }
 
     pub fn count(&self) -> u64 {
@@ -56,9 +59,17 @@ mod tests {
     #[test]
     fn a_bucket_includes_its_bound_and_all_below() {
         let (mut histogram, ms) = (Histogram::default(), Duration::from_millis);
-        [0, 250, 251, 60_000].into_iter().for_each(|took| histogram.record(ms(took)));
+        [0, 250, 251, 60_000]
+            .into_iter()
+            .for_each(|took| histogram.record(ms(took)));
 
-        let within = |bound| histogram.cumulative().find(|(it, _)| *it == ms(bound)).unwrap().1;
+        let within = |bound| {
+            histogram
+                .cumulative()
+                .find(|(it, _)| *it == ms(bound))
+                .unwrap()
+                .1
+        };
         assert_eq!([1, 150, 250, 500, 2500].map(within), [1, 1, 2, 3, 3]);
         assert_eq!((histogram.count(), histogram.sum()), (4, ms(60_501)));
     }

@@ -57,9 +57,9 @@ impl Replies {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (ReturnPath, &[u8])> {
-        self.ends
-            .iter()
-            .scan(0, |start, &(to, end)| Some((to, &self.bytes[std::mem::replace(start, end)..end])))
+        self.ends.iter().scan(0, |start, &(to, end)| {
+            Some((to, &self.bytes[std::mem::replace(start, end)..end]))
+        })
     }
 
     pub fn clear(&mut self) {

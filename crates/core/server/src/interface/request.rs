@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
+use directory::{
+    CredentialList, Layout, LayoutError, LogId, Member, Recovery, ServerId, Signed, Site,
+    Statements, WriteOffs,
+};
 use keys::SeriesSecret;
 use keys::{GroupTime, WallTime};
-use directory::{
-    CredentialList, Layout, LayoutError, LogId, Member, Recovery, ServerId, Signed, Site, Statements,
-    WriteOffs,
-};
 use replication::Incarnation;
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
@@ -196,7 +196,9 @@ pub struct Refused {
 pub enum Refusal {
     #[error("{0} did not answer in time; try again, and see `wrenfield status` if this lasts")]
     Unavailable(LogId),
-    #[error("session {0} names a shard that this group does not have; was it enrolled in another group?")]
+    #[error(
+        "session {0} names a shard that this group does not have; was it enrolled in another group?"
+    )]
     NoSuchShard(SessionId),
     #[error("no vehicle with session {0} has connected or been registered; check the id")]
     UnknownSession(SessionId),
@@ -209,14 +211,22 @@ pub enum Refusal {
          start again from then, or with no cursor",
         history_starts.0
     )]
-    Expired { shard: ShardId, history_starts: WallTime },
+    Expired {
+        shard: ShardId,
+        history_starts: WallTime,
+    },
     /// `resume` is where the feed goes on after that history.
     #[error(
         "this needs history that was written off ({gap}); query later reports with --from or --last, \
          or read the feed with --skip-lost"
     )]
-    Lost { gap: Gap, resume: Option<Box<Cursor>> },
-    #[error("this group never gave out that cursor; use one from its own feed, exactly as it was given")]
+    Lost {
+        gap: Gap,
+        resume: Option<Box<Cursor>>,
+    },
+    #[error(
+        "this group never gave out that cursor; use one from its own feed, exactly as it was given"
+    )]
     ForeignCursor,
     #[error("this period has had too many forced rekeys; wait for the next scheduled one")]
     TooManyRekeys,
@@ -226,14 +236,18 @@ pub enum Refusal {
     WrongHandshakeKey { after: u16 },
     #[error("this group has run before, and a group is bootstrapped only once")]
     HasRun,
-    #[error("this server has restarted since the bootstrap began, so it can join logs but not found them")]
+    #[error(
+        "this server has restarted since the bootstrap began, so it can join logs but not found them"
+    )]
     NotAFounder,
     #[error("that would make the directory invalid: {0}")]
     Invalid(#[from] directory::Invalid),
     #[error("this server has yet to learn who has been revoked; try again, or ask another")]
     NotCurrent,
     /// Worth retrying too, though not at once.
-    #[error("those reports are in the archive, which cannot be read just now; `wrenfield status` says why")]
+    #[error(
+        "those reports are in the archive, which cannot be read just now; `wrenfield status` says why"
+    )]
     ArchiveUnavailable,
     #[error(
         "those reports are in the archive, where {object} is missing or damaged; put it back from a backup"
@@ -254,16 +268,23 @@ pub enum Refusal {
 impl Request {
     /// Whether it only reads reports or sessions. Those are what is refused in an overload.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Reports { .. } | Self::Summary { .. } | Self::Find { .. } | Self::Feed { .. })
+        matches!(
+            self,
+            Self::Reports { .. } | Self::Summary { .. } | Self::Find { .. } | Self::Feed { .. }
+        )
     }
 }
 
 impl Refusal {
     /// The wait is several times what work may wait in a queue that stands, so a retry meets other work.
-    pub const OVERLOADED: Self = Self::Overloaded { retry_after_ms: 250 };
+    pub const OVERLOADED: Self = Self::Overloaded {
+        retry_after_ms: 250,
+    };
 
     pub fn retry_after(&self) -> Option<Duration> {
-        let Self::Overloaded { retry_after_ms } = self else { return None };
+        let Self::Overloaded { retry_after_ms } = self else {
+            return None;
+        };
         Some(Duration::from_millis((*retry_after_ms).into()))
     }
 
@@ -271,7 +292,10 @@ impl Refusal {
     pub fn is_transient(&self) -> bool {
         matches!(
             self,
-            Self::Unavailable(_) | Self::NotCurrent | Self::ArchiveUnavailable | Self::Overloaded { .. }
+            Self::Unavailable(_)
+                | Self::NotCurrent
+                | Self::ArchiveUnavailable
+                | Self::Overloaded { .. }
         )
     }
 }

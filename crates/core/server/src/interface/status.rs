@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use keys::{ClockOffset, GroupTime, WallTime};
 use directory::{DiskUsage, Layout, LogId, ServerId};
+use keys::{ClockOffset, GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, SessionId, ShardId};
 
@@ -157,7 +157,12 @@ pub struct Gap {
 
 impl std::fmt::Display for Gap {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { first_session, last_session, from, until } = self;
+        let Self {
+            first_session,
+            last_session,
+            from,
+            until,
+        } = self;
         write!(
             f,
             "sessions {first_session} to {last_session}, from {} until {} ms since 1970",
@@ -176,13 +181,25 @@ impl LogStatus {
 
     /// Those of the awaited voters that answer their leader, and have only to catch up.
     pub fn awaited_but_live(&self) -> impl Iterator<Item = ServerId> {
-        let live = self.replica.followers.iter().filter(|it| it.live).map(|it| it.server);
-        live.chain([self.seen_by]).filter(|server| self.replica.waiting_for.contains(server))
+        let live = self
+            .replica
+            .followers
+            .iter()
+            .filter(|it| it.live)
+            .map(|it| it.server);
+        live.chain([self.seen_by])
+            .filter(|server| self.replica.waiting_for.contains(server))
     }
 
     /// The voters that are down, behind, or not yet trusted since a restart. Only a leader knows of any.
     pub fn lagging(&self) -> impl Iterator<Item = ServerId> {
-        let behind = self.replica.followers.iter().filter(|it| !(it.live && it.trusted && it.caught_up));
-        behind.map(|it| it.server).filter(|server| self.replica.voters.contains(server))
+        let behind = self
+            .replica
+            .followers
+            .iter()
+            .filter(|it| !(it.live && it.trusted && it.caught_up));
+        behind
+            .map(|it| it.server)
+            .filter(|server| self.replica.voters.contains(server))
     }
 }

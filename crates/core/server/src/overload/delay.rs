@@ -14,7 +14,11 @@ pub struct QueueDelay {
 impl QueueDelay {
     /// `interval` is the longest burst that is to be absorbed.
     pub const fn new(target: Duration, interval: Duration) -> Self {
-        Self { target, interval, late: None }
+        Self {
+            target,
+            interval,
+            late: None,
+        }
     }
 
     /// Takes note of how long some work has waited. An empty queue is a wait of zero.
@@ -25,7 +29,8 @@ impl QueueDelay {
 
     /// It lapses by itself if nothing is observed, as when all work is being refused.
     pub fn is_standing(&self, now: Duration) -> bool {
-        self.run(now).is_some_and(|(since, last)| last >= since + self.interval)
+        self.run(now)
+            .is_some_and(|(since, last)| last >= since + self.interval)
     }
 
     fn run(&self, now: Duration) -> Option<(Duration, Duration)> {

@@ -15,7 +15,12 @@ pub struct Queue<T> {
 
 impl<T> Queue<T> {
     pub const fn new(target: Duration, interval: Duration) -> Self {
-        Self { target, interval, waiting: VecDeque::new(), last_empty: Duration::ZERO }
+        Self {
+            target,
+            interval,
+            waiting: VecDeque::new(),
+            last_empty: Duration::ZERO,
+        }
     }
 
     pub fn push(&mut self, work: T, now: Duration) {
@@ -28,8 +33,14 @@ impl<T> Queue<T> {
     /// Takes out work that has waited too long, to be refused. Calling it until there is none, before each
     /// [`pop`](Self::pop) and after each [`push`](Self::push), bounds the queue to an interval's arrivals.
     pub fn shed(&mut self, now: Duration) -> Option<T> {
-        let limit = if now >= self.last_empty + self.interval { self.target } else { self.interval };
-        self.waiting.pop_front_if(|(came, _)| now >= *came + limit).map(|(_, work)| work)
+        let limit = if now >= self.last_empty + self.interval {
+            self.target
+        } else {
+            self.interval
+        };
+        self.waiting
+            .pop_front_if(|(came, _)| now >= *came + limit)
+            .map(|(_, work)| work)
     }
 
     pub fn pop(&mut self) -> Option<T> {

@@ -34,7 +34,11 @@ impl Class {
     /// A vehicle with a backlog fills its packets. One that was merely refused or late has picked up a few more
     /// reports, and must not lose its place for that.
     pub fn of(reports: usize, bytes: usize) -> Self {
-        if reports > 2 && bytes > MAX_DATAGRAM_BYTES / 2 { Self::Backlog } else { Self::Fresh }
+        if reports > 2 && bytes > MAX_DATAGRAM_BYTES / 2 {
+            Self::Backlog
+        } else {
+            Self::Fresh
+        }
     }
 }
 
@@ -54,11 +58,22 @@ struct Lane {
 
 impl Default for Shedder {
     fn default() -> Self {
-        let lanes = [(FRESH_TARGET, FRESH_BURST), (BACKLOG_TARGET, BACKLOG_BURST)].map(|(target, burst)| {
-            let (overloaded_until, credit, waitlist) = Default::default();
-            Lane { target, delay: QueueDelay::new(target, burst), overloaded_until, credit, waitlist }
-        });
-        Self { waited: Duration::ZERO, lanes }
+        let lanes = [(FRESH_TARGET, FRESH_BURST), (BACKLOG_TARGET, BACKLOG_BURST)].map(
+            |(target, burst)| {
+                let (overloaded_until, credit, waitlist) = Default::default();
+                Lane {
+                    target,
+                    delay: QueueDelay::new(target, burst),
+                    overloaded_until,
+                    credit,
+                    waitlist,
+                }
+            },
+        );
+        Self {
+            waited: Duration::ZERO,
+            lanes,
+        }
     }
 }
 
@@ -76,7 +91,9 @@ impl Shedder {
     /// Takes the packet, or says how long its vehicle should wait.
     pub fn admit(&mut self, class: Class, reports: usize, now: Duration) -> Result<(), Duration> {
         if self.is_behind(now) {
-            self.lanes.iter_mut().for_each(|lane| lane.credit = MAX_CREDIT.min(lane.credit + 1));
+            self.lanes
+                .iter_mut()
+                .for_each(|lane| lane.credit = MAX_CREDIT.min(lane.credit + 1));
         }
         let (is_shedding, lane) = (self.sheds(class, now), &mut self.lanes[class as usize]);
         if is_shedding {
@@ -101,7 +118,11 @@ impl Shedder {
 
     /// For how long some vehicle that it refused has always been waiting.
     pub fn has_shed_for(&self, now: Duration) -> Duration {
-        self.lanes.iter().map(|lane| lane.waitlist.has_stood_for(now)).max().unwrap_or_default()
+        self.lanes
+            .iter()
+            .map(|lane| lane.waitlist.has_stood_for(now))
+            .max()
+            .unwrap_or_default()
     }
 }
 
@@ -115,7 +136,8 @@ mod tests {
         let at = |turn| Duration::from_millis(10 * turn);
         (1..=turns).for_each(|turn| shedder.observe(Duration::from_millis(waited_ms), at(turn)));
         for (class, reports) in [(Class::Fresh, 3), (Class::Backlog, 9)].repeat(1000) {
-            admitted[class as usize] += usize::from(shedder.admit(class, reports, at(turns)).is_ok());
+            admitted[class as usize] +=
+                usize::from(shedder.admit(class, reports, at(turns)).is_ok());
         }
         admitted
     }

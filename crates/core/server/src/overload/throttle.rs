@@ -30,7 +30,8 @@ impl Throttle {
                 (self.accepted / divisor, self.refused / divisor, now);
         }
         let offered = self.accepted + self.refused;
-        self.owed += (offered - SENT_PER_ACCEPTED * self.accepted - ALLOWANCE).max(0.0) / (offered + 1.0);
+        self.owed +=
+            (offered - SENT_PER_ACCEPTED * self.accepted - ALLOWANCE).max(0.0) / (offered + 1.0);
         if self.owed < 1.0 {
             return true;
         }
@@ -62,10 +63,17 @@ mod tests {
                 if throttle.admits(Duration::from_millis(ms)) {
                     sent_each_s[ms as usize / 1000] += 1;
                     room -= 1;
-                    if room >= 0 { throttle.on_accepted() } else { throttle.on_refused() }
+                    if room >= 0 {
+                        throttle.on_accepted()
+                    } else {
+                        throttle.on_refused()
+                    }
                 }
             }
         }
-        assert!((1400..1600).contains(&sent_each_s[4]) && sent_each_s[9] == 10_000, "{sent_each_s:?}");
+        assert!(
+            (1400..1600).contains(&sent_each_s[4]) && sent_each_s[9] == 10_000,
+            "{sent_each_s:?}"
+        );
     }
 }

@@ -34,14 +34,18 @@ impl Waitlist {
         self.measure(now);
         let spacing = MEASURE_OVER / self.admitted.0.max(self.admitted.1).max(MIN_ADMITTED);
         let (since, end) = self.standing(now).unwrap_or((now, now));
-        let wait = (end + spacing).saturating_sub(now).clamp(MIN_WAIT, MAX_WAIT);
+        let wait = (end + spacing)
+            .saturating_sub(now)
+            .clamp(MIN_WAIT, MAX_WAIT);
         self.queue = Some((since, now + wait));
         wait
     }
 
     /// For how long there has always been somebody waiting.
     pub fn has_stood_for(&self, now: Duration) -> Duration {
-        self.standing(now).map_or(Duration::ZERO, |(since, end)| end.min(now).saturating_sub(since))
+        self.standing(now).map_or(Duration::ZERO, |(since, end)| {
+            end.min(now).saturating_sub(since)
+        })
     }
 
     fn standing(&self, now: Duration) -> Option<(Duration, Duration)> {
@@ -50,7 +54,11 @@ impl Waitlist {
 
     fn measure(&mut self, now: Duration) {
         if now >= self.measure_at {
-            let last = if now < self.measure_at + MEASURE_OVER { self.admitted.1 } else { 0 };
+            let last = if now < self.measure_at + MEASURE_OVER {
+                self.admitted.1
+            } else {
+                0
+            };
             (self.admitted, self.measure_at) = ((last, 0), now + MEASURE_OVER);
         }
     }
@@ -66,8 +74,14 @@ mod tests {
         (0..5_000).for_each(|_| waitlist.on_admitted(now));
 
         let waits = Vec::from_iter((0..50_000).map(|_| waitlist.join(now)));
-        assert_eq!([waits[0], waits[10_000], waits[49_999]], [MIN_WAIT, MIN_WAIT + now, MAX_WAIT]);
+        assert_eq!(
+            [waits[0], waits[10_000], waits[49_999]],
+            [MIN_WAIT, MIN_WAIT + now, MAX_WAIT]
+        );
         assert_eq!(waitlist.has_stood_for(3 * now), 2 * now);
-        assert_eq!((waitlist.has_stood_for(10 * now), waitlist.join(10 * now)), (Duration::ZERO, MIN_WAIT));
+        assert_eq!(
+            (waitlist.has_stood_for(10 * now), waitlist.join(10 * now)),
+            (Duration::ZERO, MIN_WAIT)
+        );
     }
 }

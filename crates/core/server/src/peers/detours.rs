@@ -29,7 +29,9 @@ pub(crate) struct Detoured {
 impl Detoured {
     /// A holder can already say what it likes about its own logs. This lets it say nothing about any other.
     pub fn stays_within(&self, placement: &Placement, sender: ServerId) -> bool {
-        [self.from, self.to, sender].iter().all(|id| placement.holders.contains(id))
+        [self.from, self.to, sender]
+            .iter()
+            .all(|id| placement.holders.contains(id))
     }
 }
 
@@ -41,7 +43,11 @@ pub(crate) struct Detours {
 
 impl Detours {
     pub fn new(now: Duration) -> Self {
-        Self { started: now, heard_directly: BTreeMap::new(), heard_by_detour: BTreeMap::new() }
+        Self {
+            started: now,
+            heard_directly: BTreeMap::new(),
+            heard_by_detour: BTreeMap::new(),
+        }
     }
 
     pub fn on_frame(&mut self, from: ServerId, now: Duration) {
@@ -54,15 +60,27 @@ impl Detours {
 
     /// The holder through which to reach `to`, if the direct link seems broken. They take turns by the
     /// second, since some may be unable to reach it either.
-    pub fn way_round(&self, to: ServerId, placement: &Placement, now: Duration) -> Option<ServerId> {
+    pub fn way_round(
+        &self,
+        to: ServerId,
+        placement: &Placement,
+        now: Duration,
+    ) -> Option<ServerId> {
         let works = |peer: &ServerId| {
-            self.heard_directly.get(peer).is_some_and(|&at| now < at + SILENCE)
-                && self.heard_by_detour.get(peer).is_none_or(|&at| now >= at + RETURN_ROUTE_LASTS)
+            self.heard_directly
+                .get(peer)
+                .is_some_and(|&at| now < at + SILENCE)
+                && self
+                    .heard_by_detour
+                    .get(peer)
+                    .is_none_or(|&at| now >= at + RETURN_ROUTE_LASTS)
         };
         if now < self.started + SILENCE || works(&to) || !placement.holders.contains(&to) {
             return None;
         }
         let others = Vec::from_iter(placement.holders.iter().copied().filter(works));
-        others.get(now.as_secs() as usize % others.len().max(1)).copied()
+        others
+            .get(now.as_secs() as usize % others.len().max(1))
+            .copied()
     }
 }

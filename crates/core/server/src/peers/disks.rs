@@ -38,26 +38,42 @@ impl DiskLevels {
         }
         let status = status();
         // The leader is in none of its own lists.
-        let followers = status.followers.iter().filter(|it| it.live).map(|it| (it.server, it.trusted));
+        let followers = status
+            .followers
+            .iter()
+            .filter(|it| it.live)
+            .map(|it| (it.server, it.trusted));
         let live = followers.chain(status.leader.map(|leader| (leader, status.trusted)));
         let has_quorum = |worst: DiskLevel, must_be_trusted: bool| {
             let counts = |&(server, trusted): &(ServerId, bool)| {
                 self.of(server) <= worst && (trusted || !must_be_trusted)
             };
             let count_in = |voters: &[ServerId]| {
-                live.clone().filter(counts).filter(|(server, _)| voters.contains(server)).count()
+                live.clone()
+                    .filter(counts)
+                    .filter(|(server, _)| voters.contains(server))
+                    .count()
             };
             // While the membership changes, a commit needs a quorum of the old voters too.
             [&status.voters, &status.outgoing]
                 .into_iter()
                 .all(|voters| voters.is_empty() || count_in(voters) >= QUORUM)
         };
-        let members = status.followers.iter().map(|it| it.server).chain(status.leader);
+        let members = status
+            .followers
+            .iter()
+            .map(|it| it.server)
+            .chain(status.leader);
         let full = members.filter(|server| self.of(*server) == DiskLevel::Full);
         Shortage {
-            refuses_reports: !has_quorum(DiskLevel::Ample, false) && has_quorum(DiskLevel::Full, false),
+            refuses_reports: !has_quorum(DiskLevel::Ample, false)
+                && has_quorum(DiskLevel::Full, false),
             // Without three trusted voters, a commit needs all five.
-            left_behind: if has_quorum(DiskLevel::Low, true) { full.collect() } else { Vec::new() },
+            left_behind: if has_quorum(DiskLevel::Low, true) {
+                full.collect()
+            } else {
+                Vec::new()
+            },
         }
     }
 }

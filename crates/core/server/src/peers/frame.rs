@@ -38,8 +38,11 @@ impl Frame {
         if frame.try_get_u8().ok()? != VERSION {
             return None;
         }
-        let mut decoded =
-            Self { header: encoding::take(&mut frame)?, raft: Vec::new(), messages: Vec::new() };
+        let mut decoded = Self {
+            header: encoding::take(&mut frame)?,
+            raft: Vec::new(),
+            messages: Vec::new(),
+        };
         while let Ok(kind) = frame.try_get_u8() {
             let length = frame.try_get_u32_le().ok()? as usize;
             let mut body = (length <= frame.len()).then(|| frame.split_to(length))?;
@@ -50,7 +53,9 @@ impl Frame {
                     if length < frame_bytes / 2 {
                         body = Bytes::copy_from_slice(&body);
                     }
-                    decoded.raft.push((log, replication::Message::decode(body).ok()?));
+                    decoded
+                        .raft
+                        .push((log, replication::Message::decode(body).ok()?));
                 }
                 MESSAGE => decoded.messages.push(encoding::take(&mut body)?),
                 _ => return None,

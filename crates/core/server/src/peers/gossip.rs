@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use keys::{SeriesSecret, WrappedSecret};
 use directory::{Directory, Invalid, ServerId};
+use keys::{SeriesSecret, WrappedSecret};
 use wire::{Secret, SignedHandshakeKey};
 
 use super::{Header, Message};
@@ -60,7 +60,9 @@ impl Gossip {
     }
 
     pub fn secret_of(&self, key: &SignedHandshakeKey) -> Option<&SeriesSecret> {
-        self.secrets.iter().find(|secret| secret.handshake_key() == key)
+        self.secrets
+            .iter()
+            .find(|secret| secret.handshake_key() == key)
     }
 
     pub fn wrapped_secrets(&self, key: &Secret) -> Vec<WrappedSecret> {
@@ -79,8 +81,8 @@ impl Gossip {
     /// `header` came with an answer to this process. No other frame shows what its sender knows *now*: it
     /// may have been queued for our last process, before a revocation.
     pub fn compare_with(&mut self, peer: ServerId, header: &Header) {
-        let matches =
-            !self.differs_from(header) && (header.directory_version > 0 || self.directory.version == 0);
+        let matches = !self.differs_from(header)
+            && (header.directory_version > 0 || self.directory.version == 0);
         if matches && self.matched.len() < PEERS_TO_MATCH {
             self.matched.insert(peer);
         }
@@ -96,11 +98,15 @@ impl Gossip {
     }
 
     pub fn confirm(&mut self, version: u64) {
-        self.confirmed_version = Some(self.confirmed_version.map_or(version, |first| first.min(version)));
+        self.confirmed_version = Some(
+            self.confirmed_version
+                .map_or(version, |first| first.min(version)),
+        );
     }
 
     fn is_confirmed(&self) -> bool {
-        self.confirmed_version.is_some_and(|version| version <= self.directory.version)
+        self.confirmed_version
+            .is_some_and(|version| version <= self.directory.version)
     }
 
     /// Whether it knows enough of who has been revoked to take commands. Its own disk or a peer's word is
@@ -121,7 +127,8 @@ impl Gossip {
             self.given = (0, now + ASK_EVERY);
         }
         self.given.0 += 1;
-        (self.given.0 <= MAX_GIVEN).then(|| Message::Directory(self.directory.clone(), self.secrets.clone()))
+        (self.given.0 <= MAX_GIVEN)
+            .then(|| Message::Directory(self.directory.clone(), self.secrets.clone()))
     }
 
     /// Takes a peer's copy.
@@ -186,5 +193,7 @@ fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
         held,
         directory.layout.control.settled_at,
     ));
-    bytes.iter().fold(0x811c_9dc5, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+    bytes.iter().fold(0x811c_9dc5, |hash, &byte| {
+        (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)
+    })
 }

@@ -54,9 +54,15 @@ impl Route {
         self.waiting_since = Some(now);
         self.given_up = (self.given_up + 1) % (placement.holders.len() / 2 + 1);
         // The target comes first because it is in order of distance.
-        let leaving = placement.holders.iter().filter(|id| !placement.target.contains(id));
+        let leaving = placement
+            .holders
+            .iter()
+            .filter(|id| !placement.target.contains(id));
         let in_turn = placement.target.iter().chain(leaving).cycle();
-        *in_turn.skip_while(|id| **id != from).nth(1).expect("the cycle is endless")
+        *in_turn
+            .skip_while(|id| **id != from)
+            .nth(1)
+            .expect("the cycle is endless")
     }
 
     /// Returns whether earlier asks may have gone to someone who will never answer them.
@@ -82,9 +88,16 @@ impl Leaders {
         neighbour: impl FnOnce() -> Option<ServerId>,
     ) -> ServerId {
         let route = self.0.entry(log).or_default();
-        let mut to = route.to.filter(|to| placement.holders.contains(to)).unwrap_or(placement.target[0]);
+        let mut to = route
+            .to
+            .filter(|to| placement.holders.contains(to))
+            .unwrap_or(placement.target[0]);
         let is_silent = now >= *route.waiting_since.get_or_insert(now) + ASK_TIMEOUT;
-        if route.neighbour.take_if(|(_, since)| is_silent || now >= *since + LONG_DETOUR).is_some() {
+        if route
+            .neighbour
+            .take_if(|(_, since)| is_silent || now >= *since + LONG_DETOUR)
+            .is_some()
+        {
             route.waiting_since = Some(now);
         } else if is_silent {
             to = route.move_on(to, placement, now);
@@ -97,40 +110,69 @@ impl Leaders {
     }
 
     /// `leader` has answered, directly or `through` another server. Returns whether to resend.
-    pub fn answered(&mut self, log: LogId, leader: ServerId, through: ServerId, now: Duration) -> bool {
+    pub fn answered(
+        &mut self,
+        log: LogId,
+        leader: ServerId,
+        through: ServerId,
+        now: Duration,
+    ) -> bool {
         let route = self.0.entry(log).or_default();
         route.answered_at = Some(now);
-        if route.deposed.is_some_and(|(deposed, at)| deposed == leader && now < at + STALE_MESSAGES_LAST) {
+        if route
+            .deposed
+            .is_some_and(|(deposed, at)| deposed == leader && now < at + STALE_MESSAGES_LAST)
+        {
             return false;
         }
-        let unreachable =
-            route.avoided.is_some_and(|(avoided, since)| avoided == leader && now < since + DETOUR);
+        let unreachable = route
+            .avoided
+            .is_some_and(|(avoided, since)| avoided == leader && now < since + DETOUR);
         route.to = Some(if unreachable { through } else { leader });
-        route.neighbour.take_if(|(neighbour, _)| *neighbour != through);
+        route
+            .neighbour
+            .take_if(|(neighbour, _)| *neighbour != through);
         route.follow(leader, now)
     }
 
     /// A replica says that `leader` leads in `term`. Returns whether to resend.
     pub fn hinted(&mut self, log: LogId, leader: ServerId, term: u64, now: Duration) -> bool {
         let route = self.0.entry(log).or_default();
-        if route.hinted.is_some_and(|(later, at)| term < later && now < at + STALE_MESSAGES_LAST) {
+        if route
+            .hinted
+            .is_some_and(|(later, at)| term < later && now < at + STALE_MESSAGES_LAST)
+        {
             return false;
         }
-        let is_new_term = route.hinted.replace((term, now)).is_none_or(|(known, _)| known != term);
+        let is_new_term = route
+            .hinted
+            .replace((term, now))
+            .is_none_or(|(known, _)| known != term);
         (route.to, route.avoided, route.neighbour) = (Some(leader), None, None);
         route.follow(leader, now) || is_new_term
     }
 
     /// A replica knew of no leader that could take an ask. Returns whether there may yet be one soon.
     pub fn refused(&mut self, log: LogId, now: Duration) -> bool {
-        now < *self.0.entry(log).or_default().refused_since.get_or_insert(now) + FAILOVER_TIMEOUT
+        now < *self
+            .0
+            .entry(log)
+            .or_default()
+            .refused_since
+            .get_or_insert(now)
+            + FAILOVER_TIMEOUT
     }
 
     /// Moves every route off `peer`, whose connection has closed. Returns the logs to resend to.
     pub fn disconnected(&mut self, peer: ServerId, layout: &Layout, now: Duration) -> Vec<LogId> {
-        let affected = self.0.iter_mut().filter(|(_, route)| route.to == Some(peer));
+        let affected = self
+            .0
+            .iter_mut()
+            .filter(|(_, route)| route.to == Some(peer));
         let move_on = |(&log, route): (&LogId, &mut Route)| {
-            let placement = layout.placement(log).filter(|placement| placement.holders.contains(&peer))?;
+            let placement = layout
+                .placement(log)
+                .filter(|placement| placement.holders.contains(&peer))?;
             route.to = Some(route.move_on(peer, placement, now));
             Some(log)
         };
@@ -138,6 +180,9 @@ impl Leaders {
     }
 
     pub fn answered_within(&self, log: LogId, span: Duration, now: Duration) -> bool {
-        self.0.get(&log).and_then(|route| route.answered_at).is_some_and(|at| now < at + span)
+        self.0
+            .get(&log)
+            .and_then(|route| route.answered_at)
+            .is_some_and(|at| now < at + span)
     }
 }

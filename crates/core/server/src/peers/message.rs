@@ -7,8 +7,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use keys::SeriesSecret;
 use directory::{CredentialList, Directory, LogId, LogPosition, Member, ServerId, Site};
+use keys::SeriesSecret;
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
@@ -107,8 +107,14 @@ pub(crate) struct Tell {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Told {
-    Verdicts { offer: Offer, verdicts: Vec<(u64, Verdict)> },
-    Reply { id: u64, reply: Reply },
+    Verdicts {
+        offer: Offer,
+        verdicts: Vec<(u64, Verdict)>,
+    },
+    Reply {
+        id: u64,
+        reply: Reply,
+    },
 }
 
 /// Any call may arrive twice, or not at all.
@@ -179,13 +185,19 @@ pub(crate) enum Call {
 /// An operator's change to the directory.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Change {
-    Add { id: ServerId, member: Member, site: Option<Site> },
+    Add {
+        id: ServerId,
+        member: Member,
+        site: Option<Site>,
+    },
     Drain(ServerId),
     Remove(ServerId),
     WriteOff(BTreeSet<ServerId>),
     FreshRekey,
     Credentials(CredentialList),
-    Retain { age_s: Option<u64> },
+    Retain {
+        age_s: Option<u64>,
+    },
     Quota(directory::Quota),
     Archive(Option<directory::Archive>),
     Redundancy(directory::Redundancy),
@@ -219,7 +231,10 @@ pub(crate) enum Reply {
 impl Told {
     /// The receiver holds on to these packets or, if this lasts, asks their vehicles to try again.
     pub fn no_leader(ids: impl Iterator<Item = u64>) -> Self {
-        Self::Verdicts { offer: Offer::default(), verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect() }
+        Self::Verdicts {
+            offer: Offer::default(),
+            verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect(),
+        }
     }
 
     /// How many questions it answers.

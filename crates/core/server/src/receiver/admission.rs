@@ -84,15 +84,19 @@ impl Admission {
         if self.used.len() == MAX_CROWDED_NETWORKS && !self.used.contains_key(&network) {
             return false;
         }
-        let used =
-            &mut self.used.entry(network).or_insert_with(|| vec![0; 1 << 16].into())[usize::from(within)];
+        let used = &mut self
+            .used
+            .entry(network)
+            .or_insert_with(|| vec![0; 1 << 16].into())[usize::from(within)];
         (*used < ALLOWANCE).then(|| *used += 1).is_some()
     }
 
     /// A place may outlive the server that gave it out, if that was started afresh meanwhile.
     pub fn release(&mut self, Place(sender): Place, was_junk: bool) {
         self.out = self.out.saturating_sub(1);
-        let Some(Sender { network, within }) = sender else { return };
+        let Some(Sender { network, within }) = sender else {
+            return;
+        };
         if let Entry::Occupied(mut held) = self.by_network.entry(network) {
             *held.get_mut() -= 1;
             if *held.get() == 0 {
@@ -112,7 +116,10 @@ impl Sender {
                 network: Ipv6Addr::from_bits(ip.to_bits() & IPV6_NETWORK_MASK).into(),
                 within: ip.segments()[3],
             },
-            network => Self { network, within: address.port() },
+            network => Self {
+                network,
+                within: address.port(),
+            },
         }
     }
 }
@@ -124,12 +131,20 @@ mod tests {
     const CARRIER: [u8; 4] = [192, 0, 2, 1];
     const NOW: Duration = Duration::ZERO;
 
-    fn flood(admission: &mut Admission, source: impl Fn(u16) -> SocketAddr, has_cookie: bool) -> Vec<Place> {
-        (0..10_000).filter_map(|nth| admission.admit(source(nth), NOW, || has_cookie).ok()).collect()
+    fn flood(
+        admission: &mut Admission,
+        source: impl Fn(u16) -> SocketAddr,
+        has_cookie: bool,
+    ) -> Vec<Place> {
+        (0..10_000)
+            .filter_map(|nth| admission.admit(source(nth), NOW, || has_cookie).ok())
+            .collect()
     }
 
     fn lets_in(admission: &mut Admission, port: u16) -> bool {
-        admission.admit((CARRIER, port).into(), NOW, || true).is_ok()
+        admission
+            .admit((CARRIER, port).into(), NOW, || true)
+            .is_ok()
     }
 
     #[test]
@@ -152,17 +167,22 @@ mod tests {
     fn junk_from_thousands_of_ports_leaves_room_for_the_other_ports_of_that_address() {
         let mut admission = Admission::default();
         let _others = flood(&mut admission, |_| ([198, 51, 100, 1], 1).into(), false);
-        let junk =
-            |admission: &mut Admission| flood(admission, |nth| (CARRIER, 2048 + nth % 2048).into(), true);
+        let junk = |admission: &mut Admission| {
+            flood(admission, |nth| (CARRIER, 2048 + nth % 2048).into(), true)
+        };
         for _ in 0..30 {
-            junk(&mut admission).into_iter().for_each(|place| admission.release(place, true));
+            junk(&mut admission)
+                .into_iter()
+                .for_each(|place| admission.release(place, true));
         }
 
         assert_eq!(junk(&mut admission).len(), MAX_PER_NETWORK);
         assert!((0..63).all(|port| lets_in(&mut admission, port)));
         assert!(!lets_in(&mut admission, 2048));
         assert!(
-            admission.admit((CARRIER, 2048).into(), ALLOWANCE_EVERY, || true).is_ok(),
+            admission
+                .admit((CARRIER, 2048).into(), ALLOWANCE_EVERY, || true)
+                .is_ok(),
             "the port's next user"
         );
     }
@@ -170,7 +190,10 @@ mod tests {
     #[test]
     fn hellos_forged_in_a_vehicles_name_do_not_use_up_its_share() {
         let mut admission = Admission::default();
-        assert_eq!(flood(&mut admission, |_| (CARRIER, 1).into(), false).len(), COOKIES_ABOVE);
+        assert_eq!(
+            flood(&mut admission, |_| (CARRIER, 1).into(), false).len(),
+            COOKIES_ABOVE
+        );
 
         assert!(lets_in(&mut admission, 1));
     }
@@ -178,10 +201,16 @@ mod tests {
     #[test]
     fn any_number_of_sources_take_bounded_room_and_leave_nothing_behind() {
         let mut admission = Admission::default();
-        let taken = flood(&mut admission, |nth| ([0x2001, 0xdb8, nth / 2, 0, 0, 0, 0, 0], 1).into(), true);
+        let taken = flood(
+            &mut admission,
+            |nth| ([0x2001, 0xdb8, nth / 2, 0, 0, 0, 0, 0], 1).into(),
+            true,
+        );
         assert_eq!(taken.len(), MAX_OUT);
 
-        taken.into_iter().for_each(|place| admission.release(place, true));
+        taken
+            .into_iter()
+            .for_each(|place| admission.release(place, true));
         assert_eq!((admission.out, admission.by_network.len()), (0, 0));
     }
 }

@@ -21,32 +21,58 @@ pub(super) fn to_packet(
 ) -> Option<Reply> {
     count(verdict, local);
     let outcome = match verdict {
-        Verdict::Saved { position, now } => Outcome::Saved { position, saved_now: now },
+        Verdict::Saved { position, now } => Outcome::Saved {
+            position,
+            saved_now: now,
+        },
         Verdict::Gap { .. } => Outcome::Gap,
-        Verdict::Busy { retry_ms } => Outcome::Busy { retry_ms, reason: BusyReason::Unavailable },
-        Verdict::OverQuota { retry_ms } => Outcome::Busy { retry_ms, reason: BusyReason::OverQuota },
-        Verdict::DiskFull => Outcome::Busy { retry_ms: DISK_FULL_RETRY_MS, reason: BusyReason::DiskFull },
+        Verdict::Busy { retry_ms } => Outcome::Busy {
+            retry_ms,
+            reason: BusyReason::Unavailable,
+        },
+        Verdict::OverQuota { retry_ms } => Outcome::Busy {
+            retry_ms,
+            reason: BusyReason::OverQuota,
+        },
+        Verdict::DiskFull => Outcome::Busy {
+            retry_ms: DISK_FULL_RETRY_MS,
+            reason: BusyReason::DiskFull,
+        },
         Verdict::Superseded => Outcome::Superseded,
         Verdict::Revoked => Outcome::Revoked,
         Verdict::Stale => Outcome::Stale,
         Verdict::Expired => {
             // The shard may be in a series that we have yet to hear of. Its date is then later than this one.
             let KeyId { series, date } = local.directory().latest_key().id();
-            return Some(Reply::expired(packet.tag, KeyId { series: series.max(offer.series), date }));
+            return Some(Reply::expired(
+                packet.tag,
+                KeyId {
+                    series: series.max(offer.series),
+                    date,
+                },
+            ));
         }
         Verdict::Known { .. } => return None,
     };
 
     // Only these verdicts come with a step that has committed.
-    let clock = local.directory().schedule.clock(offer.step, local.stamp()?.time());
-    let is_in_force = steps_behind(packet.epoch, clock.step) == 0 && packet.epoch.period == clock.period;
+    let clock = local
+        .directory()
+        .schedule
+        .clock(offer.step, local.stamp()?.time());
+    let is_in_force =
+        steps_behind(packet.epoch, clock.step) == 0 && packet.epoch.period == clock.period;
     let tells_time = match verdict {
         Verdict::Stale => true,
         // The long form is as long as a padded packet already, and a later ack will tell.
         Verdict::Saved { now, .. } => !is_in_force && now == packet.reports && now > 0,
         _ => false,
     };
-    let ack = Ack { packet_number: packet.packet_number, outcome, clock: tells_time.then_some(clock) };
+    let ack = Ack {
+        packet_number: packet.packet_number,
+        outcome,
+        clock: tells_time.then_some(clock),
+    };
     let reply = sealer?.seal(&packet.ack_key, &ack, packet.reports).ok()?;
     // The vehicle's retry will be padded to fit.
     (reply.len() <= packet.bytes.into()).then_some(reply)
@@ -61,17 +87,29 @@ pub(super) fn to_hello(
     count(verdict, local);
     let welcome = match verdict {
         // A fresh rekey may have reached either end since the hello came. The vehicle's retry will find out.
-        Verdict::Known { generation, position }
-            if [offer.series, keyring.series()] == [greeted.key.series; 2] =>
-        {
+        Verdict::Known {
+            generation,
+            position,
+        } if [offer.series, keyring.series()] == [greeted.key.series; 2] => {
             let generation = generation.successor(rand::Rng::random(&mut local.rng));
-            let grant =
-                keyring.grant(greeted.session(), generation, position, offer.step, local.stamp()?.time())?;
+            let grant = keyring.grant(
+                greeted.session(),
+                generation,
+                position,
+                offer.step,
+                local.stamp()?.time(),
+            )?;
             local.counters.handshakes += 1;
             Welcome::Granted(grant)
         }
-        Verdict::Busy { retry_ms } => Welcome::Busy { retry_ms, reason: BusyReason::Unavailable },
-        Verdict::OverQuota { retry_ms } => Welcome::Busy { retry_ms, reason: BusyReason::OverQuota },
+        Verdict::Busy { retry_ms } => Welcome::Busy {
+            retry_ms,
+            reason: BusyReason::Unavailable,
+        },
+        Verdict::OverQuota { retry_ms } => Welcome::Busy {
+            retry_ms,
+            reason: BusyReason::OverQuota,
+        },
         Verdict::Revoked => Welcome::Revoked,
         _ => return None,
     };

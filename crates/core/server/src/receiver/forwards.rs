@@ -31,9 +31,16 @@ impl Forwards {
     pub fn push(&mut self, forwarded: &Forwarded<'_>, local: &Local) {
         let shard = forwarded.session().shard();
         let batch = self.0.entry(shard).or_insert_with(|| {
-            let home = local.layout().placement(LogId::Shard(shard)).map(|placement| placement.home);
+            let home = local
+                .layout()
+                .placement(LogId::Shard(shard))
+                .map(|placement| placement.home);
             let here = local.layout().members.get(&local.me).map(|me| me.site);
-            Batch { is_near: home == here, bytes: Vec::new(), last_id: 0 }
+            Batch {
+                is_near: home == here,
+                bytes: Vec::new(),
+                last_id: 0,
+            }
         });
         batch.last_id = forwarded.id();
         encoding::put(forwarded, &mut batch.bytes);
@@ -41,12 +48,16 @@ impl Forwards {
 
     pub fn waiting(&self) -> Reach {
         let any = |is_near| self.0.values().any(|batch| batch.is_near == is_near);
-        Reach { near: any(true), far: any(false) }
+        Reach {
+            near: any(true),
+            far: any(false),
+        }
     }
 
     pub fn send(&mut self, going: Reach, unanswered: &mut Unanswered, local: &mut Local) {
         let goes = |_: &ShardId, batch: &mut Batch| {
-            (if batch.is_near { going.near } else { going.far }) || batch.bytes.len() >= FULL_ASK_BYTES
+            (if batch.is_near { going.near } else { going.far })
+                || batch.bytes.len() >= FULL_ASK_BYTES
         };
         for (shard, batch) in self.0.extract_if(.., goes) {
             let bytes = batch.bytes.into();

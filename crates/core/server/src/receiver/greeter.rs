@@ -27,7 +27,10 @@ pub struct WorkedHandshake {
 impl Handshake {
     pub fn work(self) -> WorkedHandshake {
         WorkedHandshake {
-            greeted: self.responder.greet(&self.hello, self.ephemeral).map(Box::new),
+            greeted: self
+                .responder
+                .greet(&self.hello, self.ephemeral)
+                .map(Box::new),
             tag: self.hello.tag(),
             path: self.path,
             place: self.place,
@@ -63,21 +66,32 @@ impl Greeter {
         if self.working_on.contains(&name) {
             return Err(Dropped::Replayed);
         }
-        let admitted = self
-            .admission
-            .admit(path.vehicle, local.now, || responder.has_cookie(&hello, path.vehicle, time));
+        let admitted = self.admission.admit(path.vehicle, local.now, || {
+            responder.has_cookie(&hello, path.vehicle, time)
+        });
         if admitted == Err(Dropped::NeedsCookie) {
-            out.replies.push(path, &responder.demand_cookie(&hello, path.vehicle, time));
+            out.replies
+                .push(path, &responder.demand_cookie(&hello, path.vehicle, time));
         }
         let place = admitted?;
         self.working_on.insert(name);
         let (responder, ephemeral) = (responder.clone(), Secret::random(&mut local.rng));
-        out.handshakes.push(Handshake { responder, hello, ephemeral, path, place });
+        out.handshakes.push(Handshake {
+            responder,
+            hello,
+            ephemeral,
+            path,
+            place,
+        });
         Ok(())
     }
 
-    pub fn on_worked(&mut self, worked: WorkedHandshake) -> Result<(Box<Greeted>, ReturnPath), Dropped> {
-        self.admission.release(worked.place, worked.greeted.is_err());
+    pub fn on_worked(
+        &mut self,
+        worked: WorkedHandshake,
+    ) -> Result<(Box<Greeted>, ReturnPath), Dropped> {
+        self.admission
+            .release(worked.place, worked.greeted.is_err());
         self.working_on.remove(&(worked.path.vehicle, worked.tag));
         Ok((worked.greeted.map_err(reason)?, worked.path))
     }

@@ -12,12 +12,12 @@ mod unanswered;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keys::{Keyring, Opened, Responder, Sighting, Unopened, Window};
 use directory::{Directory, LogId};
 use forwards::Forwards;
 pub(crate) use forwards::Reach;
 use greeter::Greeter;
 pub use greeter::{Handshake, WorkedHandshake};
+use keys::{Keyring, Opened, Responder, Sighting, Unopened, Window};
 use nonces::Nonces;
 use pending::{About, Pending, SHARE_FOR, Slot, ToAnswer};
 use unanswered::Unanswered;
@@ -99,43 +99,88 @@ impl Receiver {
     ) -> Result<(), Dropped> {
         let time = local.stamp().ok_or(Dropped::NotReady)?.time();
         let (keyring, _) = self.keys.as_mut().ok_or(Dropped::NotReady)?;
-        let opened = keyring.open(sealed, time, &mut self.plaintext).map_err(|unopened| {
-            if matches!(unopened, Unopened::Expired | Unopened::Forged) {
-                out.replies.push(path, &Reply::expired(sealed.tag, keyring.key_id()));
-            }
-            match unopened {
-                Unopened::Expired => Dropped::Expired,
-                Unopened::NotYetKnown => Dropped::UnknownKey,
-                Unopened::Forged => Dropped::Forged,
-                Unopened::Malformed(_) => Dropped::Malformed,
-            }
-        })?;
+        let opened = keyring
+            .open(sealed, time, &mut self.plaintext)
+            .map_err(|unopened| {
+                if matches!(unopened, Unopened::Expired | Unopened::Forged) {
+                    out.replies
+                        .push(path, &Reply::expired(sealed.tag, keyring.key_id()));
+                }
+                match unopened {
+                    Unopened::Expired => Dropped::Expired,
+                    Unopened::NotYetKnown => Dropped::UnknownKey,
+                    Unopened::Forged => Dropped::Forged,
+                    Unopened::Malformed(_) => Dropped::Malformed,
+                }
+            })?;
         if self.nonces.sealer.is_none() {
             return Err(Dropped::NotReady);
         }
-        let Opened { session, generation, epoch, body, ack_key } = opened;
-        let &SealedPacket { packet_number, tag, .. } = sealed;
+        let Opened {
+            session,
+            generation,
+            epoch,
+            body,
+            ack_key,
+        } = opened;
+        let &SealedPacket {
+            packet_number, tag, ..
+        } = sealed;
         let (reports, bytes) = (body.reports.len() as u8, sealed.bytes.len() as u16);
-        let packet = ToAnswer { session, epoch, ack_key, packet_number, tag, reports, bytes };
+        let packet = ToAnswer {
+            session,
+            epoch,
+            ack_key,
+            packet_number,
+            tag,
+            reports,
+            bytes,
+        };
         let class = Class::of(reports.into(), bytes.into());
         if let Err(wait) = local.shedder.admit(class, reports.into(), local.now) {
-            let (verdict, sealer) =
-                ((Verdict::overloaded(wait), Offer::default()), self.nonces.sealer.as_mut());
-            out.replies.push_any(path, answers::to_packet(&packet, verdict, sealer, local));
+            let (verdict, sealer) = (
+                (Verdict::overloaded(wait), Offer::default()),
+                self.nonces.sealer.as_mut(),
+            );
+            out.replies
+                .push_any(path, answers::to_packet(&packet, verdict, sealer, local));
             return Ok(());
         }
         let id = self.pending.next_id();
         if let Sighting::CopyOf(original) = self.window.sight(tag, id, local.now)
-            && !self.pending.get_mut(original).is_some_and(|slot| slot.only_shares_a_tag_with(&packet))
+            && !self
+                .pending
+                .get_mut(original)
+                .is_some_and(|slot| slot.only_shares_a_tag_with(&packet))
         {
             return self.on_copy(original, path, local, out);
         }
 
         let supports = body.extras.supports();
         let reports = Run::pack(body.reports, &mut self.run);
-        let forwarded = Packet { session, generation, epoch, first: body.first, supports, reports };
-        self.forwards.push(&Forwarded::Packet { id, packet: forwarded }, local);
-        self.pending.push(Slot { arrived: local.now, path, about: About::Packet { packet, verdict: None } });
+        let forwarded = Packet {
+            session,
+            generation,
+            epoch,
+            first: body.first,
+            supports,
+            reports,
+        };
+        self.forwards.push(
+            &Forwarded::Packet {
+                id,
+                packet: forwarded,
+            },
+            local,
+        );
+        self.pending.push(Slot {
+            arrived: local.now,
+            path,
+            about: About::Packet {
+                packet,
+                verdict: None,
+            },
+        });
         Ok(())
     }
 
@@ -146,14 +191,22 @@ impl Receiver {
         local: &mut Local,
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
-        let slot = self.pending.get_mut(original).filter(|slot| local.now < slot.arrived + SHARE_FOR);
+        let slot = self
+            .pending
+            .get_mut(original)
+            .filter(|slot| local.now < slot.arrived + SHARE_FOR);
         match slot.map(|slot| &slot.about) {
-            Some(About::Packet { packet, verdict: Some(verdict) }) => {
+            Some(About::Packet {
+                packet,
+                verdict: Some(verdict),
+            }) => {
                 let sealer = self.nonces.sealer.as_mut();
-                out.replies.push_any(path, answers::to_packet(packet, *verdict, sealer, local));
+                out.replies
+                    .push_any(path, answers::to_packet(packet, *verdict, sealer, local));
             }
             Some(About::Packet { .. }) if self.copies.len() < MAX_COPIES => {
-                self.copies.insert((original, local.counters.datagrams), path);
+                self.copies
+                    .insert((original, local.counters.datagrams), path);
             }
             _ => return Err(Dropped::Replayed),
         }
@@ -164,9 +217,23 @@ impl Receiver {
         let (greeted, path) = self.greeter.on_worked(worked)?;
         let (id, session) = (self.pending.next_id(), greeted.session());
         let public_key = Fingerprint::of(session, greeted.certificate().public);
-        let by_root = local.directory().takes_the_word_of(greeted.certificate().issuer);
-        self.forwards.push(&Forwarded::Hello { id, session, public_key, by_root }, local);
-        self.pending.push(Slot { arrived: local.now, path, about: About::Hello(Some(greeted)) });
+        let by_root = local
+            .directory()
+            .takes_the_word_of(greeted.certificate().issuer);
+        self.forwards.push(
+            &Forwarded::Hello {
+                id,
+                session,
+                public_key,
+                by_root,
+            },
+            local,
+        );
+        self.pending.push(Slot {
+            arrived: local.now,
+            path,
+            about: About::Hello(Some(greeted)),
+        });
         Ok(())
     }
 
@@ -177,20 +244,41 @@ impl Receiver {
         local: &mut Local,
         out: &mut Outbox,
     ) {
-        verdicts.iter().for_each(|(id, _)| self.pending.prefetch(*id));
-        verdicts.into_iter().for_each(|(id, verdict)| self.on_verdict(id, verdict, offer, local, out));
+        verdicts
+            .iter()
+            .for_each(|(id, _)| self.pending.prefetch(*id));
+        verdicts
+            .into_iter()
+            .for_each(|(id, verdict)| self.on_verdict(id, verdict, offer, local, out));
     }
 
-    fn on_verdict(&mut self, id: u64, verdict: Verdict, offer: Offer, local: &mut Local, out: &mut Outbox) {
-        let Some(slot) = self.pending.get_mut(id) else { return };
+    fn on_verdict(
+        &mut self,
+        id: u64,
+        verdict: Verdict,
+        offer: Offer,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let Some(slot) = self.pending.get_mut(id) else {
+            return;
+        };
         match &mut slot.about {
-            About::Packet { packet, verdict: kept @ None } => {
+            About::Packet {
+                packet,
+                verdict: kept @ None,
+            } => {
                 if matches!(verdict, Verdict::Saved { .. }) {
-                    local.counters.latencies.ack.record(local.now.saturating_sub(slot.arrived));
+                    local
+                        .counters
+                        .latencies
+                        .ack
+                        .record(local.now.saturating_sub(slot.arrived));
                 }
                 let mut answer = |path, verdict| {
                     let sealer = self.nonces.sealer.as_mut();
-                    out.replies.push_any(path, answers::to_packet(packet, verdict, sealer, local));
+                    out.replies
+                        .push_any(path, answers::to_packet(packet, verdict, sealer, local));
                 };
                 answer(slot.path, (verdict, offer));
                 // Only one datagram ever says "saved now".
@@ -199,15 +287,21 @@ impl Receiver {
                     other => (other, offer),
                 });
                 if !self.copies.is_empty() {
-                    let copies = self.copies.extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
+                    let copies = self
+                        .copies
+                        .extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
                     copies.for_each(|(_, path)| answer(path, for_copies));
                 }
             }
             About::Packet { .. } => {}
             About::Hello(greeted) => {
-                let Some((keyring, _)) = &mut self.keys else { return };
-                let answer = |greeted: Box<_>| answers::to_hello(*greeted, (verdict, offer), keyring, local);
-                out.replies.push_any(slot.path, greeted.take().and_then(answer));
+                let Some((keyring, _)) = &mut self.keys else {
+                    return;
+                };
+                let answer =
+                    |greeted: Box<_>| answers::to_hello(*greeted, (verdict, offer), keyring, local);
+                out.replies
+                    .push_any(slot.path, greeted.take().and_then(answer));
             }
         }
     }
@@ -237,9 +331,14 @@ impl Receiver {
         if is_isolated {
             // A vehicle that is refused tries again sooner than one that times out, and by then routes will
             // have moved.
-            let shards = self.unanswered.owed_since(local.now.saturating_sub(replication::TICK));
-            let waiting = shards.flat_map(|shard| self.unanswered.of(shard, &self.pending).flatten());
-            let refusals = waiting.map(|forwarded| (forwarded.id(), Verdict::NO_LEADER)).collect();
+            let shards = self
+                .unanswered
+                .owed_since(local.now.saturating_sub(replication::TICK));
+            let waiting =
+                shards.flat_map(|shard| self.unanswered.of(shard, &self.pending).flatten());
+            let refusals = waiting
+                .map(|forwarded| (forwarded.id(), Verdict::NO_LEADER))
+                .collect();
             self.on_verdicts(refusals, Offer::default(), local, out);
         }
         // If no other report comes for a silent shard, this is what finds its new leader.
@@ -255,14 +354,23 @@ impl Receiver {
     pub fn forget_the_old(&mut self, local: &mut Local) {
         let unanswered = self.pending.expire(local.now);
         if unanswered > 0 {
-            *local.counters.dropped.entry(Dropped::Unanswered).or_default() += unanswered;
+            *local
+                .counters
+                .dropped
+                .entry(Dropped::Unanswered)
+                .or_default() += unanswered;
             self.copies = self.copies.split_off(&(self.pending.first_id, 0));
         }
     }
 }
 
 fn keys_of(local: &Local) -> Option<(Keyring, Responder)> {
-    let Directory { seeds, schedule, signed, .. } = &**local.directory();
+    let Directory {
+        seeds,
+        schedule,
+        signed,
+        ..
+    } = &**local.directory();
     let secret = &local.gossip.secret_of(seeds.handshake_key())?.secret;
     // Retired roots and revoked enrollers too: their vehicles that were registered in time go on working.
     let issuers = local

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use keys::{AckSealer, NonceRange};
 use directory::LogId;
+use keys::{AckSealer, NonceRange};
 use rand::seq::IndexedRandom;
 use wire::ShardId;
 
@@ -25,7 +25,9 @@ pub(crate) struct Nonces {
 
 impl Nonces {
     fn is_low(&self) -> bool {
-        self.sealer.as_ref().is_none_or(|sealer| sealer.remaining() < RENEW_BELOW)
+        self.sealer
+            .as_ref()
+            .is_none_or(|sealer| sealer.remaining() < RENEW_BELOW)
     }
 
     /// Any shard will do, so a server that could acknowledge anything at all can get a range.
@@ -35,7 +37,11 @@ impl Nonces {
             self.next_ask = local.now + ASK_EVERY;
             self.asked += 1;
             let all: Vec<_> = local.layout().shard_ids().collect();
-            let among = if self.asked.is_multiple_of(2) || nearby.is_empty() { &all } else { nearby };
+            let among = if self.asked.is_multiple_of(2) || nearby.is_empty() {
+                &all
+            } else {
+                nearby
+            };
             if let Some(&shard) = among.choose(&mut local.rng) {
                 local.call(LogId::Shard(shard), self.asked, Call::GrantNonces);
             }

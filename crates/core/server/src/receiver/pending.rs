@@ -52,7 +52,13 @@ impl Slot {
     }
 
     fn is_answered(&self) -> bool {
-        matches!(self.about, About::Packet { verdict: Some(_), .. } | About::Hello(None))
+        matches!(
+            self.about,
+            About::Packet {
+                verdict: Some(_),
+                ..
+            } | About::Hello(None)
+        )
     }
 }
 
@@ -73,12 +79,15 @@ impl Pending {
     }
 
     pub fn get_mut(&mut self, id: u64) -> Option<&mut Slot> {
-        self.slots.get_mut(usize::try_from(id.checked_sub(self.first_id)?).ok()?)
+        self.slots
+            .get_mut(usize::try_from(id.checked_sub(self.first_id)?).ok()?)
     }
 
     /// Whether a verdict for `id` would still be of use.
     pub fn is_waiting(&self, id: u64) -> bool {
-        let slot = id.checked_sub(self.first_id).and_then(|nth| self.slots.get(nth as usize));
+        let slot = id
+            .checked_sub(self.first_id)
+            .and_then(|nth| self.slots.get(nth as usize));
         slot.is_some_and(|slot| !slot.is_answered())
     }
 
@@ -92,7 +101,11 @@ impl Pending {
     pub fn expire(&mut self, now: Duration) -> u64 {
         let mut unanswered = 0;
         while let Some(slot) = self.slots.front() {
-            let life = if slot.is_answered() { SHARE_FOR } else { GIVE_UP_AFTER };
+            let life = if slot.is_answered() {
+                SHARE_FOR
+            } else {
+                GIVE_UP_AFTER
+            };
             if now < slot.arrived + life && self.slots.len() <= CAPACITY {
                 break;
             }

@@ -46,7 +46,8 @@ impl Unanswered {
 
     pub fn forget_the_old(&mut self, pending: &Pending, now: Duration) {
         self.by_shard.retain(|_, batches| {
-            let is_over = |sent: &mut Sent| now >= sent.at + KEEP_FOR || !pending.is_waiting(sent.last_id);
+            let is_over =
+                |sent: &mut Sent| now >= sent.at + KEEP_FOR || !pending.is_waiting(sent.last_id);
             while let Some(sent) = batches.pop_front_if(is_over) {
                 self.bytes -= sent.batch.len();
             }
@@ -56,8 +57,12 @@ impl Unanswered {
 
     /// The shards that have had a batch since before `time`.
     pub fn owed_since(&self, time: Duration) -> impl Iterator<Item = ShardId> {
-        let is_old = move |batches: &VecDeque<Sent>| batches.front().is_some_and(|sent| sent.at < time);
-        self.by_shard.iter().filter(move |(_, batches)| is_old(batches)).map(|(&shard, _)| shard)
+        let is_old =
+            move |batches: &VecDeque<Sent>| batches.front().is_some_and(|sent| sent.at < time);
+        self.by_shard
+            .iter()
+            .filter(move |(_, batches)| is_old(batches))
+            .map(|(&shard, _)| shard)
     }
 
     /// What is still waiting, batch by batch and oldest first.

@@ -10,15 +10,16 @@ mod messages;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use keys::{GroupSecret, GroupTime, SeriesSecret, WallTime, WrappedSecret};
 use directory::{Directory, DiskUsage, LogId, ReplicaState, ServerId};
+use keys::{GroupSecret, GroupTime, SeriesSecret, WallTime, WrappedSecret};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use wire::Secret;
 
 use crate::{
-    Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Proofs, Request, RequestId,
-    ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, Slowness, WorkedHandshake,
+    Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Proofs, Request,
+    RequestId, ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, Slowness,
+    WorkedHandshake,
     beat::Beat,
     clock::Clock,
     hosted::Hosted,
@@ -76,17 +77,35 @@ pub struct Server {
 
 impl Server {
     pub fn start(setup: Setup, saved: Saved, now: Duration) -> Self {
-        let Setup { me, secret, disk_key, founding, seed, replace_after } = setup;
-        let first =
-            secret.map(|secret| SeriesSecret { handshake: founding.seeds.handshake().clone(), secret });
+        let Setup {
+            me,
+            secret,
+            disk_key,
+            founding,
+            seed,
+            replace_after,
+        } = setup;
+        let first = secret.map(|secret| SeriesSecret {
+            handshake: founding.seeds.handshake().clone(),
+            secret,
+        });
         let wrapped = saved.directory.iter().flat_map(|saved| &saved.secrets);
-        let secrets = wrapped.filter_map(|secret| secret.unwrap(&disk_key)).chain(first).collect();
-        let directory = saved.directory.map(|saved| Arc::unwrap_or_clone(saved.directory));
+        let secrets = wrapped
+            .filter_map(|secret| secret.unwrap(&disk_key))
+            .chain(first)
+            .collect();
+        let directory = saved
+            .directory
+            .map(|saved| Arc::unwrap_or_clone(saved.directory));
         let gossip = Gossip::new(founding, directory, secrets);
         let mut rng = ChaCha12Rng::from_seed(seed);
         let run = rng.random();
-        let (clock, leaders, post, counters) =
-            (Clock::new(run), Leaders::default(), Post::new(me), Counters::default());
+        let (clock, leaders, post, counters) = (
+            Clock::new(run),
+            Leaders::default(),
+            Post::new(me),
+            Counters::default(),
+        );
         let local = Local {
             me,
             run,
@@ -137,10 +156,19 @@ impl Server {
         server
     }
 
-    pub fn on_datagram(&mut self, now: Duration, path: ReturnPath, datagram: &[u8], out: &mut Outbox) {
+    pub fn on_datagram(
+        &mut self,
+        now: Duration,
+        path: ReturnPath,
+        datagram: &[u8],
+        out: &mut Outbox,
+    ) {
         self.local.now = now;
         self.local.counters.datagrams += 1;
-        if let Err(reason) = self.receiver.on_datagram(path, datagram, &mut self.local, out) {
+        if let Err(reason) = self
+            .receiver
+            .on_datagram(path, datagram, &mut self.local, out)
+        {
             self.local.counters.count(reason);
         }
     }
@@ -169,8 +197,12 @@ impl Server {
                 out.answers.push((id, self.offer_founders()));
             }
             Request::Bootstrap { founders } => out.answers.push((id, self.found(&founders))),
-            Request::Status => self.requests.begin_status(id, self.status(), &mut self.local, out),
-            request => self.requests.begin(id, request, time_left, &mut self.local, out),
+            Request::Status => self
+                .requests
+                .begin_status(id, self.status(), &mut self.local, out),
+            request => self
+                .requests
+                .begin(id, request, time_left, &mut self.local, out),
         }
     }
 
@@ -178,7 +210,8 @@ impl Server {
     pub fn on_frame(&mut self, now: Duration, from: ServerId, frame: Bytes, out: &mut Outbox) {
         let local = &mut self.local;
         local.now = now;
-        let Some(frame) = Frame::decode(frame).filter(|_| !local.layout().removed.contains(&from)) else {
+        let Some(frame) = Frame::decode(frame).filter(|_| !local.layout().removed.contains(&from))
+        else {
             return local.counters.count(Dropped::BadFrame);
         };
         if let Some(stamp) = frame.header.stamp {
@@ -192,7 +225,11 @@ impl Server {
         local.detours.on_frame(from, now);
         local.hung_up.remove(&from);
         local.disk_levels.set(from, frame.header.disk_level);
-        if frame.messages.iter().any(|it| matches!(it, Message::Time { run, .. } if *run == local.run)) {
+        if frame
+            .messages
+            .iter()
+            .any(|it| matches!(it, Message::Time { run, .. } if *run == local.run))
+        {
             local.gossip.compare_with(from, &frame.header);
         }
         if local.gossip.should_ask(&frame.header, now) {
@@ -214,8 +251,13 @@ impl Server {
         let local = &mut self.local;
         local.now = now;
         local.hung_up.insert(peer);
-        self.hosted.values_mut().for_each(|hosted| hosted.replica.leader_lost(peer));
-        for log in local.leaders.disconnected(peer, &local.gossip.directory().layout, now) {
+        self.hosted
+            .values_mut()
+            .for_each(|hosted| hosted.replica.leader_lost(peer));
+        for log in local
+            .leaders
+            .disconnected(peer, &local.gossip.directory().layout, now)
+        {
             self.resend(log);
         }
     }
@@ -234,8 +276,14 @@ impl Server {
         let log = match &done {
             Done::Send { .. } => unreachable!("it has been sent"),
             Done::Synced(batch) => {
-                self.slow.checks.disk.synced(*batch, now, &mut self.local.counters.latencies.sync);
-                return self.hosted.values_mut().for_each(|hosted| hosted.replica.synced(*batch));
+                self.slow
+                    .checks
+                    .disk
+                    .synced(*batch, now, &mut self.local.counters.latencies.sync);
+                return self
+                    .hosted
+                    .values_mut()
+                    .for_each(|hosted| hosted.replica.synced(*batch));
             }
             Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
             Done::Flushed { shard, .. }
@@ -243,9 +291,15 @@ impl Server {
             | Done::Transferred { shard, .. }
             | Done::Swept { shard, .. }
             | Done::Sampled { shard, .. } => LogId::Shard(*shard),
-            &Done::Listed { seconds_left, can_use_archive } => {
+            &Done::Listed {
+                seconds_left,
+                can_use_archive,
+            } => {
                 self.can_use_archive = can_use_archive;
-                return self.local.scrubbed = Scrubbed { listed_at: Some(now), seconds_left };
+                return self.local.scrubbed = Scrubbed {
+                    listed_at: Some(now),
+                    seconds_left,
+                };
             }
             Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
                 return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
@@ -260,8 +314,12 @@ impl Server {
     /// Takes a fresh measurement of the disk. The memtables count as written, since they soon must be.
     pub fn on_disk_usage(&mut self, mut usage: DiskUsage) {
         self.local.disk_space = Some(usage.space);
-        usage.space = usage.space.after(self.hosted.values().map(Hosted::unflushed_bytes).sum());
-        let Local { me, disk_levels, .. } = &mut self.local;
+        usage.space = usage
+            .space
+            .after(self.hosted.values().map(Hosted::unflushed_bytes).sum());
+        let Local {
+            me, disk_levels, ..
+        } = &mut self.local;
         disk_levels.set(*me, usage.space.level_after(disk_levels.of(*me)));
         self.disk = Some(usage);
     }
@@ -281,7 +339,9 @@ impl Server {
     pub fn end_turn(&mut self, now: Duration, wall: Duration, out: &mut Outbox) -> Duration {
         self.local.now = now;
         self.wall = Some((wall, now));
-        self.local.clock.set_ceiling(self.local.gossip.directory(), wall);
+        self.local
+            .clock
+            .set_ceiling(self.local.gossip.directory(), wall);
         self.local.clock.end_turn(now);
         self.follow_directory(out);
         self.local.refresh_header();
@@ -291,7 +351,9 @@ impl Server {
         self.receiver.forget_the_old(&mut self.local);
         self.read_own_post(out);
         if self.beat.proposes(self.has_proposal(), &self.local) {
-            self.hosted.values_mut().for_each(|hosted| hosted.propose(&mut self.local, out));
+            self.hosted
+                .values_mut()
+                .for_each(|hosted| hosted.propose(&mut self.local, out));
         }
         if self.beat.ticks(&self.local) {
             self.tick(out);
@@ -306,9 +368,15 @@ impl Server {
 
         self.update_proofs(out);
 
-        let Local { post, gossip, counters, .. } = &mut self.local;
-        for (to, frame) in
-            post.take_frames().filter(|(to, _)| !gossip.directory().layout.removed.contains(to))
+        let Local {
+            post,
+            gossip,
+            counters,
+            ..
+        } = &mut self.local;
+        for (to, frame) in post
+            .take_frames()
+            .filter(|(to, _)| !gossip.directory().layout.removed.contains(to))
         {
             counters.frames_sent += 1;
             counters.frame_bytes_sent += frame.len() as u64;
@@ -327,11 +395,14 @@ impl Server {
 
     /// Nothing that arrives before this need wake anyone.
     pub fn rests_until(&self) -> Duration {
-        self.beat.rests_until(self.receiver.waiting(), self.local.now)
+        self.beat
+            .rests_until(self.receiver.waiting(), self.local.now)
     }
 
     pub fn health(&self) -> Health {
-        let health = self.vitals.health(self.receiver.nonces.sealer.is_some(), &self.local);
+        let health = self
+            .vitals
+            .health(self.receiver.nonces.sealer.is_some(), &self.local);
         match (health, self.slowness()) {
             _ if self.stopping_since.is_some() => Health::Stopping,
             (Health::Healthy | Health::CutOff | Health::CatchingUp, Some(cause))
@@ -369,11 +440,17 @@ impl Server {
 
     /// The logs that are held here, as this server's replicas see them.
     pub fn logs(&self) -> Vec<(LogId, LogStatus)> {
-        self.hosted.iter().map(|(&log, hosted)| (log, hosted.status(&self.local))).collect()
+        self.hosted
+            .iter()
+            .map(|(&log, hosted)| (log, hosted.status(&self.local)))
+            .collect()
     }
 
     pub fn replicas(&self) -> Vec<ReplicaState> {
-        self.hosted.values().map(|hosted| hosted.state(self.local.now)).collect()
+        self.hosted
+            .values()
+            .map(|hosted| hosted.state(self.local.now))
+            .collect()
     }
 
     pub fn directory(&self) -> &Arc<Directory> {
@@ -387,16 +464,27 @@ impl Server {
 
     /// Nobody would notice if the process ended now.
     pub fn has_stopped(&self) -> bool {
-        self.stopping_since.is_some_and(|since| self.local.now >= since + LINGER)
-            && self.hosted.values().all(|hosted| hosted.replica.leading().is_none())
+        self.stopping_since
+            .is_some_and(|since| self.local.now >= since + LINGER)
+            && self
+                .hosted
+                .values()
+                .all(|hosted| hosted.replica.leading().is_none())
     }
 
     /// What it tells the control group of itself.
     pub fn status(&self) -> ServerStatus {
         let health = self.health();
-        let fetching = self.hosted.iter().filter(|(_, hosted)| hosted.is_fetching()).map(|(&log, _)| log);
-        let forked =
-            self.hosted.iter().filter(|(_, hosted)| hosted.replica.has_forked()).map(|(&log, _)| log);
+        let fetching = self
+            .hosted
+            .iter()
+            .filter(|(_, hosted)| hosted.is_fetching())
+            .map(|(&log, _)| log);
+        let forked = self
+            .hosted
+            .iter()
+            .filter(|(_, hosted)| hosted.replica.has_forked())
+            .map(|(&log, _)| log);
         let wall_clock = WallTime::from_unix(self.wall_clock().unwrap_or_default());
         ServerStatus {
             health,
@@ -404,7 +492,11 @@ impl Server {
             run: self.local.run,
             serves_queries: self.local.gossip.may_serve_data(),
             scrub: self.local.scrubbed.at(self.local.now),
-            listed_ms_ago: self.local.scrubbed.listed_at.map(|at| (self.local.now - at).as_millis() as u64),
+            listed_ms_ago: self
+                .local
+                .scrubbed
+                .listed_at
+                .map(|at| (self.local.now - at).as_millis() as u64),
             unreached: self.vitals.unreached(self.local.now),
             forked: forked.collect(),
             can_use_archive: self.can_use_archive,
@@ -420,7 +512,8 @@ impl Server {
 
     /// `None` until the first turn has ended.
     fn wall_clock(&self) -> Option<Duration> {
-        self.wall.map(|(wall, read_at)| wall + self.local.now.saturating_sub(read_at))
+        self.wall
+            .map(|(wall, read_at)| wall + self.local.now.saturating_sub(read_at))
     }
 
     fn has_proposal(&self) -> bool {
@@ -438,13 +531,23 @@ impl Server {
         if self.beat.writes(!self.changes.is_empty(), &self.local) {
             self.last_batch = number;
             self.slow.checks.disk.wrote(number, self.local.now);
-            out.log = Some(LogBatch { number, changes: std::mem::take(&mut self.changes) });
+            out.log = Some(LogBatch {
+                number,
+                changes: std::mem::take(&mut self.changes),
+            });
         }
     }
 
     fn update_proofs(&mut self, out: &mut Outbox) {
-        let proofs = self.hosted.iter().filter_map(|(&log, hosted)| Some((log, hosted.replica.proof()?)));
-        if self.proofs.as_ref().is_none_or(|last| !proofs.clone().eq(last.iter().copied())) {
+        let proofs = self
+            .hosted
+            .iter()
+            .filter_map(|(&log, hosted)| Some((log, hosted.replica.proof()?)));
+        if self
+            .proofs
+            .as_ref()
+            .is_none_or(|last| !proofs.clone().eq(last.iter().copied()))
+        {
             self.proofs = Some(proofs.collect());
             out.proofs.clone_from(&self.proofs);
         }
@@ -454,14 +557,24 @@ impl Server {
         let status = self.status();
         let local = &mut self.local;
         if local.stamp().is_none() {
-            let led = self.hosted.iter().filter(|(_, hosted)| local.holds_lease(&hosted.replica));
+            let led = self
+                .hosted
+                .iter()
+                .filter(|(_, hosted)| local.holds_lease(&hosted.replica));
             let led = Vec::from_iter(led.map(|(&log, _)| log));
-            local.clock.try_to_found(local.gossip.directory(), &led, local.now);
+            local
+                .clock
+                .try_to_found(local.gossip.directory(), &led, local.now);
         }
-        let is_behind = self.hosted.values().any(|hosted| hosted.replica.is_catching_up());
-        self.vitals.await_answers(self.receiver.overdue_shards(local.now), local.now);
+        let is_behind = self
+            .hosted
+            .values()
+            .any(|hosted| hosted.replica.is_catching_up());
+        self.vitals
+            .await_answers(self.receiver.overdue_shards(local.now), local.now);
         self.vitals.tick(status, is_behind, local);
-        self.receiver.tick(self.vitals.isolation.is_isolated(), local, out);
+        self.receiver
+            .tick(self.vitals.isolation.is_isolated(), local, out);
         self.receiver.nonces.tick(&self.vitals.nearby, local);
         self.requests.tick(local, out);
         self.slow.tick(&self.hosted, local);
@@ -470,7 +583,10 @@ impl Server {
         }
 
         if self.vitals.directory_is_current(local) {
-            for (log, _) in self.hosted.extract_if(.., |_, hosted| hosted.may_be_discarded(local)) {
+            for (log, _) in self
+                .hosted
+                .extract_if(.., |_, hosted| hosted.may_be_discarded(local))
+            {
                 self.changes.push((log, LogChange::Discard));
                 out.jobs.push(Job::Discard { log });
             }
@@ -478,13 +594,22 @@ impl Server {
     }
 
     fn follow_directory(&mut self, out: &mut Outbox) {
-        let Some(directory) = self.local.gossip.take_change() else { return };
+        let Some(directory) = self.local.gossip.take_change() else {
+            return;
+        };
         let secrets = self.local.gossip.wrapped_secrets(&self.disk_key);
-        out.jobs.push(Job::SaveDirectory(SavedDirectory { directory: directory.clone(), secrets }));
+        out.jobs.push(Job::SaveDirectory(SavedDirectory {
+            directory: directory.clone(),
+            secrets,
+        }));
         // An idle group's logs hold no recent time to come back to after a blackout.
-        directory.time_reached().into_iter().for_each(|time| self.local.clock.recall(time));
+        directory
+            .time_reached()
+            .into_iter()
+            .for_each(|time| self.local.clock.recall(time));
         self.receiver.use_keys_of(&self.local);
-        self.slow.follow_layout(self.local.me, &directory.layout, self.local.now);
+        self.slow
+            .follow_layout(self.local.me, &directory.layout, self.local.now);
         self.vitals.watch(self.local.me, &directory.layout);
         for hosted in self.hosted.values_mut() {
             hosted.follow_layout(&directory.layout);

@@ -5,8 +5,8 @@
 
 use std::{ops::Range, time::Duration};
 
-use keys::{ClockOffset, GroupTime, WallTime};
 use directory::Retention;
+use keys::{ClockOffset, GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 
 /// A healthy group has none of either kind of record. Past this the oldest two become one, in the way
@@ -24,7 +24,10 @@ pub(crate) struct Calendar {
 impl Calendar {
     /// That of the latest entry.
     pub fn offset(&self) -> ClockOffset {
-        self.steps.last().map(|&(_, offset)| offset).unwrap_or_default()
+        self.steps
+            .last()
+            .map(|&(_, offset)| offset)
+            .unwrap_or_default()
     }
 
     pub fn add_entry(&mut self, position: GroupTime, offset: ClockOffset) {
@@ -38,7 +41,10 @@ impl Calendar {
     }
 
     pub fn add_blackout(&mut self, mut span: Range<GroupTime>) {
-        span.start = self.blackouts.last().map_or(span.start, |last| last.end.max(span.start));
+        span.start = self
+            .blackouts
+            .last()
+            .map_or(span.start, |last| last.end.max(span.start));
         if !span.is_empty() {
             self.blackouts.push(span);
         }
@@ -60,9 +66,12 @@ impl Calendar {
     pub fn first_dated(&self, date: WallTime, earliest: GroupTime) -> GroupTime {
         let first_in = |(span, offset): (Range<GroupTime>, ClockOffset)| {
             // A step's own millisecond may also hold entries from before it.
-            Some(offset.time_at(date).max(span.start).max(earliest)).filter(|first| *first <= span.end)
+            Some(offset.time_at(date).max(span.start).max(earliest))
+                .filter(|first| *first <= span.end)
         };
-        self.spans().find_map(first_in).expect("the last span has no end")
+        self.spans()
+            .find_map(first_in)
+            .expect("the last span has no end")
     }
 
     /// The position before which reports are old by both measures, so that no one kind of wrong clock
@@ -76,25 +85,44 @@ impl Calendar {
     /// The position since which the group had run for `age` at `now`. A cold start with fast clocks looks
     /// just like a long blackout, so blackouts age nothing.
     fn measured_back(&self, now: GroupTime, age: Duration) -> GroupTime {
-        let past = self.blackouts.iter().rev().filter(|blackout| blackout.start < now);
-        past.fold(now - age, |position, blackout| match blackout.end.min(now) {
-            end if position < end => position - end.since(blackout.start),
-            _ => position,
+        let past = self
+            .blackouts
+            .iter()
+            .rev()
+            .filter(|blackout| blackout.start < now);
+        past.fold(now - age, |position, blackout| {
+            match blackout.end.min(now) {
+                end if position < end => position - end.since(blackout.start),
+                _ => position,
+            }
         })
     }
 
     /// Just after the last position that is dated before `date`. Reports before it are older still,
     /// whatever their dates say, so those dated in the future hold nothing up.
     fn dated_before(&self, date: WallTime) -> GroupTime {
-        let ends = self.spans().map(|(span, offset)| span.start..offset.time_at(date).min(span.end));
-        ends.filter(|old| !old.is_empty()).map(|old| old.end).max().unwrap_or_default()
+        let ends = self
+            .spans()
+            .map(|(span, offset)| span.start..offset.time_at(date).min(span.end));
+        ends.filter(|old| !old.is_empty())
+            .map(|old| old.end)
+            .max()
+            .unwrap_or_default()
     }
 
     /// The positions that each offset applies to, in order.
     fn spans(&self) -> impl Iterator<Item = (Range<GroupTime>, ClockOffset)> {
-        let starts = [Default::default()].into_iter().chain(self.steps.iter().copied());
-        let ends = self.steps.iter().map(|&(from, _)| from).chain([GroupTime(u64::MAX)]);
-        starts.zip(ends).map(|((start, offset), end)| (start..end, offset))
+        let starts = [Default::default()]
+            .into_iter()
+            .chain(self.steps.iter().copied());
+        let ends = self
+            .steps
+            .iter()
+            .map(|&(from, _)| from)
+            .chain([GroupTime(u64::MAX)]);
+        starts
+            .zip(ends)
+            .map(|((start, offset), end)| (start..end, offset))
     }
 }
 
@@ -105,8 +133,20 @@ mod tests {
     const AGE_S: u64 = 10;
 
     fn expire_before(calendar: &Calendar, time: u64, date: u64) -> u64 {
-        let (expire_before, dated_before) = (GroupTime(time - AGE_S * 1000), WallTime(date - AGE_S * 1000));
-        calendar.expire_before(&Retention { age_s: AGE_S, expire_before, dated_before }, GroupTime(time)).0
+        let (expire_before, dated_before) = (
+            GroupTime(time - AGE_S * 1000),
+            WallTime(date - AGE_S * 1000),
+        );
+        calendar
+            .expire_before(
+                &Retention {
+                    age_s: AGE_S,
+                    expire_before,
+                    dated_before,
+                },
+                GroupTime(time),
+            )
+            .0
     }
 
     /// The group stops at 100 s, starts at once with clocks 900 s fast, and they are mended 5 s later.
@@ -120,19 +160,32 @@ mod tests {
     #[test]
     fn a_start_with_fast_clocks_neither_hurries_reports_nor_keeps_later_ones_too_long() {
         assert_eq!(expire_before(&started_fast(), 1_004_000, 1_004_000), 94_000);
-        assert_eq!(expire_before(&started_fast(), 1_016_000, 116_000), 1_006_000);
+        assert_eq!(
+            expire_before(&started_fast(), 1_016_000, 116_000),
+            1_006_000
+        );
     }
 
     #[test]
     fn a_leap_of_group_time_hurries_nothing() {
-        assert_eq!(expire_before(&Calendar::default(), 1_000_000, 100_000), 90_000);
+        assert_eq!(
+            expire_before(&Calendar::default(), 1_000_000, 100_000),
+            90_000
+        );
     }
 
     #[test]
     fn a_date_that_came_twice_is_found_at_its_first_coming() {
-        let first = |date, earliest| started_fast().first_dated(WallTime(date), GroupTime(earliest)).0;
+        let first = |date, earliest| {
+            started_fast()
+                .first_dated(WallTime(date), GroupTime(earliest))
+                .0
+        };
         assert_eq!([first(50_000, 0), first(1_002_000, 0)], [50_000, 1_002_000]);
-        assert_eq!([first(1_002_000, 1_006_000), first(1_006_000, 0)], [1_902_000, 1_906_000]);
+        assert_eq!(
+            [first(1_002_000, 1_006_000), first(1_006_000, 0)],
+            [1_902_000, 1_906_000]
+        );
     }
 
     #[test]
@@ -140,7 +193,9 @@ mod tests {
         let mut calendar = Calendar::default();
         let steps = (1..=2 * MAX_RECORDS as u64)
             .map(|nth| (GroupTime(nth * 1000), ClockOffset(nth as i64 % 7 * 300)));
-        steps.clone().for_each(|(position, offset)| calendar.add_entry(position, offset));
+        steps
+            .clone()
+            .for_each(|(position, offset)| calendar.add_entry(position, offset));
 
         assert_eq!(calendar.steps.len(), MAX_RECORDS);
         for (position, offset) in steps {

@@ -3,15 +3,16 @@
 
 use std::time::Duration;
 
-use keys::GroupTime;
 use directory::{Object, ObjectFault, Piece, Segment};
+use keys::GroupTime;
 use rand::{Rng, seq::IndexedRandom};
 use replication::Replica;
 use wire::SessionId;
 
 use super::{Reads, Shard};
 use crate::{
-    Check, Found, HistoryRead, Job, Lookup, Outbox, ProbeRefusal, Sample, Scan, ShardEvidence, local::Local,
+    Check, Found, HistoryRead, Job, Lookup, Outbox, ProbeRefusal, Sample, Scan, ShardEvidence,
+    local::Local,
 };
 
 /// Of probes, and of reads of local history. A probe costs a sync on each of five servers.
@@ -69,7 +70,9 @@ impl Checks {
     pub fn on_read(&mut self, id: u64, found: Option<&Found>) {
         if matches!(found, Some(Found::Overloaded)) {
             // That shows nothing either way. If it lasts, the last proof grows old.
-            self.local_read.under_way.take_if(|under_way| *under_way == id);
+            self.local_read
+                .under_way
+                .take_if(|under_way| *under_way == id);
         } else if self.local_read.under_way == Some(id) {
             self.local_read.end(found.is_some());
             self.failed_locally.take_if(|_| found.is_some());
@@ -88,7 +91,9 @@ impl Checks {
 impl Shard {
     /// Call on every tick, before proposing.
     pub fn check(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
-        let Some(mut checks) = self.checks.take() else { return };
+        let Some(mut checks) = self.checks.take() else {
+            return;
+        };
         self.probe(&mut checks, replica, local);
         self.sample_local_history(&mut checks, local, out);
         self.sample_the_archive(&mut checks, local, out);
@@ -97,7 +102,8 @@ impl Shard {
 
     /// Every leader probes at the same moments of group time, so that an idle server syncs them all at once.
     fn probe(&mut self, checks: &mut Checks, replica: &Replica, local: &Local) {
-        let Some((leader, grounds)) = self.preside(replica, local).filter(|_| !replica.is_short()) else {
+        let Some((leader, grounds)) = self.preside(replica, local).filter(|_| !replica.is_short())
+        else {
             return;
         };
         leader.look_for_room(&grounds);
@@ -114,7 +120,9 @@ impl Shard {
     fn sample_local_history(&self, checks: &mut Checks, local: &mut Local, out: &mut Outbox) {
         let manifest = &self.state.manifest;
         // Later flushes are still read from memory.
-        let first = manifest.next_to_archive().map_or(u64::MAX, |segment| segment.id.first);
+        let first = manifest
+            .next_to_archive()
+            .map_or(u64::MAX, |segment| segment.id.first);
         let on_disks = manifest.overlapping(first..self.recent.cuts_written());
         if on_disks.is_empty() {
             return checks.local_read.excuse(local.now);
@@ -122,7 +130,12 @@ impl Shard {
             return;
         }
         let again = checks.failed_locally.and_then(|(flush, part)| {
-            Some((on_disks.iter().find(|it| it.id.flushes().contains(&flush))?, part))
+            Some((
+                on_disks
+                    .iter()
+                    .find(|it| it.id.flushes().contains(&flush))?,
+                part,
+            ))
         });
         let rng = &mut local.rng;
         let Some((segment, part)) =
@@ -138,8 +151,12 @@ impl Shard {
             most_bytes: 1,
         };
         let (id, silent) = (Reads::new_id(self.id, rng), self.reads.silent.clone());
-        let read =
-            HistoryRead { shard: self.id, lookup: Lookup::Scan(scan), silent, time_left: READ_TIMEOUT };
+        let read = HistoryRead {
+            shard: self.id,
+            lookup: Lookup::Scan(scan),
+            silent,
+            time_left: READ_TIMEOUT,
+        };
         out.jobs.push(Job::Read { id, read });
         checks.failed_locally = Some((segment.id.first, part));
         checks.local_read.begin(id, local.now);
@@ -147,9 +164,18 @@ impl Shard {
 
     fn sample_the_archive(&self, checks: &mut Checks, local: &mut Local, out: &mut Outbox) {
         let manifest = &self.state.manifest;
-        let Some(oldest) = manifest.objects().next() else { return checks.archive_read.excuse(local.now) };
-        let refused = self.archiver.as_ref().and_then(|archiver| archiver.bad_objects.refused(manifest));
-        let interval = if refused.is_some() { INTERVAL } else { archive_interval(local) };
+        let Some(oldest) = manifest.objects().next() else {
+            return checks.archive_read.excuse(local.now);
+        };
+        let refused = self
+            .archiver
+            .as_ref()
+            .and_then(|archiver| archiver.bad_objects.refused(manifest));
+        let interval = if refused.is_some() {
+            INTERVAL
+        } else {
+            archive_interval(local)
+        };
         if !checks.archive_read.is_due(interval, local.now) {
             return;
         }
@@ -157,15 +183,26 @@ impl Shard {
         let is_random = checks.archive_samples % 2 == 1;
         let any_part = |segment: &Segment, rng: &mut _| segment.object(*Piece::PARTS.choose(rng)?);
         let random = || any_part(manifest.archived().choose(&mut local.rng)?, &mut local.rng);
-        let (object, bytes) = refused.or(is_random.then(random).flatten()).unwrap_or(oldest);
-        out.jobs.push(Job::Sample(Sample { shard: self.id, object, bytes }));
+        let (object, bytes) = refused
+            .or(is_random.then(random).flatten())
+            .unwrap_or(oldest);
+        out.jobs.push(Job::Sample(Sample {
+            shard: self.id,
+            object,
+            bytes,
+        }));
         checks.archive_samples += 1;
         checks.archive_read.begin(object, local.now);
     }
 
     pub(super) fn evidence(&self, local: &Local) -> Option<ShardEvidence> {
         let (checks, now) = (self.checks.as_ref()?, local.now);
-        let is_refused = self.archiver.as_ref()?.bad_objects.refused(&self.state.manifest).is_some();
+        let is_refused = self
+            .archiver
+            .as_ref()?
+            .bad_objects
+            .refused(&self.state.manifest)
+            .is_some();
         let admission = &self.leader.as_ref()?.admission;
         Some(ShardEvidence {
             probe: checks.probe.check(INTERVAL + COMMIT_TIMEOUT, now),
@@ -175,7 +212,9 @@ impl Shard {
             local_read: checks.local_read.check(INTERVAL + READ_TIMEOUT, now),
             archive_read: match is_refused {
                 true => Check::Failed,
-                false => checks.archive_read.check(archive_interval(local) + READ_TIMEOUT, now),
+                false => checks
+                    .archive_read
+                    .check(archive_interval(local) + READ_TIMEOUT, now),
             },
             age_ms: (now - checks.probe.since.min(checks.local_read.since)).as_millis() as u64,
             archive_age_ms: (now - checks.archive_read.since).as_millis() as u64,
@@ -185,26 +224,46 @@ impl Shard {
 }
 
 fn archive_interval(local: &Local) -> Duration {
-    local.directory().archive.as_ref().map_or(INTERVAL, |it| it.after().clamp(INTERVAL, MAX_ARCHIVE_INTERVAL))
+    local.directory().archive.as_ref().map_or(INTERVAL, |it| {
+        it.after().clamp(INTERVAL, MAX_ARCHIVE_INTERVAL)
+    })
 }
 
 impl<T> Trial<T> {
     fn new(now: Duration) -> Self {
-        Self { since: now, has_passed: false, failures: 0, last_began: None, under_way: None }
+        Self {
+            since: now,
+            has_passed: false,
+            failures: 0,
+            last_began: None,
+            under_way: None,
+        }
     }
 
     /// There is nothing to try just now.
     fn excuse(&mut self, now: Duration) {
-        *self = Self { has_passed: true, ..Self::new(now) };
+        *self = Self {
+            has_passed: true,
+            ..Self::new(now)
+        };
     }
 
     /// A try that is never answered counts as failed.
     fn is_due(&mut self, interval: Duration, now: Duration) -> bool {
-        let Some(began) = self.last_began else { return true };
+        let Some(began) = self.last_began else {
+            return true;
+        };
         if now >= began + READ_TIMEOUT {
             self.end(false);
         }
-        self.under_way.is_none() && now >= began + if self.has_passed { interval } else { RETRY_AFTER }
+        self.under_way.is_none()
+            && now
+                >= began
+                    + if self.has_passed {
+                        interval
+                    } else {
+                        RETRY_AFTER
+                    }
     }
 
     fn begin(&mut self, what: T, now: Duration) {
@@ -212,9 +271,15 @@ impl<T> Trial<T> {
     }
 
     fn end(&mut self, has_passed: bool) {
-        let Some((_, began)) = self.under_way.take().zip(self.last_began) else { return };
+        let Some((_, began)) = self.under_way.take().zip(self.last_began) else {
+            return;
+        };
         self.has_passed = has_passed;
-        (self.since, self.failures) = if has_passed { (began, 0) } else { (self.since, self.failures + 1) };
+        (self.since, self.failures) = if has_passed {
+            (began, 0)
+        } else {
+            (self.since, self.failures + 1)
+        };
     }
 
     /// Someone else has just failed at the same thing.

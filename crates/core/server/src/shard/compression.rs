@@ -66,7 +66,10 @@ pub fn decompress(entry: &Bytes) -> Option<Bytes> {
     let bytes = usize::try_from(zstd_safe::get_frame_content_size(entry).ok()??).ok();
     let bytes = bytes.filter(|bytes| *bytes <= MAX_BYTES)?;
     let frame = entry.get(..zstd_safe::find_frame_compressed_size(entry).ok()?)?;
-    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frame, bytes)).ok().map(Bytes::from)
+    DECOMPRESSOR
+        .with_borrow_mut(|decompressor| decompressor.decompress(frame, bytes))
+        .ok()
+        .map(Bytes::from)
 }
 
 #[cfg(test)]
@@ -79,7 +82,9 @@ mod tests {
     fn random_entries_are_left_alone_and_compression_resumes_when_they_end() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
         let random = Bytes::from_iter((0..5000).map(|_| rng.random::<u8>()));
-        let text = Bytes::from(String::from_iter((0..200).map(|n| format!(r#"{{"kmh":{n},"fuel":50}}"#))));
+        let text = Bytes::from(String::from_iter(
+            (0..200).map(|n| format!(r#"{{"kmh":{n},"fuel":50}}"#)),
+        ));
         let mut compression = Compression::default();
         let mut replicated_bytes = |entry: &Bytes| {
             let replicated = compression.apply(entry.clone());
@@ -88,7 +93,10 @@ mod tests {
         };
 
         assert!(replicated_bytes(&text) < text.len() / 2);
-        assert_eq!(replicated_bytes(&vec![0; 60_000].into()), 60_000 / MAX_RATIO);
+        assert_eq!(
+            replicated_bytes(&vec![0; 60_000].into()),
+            60_000 / MAX_RATIO
+        );
         assert_eq!(replicated_bytes(&random), random.len());
         (0..SKIP_AFTER_FAILURE).for_each(|_| assert_eq!(replicated_bytes(&text), text.len()));
         assert!(replicated_bytes(&text) < text.len() / 2);

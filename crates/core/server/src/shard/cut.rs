@@ -40,14 +40,22 @@ impl Cut {
     /// A cut that waits on no other: `checkpoint` has the roll from before `entries`.
     pub fn new(entries: Vec<Bytes>, checkpoint: Checkpoint) -> Self {
         let before = Arc::new(checkpoint.roll.clone().into());
-        Self { entries, checkpoint, before, after: LaterRoll::default() }
+        Self {
+            entries,
+            checkpoint,
+            before,
+            after: LaterRoll::default(),
+        }
     }
 
     /// Shows `save` every report in order of key, and returns the finished checkpoint.
     ///
     /// # Panics
     /// If the log's cut before this one has not been made. A disk that fails one must make no more.
-    pub fn make<E>(&self, mut save: impl FnMut(LoggedReport<'_>) -> Result<(), E>) -> Result<Checkpoint, E> {
+    pub fn make<E>(
+        &self,
+        mut save: impl FnMut(LoggedReport<'_>) -> Result<(), E>,
+    ) -> Result<Checkpoint, E> {
         let before = self.before.get().expect("a log's cuts are made in order");
         let mut old = roll::rows(before);
         let mut new = Vec::with_capacity(old.len() + old.len() / 16);
@@ -55,7 +63,10 @@ impl Cut {
         while let Some(id) = records.next_session() {
             let untouched = old.iter().take_while(|row| roll::id_in(row) < id).count();
             new.extend_from_slice(old.split_off(..untouched).expect("they were counted"));
-            assert!(new.last().is_none_or(|row| roll::id_in(row) < id), "an entry is out of order");
+            assert!(
+                new.last().is_none_or(|row| roll::id_in(row) < id),
+                "an entry is out of order"
+            );
             let mut session = Session::default();
             if let [row, rest @ ..] = old
                 && roll::id_in(row) == id
@@ -69,8 +80,14 @@ impl Cut {
             roll::encode(id, &session, new.push_mut([0; _]));
         }
         new.extend_from_slice(old);
-        let roll = self.after.get_or_init(|| new.into_flattened().into()).clone();
-        Ok(Checkpoint { roll, ..self.checkpoint.clone() })
+        let roll = self
+            .after
+            .get_or_init(|| new.into_flattened().into())
+            .clone();
+        Ok(Checkpoint {
+            roll,
+            ..self.checkpoint.clone()
+        })
     }
 }
 
@@ -84,20 +101,33 @@ struct Merge<'a> {
 type Head = Reverse<u128>;
 
 fn head(place: usize, entry: &Records<'_>) -> Option<Head> {
-    entry.next_session().map(|session| Reverse(u128::from(session.0) << 64 | place as u128))
+    entry
+        .next_session()
+        .map(|session| Reverse(u128::from(session.0) << 64 | place as u128))
 }
 
 impl<'a> Merge<'a> {
     fn of(entries: &'a [Bytes]) -> Self {
-        let mut entries =
-            Vec::from_iter(entries.iter().map(|entry| Records::of(entry).expect("it was applied")));
-        entries.iter_mut().for_each(|entry| entry.commands().for_each(drop));
-        let heads = entries.iter().enumerate().filter_map(|(place, entry)| head(place, entry)).collect();
+        let mut entries = Vec::from_iter(
+            entries
+                .iter()
+                .map(|entry| Records::of(entry).expect("it was applied")),
+        );
+        entries
+            .iter_mut()
+            .for_each(|entry| entry.commands().for_each(drop));
+        let heads = entries
+            .iter()
+            .enumerate()
+            .filter_map(|(place, entry)| head(place, entry))
+            .collect();
         Self { entries, heads }
     }
 
     fn next_session(&self) -> Option<SessionId> {
-        self.heads.peek().map(|Reverse(head)| SessionId((head >> 64) as u64))
+        self.heads
+            .peek()
+            .map(|Reverse(head)| SessionId((head >> 64) as u64))
     }
 
     #[inline]
@@ -142,7 +172,11 @@ mod tests {
                 let record = match rng.random_range(0..20) {
                     0 => Record::Command(Command::GrantNonces),
                     1 => Record::Revoke { session },
-                    2 => Record::Open { session, generation: Generation(second), supports: second as u16 },
+                    2 => Record::Open {
+                        session,
+                        generation: Generation(second),
+                        supports: second as u16,
+                    },
                     _ => {
                         let (count, next) = (rng.random_range(1..4), &mut next[session.0 as usize]);
                         *next += count;
@@ -163,7 +197,12 @@ mod tests {
 
             if rng.random_ratio(1, 4) {
                 let (at, state, roll) = Default::default();
-                waiting.push(recent.cut(Checkpoint { at, cuts: recent.cuts + 1, state, roll }));
+                waiting.push(recent.cut(Checkpoint {
+                    at,
+                    cuts: recent.cuts + 1,
+                    state,
+                    roll,
+                }));
             }
             // Often several cuts are waiting for the disk.
             for cut in waiting.extract_if(.., |_| second % 10 == 0) {
@@ -174,14 +213,18 @@ mod tests {
                 };
                 cut.make(save).unwrap();
                 let mut logged = Vec::from_iter(
-                    cut.entries.iter().flat_map(|it| crate::reports_in(it).map(|it| it.key())),
+                    cut.entries
+                        .iter()
+                        .flat_map(|it| crate::reports_in(it).map(|it| it.key())),
                 );
                 logged.sort();
                 assert_eq!(saved, logged);
                 recent.release(cut.checkpoint.cuts);
             }
             let successor = Index::of(&recent);
-            (0..SESSIONS).map(SessionId).for_each(|id| assert_eq!(successor.session(id), leader.session(id)));
+            (0..SESSIONS)
+                .map(SessionId)
+                .for_each(|id| assert_eq!(successor.session(id), leader.session(id)));
         }
         assert!(recent.cuts_written() > 20);
     }

@@ -14,8 +14,8 @@
 use std::{mem, ops::Range, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
-use keys::{ClockOffset, GroupTime, WallTime};
 use directory::ServerId;
+use keys::{ClockOffset, GroupTime, WallTime};
 use wire::{Fingerprint, Generation, SessionId};
 
 use super::{Command, Run};
@@ -76,7 +76,8 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn at(entry: &'a [u8], offset: usize, session: SessionId) -> Self {
         let mut rest = &entry[offset..];
-        let record = take_head(&mut rest).and_then(|(tag, _)| Self::take_body(tag, session, &mut rest));
+        let record =
+            take_head(&mut rest).and_then(|(tag, _)| Self::take_body(tag, session, &mut rest));
         record.expect("it was read before")
     }
 
@@ -85,11 +86,22 @@ impl<'a> Record<'a> {
         let mut rest = *bytes;
         let record = match tag >> KIND_SHIFT {
             REPORTS => {
-                let (first_seq, via) =
-                    (take_varint(&mut rest)?, ServerId(take_varint(&mut rest)?.try_into().ok()?));
-                let count = if tag & SEVERAL_REPORTS == 0 { 1 } else { take_varint(&mut rest)? };
+                let (first_seq, via) = (
+                    take_varint(&mut rest)?,
+                    ServerId(take_varint(&mut rest)?.try_into().ok()?),
+                );
+                let count = if tag & SEVERAL_REPORTS == 0 {
+                    1
+                } else {
+                    take_varint(&mut rest)?
+                };
                 first_seq.checked_add(count)?.checked_add(1)?;
-                Record::Reports { session, first_seq, via, reports: Run::take(count, &mut rest)? }
+                Record::Reports {
+                    session,
+                    first_seq,
+                    via,
+                    reports: Run::take(count, &mut rest)?,
+                }
             }
             OPEN => Record::Open {
                 session,
@@ -123,17 +135,24 @@ impl<'a> Record<'a> {
         offset: ClockOffset,
     ) -> impl Iterator<Item = LoggedReport<'a>> + use<'a> {
         let (session, first_seq, reports) = match *self {
-            Self::Reports { session, first_seq, reports, .. } => (session, first_seq, reports),
+            Self::Reports {
+                session,
+                first_seq,
+                reports,
+                ..
+            } => (session, first_seq, reports),
             _ => (SessionId(0), 0, Run(&[])),
         };
         let received = offset.date_at(position);
-        (first_seq..).zip(reports).map(move |(seq, payload)| LoggedReport {
-            session,
-            seq,
-            position,
-            received,
-            payload,
-        })
+        (first_seq..)
+            .zip(reports)
+            .map(move |(seq, payload)| LoggedReport {
+                session,
+                seq,
+                position,
+                received,
+                payload,
+            })
     }
 
     pub fn session(&self) -> Option<SessionId> {
@@ -154,11 +173,15 @@ fn take_head(bytes: &mut &[u8]) -> Option<(u8, u64)> {
     let (&tag, rest) = bytes.split_first()?;
     let length = usize::from(tag & SESSION_BYTES_MASK);
     let difference;
-    (difference, *bytes) = rest.split_at_checked(length).filter(|_| length <= size_of::<u64>())?;
+    (difference, *bytes) = rest
+        .split_at_checked(length)
+        .filter(|_| length <= size_of::<u64>())?;
     // Reading a whole word and masking it is several times quicker than a copy of unknown length.
     let difference = match rest.first_chunk() {
         Some(word) => u64::from_le_bytes(*word) & !u64::MAX.unbounded_shl(8 * length as u32),
-        None => difference.iter().rfold(0, |sum, &byte| sum << 8 | u64::from(byte)),
+        None => difference
+            .iter()
+            .rfold(0, |sum, &byte| sum << 8 | u64::from(byte)),
     };
     Some((tag, difference))
 }
@@ -177,7 +200,13 @@ impl Draft {
     /// An earlier leader may have told the feed that the log's `last` millisecond is complete, and our
     /// clock may be a little behind that leader's.
     pub fn after(last: GroupTime, offset: ClockOffset) -> Self {
-        Self { bytes: Vec::new(), records: Vec::new(), reports: 0, time: GroupTime(last.0 + 1), offset }
+        Self {
+            bytes: Vec::new(),
+            records: Vec::new(),
+            reports: 0,
+            time: GroupTime(last.0 + 1),
+            offset,
+        }
     }
 
     /// Dates the whole entry now. A pause or a jump of the clock may lie between two of its records, and none
@@ -207,7 +236,12 @@ impl Draft {
     pub fn push(&mut self, record: &Record<'_>) {
         let (start, out) = (self.bytes.len() as u32, &mut self.bytes);
         let tag = match record {
-            Record::Reports { first_seq, via, reports, .. } => {
+            Record::Reports {
+                first_seq,
+                via,
+                reports,
+                ..
+            } => {
                 let count = reports.count();
                 self.reports += count as u32;
                 put_varint(*first_seq, out);
@@ -217,11 +251,17 @@ impl Draft {
                 }
                 // Not `reports.0`: a stray byte after the last report would be read as a record.
                 out.extend_from_slice(
-                    Run::take(count as u64, &mut &*reports.0).expect("they were counted").0,
+                    Run::take(count as u64, &mut &*reports.0)
+                        .expect("they were counted")
+                        .0,
                 );
                 REPORTS << KIND_SHIFT | if count == 1 { 0 } else { SEVERAL_REPORTS }
             }
-            Record::Open { generation, supports, .. } => {
+            Record::Open {
+                generation,
+                supports,
+                ..
+            } => {
                 out.put_u64_le(generation.0);
                 out.put_u16_le(*supports);
                 OPEN << KIND_SHIFT
@@ -240,14 +280,16 @@ impl Draft {
                 COMMAND << KIND_SHIFT
             }
         };
-        self.records.push((record.session(), tag, start..self.bytes.len() as u32));
+        self.records
+            .push((record.session(), tag, start..self.bytes.len() as u32));
     }
 
     /// The entry, with little spare capacity, since it stays in memory until the next cut. The draft remains,
     /// in case the replica cannot take it.
     pub fn finish(&mut self) -> Bytes {
         // Commands have no session, so they come first. Each session's records keep their order.
-        self.records.sort_unstable_by_key(|(session, _, place)| (*session, place.start, place.end));
+        self.records
+            .sort_unstable_by_key(|(session, _, place)| (*session, place.start, place.end));
         let mut entry = Vec::with_capacity(HEADER_BYTES + self.bytes());
         entry.put_u8(VERSION);
         entry.put_u64_le(self.time.0);
@@ -277,7 +319,13 @@ pub(crate) fn dated_from(earliest: GroupTime, entry: &Bytes) -> Bytes {
     if Records::of(entry).is_none_or(|records| records.time >= earliest) {
         return entry.clone();
     }
-    [&[VERSION][..], &earliest.0.to_le_bytes(), &entry[TIME_ENDS_AT..]].concat().into()
+    [
+        &[VERSION][..],
+        &earliest.0.to_le_bytes(),
+        &entry[TIME_ENDS_AT..],
+    ]
+    .concat()
+    .into()
 }
 
 /// Reads an entry's records in order. It stops early at anything that it cannot read.
@@ -294,17 +342,27 @@ pub(crate) struct Records<'a> {
 impl<'a> Records<'a> {
     pub fn of(entry: &'a [u8]) -> Option<Self> {
         let mut rest = entry.strip_prefix(&[VERSION])?;
-        let (time, offset) =
-            (GroupTime(rest.try_get_u64_le().ok()?), ClockOffset(rest.try_get_i64_le().ok()?));
-        Some(Self { time, offset, reports: rest.try_get_u32_le().ok()?, rest, last_session: SessionId(0) })
+        let (time, offset) = (
+            GroupTime(rest.try_get_u64_le().ok()?),
+            ClockOffset(rest.try_get_i64_le().ok()?),
+        );
+        Some(Self {
+            time,
+            offset,
+            reports: rest.try_get_u32_le().ok()?,
+            rest,
+            last_session: SessionId(0),
+        })
     }
 
     /// Moves past the commands at the front.
     pub fn commands(&mut self) -> impl Iterator<Item = Command> {
         std::iter::from_fn(|| {
-            (self.rest.first() == Some(&(COMMAND << KIND_SHIFT))).then(|| match self.next_committed() {
-                Some(Record::Command(command)) => command,
-                _ => unreachable!("it is marked as one"),
+            (self.rest.first() == Some(&(COMMAND << KIND_SHIFT))).then(|| {
+                match self.next_committed() {
+                    Some(Record::Command(command)) => command,
+                    _ => unreachable!("it is marked as one"),
+                }
             })
         })
     }
@@ -312,7 +370,9 @@ impl<'a> Records<'a> {
     /// The records of a committed entry, each with its offset.
     pub fn placed_in(entry: &'a [u8]) -> impl Iterator<Item = (usize, Record<'a>)> {
         let mut records = Self::of(entry).expect("it was applied");
-        std::iter::from_fn(move || Some((entry.len() - records.rest.len(), records.next_committed()?)))
+        std::iter::from_fn(move || {
+            Some((entry.len() - records.rest.len(), records.next_committed()?))
+        })
     }
 
     /// `None` only at the end of the entry.
@@ -321,7 +381,10 @@ impl<'a> Records<'a> {
     /// If the record is unreadable. To leave it out would lose what was acknowledged.
     #[inline]
     pub fn next_committed(&mut self) -> Option<Record<'a>> {
-        (!self.rest.is_empty()).then(|| self.next().expect("a log entry is unreadable; upgrade this server"))
+        (!self.rest.is_empty()).then(|| {
+            self.next()
+                .expect("a log entry is unreadable; upgrade this server")
+        })
     }
 
     /// The session of the next record, without reading the rest of it.

@@ -53,7 +53,11 @@ impl Epochs {
     }
 
     pub fn current(&self) -> Epoch {
-        Epoch { series: self.offer.series, step: self.offer.step, period: self.period }
+        Epoch {
+            series: self.offer.series,
+            step: self.offer.step,
+            period: self.period,
+        }
     }
 
     /// `None` if a packet under this epoch may be accepted.
@@ -98,26 +102,54 @@ mod tests {
     const SCHEDULE: Schedule = Schedule::new(GroupTime(0), 60_000);
 
     fn accepts(ledger: &Ledger, steps_in_grace: u16, ms: u64, epoch: Epoch) -> bool {
-        Epochs::new(ledger, steps_in_grace, &SCHEDULE, GroupTime(ms)).refusal(epoch).is_none()
+        Epochs::new(ledger, steps_in_grace, &SCHEDULE, GroupTime(ms))
+            .refusal(epoch)
+            .is_none()
     }
 
     #[test]
     fn a_periods_key_is_accepted_from_one_second_early_to_seven_late() {
-        let epoch = Epoch { period: 1, ..Epoch::default() };
-        let accepted = [58_999, 59_000, 126_999, 127_000].map(|ms| accepts(&Ledger::default(), 0, ms, epoch));
+        let epoch = Epoch {
+            period: 1,
+            ..Epoch::default()
+        };
+        let accepted =
+            [58_999, 59_000, 126_999, 127_000].map(|ms| accepts(&Ledger::default(), 0, ms, epoch));
         assert_eq!(accepted, [false, true, true, false]);
     }
 
     #[test]
     fn no_key_that_a_ticket_can_derive_is_accepted_once_tickets_have_been_ended() {
         let mut ledger = Ledger::default();
-        ledger.apply(Command::EndTickets { series: None, era: Era(1) });
+        ledger.apply(Command::EndTickets {
+            series: None,
+            era: Era(1),
+        });
         // Not even in the grace of a later rekey.
         ledger.apply(Command::Rekey { id: 1, period: 0 });
 
         for step in 0..=MAX_STEPS_PER_TICKET {
-            assert!(!accepts(&ledger, 1, 0, Epoch { step, ..Epoch::default() }), "step {step}");
+            assert!(
+                !accepts(
+                    &ledger,
+                    1,
+                    0,
+                    Epoch {
+                        step,
+                        ..Epoch::default()
+                    }
+                ),
+                "step {step}"
+            );
         }
-        assert!(accepts(&ledger, 1, 0, Epoch { step: MAX_STEPS_PER_TICKET + 1, ..Epoch::default() }));
+        assert!(accepts(
+            &ledger,
+            1,
+            0,
+            Epoch {
+                step: MAX_STEPS_PER_TICKET + 1,
+                ..Epoch::default()
+            }
+        ));
     }
 }

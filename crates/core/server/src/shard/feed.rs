@@ -4,8 +4,8 @@
 //! is given a *window*, as wide as a segment, in the segment's own order. Either way a session's reports
 //! come in order, since their times never fall and each window is finished before the next is begun.
 
-use keys::{GroupTime, WallTime};
 use directory::Manifest;
+use keys::{GroupTime, WallTime};
 
 use super::{calendar::Calendar, recent::Recent, reports_in, timeline::Timeline};
 use crate::{Batch, Cursor, FeedPage, Refusal, ReportKey, Scan, interface::PartlyRead};
@@ -42,29 +42,48 @@ impl Window {
     /// `stopped_after` is `None` if these reports finish the window.
     pub fn page(&self, reports: Batch, stopped_after: Option<ReportKey>) -> FeedPage {
         let next = match stopped_after {
-            Some(last) => Cursor { partly_read: Some(PartlyRead { until: self.until, last }), ..self.start },
+            Some(last) => Cursor {
+                partly_read: Some(PartlyRead {
+                    until: self.until,
+                    last,
+                }),
+                ..self.start
+            },
             None => Cursor::new(self.start.shard, self.until),
         };
-        FeedPage { reports, next, end: self.end, history_starts: self.history_starts }
+        FeedPage {
+            reports,
+            next,
+            end: self.end,
+            history_starts: self.history_starts,
+        }
     }
 }
 
 impl Feed<'_> {
     /// A page ends with the first report, or millisecond of reports, that takes it to `most_bytes`.
     pub fn after(&self, mut cursor: Cursor, most_bytes: usize) -> Result<Next, Refusal> {
-        let Self { timeline, recent, .. } = *self;
+        let Self {
+            timeline, recent, ..
+        } = *self;
         let history_starts = self.history_starts();
         let is_new = cursor.from == GroupTime(0) && cursor.partly_read.is_none();
         if is_new && cursor.since.is_none_or(|date| date >= history_starts) {
             cursor.from = timeline.starts;
         } else if cursor.from < timeline.starts {
-            return Err(Refusal::Expired { shard: cursor.shard, history_starts });
+            return Err(Refusal::Expired {
+                shard: cursor.shard,
+                history_starts,
+            });
         }
         if let Some(date) = cursor.since {
             let first = self.calendar.first_dated(date, cursor.from);
             // Until the log gets there, a step of the clocks could bring that date sooner.
             if first >= self.closed_before {
-                let next = Cursor { from: cursor.from.max(self.closed_before).max(GroupTime(1)), ..cursor };
+                let next = Cursor {
+                    from: cursor.from.max(self.closed_before).max(GroupTime(1)),
+                    ..cursor
+                };
                 return Ok(Next::Page(FeedPage {
                     reports: Batch::default(),
                     next,
@@ -77,17 +96,27 @@ impl Feed<'_> {
         let (first_cut, written) = (timeline.cut_at(cursor.from), recent.cuts_written());
         let on_disk = |until, end_cut| {
             let after = cursor.partly_read.map(|partly| partly.last);
-            let scan = Scan { cuts: first_cut..end_cut, positions: cursor.from..until, after, most_bytes };
+            let scan = Scan {
+                cuts: first_cut..end_cut,
+                positions: cursor.from..until,
+                after,
+                most_bytes,
+            };
             Next::OnDisk(self.window(cursor, until), scan)
         };
 
         let Some(PartlyRead { until, .. }) = cursor.partly_read else {
             // A narrower window would have to pass over the whole of the segment too.
-            let segment = self.manifest.holding(first_cut).filter(|_| first_cut < written);
-            return Ok(match segment.map(|segment| segment.id.flushes().end.min(written)) {
-                Some(end_cut) => on_disk(timeline.end_of(end_cut - 1), end_cut),
-                None => Next::Page(self.whole_milliseconds(cursor, most_bytes)),
-            });
+            let segment = self
+                .manifest
+                .holding(first_cut)
+                .filter(|_| first_cut < written);
+            return Ok(
+                match segment.map(|segment| segment.id.flushes().end.min(written)) {
+                    Some(end_cut) => on_disk(timeline.end_of(end_cut - 1), end_cut),
+                    None => Next::Page(self.whole_milliseconds(cursor, most_bytes)),
+                },
+            );
         };
         let last_cut = timeline.cut_at(GroupTime(until.0.saturating_sub(1)));
         let in_one_segment = self.manifest.overlapping(first_cut..last_cut + 1).len() <= 1;
@@ -108,7 +137,12 @@ impl Feed<'_> {
     }
 
     fn window(&self, start: Cursor, until: GroupTime) -> Window {
-        Window { start, until, end: self.end, history_starts: self.history_starts() }
+        Window {
+            start,
+            until,
+            end: self.end,
+            history_starts: self.history_starts(),
+        }
     }
 
     fn history_starts(&self) -> WallTime {
@@ -151,7 +185,10 @@ impl Feed<'_> {
     fn part_of_a_millisecond(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
         let until = GroupTime(cursor.from.0 + 1);
         let read = cursor.partly_read.map(|partly| partly.last);
-        let all = self.recent.entries_in(cursor.from..until).flat_map(|(_, entry)| reports_in(entry));
+        let all = self
+            .recent
+            .entries_in(cursor.from..until)
+            .flat_map(|(_, entry)| reports_in(entry));
         let mut unread: Vec<_> = all.filter(|report| Some(report.key()) > read).collect();
         unread.sort_unstable_by_key(|report| report.key());
 
@@ -160,7 +197,8 @@ impl Feed<'_> {
             Batch::put(report, &mut reports);
             (reports.len() >= most_bytes).then(|| report.key())
         });
-        self.window(cursor, until).page(Batch(reports.into()), stopped_after)
+        self.window(cursor, until)
+            .page(Batch(reports.into()), stopped_after)
     }
 }
 
@@ -189,12 +227,17 @@ mod tests {
             }
             .after(cursor, 1)
         };
-        let Ok(Next::Page(page)) = after(&timeline, Cursor::new(ShardId(0), GroupTime(0))) else { panic!() };
+        let Ok(Next::Page(page)) = after(&timeline, Cursor::new(ShardId(0), GroupTime(0))) else {
+            panic!()
+        };
 
         timeline.add_reports(GroupTime(5));
         timeline.cut(GroupTime(9));
 
-        assert!(matches!(after(&timeline, page.next), Err(Refusal::Expired { .. })));
+        assert!(matches!(
+            after(&timeline, page.next),
+            Err(Refusal::Expired { .. })
+        ));
     }
 
     #[test]
@@ -206,9 +249,13 @@ mod tests {
     }
 
     #[test]
-    fn a_window_beyond_the_last_report_is_refused_once_a_quorum_has_confirmed_that_it_is_the_last() {
+    fn a_window_beyond_the_last_report_is_refused_once_a_quorum_has_confirmed_that_it_is_the_last()
+    {
         let cursor: Cursor = "v1-0-50-90-0000000000000abc-7".parse().unwrap();
-        let (mut timeline, recent) = (Timeline::default(), Recent::new(cursor.shard, 1 << 20, None));
+        let (mut timeline, recent) = (
+            Timeline::default(),
+            Recent::new(cursor.shard, 1 << 20, None),
+        );
         timeline.add_reports(GroupTime(60));
         let calendar = &Calendar::default();
         let manifest = &Manifest::default();
@@ -222,6 +269,9 @@ mod tests {
         };
 
         assert!(matches!(feed(None).after(cursor, 1), Ok(Next::Later)));
-        assert!(matches!(feed(Some(timeline.end)).after(cursor, 1), Err(Refusal::ForeignCursor)));
+        assert!(matches!(
+            feed(Some(timeline.end)).after(cursor, 1),
+            Err(Refusal::ForeignCursor)
+        ));
     }
 }

@@ -51,12 +51,17 @@ pub(crate) struct Index {
 impl Index {
     pub fn of(recent: &Recent) -> Self {
         let rows = roll::rows(recent.roll());
-        let mut index =
-            Self { sessions: Table::with_room_for(rows.len()), places: VecDeque::new(), released: 0 };
+        let mut index = Self {
+            sessions: Table::with_room_for(rows.len()),
+            places: VecDeque::new(),
+            released: 0,
+        };
         for row in rows {
             index.sessions.get_or_add(roll::id_in(row)).0 = roll::decode(row);
         }
-        recent.entries().for_each(|(number, entry)| index.add(number, entry));
+        recent
+            .entries()
+            .for_each(|(number, entry)| index.add(number, entry));
         index
     }
 
@@ -69,7 +74,11 @@ impl Index {
             let (session, last) = self.sessions.get_or_add(id);
             session.apply(&record, time);
             if let Record::Reports { .. } = record {
-                self.places.push_back(Place { entry: number, offset: offset as u32, previous: *last });
+                self.places.push_back(Place {
+                    entry: number,
+                    offset: offset as u32,
+                    previous: *last,
+                });
                 *last = Link::to(self.released + self.places.len() as u64);
             }
         }
@@ -77,7 +86,9 @@ impl Index {
 
     /// Lets go of the reports that have gone from `recent` into segments.
     pub fn release(&mut self, recent: &Recent) {
-        let gone = self.places.partition_point(|place| recent.entry(place.entry).is_none());
+        let gone = self
+            .places
+            .partition_point(|place| recent.entry(place.entry).is_none());
         self.places.drain(..gone);
         self.released += gone as u64;
     }
@@ -97,19 +108,37 @@ impl Index {
 
     /// Those of a session's reports in `seqs` that are in `recent`, in order, and the sequence number before
     /// which the others lie. That is `None` if `recent` holds none of the session's reports.
-    pub fn read(&self, id: SessionId, seqs: Range<u64>, recent: &Recent) -> (Vec<Report>, Option<u64>) {
+    pub fn read(
+        &self,
+        id: SessionId,
+        seqs: Range<u64>,
+        recent: &Recent,
+    ) -> (Vec<Report>, Option<u64>) {
         let (mut found, mut oldest_seen) = (Vec::new(), None);
-        let mut link = self.sessions.get(id).map_or_else(Link::default, |(_, last)| *last);
+        let mut link = self
+            .sessions
+            .get(id)
+            .map_or_else(Link::default, |(_, last)| *last);
         while link.place() > self.released {
             let place = &self.places[(link.place() - self.released - 1) as usize];
-            let entry = recent.entry(place.entry).expect("its place would have been released with it");
-            let Records { time: position, offset, .. } = Records::of(entry).expect("it was applied");
-            let Record::Reports { first_seq, reports, .. } = Record::at(entry, place.offset as usize, id)
+            let entry = recent
+                .entry(place.entry)
+                .expect("its place would have been released with it");
+            let Records {
+                time: position,
+                offset,
+                ..
+            } = Records::of(entry).expect("it was applied");
+            let Record::Reports {
+                first_seq, reports, ..
+            } = Record::at(entry, place.offset as usize, id)
             else {
                 unreachable!("only reports are linked")
             };
             let newer = found.len();
-            let wanted = (first_seq..).zip(reports).filter(|(seq, _)| seqs.contains(seq));
+            let wanted = (first_seq..)
+                .zip(reports)
+                .filter(|(seq, _)| seqs.contains(seq));
             found.extend(wanted.map(|(seq, report)| Report {
                 seq,
                 position,
@@ -118,7 +147,11 @@ impl Index {
             }));
             found[newer..].reverse();
             oldest_seen = Some(first_seq);
-            link = if first_seq > seqs.start { place.previous } else { Link::default() };
+            link = if first_seq > seqs.start {
+                place.previous
+            } else {
+                Link::default()
+            };
         }
         found.reverse();
         (found, oldest_seen)

@@ -13,8 +13,8 @@ use std::{
     time::Duration,
 };
 
-use keys::{ClockOffset, GroupTime, WallTime};
 use directory::LogId;
+use keys::{ClockOffset, GroupTime, WallTime};
 use replication::Replica;
 use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
 
@@ -110,13 +110,21 @@ impl Leader {
     }
 
     pub fn epochs(&self, time: GroupTime, local: &Local) -> Epochs {
-        Epochs::new(&self.ledger, self.grace.steps(local.now), &local.directory().schedule, time)
+        Epochs::new(
+            &self.ledger,
+            self.grace.steps(local.now),
+            &local.directory().schedule,
+            time,
+        )
     }
 
     /// Comes before anything is drafted. The calendar takes the span that leads up to an era's first entry for
     /// a blackout, so that entry must be dated in the new era, and must be the first that is.
     pub fn follow_clock(&mut self, stamp: Stamp, date: WallTime, local: &Local) {
-        let (offset_before, offset) = (self.draft.offset(), ClockOffset::between(stamp.time(), date));
+        let (offset_before, offset) = (
+            self.draft.offset(),
+            ClockOffset::between(stamp.time(), date),
+        );
         self.draft.follow_clock(stamp.time(), offset);
 
         let key = local.directory().seeds.handshake_key();
@@ -128,7 +136,10 @@ impl Leader {
                 self.end_keys(stamp, offset_before);
             }
         }
-        let are_too_old = self.ledger.retirement.is_some_and(|it| it.cannot_wait(offset));
+        let are_too_old = self
+            .ledger
+            .retirement
+            .is_some_and(|it| it.cannot_wait(offset));
         if !has_begun || are_too_old || !self.ledger.has_reached(key) {
             self.end_tickets(key, stamp.era);
         }
@@ -139,11 +150,18 @@ impl Leader {
     fn end_keys(&mut self, stamp: Stamp, offset_before: ClockOffset) {
         let retirement = Retirement::begin(self.ledger.retirement, offset_before, stamp.time());
         self.grace = Grace::default();
-        self.draft_command(Command::Retire { era: stamp.era, retirement: Some(retirement) });
+        self.draft_command(Command::Retire {
+            era: stamp.era,
+            retirement: Some(retirement),
+        });
     }
 
     pub fn retire_tickets(&mut self, grounds: &Grounds<'_>) {
-        if let Some(due) = self.ledger.retirement.filter(|it| it.is_step_due(grounds.time)) {
+        if let Some(due) = self
+            .ledger
+            .retirement
+            .filter(|it| it.is_step_due(grounds.time))
+        {
             self.grace.begin(grounds.now);
             let (era, retirement) = (self.ledger.era, due.after_step(grounds.time));
             self.command(Command::Retire { era, retirement }, grounds);
@@ -167,7 +185,12 @@ impl Leader {
     }
 
     /// Drafts what a call asks for. The reply, if there is to be one, must be withheld.
-    pub fn carry_out(&mut self, call: &Call, grounds: &Grounds<'_>, local: &Local) -> Option<Reply> {
+    pub fn carry_out(
+        &mut self,
+        call: &Call,
+        grounds: &Grounds<'_>,
+        local: &Local,
+    ) -> Option<Reply> {
         match *call {
             Call::GrantNonces => {
                 let grant = self.ledger.next_grant()?;
@@ -181,7 +204,10 @@ impl Leader {
             Call::Rekey { id } => self.rekey(id, grounds, local),
             Call::ReachSeries(series) if local.directory().seeds.series() >= series => {}
             Call::Revoke { session } => self.revoke(session, grounds),
-            Call::ReplaceKey { session, public_key } => self.replace_key(session, public_key, grounds),
+            Call::ReplaceKey {
+                session,
+                public_key,
+            } => self.replace_key(session, public_key, grounds),
             Call::Cut => self.command(Command::Cut, grounds),
             _ => return None,
         }
@@ -190,7 +216,13 @@ impl Leader {
 
     fn rekey(&mut self, id: u64, grounds: &Grounds<'_>, local: &Local) {
         self.grace.begin(local.now);
-        self.command(Command::Rekey { id, period: grounds.epochs.period }, grounds);
+        self.command(
+            Command::Rekey {
+                id,
+                period: grounds.epochs.period,
+            },
+            grounds,
+        );
     }
 
     /// It takes [`Grounds`] because those are made only after [`Self::follow_clock`].
@@ -206,7 +238,8 @@ impl Leader {
     /// In a surge, room is taken as soon as it appears. So it is looked for with each batch, and not only on a tick.
     pub fn look_for_room(&mut self, grounds: &Grounds<'_>) {
         if self.withheld_count < MAX_WITHHELD {
-            self.admission.note(&grounds.room, self.draft.bytes(), grounds.now);
+            self.admission
+                .note(&grounds.room, self.draft.bytes(), grounds.now);
         }
     }
 
@@ -233,15 +266,28 @@ impl Leader {
         by_admin: bool,
         grounds: &Grounds<'_>,
     ) -> Reply {
-        let is_taken = |&&(id, key): &&_| self.session(id, grounds).public_key.is_some_and(|it| it != key);
+        let is_taken = |&&(id, key): &&_| {
+            self.session(id, grounds)
+                .public_key
+                .is_some_and(|it| it != key)
+        };
         if let Some(&(id, _)) = vehicles.iter().find(is_taken) {
             return Reply::Answer(Err(Refusal::SessionTaken(id)));
         }
         for &(id, public_key) in vehicles {
             let session = self.session(id, grounds);
             if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
-                self.draft.push(&Record::Register { session: id, public_key });
-                self.change(id, Session { public_key: Some(public_key), ..session });
+                self.draft.push(&Record::Register {
+                    session: id,
+                    public_key,
+                });
+                self.change(
+                    id,
+                    Session {
+                        public_key: Some(public_key),
+                        ..session
+                    },
+                );
             }
         }
         Reply::Done
@@ -252,7 +298,10 @@ impl Leader {
         let mut session = self.session(id, grounds);
         if { session.public_key } != Some(public_key) {
             self.meter.forgive(id);
-            let record = Record::ReplaceKey { session: id, public_key };
+            let record = Record::ReplaceKey {
+                session: id,
+                public_key,
+            };
             session.apply(&record, grounds.time);
             self.draft.push(&record);
             self.change(id, session);
@@ -285,11 +334,20 @@ impl Leader {
                 _ if let Err(wait) = self.admit(asker, &forwarded, &grounds.room, local) => {
                     (&mut refusals, Verdict::overloaded(wait))
                 }
-                Forwarded::Hello { session, public_key, by_root, .. } => {
-                    (&mut verdicts, self.greet(session, public_key, by_root, grounds))
-                }
-                Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, grounds) {
-                    Verdict::Gap { next } if self.reorder.hold(asker, id, packet, next, local.now) => {
+                Forwarded::Hello {
+                    session,
+                    public_key,
+                    by_root,
+                    ..
+                } => (
+                    &mut verdicts,
+                    self.greet(session, public_key, by_root, grounds),
+                ),
+                Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, grounds)
+                {
+                    Verdict::Gap { next }
+                        if self.reorder.hold(asker, id, packet, next, local.now) =>
+                    {
                         continue;
                     }
                     Verdict::Stale if grounds.epochs.offer == grounds.state.ledger.offer() => {
@@ -299,7 +357,12 @@ impl Leader {
                 },
             };
             list.push((forwarded.id(), verdict));
-            self.refusals.note(forwarded.session(), verdict, asker.origin.server, grounds.date);
+            self.refusals.note(
+                forwarded.session(),
+                verdict,
+                asker.origin.server,
+                grounds.date,
+            );
             self.judge_followers(forwarded.session(), verdict, grounds);
         }
         if mem::take(&mut self.is_pressed) {
@@ -311,7 +374,14 @@ impl Leader {
         }
         // "Not now" promises nothing, and nor does naming a step that has committed, so they need not wait.
         if !refusals.is_empty() {
-            local.tell(log, asker, Told::Verdicts { offer, verdicts: refusals });
+            local.tell(
+                log,
+                asker,
+                Told::Verdicts {
+                    offer,
+                    verdicts: refusals,
+                },
+            );
         }
     }
 
@@ -329,7 +399,11 @@ impl Leader {
             Forwarded::Packet { packet, .. } => {
                 let reports = packet.reports.count();
                 let class = Class::of(reports, packet.reports.0.len());
-                (class, reports, self.admission.fits(class, room, self.draft.bytes()))
+                (
+                    class,
+                    reports,
+                    self.admission.fits(class, room, self.draft.bytes()),
+                )
             }
         };
         if !fits || self.withheld_count >= MAX_WITHHELD {
@@ -343,8 +417,20 @@ impl Leader {
     }
 
     /// A hello only reads, so a replayed one changes nothing.
-    fn greet(&self, id: SessionId, public_key: Fingerprint, by_root: bool, grounds: &Grounds<'_>) -> Verdict {
-        let Session { revoked, public_key: registered, generation, position, .. } = self.session(id, grounds);
+    fn greet(
+        &self,
+        id: SessionId,
+        public_key: Fingerprint,
+        by_root: bool,
+        grounds: &Grounds<'_>,
+    ) -> Verdict {
+        let Session {
+            revoked,
+            public_key: registered,
+            generation,
+            position,
+            ..
+        } = self.session(id, grounds);
         if revoked || registered.is_some_and(|registered| registered != public_key) {
             return Verdict::Revoked;
         }
@@ -353,13 +439,24 @@ impl Leader {
         if registered.is_none() && !by_root {
             return Verdict::Superseded;
         }
-        self.meter
-            .wait_for_ticket(id, grounds.now)
-            .map_or(Verdict::Known { generation: generation.get(), position }, Verdict::over_quota)
+        self.meter.wait_for_ticket(id, grounds.now).map_or(
+            Verdict::Known {
+                generation: generation.get(),
+                position,
+            },
+            Verdict::over_quota,
+        )
     }
 
     fn judge_packet(&mut self, asker: Asker, packet: Packet<'_>, grounds: &Grounds<'_>) -> Verdict {
-        let Packet { session: id, generation, epoch, first, supports, mut reports } = packet;
+        let Packet {
+            session: id,
+            generation,
+            epoch,
+            first,
+            supports,
+            mut reports,
+        } = packet;
         let mut session = self.session(id, grounds);
         let (next, is_opening) = (session.position.next, !session.is_on(generation));
         // A vehicle with a large quota needs many tickets, and has paid for them in reports.
@@ -368,9 +465,16 @@ impl Leader {
             session.open(generation, supports);
         }
         // An empty packet only asks for the position, so its sequence number means nothing.
-        let first = if reports.0.is_empty() { Some(next) } else { first.nearest(next) };
+        let first = if reports.0.is_empty() {
+            Some(next)
+        } else {
+            first.nearest(next)
+        };
         let already_saved = first.and_then(|first| next.checked_sub(first));
-        reports.by_ref().take(already_saved.unwrap_or(0) as usize).for_each(drop);
+        reports
+            .by_ref()
+            .take(already_saved.unwrap_or(0) as usize)
+            .for_each(drop);
         let new = reports.count() as u8;
 
         if let Some(refusal) = grounds.epochs.refusal(epoch) {
@@ -389,29 +493,47 @@ impl Leader {
             if !was_due_a_ticket {
                 self.meter.charge_ticket(id, grounds.now);
             }
-            self.draft.push(&Record::Open { session: id, generation, supports });
+            self.draft.push(&Record::Open {
+                session: id,
+                generation,
+                supports,
+            });
         }
         let saves = already_saved.is_some() && new > 0;
         if saves {
             session.position = reports.fold(session.position, wire::Position::after);
             self.is_pressed |= grounds.time <= session.heard_by();
             self.meter.charge(id, reports, grounds.now);
-            self.admission.charge(Class::of(new.into(), reports.0.len()), reports.0.len(), grounds.now);
+            self.admission.charge(
+                Class::of(new.into(), reports.0.len()),
+                reports.0.len(),
+                grounds.now,
+            );
             let via = asker.origin.server;
-            self.draft.push(&Record::Reports { session: id, first_seq: next, via, reports });
+            self.draft.push(&Record::Reports {
+                session: id,
+                first_seq: next,
+                via,
+                reports,
+            });
         }
         if is_opening || saves {
             self.change(id, session);
         }
         match already_saved {
-            Some(_) => Verdict::Saved { position: session.position, now: new },
+            Some(_) => Verdict::Saved {
+                position: session.position,
+                now: new,
+            },
             None => Verdict::Gap { next },
         }
     }
 
     /// Judges the held packets that were waiting for the one that got `verdict`.
     fn judge_followers(&mut self, session: SessionId, verdict: Verdict, grounds: &Grounds<'_>) {
-        let Verdict::Saved { position, now: 1.. } = verdict else { return };
+        let Verdict::Saved { position, now: 1.. } = verdict else {
+            return;
+        };
         let mut next = position.next;
         while let Some(held) = self.reorder.take_ready(session, next) {
             if let Verdict::Saved { position, .. } = self.judge_held(&held, grounds) {
@@ -429,17 +551,27 @@ impl Leader {
 
     fn judge_held(&mut self, held: &Held, grounds: &Grounds<'_>) -> Verdict {
         let verdict = self.judge_packet(held.asker, held.packet(), grounds);
-        self.refusals.note(held.packet().session, verdict, held.asker.origin.server, grounds.date);
+        self.refusals.note(
+            held.packet().session,
+            verdict,
+            held.asker.origin.server,
+            grounds.date,
+        );
         self.withhold(
             held.asker,
-            Told::Verdicts { offer: grounds.epochs.offer, verdicts: vec![(held.id, verdict)] },
+            Told::Verdicts {
+                offer: grounds.epochs.offer,
+                verdicts: vec![(held.id, verdict)],
+            },
         );
         verdict
     }
 
     fn session(&self, id: SessionId, grounds: &Grounds<'_>) -> Session {
         let changing = self.sessions.get(&id).map(|(session, _)| *session);
-        changing.or_else(|| grounds.index.session(id)).unwrap_or_default()
+        changing
+            .or_else(|| grounds.index.session(id))
+            .unwrap_or_default()
     }
 
     fn change(&mut self, id: SessionId, session: Session) {
@@ -470,7 +602,9 @@ impl Leader {
     pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
         let index = if !self.draft.is_empty() {
             let is_work = self.lone_probe_bytes != Some(self.draft.bytes());
-            let Some(index) = replica.propose(self.compression.apply(self.draft.finish())) else { return };
+            let Some(index) = replica.propose(self.compression.apply(self.draft.finish())) else {
+                return;
+            };
             local.counters.entries_proposed += u64::from(is_work);
             self.lone_probe_bytes = None;
             self.draft.clear();
@@ -482,15 +616,23 @@ impl Leader {
         } else {
             return;
         };
-        let next = Withheld { draft: self.drafted.draft + 1, ..Withheld::default() };
-        self.proposed.push_back((index, mem::replace(&mut self.drafted, next)));
+        let next = Withheld {
+            draft: self.drafted.draft + 1,
+            ..Withheld::default()
+        };
+        self.proposed
+            .push_back((index, mem::replace(&mut self.drafted, next)));
     }
 
     /// Tells all that was waiting for entries up to `applied`. While our term lasts, they are ours.
     pub fn release(&mut self, applied: replication::Index, log: LogId, local: &mut Local) {
         while let Some((_, withheld)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
             if let Some(proposed_at) = withheld.proposed_at {
-                local.counters.latencies.commit.record(local.now.saturating_sub(proposed_at));
+                local
+                    .counters
+                    .latencies
+                    .commit
+                    .record(local.now.saturating_sub(proposed_at));
             }
             for id in withheld.sessions {
                 if let Entry::Occupied(changing) = self.sessions.entry(id)
@@ -508,10 +650,18 @@ impl Leader {
 
     /// Our entries may or may not commit now. Either way the vehicles' retries will find out.
     pub fn resign(self, log: LogId, local: &mut Local) {
-        let withheld = self.proposed.into_iter().map(|(_, withheld)| withheld).chain([self.drafted]);
+        let withheld = self
+            .proposed
+            .into_iter()
+            .map(|(_, withheld)| withheld)
+            .chain([self.drafted]);
         for (asker, told) in withheld.flat_map(|withheld| withheld.tells) {
             if let Told::Verdicts { verdicts, .. } = told {
-                local.tell_leaderless(log, asker, Told::no_leader(verdicts.into_iter().map(|(id, _)| id)));
+                local.tell_leaderless(
+                    log,
+                    asker,
+                    Told::no_leader(verdicts.into_iter().map(|(id, _)| id)),
+                );
             }
         }
     }

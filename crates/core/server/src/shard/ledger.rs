@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use keys::GroupTime;
 use directory::{ManifestChange, REPLICAS, ServerId};
+use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SignedHandshakeKey};
 
@@ -100,12 +100,17 @@ pub(crate) enum Command {
 
 impl Ledger {
     pub fn offer(&self) -> Offer {
-        Offer { series: self.series.map_or(0, |key| key.series), step: self.step }
+        Offer {
+            series: self.series.map_or(0, |key| key.series),
+            step: self.step,
+        }
     }
 
     /// Whether the shard is already in the series of `key`, or in a later one that the root really did begin.
     pub fn has_reached(&self, key: &SignedHandshakeKey) -> bool {
-        let Some(ours) = &self.series else { return key.series == 0 };
+        let Some(ours) = &self.series else {
+            return key.series == 0;
+        };
         // A signature is checked only in the moment before this leader's directory catches up.
         ours == key || ours.series > key.series && ours.verify_after(key).is_ok()
     }
@@ -138,8 +143,14 @@ impl Ledger {
             }
             Command::Rekey { id, period } => {
                 self.step = self.step.wrapping_add(1);
-                self.forced =
-                    (period, if self.forced.0 == period { self.forced.1.saturating_add(1) } else { 1 });
+                self.forced = (
+                    period,
+                    if self.forced.0 == period {
+                        self.forced.1.saturating_add(1)
+                    } else {
+                        1
+                    },
+                );
                 self.rekeys.push_back(id);
                 if self.rekeys.len() > REKEYS_REMEMBERED {
                     self.rekeys.pop_front();
@@ -149,7 +160,9 @@ impl Ledger {
             Command::Aim(aim) => self.aim = Some(aim),
             Command::WriteOff { count } => self.grants = u32::from(count) << GRANT_BITS,
             Command::Cut | Command::Manifest(_) | Command::Probe => {}
-            Command::ResizeFlushes { extra_eighths } => self.flush_extra_eighths = extra_eighths.min(8),
+            Command::ResizeFlushes { extra_eighths } => {
+                self.flush_extra_eighths = extra_eighths.min(8)
+            }
             Command::Compact { id } => {
                 self.compactions.push_back(id);
                 if self.compactions.len() > COMPACTIONS_REMEMBERED {
@@ -168,7 +181,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_series_that_a_stolen_leader_made_up_gives_way_to_the_roots_and_a_real_later_one_does_not() {
+    fn a_series_that_a_stolen_leader_made_up_gives_way_to_the_roots_and_a_real_later_one_does_not()
+    {
         let (root, thief) = (RootKey::from_seed(&[1; 32]), RootKey::from_seed(&[6; 32]));
         let key = |signer: &RootKey, series| {
             signer.sign_handshake_key(
@@ -179,18 +193,36 @@ mod tests {
         };
         let has_reached_the_first = |series| {
             let mut ledger = Ledger::default();
-            ledger.apply(Command::EndTickets { series: Some(series), era: Era(0) });
+            ledger.apply(Command::EndTickets {
+                series: Some(series),
+                era: Era(0),
+            });
             ledger.has_reached(&key(&root, 1))
         };
-        let claims = [key(&thief, 255), key(&thief, 1), key(&root, 1), key(&root, 2)];
-        assert_eq!(claims.map(has_reached_the_first), [false, false, true, true]);
-        let of_the_next_root = [&thief, &root, &RootKey::from_seed(&[2; 32])].map(|signer| key(signer, 257));
-        assert_eq!(of_the_next_root.map(has_reached_the_first), [false, false, true]);
+        let claims = [
+            key(&thief, 255),
+            key(&thief, 1),
+            key(&root, 1),
+            key(&root, 2),
+        ];
+        assert_eq!(
+            claims.map(has_reached_the_first),
+            [false, false, true, true]
+        );
+        let of_the_next_root =
+            [&thief, &root, &RootKey::from_seed(&[2; 32])].map(|signer| key(signer, 257));
+        assert_eq!(
+            of_the_next_root.map(has_reached_the_first),
+            [false, false, true]
+        );
     }
 
     #[test]
     fn grants_stop_short_of_the_numbers_that_a_write_off_would_skip_to() {
-        let mut ledger = Ledger { grants: (1 << GRANT_BITS) - 2, ..Ledger::default() };
+        let mut ledger = Ledger {
+            grants: (1 << GRANT_BITS) - 2,
+            ..Ledger::default()
+        };
         let last = ledger.next_grant().unwrap();
         ledger.apply(Command::GrantNonces);
         assert_eq!((ledger.next_grant(), ledger.write_offs()), (None, 0));

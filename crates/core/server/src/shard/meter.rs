@@ -29,19 +29,33 @@ pub(crate) struct Meter {
 
 impl Meter {
     pub fn new(quota: Quota) -> Self {
-        Self { quota, full_at: BySession::default(), handshakes_full_at: BySession::default() }
+        Self {
+            quota,
+            full_at: BySession::default(),
+            handshakes_full_at: BySession::default(),
+        }
     }
 
     /// How long the session must wait, if it is over its quota. A packet is taken whole or not at all,
     /// so the last that is taken may overdraw the bucket, and the wait makes up for that.
     pub fn wait(&self, session: SessionId, now: Duration) -> Option<Duration> {
-        let overdrawn = self.full_at.get(&session)?.saturating_sub(now + self.quota.burst());
+        let overdrawn = self
+            .full_at
+            .get(&session)?
+            .saturating_sub(now + self.quota.burst());
         (!overdrawn.is_zero()).then(|| overdrawn + EARNED_BEFORE_RETRY)
     }
 
     /// Only what is saved is charged, so a replay of a vehicle's packets cannot use up its quota.
-    pub fn charge<'a>(&mut self, session: SessionId, reports: impl Iterator<Item = &'a [u8]>, now: Duration) {
-        let (count, bytes) = reports.fold((0, 0), |(count, bytes), report| (count + 1, bytes + report.len()));
+    pub fn charge<'a>(
+        &mut self,
+        session: SessionId,
+        reports: impl Iterator<Item = &'a [u8]>,
+        now: Duration,
+    ) {
+        let (count, bytes) = reports.fold((0, 0), |(count, bytes), report| {
+            (count + 1, bytes + report.len())
+        });
         let full_at = self.full_at.entry(session).or_default();
         *full_at = now.max(*full_at) + self.quota.cost(count, bytes as u32);
     }
@@ -109,7 +123,11 @@ mod tests {
     fn the_default_allows_a_backlog_of_50_000_and_200_a_second_whatever_their_size() {
         for report_bytes in [1, 1024] {
             let saved = |seconds| {
-                saved_by_a_greedy_vehicle(Quota::default(), report_bytes, Duration::from_secs(seconds))
+                saved_by_a_greedy_vehicle(
+                    Quota::default(),
+                    report_bytes,
+                    Duration::from_secs(seconds),
+                )
             };
             assert_eq!(saved(0), 50_001);
             assert!((249_890..=250_001).contains(&saved(1000)));
@@ -118,8 +136,13 @@ mod tests {
 
     #[test]
     fn the_limit_on_bytes_holds_back_long_reports_and_not_short_ones() {
-        let quota = Quota { bytes_per_s: NonZeroU32::new(20_000).unwrap(), backlog: 200, ..Quota::default() };
-        let saved = |report_bytes| saved_by_a_greedy_vehicle(quota, report_bytes, Duration::from_secs(100));
+        let quota = Quota {
+            bytes_per_s: NonZeroU32::new(20_000).unwrap(),
+            backlog: 200,
+            ..Quota::default()
+        };
+        let saved =
+            |report_bytes| saved_by_a_greedy_vehicle(quota, report_bytes, Duration::from_secs(100));
         assert!((2_000..=2_021).contains(&saved(1000)));
         assert!((20_000..=20_201).contains(&saved(100)));
     }
@@ -136,7 +159,13 @@ mod tests {
 
     #[test]
     fn a_long_silence_earns_one_backlog_and_leaves_nothing_in_memory() {
-        let (quota, later) = (Quota { backlog: 10, ..Quota::default() }, Duration::from_secs(3600));
+        let (quota, later) = (
+            Quota {
+                backlog: 10,
+                ..Quota::default()
+            },
+            Duration::from_secs(3600),
+        );
         let mut meter = Meter::new(quota);
         meter.charge(VAN, [&b"early"[..]].into_iter(), Duration::ZERO);
         meter.charge(SessionId(2), [&b"early"[..]].into_iter(), Duration::ZERO);

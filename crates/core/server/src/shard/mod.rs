@@ -32,7 +32,6 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use checks::Checks;
 pub use compression::decompress;
-use keys::GroupTime;
 pub use cut::Cut;
 use directory::{LogId, Manifest, ManifestChange, Object, ObjectFault};
 use entry::Records;
@@ -44,6 +43,7 @@ use history::{Archiver, Coordinator, Flushes, Holding};
 pub(crate) use history::{Inventory, Orders};
 pub use history::{manifest_at, released_by};
 use index::Index;
+use keys::GroupTime;
 use leader::{Grounds, Leader};
 use ledger::{Aim, Command, Ledger};
 pub(crate) use reads::Reads;
@@ -141,7 +141,9 @@ impl Shard {
         let expire_before = self.state.ledger.expire_before;
         let is_flushing = effects.flush
             && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
-            || self.recent.is_due_for_a_cut(self.state.time, self.state.ledger.flush_extra_eighths);
+            || self
+                .recent
+                .is_due_for_a_cut(self.state.time, self.state.ledger.flush_extra_eighths);
         let segment = is_flushing.then(|| self.state.flush(replica.milestone()));
         if let Some(checks) = self.checks.as_mut().filter(|_| effects.probe) {
             checks.probe_applied();
@@ -152,11 +154,25 @@ impl Shard {
         }
         if let Some(segment) = segment {
             self.applied_at_last_cut = local.bytes_applied;
-            let (at, cuts, state) = (replica.checkpoint(), segment.flushes().end, self.state.encode());
-            self.flushes.push(self.recent.cut(Checkpoint { at, cuts, state, roll: Bytes::new() }), segment);
+            let (at, cuts, state) = (
+                replica.checkpoint(),
+                segment.flushes().end,
+                self.state.encode(),
+            );
+            self.flushes.push(
+                self.recent.cut(Checkpoint {
+                    at,
+                    cuts,
+                    state,
+                    roll: Bytes::new(),
+                }),
+                segment,
+            );
         }
-        if let Some(coordinator) =
-            self.coordinator.as_mut().filter(|_| is_flushing || effects.manifest_changes > 0)
+        if let Some(coordinator) = self
+            .coordinator
+            .as_mut()
+            .filter(|_| is_flushing || effects.manifest_changes > 0)
         {
             coordinator.applied(effects.manifest_changes);
         }
@@ -180,7 +196,9 @@ impl Shard {
     /// Whether to leave out the entries that `message` carries. Positions never fall, so one that this clock will
     /// not follow would hold the shard in that millisecond for good, and the feed gives only those that are over.
     pub fn refuses(&self, message: &replication::Message, local: &Local) -> bool {
-        let mut positions = message.proposals().filter_map(|it| Some(Records::of(&decompress(it)?)?.time));
+        let mut positions = message
+            .proposals()
+            .filter_map(|it| Some(Records::of(&decompress(it)?)?.time));
         // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
         message.has_entries() && self.is_swamped(local)
             || positions.any(|it| local.clock.is_above_ceiling(it))
@@ -199,16 +217,25 @@ impl Shard {
     }
 
     pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
-        if let (Some(Found::ArchiveDamaged(object)), Some(archiver)) = (&found, &mut self.archiver) {
-            archiver.bad_objects.note(*object, Some(ObjectFault::Damaged));
+        if let (Some(Found::ArchiveDamaged(object)), Some(archiver)) = (&found, &mut self.archiver)
+        {
+            archiver
+                .bad_objects
+                .note(*object, Some(ObjectFault::Damaged));
         }
-        self.checks.iter_mut().for_each(|checks| checks.on_read(id, found.as_ref()));
+        self.checks
+            .iter_mut()
+            .for_each(|checks| checks.on_read(id, found.as_ref()));
         self.reads.read_from_disk(id, found, &self.state, local);
     }
 
     pub fn on_sampled(&mut self, object: Object, fault: Option<ObjectFault>) {
-        self.archiver.iter_mut().for_each(|archiver| archiver.bad_objects.note(object, fault));
-        self.checks.iter_mut().for_each(|checks| checks.on_sampled(object, fault));
+        self.archiver
+            .iter_mut()
+            .for_each(|archiver| archiver.bad_objects.note(object, fault));
+        self.checks
+            .iter_mut()
+            .for_each(|checks| checks.on_sampled(object, fault));
     }
 
     fn unwritten(&self, local: &Local) -> Unwritten {
@@ -242,7 +269,10 @@ impl Shard {
     /// The leader and what it judges by, if this replica is fit to judge anything now.
     fn preside(&mut self, replica: &Replica, local: &Local) -> Option<(&mut Leader, Grounds<'_>)> {
         let room = Room::with(replica.uncommitted_bytes(), self.unwritten(local));
-        let leader = self.leader.as_mut().filter(|_| local.holds_lease(replica) && replica.can_propose())?;
+        let leader = self
+            .leader
+            .as_mut()
+            .filter(|_| local.holds_lease(replica) && replica.can_propose())?;
         let (stamp, date) = (local.stamp()?, local.clock.date(local.now)?);
         leader.follow_clock(stamp, date, local);
 
@@ -272,11 +302,16 @@ impl Shard {
     ) -> Result<(), Asked> {
         let (shard, log) = (self.id, self.log());
         // With fewer than three voters, a leader is there only to repair the shard.
-        let Some((leader, grounds)) = self.preside(replica, local).filter(|_| !replica.is_short()) else {
+        let Some((leader, grounds)) = self.preside(replica, local).filter(|_| !replica.is_short())
+        else {
             return Err(asked);
         };
         let (id, call, time_left) = match asked {
-            Asked::Call { id, call, time_left } => (id, call, time_left),
+            Asked::Call {
+                id,
+                call,
+                time_left,
+            } => (id, call, time_left),
             Asked::Verdicts(batch) => {
                 leader.judge(asker, &batch, &grounds, log, local);
                 if leader.has_full_draft() {
@@ -286,13 +321,23 @@ impl Shard {
             }
         };
         let wanted = match call {
-            Call::Reports { session, start, limit } => {
-                Wanted::Reports(Query { session, start, limit, kept_from: None })
-            }
+            Call::Reports {
+                session,
+                start,
+                limit,
+            } => Wanted::Reports(Query {
+                session,
+                start,
+                limit,
+                kept_from: None,
+            }),
             Call::Summary { session } => Wanted::Summary(session, leader.refusals.last(session)),
             Call::Find { within_shard } => Wanted::Presence(SessionId::new(shard, within_shard)),
             Call::Feed { cursor, most_bytes } => Wanted::Feed { cursor, most_bytes },
-            Call::Register { mut vehicles, by_admin } => {
+            Call::Register {
+                mut vehicles,
+                by_admin,
+            } => {
                 vehicles.retain(|(session, _)| session.shard() == shard);
                 let reply = leader.register(&vehicles, by_admin, &grounds);
                 leader.withhold(asker, Told::Reply { id, reply });
@@ -318,7 +363,9 @@ impl Shard {
             }
             Call::WriteOffHistory => {
                 let reply = self.write_off_history(replica, local);
-                reply.into_iter().for_each(|reply| local.reply(log, asker, id, reply));
+                reply
+                    .into_iter()
+                    .for_each(|reply| local.reply(log, asker, id, reply));
                 return Ok(());
             }
             Call::Ping => {
@@ -332,8 +379,20 @@ impl Shard {
                 return Ok(());
             }
         };
-        let deadline = local.now + time_left.unwrap_or_default().min(HistoryRead::MAX_TIME_LEFT);
-        self.reads.admit(Read { asker, call: id, wanted, deadline }, self.state.timeline.end, local);
+        let deadline = local.now
+            + time_left
+                .unwrap_or_default()
+                .min(HistoryRead::MAX_TIME_LEFT);
+        self.reads.admit(
+            Read {
+                asker,
+                call: id,
+                wanted,
+                deadline,
+            },
+            self.state.timeline.end,
+            local,
+        );
         // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the beat.
         if !matches!(wanted, Wanted::Feed { .. }) {
             self.reads.ask_to_confirm(replica);
@@ -358,8 +417,12 @@ impl Shard {
             leader.command(Command::Cut, &grounds);
             self.applied_at_last_cut = local.bytes_applied;
         }
-        let extra_eighths = self.recent.extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
-        let Some((leader, grounds)) = self.preside(replica, local) else { return };
+        let extra_eighths = self
+            .recent
+            .extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
+        let Some((leader, grounds)) = self.preside(replica, local) else {
+            return;
+        };
         leader.judge_overdue(&grounds, local);
         leader.retire_tickets(&grounds);
         if extra_eighths != leader.ledger.flush_extra_eighths {
@@ -381,14 +444,14 @@ impl Shard {
         {
             leader.command(Command::Expire { before }, &grounds);
         }
-        let Some(placement) = local.layout().placement(log) else { return };
+        let Some(placement) = local.layout().placement(log) else {
+            return;
+        };
         let (revision, target) = (placement.revision, placement.target);
         // A control group that has lost entries to a write-off may give one revision a second target.
-        if leader
-            .ledger
-            .aim
-            .map_or(revision > 0, |aim| revision >= aim.revision && aim != Aim { revision, target })
-        {
+        if leader.ledger.aim.map_or(revision > 0, |aim| {
+            revision >= aim.revision && aim != Aim { revision, target }
+        }) {
             assert!(
                 local.layout().is_spread(&target),
                 "{log} was aimed at servers whose majority may be in one site"
@@ -406,9 +469,14 @@ impl Shard {
     /// Moves the membership towards the committed aim. Not while another aim is on its way, or a
     /// change made for the old one could land after the new one had been reported reached.
     pub fn steer(&mut self, replica: &mut Replica, local: &mut Local) {
-        let is_latest =
-            |aim: &Aim| self.leader.as_ref().is_some_and(|leader| leader.ledger.aim == Some(*aim));
-        let Some(Aim { revision, target }) = self.state.ledger.aim.filter(is_latest) else { return };
+        let is_latest = |aim: &Aim| {
+            self.leader
+                .as_ref()
+                .is_some_and(|leader| leader.ledger.aim == Some(*aim))
+        };
+        let Some(Aim { revision, target }) = self.state.ledger.aim.filter(is_latest) else {
+            return;
+        };
         // Once the shard is whole again, no later leader could tell that it had been short.
         if replica.is_short() && self.state.ledger.write_offs() < local.layout().write_offs.count {
             return;
@@ -417,7 +485,9 @@ impl Shard {
             .layout()
             .placement(self.log())
             .is_some_and(|placement| placement.is_moving() && placement.target == target);
-        let Some(coordinator) = &mut self.coordinator else { return };
+        let Some(coordinator) = &mut self.coordinator else {
+            return;
+        };
         if !replica.settled_on(target) {
             coordinator.unsettle();
             replica.steer(target);
@@ -426,7 +496,14 @@ impl Shard {
             && local.now >= self.next_settled_report
         {
             self.next_settled_report = local.now + REPORT_SETTLED_EVERY;
-            local.notify(LogId::Control, Call::Settled { shard: self.id, revision, at: replica.position() });
+            local.notify(
+                LogId::Control,
+                Call::Settled {
+                    shard: self.id,
+                    revision,
+                    at: replica.position(),
+                },
+            );
         }
     }
 
@@ -434,18 +511,32 @@ impl Shard {
     /// that is not sealed, so that counts until the last move is complete.
     pub fn relies_on(&mut self, server: directory::ServerId, replica: &Replica) -> bool {
         let manifest = &self.state.manifest;
-        let mut local = manifest.segments().iter().filter(|segment| segment.archived.is_none());
-        if local.all(|segment| segment.seal.is_some_and(|seal| seal.holders.of(server).is_empty())) {
+        let mut local = manifest
+            .segments()
+            .iter()
+            .filter(|segment| segment.archived.is_none());
+        if local.all(|segment| {
+            segment
+                .seal
+                .is_some_and(|seal| seal.holders.of(server).is_empty())
+        }) {
             return false;
         }
-        let Some(Aim { target, .. }) = self.state.ledger.aim else { return false };
-        let coordinator = self.coordinator.as_mut().filter(|_| replica.settled_on(target));
+        let Some(Aim { target, .. }) = self.state.ledger.aim else {
+            return false;
+        };
+        let coordinator = self
+            .coordinator
+            .as_mut()
+            .filter(|_| replica.settled_on(target));
         !coordinator.is_some_and(|it| it.has_moved_to(target, manifest, replica.applied()))
     }
 
     /// Whether [`Self::propose`] would send anything.
     pub fn has_proposal(&self) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.has_draft() || self.reads.need_confirming())
+        self.leader
+            .as_ref()
+            .is_some_and(|leader| leader.has_draft() || self.reads.need_confirming())
     }
 
     /// Hands the replica all that has been accepted since the last time, as one entry.
@@ -463,10 +554,17 @@ impl Shard {
             && let Some(index) = &self.index
         {
             leader.release(replica.applied(), log, local);
-            let State { time, timeline, manifest, calendar, .. } = &self.state;
+            let State {
+                time,
+                timeline,
+                manifest,
+                calendar,
+                ..
+            } = &self.state;
             // More may yet be dated in the last entry's millisecond, unless our clock has left it
             // with nothing on its way. A later leader starts after it.
-            let is_over = leader.is_at_rest() && local.stamp().is_some_and(|stamp| stamp.time() > *time);
+            let is_over =
+                leader.is_at_rest() && local.stamp().is_some_and(|stamp| stamp.time() > *time);
             let feed = Feed {
                 timeline,
                 manifest,
@@ -475,16 +573,22 @@ impl Shard {
                 closed_before: GroupTime(time.0 + u64::from(is_over)),
                 end: None,
             };
-            self.reads.silent =
-                self.coordinator.as_ref().map(|it| it.silent(local.layout())).unwrap_or_default();
+            self.reads.silent = self
+                .coordinator
+                .as_ref()
+                .map(|it| it.silent(local.layout()))
+                .unwrap_or_default();
             self.reads.silent.extend(&local.hung_up);
-            self.reads.serve(replica.applied(), index, &feed, local, out);
+            self.reads
+                .serve(replica.applied(), index, &feed, local, out);
         }
     }
 
     pub fn describe(&self, status: &mut LogStatus, local: &Local) {
         let (ledger, schedule) = (&self.state.ledger, &local.directory().schedule);
-        status.epoch = local.stamp().map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
+        status.epoch = local
+            .stamp()
+            .map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
         let as_of_last_cut = roll::rows(self.recent.roll()).len();
         status.sessions = self.index.as_ref().map_or(as_of_last_cut, Index::sessions) as u64;
         status.out_of_space = self.shortage.refuses_reports;

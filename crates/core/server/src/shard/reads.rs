@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use keys::GroupTime;
 use directory::{LogId, ServerId};
+use keys::GroupTime;
 use replication::Replica;
 use wire::{SessionId, ShardId};
 
@@ -17,8 +17,8 @@ use super::{
     state::State,
 };
 use crate::{
-    Answer, Batch, Cursor, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Refusal, Refused, Scan,
-    Start,
+    Answer, Batch, Cursor, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Refusal, Refused,
+    Scan, Start,
     local::Local,
     overload::Queue,
     peers::{Asker, Origin, Reply},
@@ -145,13 +145,18 @@ impl Reads {
     pub fn drop_the_late(&mut self, now: Duration) {
         self.waiting.retain(|(_, read)| now < read.deadline);
         self.catching_up.retain(|read| now < read.deadline);
-        for (_, (read, _)) in self.on_disk.extract_if(.., |_, (read, _)| now >= read.deadline) {
+        for (_, (read, _)) in self
+            .on_disk
+            .extract_if(.., |_, (read, _)| now >= read.deadline)
+        {
             self.calls_on_disk.remove(&(read.asker.origin, read.call));
         }
     }
 
     pub fn need_confirming(&self) -> bool {
-        self.waiting.back().is_some_and(|(token, _)| *token > self.token)
+        self.waiting
+            .back()
+            .is_some_and(|(token, _)| *token > self.token)
     }
 
     /// One confirmation serves all the reads that are waiting.
@@ -181,8 +186,9 @@ impl Reads {
         out: &mut Outbox,
     ) {
         let (confirmed, must_see) = self.confirmed;
-        while let Some((_, read)) =
-            self.waiting.pop_front_if(|(token, _)| *token <= confirmed && must_see <= applied)
+        while let Some((_, read)) = self
+            .waiting
+            .pop_front_if(|(token, _)| *token <= confirmed && must_see <= applied)
         {
             self.ready.push(read, local.now);
         }
@@ -194,29 +200,59 @@ impl Reads {
             && let Some(read) = self.ready.pop()
         {
             self.bytes_given += BYTES_A_READ;
-            self.serve_one(read, index, &Feed { end: Some(feed.timeline.end), ..*feed }, local, out);
+            self.serve_one(
+                read,
+                index,
+                &Feed {
+                    end: Some(feed.timeline.end),
+                    ..*feed
+                },
+                local,
+                out,
+            );
         }
         for _ in 0..MAX_CATCHING_UP_PER_TURN {
-            let Some(read) = self.catching_up.pop_front() else { break };
+            let Some(read) = self.catching_up.pop_front() else {
+                break;
+            };
             self.serve_one(read, index, feed, local, out);
         }
     }
 
-    fn serve_one(&mut self, read: Read, index: &Index, feed: &Feed, local: &mut Local, out: &mut Outbox) {
+    fn serve_one(
+        &mut self,
+        read: Read,
+        index: &Index,
+        feed: &Feed,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
         match read.wanted {
             _ if local.now >= read.deadline => {}
             Wanted::Reports(query) => self.serve_reports(read, query, index, feed, local, out),
             Wanted::Summary(id, last_refusal) => {
-                let summary = index.session(id).map(|session| session.summary(last_refusal, feed.calendar));
+                let summary = index
+                    .session(id)
+                    .map(|session| session.summary(last_refusal, feed.calendar));
                 self.answer(read, Ok(Answer::Summary(summary)), local);
             }
-            Wanted::Presence(id) if index.session(id).is_some_and(|session| session.is_a_vehicles()) => {
+            Wanted::Presence(id)
+                if index
+                    .session(id)
+                    .is_some_and(|session| session.is_a_vehicles()) =>
+            {
                 self.answer(read, Ok(Answer::Found(Some(id))), local)
             }
-            Wanted::Presence(_) => local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done),
+            Wanted::Presence(_) => {
+                local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done)
+            }
             Wanted::Feed { cursor, most_bytes } => {
                 let is_local = read.asker.origin.server == local.me;
-                let page_bytes = if is_local { LOCAL_FEED_PAGE_BYTES } else { PAGE_BYTES };
+                let page_bytes = if is_local {
+                    LOCAL_FEED_PAGE_BYTES
+                } else {
+                    PAGE_BYTES
+                };
                 match feed.after(cursor, (most_bytes as usize).clamp(1, page_bytes)) {
                     Ok(Next::Page(page)) => self.answer(read, Ok(Answer::Feed(page)), local),
                     Ok(Next::OnDisk(window, scan)) => {
@@ -236,7 +272,9 @@ impl Reads {
         read: Read,
         query: Query,
         index: &Index,
-        &Feed { timeline, recent, .. }: &Feed,
+        &Feed {
+            timeline, recent, ..
+        }: &Feed,
         local: &mut Local,
         out: &mut Outbox,
     ) {
@@ -248,25 +286,61 @@ impl Reads {
         };
         let to = end.min(from + u64::from(query.limit.clamp(1, PAGE_REPORTS)));
         let (reports, first_in_memory) = index.read(query.session, from..to, recent);
-        let (rest, first_in_memory) =
-            (Page { reports, end, kept_from: query.kept_from }, first_in_memory.unwrap_or(end));
+        let (rest, first_in_memory) = (
+            Page {
+                reports,
+                end,
+                kept_from: query.kept_from,
+            },
+            first_in_memory.unwrap_or(end),
+        );
         let seqs = from..first_in_memory.min(to);
         if seqs.is_empty() {
             return self.answer_page(read, rest, local);
         }
-        let on_disk = OnDisk::Reports { query, count: seqs.end - seqs.start, rest, first_in_memory };
+        let on_disk = OnDisk::Reports {
+            query,
+            count: seqs.end - seqs.start,
+            rest,
+            first_in_memory,
+        };
         // Or a parked vehicle would be looked for in every segment written since.
-        let cuts_end = recent.cuts_written().min(timeline.cut_at(session.heard_by()) + 1);
-        let kept = Kept { cuts: timeline.expired_cuts..cuts_end, since: timeline.starts };
-        let lookup = Lookup::Session { session: query.session, seqs, kept, most_bytes: PAGE_BYTES };
+        let cuts_end = recent
+            .cuts_written()
+            .min(timeline.cut_at(session.heard_by()) + 1);
+        let kept = Kept {
+            cuts: timeline.expired_cuts..cuts_end,
+            since: timeline.starts,
+        };
+        let lookup = Lookup::Session {
+            session: query.session,
+            seqs,
+            kept,
+            most_bytes: PAGE_BYTES,
+        };
         self.look_up(lookup, read, on_disk, local, out);
     }
 
-    fn look_up(&mut self, lookup: Lookup, read: Read, on_disk: OnDisk, local: &mut Local, out: &mut Outbox) {
+    fn look_up(
+        &mut self,
+        lookup: Lookup,
+        read: Read,
+        on_disk: OnDisk,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
         if self.calls_on_disk.insert((read.asker.origin, read.call)) {
-            let (id, time_left) = (Self::new_id(self.shard, &mut local.rng), read.deadline - local.now);
+            let (id, time_left) = (
+                Self::new_id(self.shard, &mut local.rng),
+                read.deadline - local.now,
+            );
             self.on_disk.insert(id, (read, on_disk));
-            let read = HistoryRead { shard: self.shard, lookup, silent: self.silent.clone(), time_left };
+            let read = HistoryRead {
+                shard: self.shard,
+                lookup,
+                silent: self.silent.clone(),
+                time_left,
+            };
             out.jobs.push(Job::Read { id, read });
         }
     }
@@ -281,27 +355,63 @@ impl Reads {
     }
 
     /// If no server could give what was needed, the caller gets no answer and asks again.
-    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, state: &State, local: &mut Local) {
-        let Some((read, on_disk)) = self.on_disk.remove(&id) else { return };
+    pub fn read_from_disk(
+        &mut self,
+        id: u64,
+        found: Option<Found>,
+        state: &State,
+        local: &mut Local,
+    ) {
+        let Some((read, on_disk)) = self.on_disk.remove(&id) else {
+            return;
+        };
         self.calls_on_disk.remove(&(read.asker.origin, read.call));
-        let Some(found) = found.filter(|_| local.now < read.deadline) else { return };
+        let Some(found) = found.filter(|_| local.now < read.deadline) else {
+            return;
+        };
         match (on_disk, found) {
-            (OnDisk::Reports { count, rest, .. }, Found::Reports(mut reports)) if !reports.is_empty() => {
+            (OnDisk::Reports { count, rest, .. }, Found::Reports(mut reports))
+                if !reports.is_empty() =>
+            {
                 if reports.len() as u64 == count {
                     reports.extend(rest.reports);
                 }
                 self.answer_page(read, Page { reports, ..rest }, local);
             }
-            (OnDisk::Reports { query, first_in_memory, .. }, Found::Expired { first_kept }) => {
+            (
+                OnDisk::Reports {
+                    query,
+                    first_in_memory,
+                    ..
+                },
+                Found::Expired { first_kept },
+            ) => {
                 let first = first_kept.unwrap_or(first_in_memory);
-                let query = Query { start: Start::From(first), kept_from: Some(first), ..query };
-                self.push(Read { wanted: Wanted::Reports(query), ..read });
+                let query = Query {
+                    start: Start::From(first),
+                    kept_from: Some(first),
+                    ..query
+                };
+                self.push(Read {
+                    wanted: Wanted::Reports(query),
+                    ..read
+                });
             }
-            (OnDisk::Feed(window), Found::Scanned { reports, stopped_after }) => {
-                self.answer(read, Ok(Answer::Feed(window.page(reports, stopped_after))), local)
-            }
+            (
+                OnDisk::Feed(window),
+                Found::Scanned {
+                    reports,
+                    stopped_after,
+                },
+            ) => self.answer(
+                read,
+                Ok(Answer::Feed(window.page(reports, stopped_after))),
+                local,
+            ),
             (_, Found::Overloaded) => self.answer(read, Err(Refusal::OVERLOADED), local),
-            (_, Found::ArchiveUnavailable) => self.answer(read, Err(Refusal::ArchiveUnavailable), local),
+            (_, Found::ArchiveUnavailable) => {
+                self.answer(read, Err(Refusal::ArchiveUnavailable), local)
+            }
             // Otherwise it has expired and been deleted since, and the caller's next try is told so.
             (_, Found::ArchiveDamaged(object)) if state.manifest.checksum_of(object).is_some() => {
                 let object = object.path(local.directory().group, self.shard);
@@ -309,13 +419,22 @@ impl Reads {
             }
             (on_disk, Found::Lost { segment, part }) if segment.last < state.manifest.flushes() => {
                 let resume = match on_disk {
-                    OnDisk::Feed(window) => {
-                        Some(window.page(Batch::default(), Scan::end_of(part, self.shard)).next)
-                    }
+                    OnDisk::Feed(window) => Some(
+                        window
+                            .page(Batch::default(), Scan::end_of(part, self.shard))
+                            .next,
+                    ),
                     OnDisk::Reports { .. } => None,
                 };
                 let gap = state.gap(self.shard, part, segment.flushes());
-                self.answer(read, Err(Refusal::Lost { gap, resume: resume.map(Box::new) }), local)
+                self.answer(
+                    read,
+                    Err(Refusal::Lost {
+                        gap,
+                        resume: resume.map(Box::new),
+                    }),
+                    local,
+                )
             }
             _ => {}
         }
@@ -332,10 +451,17 @@ impl Reads {
 
     fn answer(&mut self, read: Read, answer: Result<Answer, Refusal>, local: &mut Local) {
         self.bytes_given += match &answer {
-            Ok(Answer::Reports(page)) => page.reports.iter().map(|report| report.payload.len()).sum(),
+            Ok(Answer::Reports(page)) => {
+                page.reports.iter().map(|report| report.payload.len()).sum()
+            }
             Ok(Answer::Feed(page)) => page.reports.0.len(),
             _ => 0,
         };
-        local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Answer(answer));
+        local.reply(
+            LogId::Shard(self.shard),
+            read.asker,
+            read.call,
+            Reply::Answer(answer),
+        );
     }
 }

@@ -56,8 +56,9 @@ pub(crate) struct Recent {
 impl Recent {
     /// Every replica must cut at the same entries, so `cut_bytes` is the same throughout a group.
     pub fn new(shard: ShardId, cut_bytes: usize, checkpoint: Option<&Checkpoint>) -> Self {
-        let (cuts, roll) =
-            checkpoint.map(|checkpoint| (checkpoint.cuts, checkpoint.roll.clone())).unwrap_or_default();
+        let (cuts, roll) = checkpoint
+            .map(|checkpoint| (checkpoint.cuts, checkpoint.roll.clone()))
+            .unwrap_or_default();
         // Shards with the same traffic would otherwise all write their segments at the same moment.
         let stagger = cut_bytes / 64 * (usize::from(shard.0) * 7 % 16);
         Self {
@@ -84,17 +85,22 @@ impl Recent {
     }
 
     pub fn roll(&self) -> &[u8] {
-        self.roll.get().expect("only a cut that has been made is released")
+        self.roll
+            .get()
+            .expect("only a cut that has been made is released")
     }
 
     /// `None` if it has been released.
     pub fn entry(&self, number: u32) -> Option<&Bytes> {
-        self.entries.get(number.wrapping_sub(self.released.entries as u32) as usize)
+        self.entries
+            .get(number.wrapping_sub(self.released.entries as u32) as usize)
     }
 
     /// In order, each with its number.
     pub fn entries(&self) -> impl Iterator<Item = (u32, &Bytes)> {
-        (self.released.entries..).map(|number| number as u32).zip(&self.entries)
+        (self.released.entries..)
+            .map(|number| number as u32)
+            .zip(&self.entries)
     }
 
     fn last_cut(&self) -> Mark {
@@ -110,9 +116,13 @@ impl Recent {
     }
 
     pub fn is_due_for_a_cut(&self, time: GroupTime, extra_eighths: u8) -> bool {
-        let due_bytes = self.cut_at_bytes.saturating_add(self.cut_at_bytes / 8 * usize::from(extra_eighths));
+        let due_bytes = self
+            .cut_at_bytes
+            .saturating_add(self.cut_at_bytes / 8 * usize::from(extra_eighths));
         self.bytes_uncut() >= due_bytes
-            || self.opened.is_some_and(|opened| time.0 >= opened.0 + LONGEST_CUT_MS)
+            || self
+                .opened
+                .is_some_and(|opened| time.0 >= opened.0 + LONGEST_CUT_MS)
     }
 
     /// Each flush saves a snapshot of every session, on all five replicas. So a shard with very many
@@ -130,12 +140,25 @@ impl Recent {
     /// Ends a cut here, to be completed by `checkpoint`. Its entries stay here until it is released.
     pub fn cut(&mut self, checkpoint: Checkpoint) -> Cut {
         let start = (self.last_cut().entries - self.released.entries) as usize;
-        let before = self.writing.back().map_or(&self.roll, |cut| &cut.roll).clone();
+        let before = self
+            .writing
+            .back()
+            .map_or(&self.roll, |cut| &cut.roll)
+            .clone();
         let after = LaterRoll::default();
         self.cuts = checkpoint.cuts;
-        self.writing.push_back(Writing { cuts: self.cuts, end: self.pushed, roll: after.clone() });
+        self.writing.push_back(Writing {
+            cuts: self.cuts,
+            end: self.pushed,
+            roll: after.clone(),
+        });
         self.opened = None;
-        Cut { entries: self.entries.range(start..).cloned().collect(), checkpoint, before, after }
+        Cut {
+            entries: self.entries.range(start..).cloned().collect(),
+            checkpoint,
+            before,
+            after,
+        }
     }
 
     /// About what the flushes of the entries here will write.
@@ -160,7 +183,9 @@ impl Recent {
 
     /// [`Self::bytes_unwritten`], in flushes of the usual size.
     pub fn weight_unwritten(&self) -> usize {
-        self.writing.len().max(self.bytes_unwritten() / self.cut_at_bytes.max(1))
+        self.writing
+            .len()
+            .max(self.bytes_unwritten() / self.cut_at_bytes.max(1))
     }
 
     /// The reports of all later cuts are here.
@@ -171,8 +196,11 @@ impl Recent {
     /// The first `cuts` cuts are in segments. Returns whether that freed anything.
     pub fn release(&mut self, cuts: u64) -> bool {
         let before = self.writing.len();
-        while let Some(Writing { end, roll, .. }) = self.writing.pop_front_if(|cut| cut.cuts <= cuts) {
-            self.entries.drain(..(end.entries - self.released.entries) as usize);
+        while let Some(Writing { end, roll, .. }) =
+            self.writing.pop_front_if(|cut| cut.cuts <= cuts)
+        {
+            self.entries
+                .drain(..(end.entries - self.released.entries) as usize);
             (self.released, self.roll) = (end, roll);
         }
         self.writing.len() < before
@@ -181,8 +209,13 @@ impl Recent {
     /// The entries here that are dated within `times`, in order, each with its time.
     pub fn entries_in(&self, times: Range<GroupTime>) -> impl Iterator<Item = (GroupTime, &Bytes)> {
         let time_of = |entry: &Bytes| Records::of(entry).expect("it was applied").time;
-        let first = self.entries.partition_point(|entry| time_of(entry) < times.start);
-        let from_first = self.entries.range(first..).map(move |entry| (time_of(entry), entry));
+        let first = self
+            .entries
+            .partition_point(|entry| time_of(entry) < times.start);
+        let from_first = self
+            .entries
+            .range(first..)
+            .map(move |entry| (time_of(entry), entry));
         from_first.take_while(move |(time, _)| *time < times.end)
     }
 }

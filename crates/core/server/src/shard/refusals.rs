@@ -3,8 +3,8 @@
 //! It is a diagnosis and not a promise: it is in one leader's memory, so a failover forgets it, and a
 //! session's entry gives way to that of any other that shares its slot.
 
-use keys::WallTime;
 use directory::ServerId;
+use keys::WallTime;
 use wire::SessionId;
 
 use super::Verdict;
@@ -49,6 +49,9 @@ mod tests {
         refusals.note(second, Verdict::Revoked, ServerId(2), WallTime(2));
 
         assert_eq!(refusals.last(first), None);
-        assert_eq!(refusals.last(second).map(|refused| refused.why), Some(Dropped::Revoked));
+        assert_eq!(
+            refusals.last(second).map(|refused| refused.why),
+            Some(Dropped::Revoked)
+        );
     }
 }

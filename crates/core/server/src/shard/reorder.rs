@@ -54,17 +54,44 @@ pub(crate) struct Reorder {
 
 impl Reorder {
     /// Holds a packet that starts beyond its session's `next`. Returns whether there was room.
-    pub fn hold(&mut self, asker: Asker, id: u64, packet: Packet<'_>, next: u64, now: Duration) -> bool {
-        let Packet { session, generation, epoch, first, supports, reports } = packet;
-        let Some(first_seq) = first.nearest(next) else { return false };
-        if self.deadlines.len() >= CAPACITY || self.up_to(session, u64::MAX).count() >= MAX_PER_SESSION {
+    pub fn hold(
+        &mut self,
+        asker: Asker,
+        id: u64,
+        packet: Packet<'_>,
+        next: u64,
+        now: Duration,
+    ) -> bool {
+        let Packet {
+            session,
+            generation,
+            epoch,
+            first,
+            supports,
+            reports,
+        } = packet;
+        let Some(first_seq) = first.nearest(next) else {
+            return false;
+        };
+        if self.deadlines.len() >= CAPACITY
+            || self.up_to(session, u64::MAX).count() >= MAX_PER_SESSION
+        {
             return false;
         }
         self.arrivals += 1;
         let slot = (session, first_seq, self.arrivals);
         self.held.insert(
             slot,
-            Held { asker, id, session, generation, epoch, first, supports, reports: reports.0.to_vec() },
+            Held {
+                asker,
+                id,
+                session,
+                generation,
+                epoch,
+                first,
+                supports,
+                reports: reports.0.to_vec(),
+            },
         );
         self.deadlines.push_back((now + HOLD, slot));
         true
@@ -78,7 +105,9 @@ impl Reorder {
 
     pub fn take_overdue(&mut self, now: Duration) -> Option<Held> {
         loop {
-            let (_, slot) = self.deadlines.pop_front_if(|(deadline, _)| *deadline <= now)?;
+            let (_, slot) = self
+                .deadlines
+                .pop_front_if(|(deadline, _)| *deadline <= now)?;
             if let Some(held) = self.held.remove(&slot) {
                 return Some(held);
             }
@@ -86,6 +115,8 @@ impl Reorder {
     }
 
     fn up_to(&self, session: SessionId, first_seq: u64) -> impl Iterator<Item = Slot> {
-        self.held.range((session, 0, 0)..=(session, first_seq, u64::MAX)).map(|(slot, _)| *slot)
+        self.held
+            .range((session, 0, 0)..=(session, first_seq, u64::MAX))
+            .map(|(slot, _)| *slot)
     }
 }

@@ -28,7 +28,11 @@ impl Retirement {
     /// that were issued meanwhile. Older ones lose nothing by that, since every step counts against them.
     pub fn begin(under_way: Option<Self>, offset_before: ClockOffset, now: GroupTime) -> Self {
         let offset_before = under_way.map_or(offset_before, |it| it.offset_before);
-        Self { steps_left: MAX_STEPS_PER_TICKET, last_step: now, offset_before }
+        Self {
+            steps_left: MAX_STEPS_PER_TICKET,
+            last_step: now,
+            offset_before,
+        }
     }
 
     pub fn is_step_due(self, now: GroupTime) -> bool {
@@ -37,7 +41,11 @@ impl Retirement {
 
     /// `None` once every ticket from before the blackout has ended.
     pub fn after_step(self, now: GroupTime) -> Option<Self> {
-        (self.steps_left > 1).then(|| Self { steps_left: self.steps_left - 1, last_step: now, ..self })
+        (self.steps_left > 1).then(|| Self {
+            steps_left: self.steps_left - 1,
+            last_step: now,
+            ..self
+        })
     }
 
     /// Whether the wall clocks say that group time missed so much that the tickets must end at once. They may

@@ -34,7 +34,10 @@ pub(super) fn encode(id: SessionId, session: &Session, row: &mut Row) {
 #[inline]
 pub(super) fn decode(row: &Row) -> Session {
     let mut rest = &row[size_of::<SessionId>()..];
-    let position = Position { next: rest.get_u64_le(), hash: rest.get_u128_le().to_le_bytes() };
+    let position = Position {
+        next: rest.get_u64_le(),
+        hash: rest.get_u128_le().to_le_bytes(),
+    };
     let (generation, opened_at) = (Generation(rest.get_u64_le()), rest.get_u16_le());
     let public_key = rest.get_u64_le().try_into().ok().map(Fingerprint);
     Session {
@@ -51,5 +54,7 @@ pub(super) fn decode(row: &Row) -> Session {
 
 /// How far each session had got at a shard's checkpoint.
 pub fn positions_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId, Position)> {
-    rows(&checkpoint.roll).iter().map(|row| (id_in(row), decode(row).position))
+    rows(&checkpoint.roll)
+        .iter()
+        .map(|row| (id_in(row), decode(row).position))
 }

@@ -54,14 +54,25 @@ pub(crate) struct Room {
 impl Room {
     pub fn with(uncommitted_bytes: usize, unwritten: Unwritten) -> Self {
         let room = |max_bytes: usize| {
-            if unwritten.is_too_many() { 0 } else { max_bytes.saturating_sub(uncommitted_bytes) }
+            if unwritten.is_too_many() {
+                0
+            } else {
+                max_bytes.saturating_sub(uncommitted_bytes)
+            }
         };
-        let budget = unwritten.bytes_a_flush.saturating_mul(MAX_FLUSHES_UNWRITTEN / 2);
+        let budget = unwritten
+            .bytes_a_flush
+            .saturating_mul(MAX_FLUSHES_UNWRITTEN / 2);
         Self {
-            flushes_in_the_way: if unwritten.is_behind() { unwritten.of_shard } else { unwritten.of_server },
+            flushes_in_the_way: if unwritten.is_behind() {
+                unwritten.of_shard
+            } else {
+                unwritten.of_server
+            },
             entry_bytes: [MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES_FOR_BACKLOGS].map(room),
             memory_for_backlogs: budget.saturating_sub(unwritten.bytes),
-            is_disk_behind: unwritten.are_queued || unwritten.of_server >= MAX_FLUSHES_UNWRITTEN / 2,
+            is_disk_behind: unwritten.are_queued
+                || unwritten.of_server >= MAX_FLUSHES_UNWRITTEN / 2,
         }
     }
 }
@@ -101,7 +112,11 @@ impl Admission {
             self.had_room_for_backlogs = now;
         }
         let (at, flushes) = self.progress;
-        let at = if room.flushes_in_the_way < flushes { now } else { at.max(self.had_room_for_backlogs) };
+        let at = if room.flushes_in_the_way < flushes {
+            now
+        } else {
+            at.max(self.had_room_for_backlogs)
+        };
         self.progress = (at, room.flushes_in_the_way);
     }
 
@@ -125,7 +140,8 @@ impl Admission {
 
     /// A probe is one byte, so it need not win a race with the reports that it stands for.
     pub fn admits_a_probe(&self, now: Duration) -> bool {
-        self.had_room_for_fresh.is_some_and(|at| now <= at + Duration::from_millis(500))
+        self.had_room_for_fresh
+            .is_some_and(|at| now <= at + Duration::from_millis(500))
     }
 
     pub fn backlogs_refused_for(&self, now: Duration) -> Duration {

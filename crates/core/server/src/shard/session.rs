@@ -1,7 +1,7 @@
 //! All that a shard knows about one session, and how a record changes it.
 
-use keys::GroupTime;
 use directory::ServerId;
+use keys::GroupTime;
 use wire::{Fingerprint, Generation, MAX_REPORTS_PER_TICKET, Position};
 
 use super::{calendar::Calendar, entry::Record};
@@ -49,7 +49,12 @@ impl Session {
     #[inline]
     pub fn apply(&mut self, record: &Record<'_>, time: GroupTime) {
         match *record {
-            Record::Reports { session, first_seq, via, reports } => {
+            Record::Reports {
+                session,
+                first_seq,
+                via,
+                reports,
+            } => {
                 assert_eq!(
                     first_seq,
                     { self.position.next },
@@ -58,7 +63,11 @@ impl Session {
                 self.position = reports.fold(self.position, Position::after);
                 (self.via, self.heard_s) = (via.0, (time.0 / 1000) as u32);
             }
-            Record::Open { generation, supports, .. } => self.open(generation, supports),
+            Record::Open {
+                generation,
+                supports,
+                ..
+            } => self.open(generation, supports),
             Record::Revoke { .. } => self.revoked = true,
             Record::Register { public_key, .. } => self.public_key = Some(public_key),
             Record::ReplaceKey { public_key, .. } => {
@@ -101,7 +110,10 @@ impl Session {
 
     pub fn summary(&self, last_refusal: Option<Refused>, calendar: &Calendar) -> Summary {
         let second = GroupTime(u64::from(self.heard_s) * 1000);
-        let heard = (calendar.offset_at(self.heard_by()).date_at(second), ServerId(self.via));
+        let heard = (
+            calendar.offset_at(self.heard_by()).date_at(second),
+            ServerId(self.via),
+        );
         Summary {
             reports: self.position.next,
             last_heard: (self.via != 0).then_some(heard),

@@ -21,7 +21,11 @@ pub(crate) fn serialize<S: Serializer>(snapshot: &Bytes, serializer: S) -> Resul
     let blocks = rows(snapshot).chunks(ROWS_IN_A_BLOCK).map(|rows| {
         columns.clear();
         (0..ROW_BYTES).for_each(|column| columns.extend(rows.iter().map(|row| row[column])));
-        Bytes::from(compressor.compress(&columns).expect("its buffer has room for the worst case"))
+        Bytes::from(
+            compressor
+                .compress(&columns)
+                .expect("its buffer has room for the worst case"),
+        )
     });
     Vec::from_iter(blocks).serialize(serializer)
 }
@@ -29,13 +33,15 @@ pub(crate) fn serialize<S: Serializer>(snapshot: &Bytes, serializer: S) -> Resul
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     let mut snapshot = Vec::<Row>::new();
     for block in Vec::<Bytes>::deserialize(deserializer)? {
-        let columns =
-            zstd::bulk::decompress(&block, ROWS_IN_A_BLOCK * ROW_BYTES).map_err(D::Error::custom)?;
+        let columns = zstd::bulk::decompress(&block, ROWS_IN_A_BLOCK * ROW_BYTES)
+            .map_err(D::Error::custom)?;
         if !columns.len().is_multiple_of(ROW_BYTES) {
             return Err(D::Error::custom("a snapshot ends in part of a row"));
         }
         let count = columns.len() / ROW_BYTES;
-        snapshot.extend((0..count).map(|row| std::array::from_fn(|column| columns[column * count + row])));
+        snapshot.extend(
+            (0..count).map(|row| std::array::from_fn(|column| columns[column * count + row])),
+        );
     }
     snapshot.shrink_to_fit();
     Ok(snapshot.into_flattened().into())
@@ -54,8 +60,9 @@ mod tests {
     fn a_snapshot_of_any_size_is_read_back_and_costs_little_more_than_its_random_bytes() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
         for count in [0, 1, ROWS_IN_A_BLOCK, 2 * ROWS_IN_A_BLOCK + 1] {
-            let row =
-                |_| -> Row { std::array::from_fn(|column| if column % 3 == 0 { rng.random() } else { 7 }) };
+            let row = |_| -> Row {
+                std::array::from_fn(|column| if column % 3 == 0 { rng.random() } else { 7 })
+            };
             let snapshot = Snapshot(Bytes::from_iter((0..count).flat_map(row)));
             let encoded = postcard::to_stdvec(&snapshot).unwrap();
 

@@ -3,8 +3,8 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use keys::{GroupTime, WallTime};
 use directory::{Manifest, Milestone, Piece, SegmentId};
+use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
@@ -41,7 +41,8 @@ pub(crate) struct Effects {
 impl State {
     /// Returns the entry as it is to be kept, and what else it calls for.
     pub fn apply(&mut self, entry: &Bytes) -> (Bytes, Effects) {
-        let entry = super::decompress(entry).expect("a log entry is unreadable; upgrade this server");
+        let entry =
+            super::decompress(entry).expect("a log entry is unreadable; upgrade this server");
         let entry = dated_from(self.time.max(self.timeline.last_cut_end()), &entry);
         let mut header =
             Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");
@@ -84,11 +85,17 @@ impl State {
     /// Which reports one part of these flushes holds.
     pub fn gap(&self, shard: ShardId, part: Piece, flushes: Range<u64>) -> Gap {
         let (first_session, last_session) = part.sessions(shard).into_inner();
-        let [from, until] = [flushes.start, flushes.end].map(|flush| match self.timeline.start_of(flush) {
-            GroupTime(0) => WallTime(0),
-            position => self.calendar.date_of(position),
-        });
-        Gap { first_session, last_session, from, until }
+        let [from, until] =
+            [flushes.start, flushes.end].map(|flush| match self.timeline.start_of(flush) {
+                GroupTime(0) => WallTime(0),
+                position => self.calendar.date_of(position),
+            });
+        Gap {
+            first_session,
+            last_session,
+            from,
+            until,
+        }
     }
 
     pub fn at(checkpoint: &Checkpoint) -> Self {
@@ -101,7 +108,9 @@ impl State {
     }
 
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
-        let (CHECKPOINT_VERSION, state) = encoding::take::<(u8, Self)>(&mut bytes)? else { return None };
+        let (CHECKPOINT_VERSION, state) = encoding::take::<(u8, Self)>(&mut bytes)? else {
+            return None;
+        };
         bytes.is_empty().then_some(state)
     }
 }

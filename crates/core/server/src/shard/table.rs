@@ -26,9 +26,17 @@ pub(crate) struct Table<T> {
 
 impl<T: Copy + Default> Table<T> {
     pub fn with_room_for(sessions: usize) -> Self {
-        const { assert!(size_of::<Slot<T>>() == 64, "a session must fit in a cache line") };
+        const {
+            assert!(
+                size_of::<Slot<T>>() == 64,
+                "a session must fit in a cache line"
+            )
+        };
         let slots = (sessions * 100 / MAX_PERCENT_FULL + 1).next_power_of_two();
-        Self { slots: vec![Slot(None); slots], len: 0 }
+        Self {
+            slots: vec![Slot(None); slots],
+            len: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -36,7 +44,10 @@ impl<T: Copy + Default> Table<T> {
     }
 
     pub fn get(&self, id: SessionId) -> Option<&T> {
-        self.slots[self.place(id)].0.as_ref().map(|(_, session)| session)
+        self.slots[self.place(id)]
+            .0
+            .as_ref()
+            .map(|(_, session)| session)
     }
 
     /// Adds the session if it is new.
@@ -76,7 +87,10 @@ impl<T: Copy + Default> Table<T> {
 
     fn grow(&mut self) {
         let doubled = vec![Slot(None); self.slots.len() * 2];
-        for (id, session) in mem::replace(&mut self.slots, doubled).into_iter().filter_map(|slot| slot.0) {
+        for (id, session) in mem::replace(&mut self.slots, doubled)
+            .into_iter()
+            .filter_map(|slot| slot.0)
+        {
             let place = self.place(id);
             self.slots[place] = Slot(Some((id, session)));
         }
@@ -94,8 +108,10 @@ mod tests {
     #[test]
     fn it_holds_what_a_map_would_at_every_size() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-        let (mut sessions, mut expected) =
-            (Table::<u64>::with_room_for(0), BTreeMap::<SessionId, u64>::new());
+        let (mut sessions, mut expected) = (
+            Table::<u64>::with_room_for(0),
+            BTreeMap::<SessionId, u64>::new(),
+        );
         for _ in 0..20_000 {
             // Few enough that many come again, and scattered enough to collide.
             let id = SessionId(rng.random_range(0..10_000_u64).pow(4));
@@ -105,6 +121,8 @@ mod tests {
             *expected.entry(id).or_default() += 1;
             assert_eq!(sessions.len(), expected.len());
         }
-        expected.iter().for_each(|(id, count)| assert_eq!(sessions.get(*id), Some(count)));
+        expected
+            .iter()
+            .for_each(|(id, count)| assert_eq!(sessions.get(*id), Some(count)));
     }
 }

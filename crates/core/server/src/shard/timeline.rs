@@ -36,7 +36,10 @@ impl Timeline {
 
     /// Whether any report in a cut would go.
     pub fn would_expire(&self, expire_before: GroupTime) -> bool {
-        self.cut_ends.iter().take_while(|end| **end <= expire_before).any(|end| *end > self.starts)
+        self.cut_ends
+            .iter()
+            .take_while(|end| **end <= expire_before)
+            .any(|end| *end > self.starts)
     }
 
     pub fn holds_reports(&self) -> bool {
@@ -55,7 +58,11 @@ impl Timeline {
 
     /// No report that is kept in `cut`, or in a later one, is from before this.
     pub fn start_of(&self, cut: u64) -> GroupTime {
-        if cut > self.expired_cuts { self.end_of(cut - 1) } else { self.starts }
+        if cut > self.expired_cuts {
+            self.end_of(cut - 1)
+        } else {
+            self.starts
+        }
     }
 
     /// # Panics

@@ -53,7 +53,11 @@ impl<'a> Forwarded<'a> {
     }
 
     pub fn session(&self) -> SessionId {
-        let (Self::Packet { packet: Packet { session, .. }, .. } | Self::Hello { session, .. }) = self;
+        let (Self::Packet {
+            packet: Packet { session, .. },
+            ..
+        }
+        | Self::Hello { session, .. }) = self;
         *session
     }
 }
@@ -96,11 +100,15 @@ impl Verdict {
     pub const NO_LEADER: Self = Self::Busy { retry_ms: 150 };
 
     pub fn overloaded(wait: Duration) -> Self {
-        Self::Busy { retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) }
+        Self::Busy {
+            retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX),
+        }
     }
 
     pub fn over_quota(wait: Duration) -> Self {
-        Self::OverQuota { retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) }
+        Self::OverQuota {
+            retry_ms: wait.as_millis().try_into().unwrap_or(u16::MAX),
+        }
     }
 
     /// Why it saves nothing, if it is a refusal.

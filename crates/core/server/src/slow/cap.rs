@@ -21,8 +21,13 @@ pub(crate) struct Cap {
 impl Cap {
     /// Takes a check-in, and says whether that server may be out.
     pub fn admits(&mut self, server: ServerId, status: &ServerStatus, layout: &Layout) -> bool {
-        self.slow.retain(|&it| it != server || status.slow.is_some());
-        let place = self.slow.iter().position(|&it| it == server).unwrap_or(self.slow.len());
+        self.slow
+            .retain(|&it| it != server || status.slow.is_some());
+        let place = self
+            .slow
+            .iter()
+            .position(|&it| it == server)
+            .unwrap_or(self.slow.len());
         if status.slow.is_some() && place == self.slow.len() {
             self.slow.push(server);
         }
@@ -37,7 +42,10 @@ impl Cap {
     ) {
         let present = BTreeMap::from_iter(present);
         self.slow.retain(|server| present.contains_key(server));
-        let able = present.values().filter(|it| it.health == Health::Healthy || it.slow.is_some()).count();
+        let able = present
+            .values()
+            .filter(|it| it.health == Health::Healthy || it.slow.is_some())
+            .count();
         self.room = Some(limit(layout).min(able.saturating_sub(layout.servers().count() / 2 + 1)));
     }
 }
@@ -45,7 +53,12 @@ impl Cap {
 /// A fifth of the servers or a whole site, whichever is more, but never over a third.
 fn limit(layout: &Layout) -> usize {
     let mut in_site = BTreeMap::<_, usize>::new();
-    layout.servers().for_each(|(_, member)| *in_site.entry(member.site).or_default() += 1);
+    layout
+        .servers()
+        .for_each(|(_, member)| *in_site.entry(member.site).or_default() += 1);
     let servers: usize = in_site.values().sum();
-    in_site.into_values().fold(servers / 5, usize::max).min(servers / 3)
+    in_site
+        .into_values()
+        .fold(servers / 5, usize::max)
+        .min(servers / 3)
 }

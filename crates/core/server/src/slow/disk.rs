@@ -30,7 +30,8 @@ pub(super) struct DiskLag {
 
 impl DiskLag {
     fn new(sync: Duration, flush: Duration) -> Self {
-        let [sync_ms, flush_ms] = [sync, flush].map(|lag| lag.as_millis().try_into().unwrap_or(u32::MAX));
+        let [sync_ms, flush_ms] =
+            [sync, flush].map(|lag| lag.as_millis().try_into().unwrap_or(u32::MAX));
         Self { sync_ms, flush_ms }
     }
 
@@ -54,7 +55,12 @@ pub(crate) struct DiskTimer {
 impl DiskTimer {
     pub fn new() -> Self {
         let (unsynced, last_sync, flush_lag) = Default::default();
-        Self { unsynced, last_sync, flush_lag, worst_flush_lag: Peak::over(FLUSH_REMEMBERED_FOR) }
+        Self {
+            unsynced,
+            last_sync,
+            flush_lag,
+            worst_flush_lag: Peak::over(FLUSH_REMEMBERED_FOR),
+        }
     }
 
     pub fn wrote(&mut self, batch: u64, now: Duration) {
@@ -82,21 +88,38 @@ impl DiskTimer {
 
     fn sync_lag(&self, now: Duration) -> Duration {
         let (took, ended) = self.last_sync;
-        let waiting = self.unsynced.front().map_or(Duration::ZERO, |(_, began)| now - *began);
-        if now < ended + SYNC_REMEMBERED_FOR { waiting.max(took) } else { waiting }
+        let waiting = self
+            .unsynced
+            .front()
+            .map_or(Duration::ZERO, |(_, began)| now - *began);
+        if now < ended + SYNC_REMEMBERED_FOR {
+            waiting.max(took)
+        } else {
+            waiting
+        }
     }
 
     /// What to compare a neighbour with: the median of `others` and ourselves, but never less than our own.
     /// Our suspicion offers to take over the neighbour's work, so we must be far better at it.
-    pub(super) fn usual_among(&self, others: impl Iterator<Item = DiskLag>, now: Duration) -> DiskLag {
+    pub(super) fn usual_among(
+        &self,
+        others: impl Iterator<Item = DiskLag>,
+        now: Duration,
+    ) -> DiskLag {
         // A disk that has had nothing to sync lately is no quicker for that.
-        let own = DiskLag::new(self.sync_lag(now).max(self.last_sync.0), self.worst_flush_lag.get());
+        let own = DiskLag::new(
+            self.sync_lag(now).max(self.last_sync.0),
+            self.worst_flush_lag.get(),
+        );
         let all = Vec::from_iter(others.chain([own]));
         let usual = |part: fn(&DiskLag) -> u32| {
             let mut values = Vec::from_iter(all.iter().map(part));
             values.sort_unstable();
             values[values.len() / 2].max(part(&own))
         };
-        DiskLag { sync_ms: usual(|lag| lag.sync_ms), flush_ms: usual(|lag| lag.flush_ms) }
+        DiskLag {
+            sync_ms: usual(|lag| lag.sync_ms),
+            flush_ms: usual(|lag| lag.flush_ms),
+        }
     }
 }

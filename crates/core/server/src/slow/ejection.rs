@@ -58,7 +58,11 @@ struct Out {
 
 impl Ejection {
     pub fn new() -> Self {
-        Self { out: None, returned: None, bytes: Rate::over(OUTPUT_WINDOW) }
+        Self {
+            out: None,
+            returned: None,
+            bytes: Rate::over(OUTPUT_WINDOW),
+        }
     }
 
     pub fn cause(&self) -> Option<Slowness> {
@@ -70,7 +74,12 @@ impl Ejection {
             (None, Standing::Slow(cause)) => {
                 let relapse = self.returned.filter(|(at, _)| now < *at + RELAPSE_WITHIN);
                 let wait = relapse.map_or(MIN_WAIT, |(_, wait)| MAX_WAIT.min(2 * wait));
-                self.out = Some(Out { cause, wait, clear_since: now, is_on_trial: false });
+                self.out = Some(Out {
+                    cause,
+                    wait,
+                    clear_since: now,
+                    is_on_trial: false,
+                });
             }
             (None, _) => {}
             (Some(out), Standing::Clear) if now >= out.clear_since + out.wait + TRIAL => {
@@ -99,6 +108,10 @@ impl Ejection {
         self.bytes.skip(total, now);
         let bytes_per_s = (self.bytes.per_s * TRIAL_HEADROOM).min(MAX_PADDING_BYTES_PER_S);
         let is_padding = out.is_on_trial && out.cause == Slowness::Network;
-        if is_padding { (bytes_per_s * replication::TICK.as_secs_f32()) as usize } else { 0 }
+        if is_padding {
+            (bytes_per_s * replication::TICK.as_secs_f32()) as usize
+        } else {
+            0
+        }
     }
 }

@@ -108,7 +108,10 @@ impl Usual {
 fn median(values: impl Iterator<Item = Duration>) -> Duration {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
-    values.get(values.len() / 2).copied().unwrap_or(Duration::MAX / 4)
+    values
+        .get(values.len() / 2)
+        .copied()
+        .unwrap_or(Duration::MAX / 4)
 }
 
 impl Link {
@@ -140,15 +143,28 @@ impl Link {
     /// Even if the pulse is all that the frame holds.
     pub fn is_owed_a_frame(&self, is_urgent: bool, now: Duration) -> bool {
         now >= self.sent_at
-            + if is_urgent && self.is_heard(now) { PULSE_INTERVAL } else { IDLE_PULSE_INTERVAL }
+            + if is_urgent && self.is_heard(now) {
+                PULSE_INTERVAL
+            } else {
+                IDLE_PULSE_INTERVAL
+            }
     }
 
-    pub fn pulse(&mut self, own: &SelfChecks, is_slow: bool, sees_only_lag: bool, now: Duration) -> Pulse {
+    pub fn pulse(
+        &mut self,
+        own: &SelfChecks,
+        is_slow: bool,
+        sees_only_lag: bool,
+        now: Duration,
+    ) -> Pulse {
         self.sent_at = now;
         let held_us = |since: Duration| u32::try_from((now - since).as_micros()).ok();
         Pulse {
             sent_us: now.as_micros() as u64,
-            echo: self.unechoed.take().and_then(|(sent_us, since)| Some((sent_us, held_us(since)?))),
+            echo: self
+                .unechoed
+                .take()
+                .and_then(|(sent_us, since)| Some((sent_us, held_us(since)?))),
             disk_lag: own.disk.lag(now),
             is_busy: own.is_busy(now),
             is_slow,
@@ -159,14 +175,23 @@ impl Link {
     pub fn on_pulse(&mut self, pulse: Pulse, now: Duration) {
         // A frame that was overtaken, on a connection since replaced, held nothing up. A rebooted
         // neighbour's clock may go back too, but only after a silence.
-        if self.heard.is_some_and(|(last, _)| pulse.sent_us <= last.sent_us) && self.is_heard(now) {
+        if self
+            .heard
+            .is_some_and(|(last, _)| pulse.sent_us <= last.sent_us)
+            && self.is_heard(now)
+        {
             return;
         }
         self.heard = Some((pulse, now));
         // The two clocks differ by a constant, which a comparison cancels.
-        let transit =
-            |&(sent_us, read_at): &(u64, Duration)| read_at.as_micros() as i128 - i128::from(sent_us);
-        self.unechoed = self.unechoed.into_iter().chain([(pulse.sent_us, now)]).max_by_key(transit);
+        let transit = |&(sent_us, read_at): &(u64, Duration)| {
+            read_at.as_micros() as i128 - i128::from(sent_us)
+        };
+        self.unechoed = self
+            .unechoed
+            .into_iter()
+            .chain([(pulse.sent_us, now)])
+            .max_by_key(transit);
         let round_trip = pulse.echo.and_then(|(sent_us, held_us)| {
             // An earlier one was sent by another process.
             let sent = Some(Duration::from_micros(sent_us)).filter(|sent| *sent >= self.began)?;
@@ -175,28 +200,51 @@ impl Link {
         let Some(round_trip) = round_trip else { return };
 
         let gap = now - std::mem::replace(&mut self.timed_at, now);
-        self.distance = self.distance.saturating_add(gap / DISTANCE_AGES_SLOWER_BY).min(round_trip);
+        self.distance = self
+            .distance
+            .saturating_add(gap / DISTANCE_AGES_SLOWER_BY)
+            .min(round_trip);
         let lag = round_trip - self.distance;
         (self.last_lag, self.lags[0]) = (lag, self.lags[0].max(lag));
         if lag > MIN_LAG {
             // Weighed by the gap, so that the frames which one stall released together count once.
-            let evidence = gap.min(OUTAGE).mul_f32(lag.min(OUTAGE).div_duration_f32(SERIOUS_LAG)).min(lag);
-            self.pending += if gap < OUTAGE { evidence } else { evidence.min(Evidence::ENOUGH / 2) };
+            let evidence = gap
+                .min(OUTAGE)
+                .mul_f32(lag.min(OUTAGE).div_duration_f32(SERIOUS_LAG))
+                .min(lag);
+            self.pending += if gap < OUTAGE {
+                evidence
+            } else {
+                evidence.min(Evidence::ENOUGH / 2)
+            };
         } else {
             self.prompt_at = now;
         }
     }
 
     /// Call it at least every tick. With nothing `usual` to go by, nothing counts against the neighbour.
-    pub fn judge(&mut self, usual: Option<Usual>, is_disk_slow: bool, elapsed: Duration, now: Duration) {
+    pub fn judge(
+        &mut self,
+        usual: Option<Usual>,
+        is_disk_slow: bool,
+        elapsed: Duration,
+        now: Duration,
+    ) {
         // To take work from a server that is late because it is flat out would only move the overload on.
         let is_busy = self.heard.is_some_and(|(pulse, _)| pulse.is_busy);
         let lags = usual.is_some_and(|usual| self.lags[0] > MIN_LAG + 2 * usual.lag) && !is_busy;
         // Where every machine stalls now and then, one stall singles nobody out.
         let is_common = usual.is_some_and(|usual| self.lags[0] < 2 * usual.worst_lag);
-        let evidence = if is_common { self.pending.min(Evidence::ENOUGH * 2 / 3) } else { self.pending };
+        let evidence = if is_common {
+            self.pending.min(Evidence::ENOUGH * 2 / 3)
+        } else {
+            self.pending
+        };
         self.round_trips.update(lags.then_some(evidence), elapsed);
-        self.disk.update(is_disk_slow.then_some(elapsed / DISK_EVIDENCE_IS_SLOWER_BY), elapsed);
+        self.disk.update(
+            is_disk_slow.then_some(elapsed / DISK_EVIDENCE_IS_SLOWER_BY),
+            elapsed,
+        );
 
         self.worst.update(self.lags[0], now);
         (self.lags, self.pending) = ([Duration::ZERO, self.lags[0]], Duration::ZERO);
@@ -218,13 +266,17 @@ impl Link {
 
     /// If its last round trip was late, whether the neighbour had links of its own that were not.
     pub fn late_while_others_are_prompt(&self, now: Duration) -> Option<bool> {
-        let (pulse, _) = self.heard.filter(|_| self.timed_at > self.prompt_at && self.is_heard(now))?;
+        let (pulse, _) = self
+            .heard
+            .filter(|_| self.timed_at > self.prompt_at && self.is_heard(now))?;
         Some(!pulse.sees_only_lag)
     }
 
     /// `None` unless it was lately.
     pub fn heard_at(&self, now: Duration) -> Option<Duration> {
-        self.heard.map(|(_, at)| at).filter(|&at| now < at + 2 * IDLE_PULSE_INTERVAL)
+        self.heard
+            .map(|(_, at)| at)
+            .filter(|&at| now < at + 2 * IDLE_PULSE_INTERVAL)
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {
@@ -240,7 +292,9 @@ impl Link {
     }
 
     pub fn disk_lag(&self, now: Duration) -> Option<DiskLag> {
-        self.heard.filter(|_| self.is_heard(now)).map(|(pulse, _)| pulse.disk_lag)
+        self.heard
+            .filter(|_| self.is_heard(now))
+            .map(|(pulse, _)| pulse.disk_lag)
     }
 }
 

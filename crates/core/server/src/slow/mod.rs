@@ -99,15 +99,21 @@ impl SlowServers {
 
     /// Why this server is slow, if it is.
     pub fn slowness(&self) -> Option<Slowness> {
-        self.ejection.cause().or((!self.choked_credit.is_zero()).then_some(Slowness::Network))
+        self.ejection
+            .cause()
+            .or((!self.choked_credit.is_zero()).then_some(Slowness::Network))
     }
 
     pub fn follow_layout(&mut self, me: ServerId, layout: &Layout, now: Duration) {
-        let shared = layout.placements().filter(|(_, placement)| placement.holders.contains(&me));
+        let shared = layout
+            .placements()
+            .filter(|(_, placement)| placement.holders.contains(&me));
         let mut before = std::mem::take(&mut self.links);
         for &id in shared.flat_map(|(_, placement)| &placement.holders) {
-            if let Some(member) =
-                layout.members.get(&id).filter(|_| id != me && !layout.removed.contains(&id))
+            if let Some(member) = layout
+                .members
+                .get(&id)
+                .filter(|_| id != me && !layout.removed.contains(&id))
             {
                 self.links
                     .entry(id)
@@ -125,14 +131,18 @@ impl SlowServers {
     pub fn on_suspicion(&mut self, from: ServerId, suspicion: Suspicion, local: &Local) {
         let is_known = |id| id == local.me || self.links.contains_key(&id);
         if is_known(from) && is_known(suspicion.server) && from != suspicion.server {
-            self.suspicions.insert((suspicion.server, from), (suspicion, local.now));
+            self.suspicions
+                .insert((suspicion.server, from), (suspicion, local.now));
             self.judge_self(local);
         }
     }
 
     /// What to do about `leader`, if enough of `log`'s voters suspect it to do without it.
     pub fn remedy(&self, leader: ServerId, log: LogId) -> Option<Remedy> {
-        let of_voters = || self.suspicions_of(leader).filter(|(_, suspicion)| suspicion.logs.contains(&log));
+        let of_voters = || {
+            self.suspicions_of(leader)
+                .filter(|(_, suspicion)| suspicion.logs.contains(&log))
+        };
         (of_voters().count() >= QUORUM).then(|| {
             match of_voters().all(|(_, it)| it.symptom == Symptom::Disk) {
                 true => Remedy::HandOver(of_voters().map(|(voter, _)| voter).collect()),
@@ -142,14 +152,18 @@ impl SlowServers {
     }
 
     fn suspicions_of(&self, server: ServerId) -> impl Iterator<Item = (ServerId, &Suspicion)> {
-        let of_server = self.suspicions.range((server, ServerId(0))..=(server, ServerId(u16::MAX)));
+        let of_server = self
+            .suspicions
+            .range((server, ServerId(0))..=(server, ServerId(u16::MAX)));
         of_server.map(|(&(_, by), (suspicion, _))| (by, suspicion))
     }
 
     pub fn tick(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
         let now = local.now;
         self.checks.count_work(local);
-        self.checks.disk.time_flushes(hosted.values().filter_map(Hosted::oldest_write).min(), now);
+        self.checks
+            .disk
+            .time_flushes(hosted.values().filter_map(Hosted::oldest_write).min(), now);
         self.suspicions.retain(|(_, by), (_, repeated_at)| {
             let heard_at = self.links.get(by).and_then(|link| link.heard_at(now));
             heard_at.unwrap_or(now) < *repeated_at + SUSPICION_TIMEOUT
@@ -161,7 +175,8 @@ impl SlowServers {
         let padding = self.ejection.tick(&local.counters, now);
         let heard = || self.links.iter().filter(|(_, link)| link.is_heard(now));
         if let Some(bytes @ 1..) = padding.checked_div(heard().count()) {
-            heard().for_each(|(&to, _)| local.post.send(to, Message::Padding(vec![0; bytes].into())));
+            heard()
+                .for_each(|(&to, _)| local.post.send(to, Message::Padding(vec![0; bytes].into())));
         }
         // A lagging link is judged against the others, so all of them must then be timed afresh.
         let is_urgent = self.links.values().any(Link::is_lagging);
@@ -175,7 +190,9 @@ impl SlowServers {
             self.judge_neighbours(hosted, local);
         }
         let now = local.now;
-        self.send_pulses(local, |link, has_frame| has_frame && link.is_owed_a_pulse(now));
+        self.send_pulses(local, |link, has_frame| {
+            has_frame && link.is_owed_a_pulse(now)
+        });
     }
 
     fn judge_neighbours(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
@@ -189,7 +206,14 @@ impl SlowServers {
                 let led = hosted.iter().filter(|(_, it)| {
                     it.replica.leader() == Some(server) && it.replica.trust() == Trust::Trusted
                 });
-                announce(Suspicion { server, symptom, logs: led.map(|(&log, _)| log).collect() }, local);
+                announce(
+                    Suspicion {
+                        server,
+                        symptom,
+                        logs: led.map(|(&log, _)| log).collect(),
+                    },
+                    local,
+                );
             }
         }
     }
@@ -199,21 +223,35 @@ impl SlowServers {
         let sees_only_lag = self.compared_at >= self.prompt_at + ONLY_LAG_IS_TOLD_AFTER;
         for (&to, link) in &mut self.links {
             if is_due(link, local.post.has_frame_for(to)) {
-                local.post.send(to, Message::Pulse(link.pulse(&self.checks, is_slow, sees_only_lag, now)));
+                local.post.send(
+                    to,
+                    Message::Pulse(link.pulse(&self.checks, is_slow, sees_only_lag, now)),
+                );
             }
         }
     }
 
     /// Each is compared with those outside its own site, so that a whole slow site stands out too.
     fn compare_links(&mut self, local: &Local) {
-        let (now, home) = (local.now, local.layout().members.get(&local.me).map(|me| me.site));
+        let (now, home) = (
+            local.now,
+            local.layout().members.get(&local.me).map(|me| me.site),
+        );
         let elapsed = now - std::mem::replace(&mut self.compared_at, now);
         let compare = |link: &Link| {
             let others = || self.links.values().filter(|other| other.site != link.site);
-            let usual_disk = || self.checks.disk.usual_among(others().filter_map(|it| it.disk_lag(now)), now);
-            let is_slow =
-                |lag: DiskLag| lag.is_far_beyond(DiskLag::default()) && lag.is_far_beyond(usual_disk());
-            let usual = link.is_lagging().then(|| Usual::among(others(), home, now)).flatten();
+            let usual_disk = || {
+                self.checks
+                    .disk
+                    .usual_among(others().filter_map(|it| it.disk_lag(now)), now)
+            };
+            let is_slow = |lag: DiskLag| {
+                lag.is_far_beyond(DiskLag::default()) && lag.is_far_beyond(usual_disk())
+            };
+            let usual = link
+                .is_lagging()
+                .then(|| Usual::among(others(), home, now))
+                .flatten();
             (usual, link.disk_lag(now).is_some_and(is_slow))
         };
         let compared = Vec::from_iter(self.links.values().map(compare));
@@ -225,14 +263,19 @@ impl SlowServers {
     /// If the way *in* is too narrow, suspicions queue for seconds behind the entries on it. So a server whose
     /// every round trip is late, unlike its neighbours', leaves the routes while that is so.
     fn check_for_choking(&mut self, local: &Local) {
-        let (now, site) = (local.now, local.layout().members.get(&local.me).map(|me| me.site));
+        let (now, site) = (
+            local.now,
+            local.layout().members.get(&local.me).map(|me| me.site),
+        );
         let elsewhere = || self.links.values().filter(|link| Some(link.site) != site);
         self.prompt_at = elsewhere().map(|link| link.prompt_at).max().unwrap_or(now);
         let late = || elsewhere().filter_map(|link| link.late_while_others_are_prompt(now));
         let ours_alone = late().filter(|&is_ours_alone| is_ours_alone).count();
         self.late_since.take_if(|since| *since < self.prompt_at);
         self.late_since = self.late_since.or(late().next().map(|_| now));
-        let is_choked = self.late_since.is_some_and(|since| now >= since + CHOKED_AFTER)
+        let is_choked = self
+            .late_since
+            .is_some_and(|since| now >= since + CHOKED_AFTER)
             && ours_alone >= 2
             && 2 * ours_alone > late().count()
             && !(self.checks.is_busy(now) || self.checks.is_starved(now));
@@ -244,18 +287,30 @@ impl SlowServers {
 
     /// Only other sites have a say: a site's own servers cannot see that its way out is slow.
     fn judge_self(&mut self, local: &Local) {
-        let Some(me) = local.layout().members.get(&local.me) else { return };
+        let Some(me) = local.layout().members.get(&local.me) else {
+            return;
+        };
         let is_elsewhere = |link: &Link| link.site != me.site;
-        let suspicions =
-            || self.suspicions_of(local.me).filter(|(by, _)| self.links.get(by).is_some_and(is_elsewhere));
+        let suspicions = || {
+            self.suspicions_of(local.me)
+                .filter(|(by, _)| self.links.get(by).is_some_and(is_elsewhere))
+        };
         let suspecting = suspicions().count();
-        let heard = self.links.values().filter(|link| is_elsewhere(link) && link.is_heard(local.now)).count();
+        let heard = self
+            .links
+            .values()
+            .filter(|link| is_elsewhere(link) && link.is_heard(local.now))
+            .count();
         // Not a majority, since half of a server's neighbours may only follow the same leaders, and seldom speak.
         let enough = heard.div_ceil(3).max(heard.clamp(2, QUORUM));
         let standing = match suspecting {
             0 | 1 => Standing::Clear,
             _ if suspecting < enough => Standing::Doubted,
-            _ if 2 * suspicions().filter(|(_, it)| it.symptom == Symptom::Disk).count() > suspecting => {
+            _ if 2 * suspicions()
+                .filter(|(_, it)| it.symptom == Symptom::Disk)
+                .count()
+                > suspecting =>
+            {
                 Standing::Slow(Slowness::Disk)
             }
             _ if self.checks.is_starved(local.now) => Standing::Slow(Slowness::Cpu),
@@ -266,10 +321,19 @@ impl SlowServers {
 }
 
 fn announce(suspicion: Suspicion, local: &mut Local) {
-    let placements = suspicion.logs.iter().filter_map(|&log| local.layout().placement(log));
-    let mut concerned =
-        Vec::from_iter(placements.flat_map(|it| &it.holders).chain([&suspicion.server]).copied());
+    let placements = suspicion
+        .logs
+        .iter()
+        .filter_map(|&log| local.layout().placement(log));
+    let mut concerned = Vec::from_iter(
+        placements
+            .flat_map(|it| &it.holders)
+            .chain([&suspicion.server])
+            .copied(),
+    );
     concerned.sort_unstable();
     concerned.dedup();
-    concerned.into_iter().for_each(|to| local.post.send(to, Message::Suspicion(suspicion.clone())));
+    concerned
+        .into_iter()
+        .for_each(|to| local.post.send(to, Message::Suspicion(suspicion.clone())));
 }

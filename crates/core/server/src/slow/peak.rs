@@ -12,7 +12,11 @@ pub(super) struct Peak {
 
 impl Peak {
     pub fn over(span: Duration) -> Self {
-        Self { span, worst: [Duration::ZERO; 2], span_ends: Duration::ZERO }
+        Self {
+            span,
+            worst: [Duration::ZERO; 2],
+            span_ends: Duration::ZERO,
+        }
     }
 
     pub fn update(&mut self, lag: Duration, now: Duration) {

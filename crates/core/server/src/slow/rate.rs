@@ -11,7 +11,11 @@ pub(super) struct Rate {
 
 impl Rate {
     pub fn over(window: Duration) -> Self {
-        Self { per_s: 0.0, window, last: Default::default() }
+        Self {
+            per_s: 0.0,
+            window,
+            last: Default::default(),
+        }
     }
 
     pub fn update(&mut self, total: u64, now: Duration) {

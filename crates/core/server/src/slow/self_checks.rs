@@ -33,7 +33,14 @@ impl SelfChecks {
     pub fn new() -> Self {
         let (cpu_window, busy_until, turn_due, starved_until) = Default::default();
         let work = Rate::over(Duration::from_secs(1));
-        Self { disk: DiskTimer::new(), cpu_window, busy_until, work, turn_due, starved_until }
+        Self {
+            disk: DiskTimer::new(),
+            cpu_window,
+            busy_until,
+            work,
+            turn_due,
+            starved_until,
+        }
     }
 
     /// `cpu` is all that the thread which drives the server has used.
@@ -49,11 +56,18 @@ impl SelfChecks {
 
     /// Call it every tick.
     pub(super) fn count_work(&mut self, local: &Local) {
-        self.work.update(local.counters.datagrams + local.reports_applied / REPLICAS as u64, local.now);
+        self.work.update(
+            local.counters.datagrams + local.reports_applied / REPLICAS as u64,
+            local.now,
+        );
     }
 
     pub fn ended_turn(&mut self, next_due: Duration, now: Duration) {
-        if self.turn_due.replace(next_due.max(now)).is_some_and(|due| now > due + STARVED_AFTER) {
+        if self
+            .turn_due
+            .replace(next_due.max(now))
+            .is_some_and(|due| now > due + STARVED_AFTER)
+        {
             self.starved_until = now + STARVED_FOR;
         }
     }

@@ -27,8 +27,9 @@ pub(crate) struct Takeover {
 impl Takeover {
     /// Enough voters suspect `leader`.
     pub fn begin(&mut self, leader: ServerId, replica: &mut Replica, now: Duration) {
-        let last =
-            self.survivor.filter(|(survivor, _, until)| *survivor == leader && now < *until + MAX_REST);
+        let last = self
+            .survivor
+            .filter(|(survivor, _, until)| *survivor == leader && now < *until + MAX_REST);
         if last.is_none_or(|(_, _, until)| now >= until) {
             let rest = last.map_or(MIN_REST, |(_, rest, _)| MAX_REST.min(2 * rest));
             self.survivor = Some((leader, rest, now + rest));
@@ -39,7 +40,9 @@ impl Takeover {
 
     /// Whether to drop a message from this server.
     pub fn ignores(&mut self, server: ServerId, replica: &Replica, now: Duration) -> bool {
-        let Some((ignored, until)) = self.ignored else { return false };
+        let Some((ignored, until)) = self.ignored else {
+            return false;
+        };
         if replica.leader().is_some_and(|leader| leader != ignored) {
             *self = Self::default();
         }

@@ -50,18 +50,28 @@ impl Checkpoints {
         let (mut loaded, mut latest, buffer) = (Self::default(), None, &mut [0; _]);
         for sector in 0..records.geometry.sectors {
             let mut mirror = None;
-            for record in records.in_sector(sector).take_while(|record| record.kind == Kind::Checkpoint) {
+            for record in records
+                .in_sector(sector)
+                .take_while(|record| record.kind == Kind::Checkpoint)
+            {
                 loaded.serial = loaded.serial.max(record.serial);
-                let Some(body) = records.body(&record, buffer) else { continue };
+                let Some(body) = records.body(&record, buffer) else {
+                    continue;
+                };
                 let checkpoint = Checkpoint::decode(body).ok_or(FlashError::UnknownFormat)?;
                 if latest.is_none_or(|(serial, _)| serial < record.serial) {
                     latest = Some((record.serial, checkpoint));
                 }
                 mirror = Some((record.serial, record.end));
             }
-            if let Some((serial, end)) = mirror.filter(|(serial, _)| Some(*serial) > loaded.serial_of(0)) {
-                loaded.mirrors[0] =
-                    Some(Mirror { serial, end, is_erased_after: records.tail(end) == Tail::Erased });
+            if let Some((serial, end)) =
+                mirror.filter(|(serial, _)| Some(*serial) > loaded.serial_of(0))
+            {
+                loaded.mirrors[0] = Some(Mirror {
+                    serial,
+                    end,
+                    is_erased_after: records.tail(end) == Tail::Erased,
+                });
                 loaded.put_older_first();
             }
         }
@@ -76,7 +86,10 @@ impl Checkpoints {
     }
 
     pub fn are_in(&self, sector: u32) -> bool {
-        self.mirrors.iter().flatten().any(|mirror| mirror.end.sector == sector)
+        self.mirrors
+            .iter()
+            .flatten()
+            .any(|mirror| mirror.end.sector == sector)
     }
 
     /// One copy is enough to succeed. Sectors `in_use` are left alone, whatever they seem to hold.
@@ -112,11 +125,19 @@ impl Checkpoints {
         records: &mut Records<F>,
     ) {
         let serial = self.serial;
-        let write =
-            |place, records: &mut Records<F>| match records.write(place, Kind::Checkpoint, serial, body) {
-                Written::Well(end) => Some(Mirror { serial, end, is_erased_after: true }),
-                Written::Barely | Written::Badly => None,
-            };
+        let write = |place, records: &mut Records<F>| match records.write(
+            place,
+            Kind::Checkpoint,
+            serial,
+            body,
+        ) {
+            Written::Well(end) => Some(Mirror {
+                serial,
+                end,
+                is_erased_after: true,
+            }),
+            Written::Barely | Written::Badly => None,
+        };
         if let Some(mirror) = self.mirrors[index].as_mut()
             && core::mem::take(&mut mirror.is_erased_after)
             && records.has_room(mirror.end, body.len())
@@ -134,7 +155,9 @@ impl Checkpoints {
             if !self.are_in(sector)
                 && (Some(sector) == own || !in_use.is_some_and(|span| span.contains(sector)))
                 && !records.has_reports_from(front, sector)
-                && let Some(written) = records.erase(sector).and_then(|start| write(start, records))
+                && let Some(written) = records
+                    .erase(sector)
+                    .and_then(|start| write(start, records))
             {
                 self.mirrors[index] = Some(written);
                 return;
@@ -182,7 +205,10 @@ impl Checkpoint {
 
         let bytes = &mut bytes.strip_prefix(&[VERSION])?;
         let (session, enrolment) = (SessionId(u64::from_le_bytes(take(bytes)?)), take(bytes)?);
-        let (front, doubtful_from) = (u64::from_le_bytes(take(bytes)?), u64::from_le_bytes(take(bytes)?));
+        let (front, doubtful_from) = (
+            u64::from_le_bytes(take(bytes)?),
+            u64::from_le_bytes(take(bytes)?),
+        );
         let lost_reports = u32::from_le_bytes(take(bytes)?);
         let ([has_position], position) = (take(bytes)?, take::<POSITION_BYTES>(bytes)?);
         let ([has_key], key) = (take(bytes)?, take(bytes)?);
@@ -207,5 +233,8 @@ pub fn position_bytes(position: Position) -> [u8; POSITION_BYTES] {
 
 pub fn position_in(bytes: &[u8]) -> Option<Position> {
     let (next, hash) = bytes.split_first_chunk()?;
-    Some(Position { next: u64::from_le_bytes(*next), hash: hash.try_into().ok()? })
+    Some(Position {
+        next: u64::from_le_bytes(*next),
+        hash: hash.try_into().ok()?,
+    })
 }

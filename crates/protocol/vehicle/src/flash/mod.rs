@@ -111,7 +111,11 @@ pub struct FlashOutbox<F> {
 impl<F: Flash> FlashOutbox<F> {
     /// Writes nothing. Flash that is blank, or holds junk, is an empty outbox.
     pub fn open(flash: F, owner: &VehicleCertificate) -> Result<Self, FlashError> {
-        let Geometry { sector_bytes, sectors, write_bytes } = flash.geometry();
+        let Geometry {
+            sector_bytes,
+            sectors,
+            write_bytes,
+        } = flash.geometry();
         let is_usable = sector_bytes.is_power_of_two()
             && sector_bytes >= 2048
             && write_bytes.is_power_of_two()
@@ -127,8 +131,14 @@ impl<F: Flash> FlashOutbox<F> {
             let scan = Scan::of(&records, owner);
             last.replace(scan).filter(|last| *last == scan)
         });
-        let Scan { checkpoints, state, back, head, is_head_erased, front_hint } =
-            agreed.ok_or(FlashError::Unsteady)??;
+        let Scan {
+            checkpoints,
+            state,
+            back,
+            head,
+            is_head_erased,
+            front_hint,
+        } = agreed.ok_or(FlashError::Unsteady)??;
         let cursor = Cell::new((state.front, front_hint));
         Ok(Self {
             records,
@@ -159,21 +169,31 @@ impl<F: Flash> FlashOutbox<F> {
     /// The records of one report, usually just one. It searches the whole flash before it gives up.
     fn copies(&self, serial: u64) -> impl Iterator<Item = Record> {
         let (from, place) = self.cursor.get();
-        let records =
-            self.records.all_from(if (1..=serial).contains(&from) { place } else { self.front_hint });
+        let records = self.records.all_from(if (1..=serial).contains(&from) {
+            place
+        } else {
+            self.front_hint
+        });
         records.filter(move |record| record.kind == Kind::Report && record.serial == serial)
     }
 
     /// If the front report cannot be found the hint stays behind it, which only keeps more sectors.
     fn find_front(&mut self) {
-        let front = || self.copies(self.state.front).next().map_or(self.front_hint, |record| record.place);
+        let front = || {
+            self.copies(self.state.front)
+                .next()
+                .map_or(self.front_hint, |record| record.place)
+        };
         self.front_hint = if self.is_empty() { self.head } else { front() };
         self.cursor.set((self.state.front, self.front_hint));
     }
 
     /// The sectors that may hold reports, or are about to.
     fn in_use(&self) -> Span {
-        Span { first: self.front_hint.sector, last: self.head.sector }
+        Span {
+            first: self.front_hint.sector,
+            last: self.head.sector,
+        }
     }
 
     /// Writes a report or a mark with the serial `back`, in as many sectors as it takes.
@@ -231,7 +251,11 @@ impl<F: Flash> FlashOutbox<F> {
             }
             failed += 1;
         }
-        Err(if full >= failed.max(1) { PushError::Full } else { FlashError::NotWritten.into() })
+        Err(if full >= failed.max(1) {
+            PushError::Full
+        } else {
+            FlashError::NotWritten.into()
+        })
     }
 
     fn save(&mut self, state: Checkpoint) -> Result<(), FlashError> {
@@ -240,7 +264,9 @@ impl<F: Flash> FlashOutbox<F> {
             return Err(FlashError::Unsteady);
         }
         let in_use = (self.is_head_erased || self.back > state.front).then(|| self.in_use());
-        self.checkpoints.save(&state, in_use, &mut self.records).map(|()| self.state = state)
+        self.checkpoints
+            .save(&state, in_use, &mut self.records)
+            .map(|()| self.state = state)
     }
 
     /// Damage may have hidden the newest reports altogether, and the next would then take the serials of some
@@ -248,7 +274,10 @@ impl<F: Flash> FlashOutbox<F> {
     fn doubt_what_follows_a_hole(&mut self) -> Result<(), FlashError> {
         let is_hole = |index| self.with_report(index, |_| ()).is_none();
         if self.state.doubtful_from == NO_DOUBT && (0..self.len()).any(is_hole) {
-            self.save(Checkpoint { doubtful_from: self.back, ..self.state })?;
+            self.save(Checkpoint {
+                doubtful_from: self.back,
+                ..self.state
+            })?;
         }
         self.is_back_a_guess = false;
         Ok(())
@@ -258,11 +287,17 @@ impl<F: Flash> FlashOutbox<F> {
     #[inline(never)] // As for `with_report`.
     fn first_readable(&self) -> u64 {
         let buffer = &mut [0; _];
-        self.records.all_from(self.front_hint).fold(self.back, |first, record| {
-            let is_earlier =
-                record.kind == Kind::Report && (self.state.front..first).contains(&record.serial);
-            if is_earlier && self.records.body(&record, buffer).is_some() { record.serial } else { first }
-        })
+        self.records
+            .all_from(self.front_hint)
+            .fold(self.back, |first, record| {
+                let is_earlier = record.kind == Kind::Report
+                    && (self.state.front..first).contains(&record.serial);
+                if is_earlier && self.records.body(&record, buffer).is_some() {
+                    record.serial
+                } else {
+                    first
+                }
+            })
     }
 }
 
@@ -297,19 +332,29 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         // A chip that has stopped answering shows nothing but holes. So it looks twice, with a write between
         // that reads back, and no one spell of misreads can spoil both looks.
         let at_first = self.first_readable();
-        self.save(Checkpoint { doubtful_from: NO_DOUBT, ..self.state })?;
+        self.save(Checkpoint {
+            doubtful_from: NO_DOUBT,
+            ..self.state
+        })?;
         let front = at_first.min(self.first_readable());
         let count = front - self.state.front;
         if count > 0 {
             let lost_reports = self.state.lost_reports.saturating_add(count as u32);
-            self.save(Checkpoint { front, lost_reports, ..self.state })?;
+            self.save(Checkpoint {
+                front,
+                lost_reports,
+                ..self.state
+            })?;
             self.find_front();
         }
         Ok(count as usize)
     }
 
     fn countable(&self) -> usize {
-        self.state.doubtful_from.min(self.back).saturating_sub(self.state.front) as usize
+        self.state
+            .doubtful_from
+            .min(self.back)
+            .saturating_sub(self.state.front) as usize
     }
 
     fn position(&self) -> Option<Position> {
@@ -317,7 +362,11 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     }
 
     fn number_from(&mut self, position: Position) -> Result<(), FlashError> {
-        self.save(Checkpoint { position: Some(position), doubtful_from: NO_DOUBT, ..self.state })
+        self.save(Checkpoint {
+            position: Some(position),
+            doubtful_from: NO_DOUBT,
+            ..self.state
+        })
     }
 
     fn release(&mut self, count: usize, position: Position) -> Result<(), FlashError> {
@@ -340,6 +389,9 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     }
 
     fn save_handshake_key(&mut self, key: SignedHandshakeKey) -> Result<(), FlashError> {
-        self.save(Checkpoint { handshake_key: Some(key), ..self.state })
+        self.save(Checkpoint {
+            handshake_key: Some(key),
+            ..self.state
+        })
     }
 }

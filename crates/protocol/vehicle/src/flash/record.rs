@@ -23,7 +23,8 @@ const READS: usize = 3;
 /// How much is read at a time where there is no record to go by.
 const PIECE_BYTES: usize = 128;
 
-pub type Buffer = [u8; (MAX_REPORT_BYTES + OVERHEAD_BYTES).next_multiple_of(MAX_WRITE_BYTES as usize)];
+pub type Buffer =
+    [u8; (MAX_REPORT_BYTES + OVERHEAD_BYTES).next_multiple_of(MAX_WRITE_BYTES as usize)];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -91,7 +92,12 @@ pub struct Records<F> {
 
 impl<F: Flash> Records<F> {
     pub fn new(flash: F) -> Self {
-        Self { geometry: flash.geometry(), flash, corrected_reads: Cell::new(0), failed_writes: 0 }
+        Self {
+            geometry: flash.geometry(),
+            flash,
+            corrected_reads: Cell::new(0),
+            failed_writes: 0,
+        }
     }
 
     /// Every sector, ending with `sector` itself.
@@ -104,13 +110,18 @@ impl<F: Flash> Records<F> {
     }
 
     pub fn has_reports_from(&self, serial: u64, sector: u32) -> bool {
-        self.in_sector(sector).any(|record| record.kind == Kind::Report && record.serial >= serial)
+        self.in_sector(sector)
+            .any(|record| record.kind == Kind::Report && record.serial >= serial)
     }
 
     /// Every record in the flash, starting at `place`. Some may come twice.
     pub fn all_from(&self, place: Place) -> impl Iterator<Item = Record> {
-        let starts = self.sectors_after(place.sector).map(|sector| Place { sector, offset: 0 });
-        iter::once(place).chain(starts).flat_map(|start| self.in_rest_of_sector(start))
+        let starts = self
+            .sectors_after(place.sector)
+            .map(|sector| Place { sector, offset: 0 });
+        iter::once(place)
+            .chain(starts)
+            .flat_map(|start| self.in_rest_of_sector(start))
     }
 
     fn in_rest_of_sector(&self, mut place: Place) -> impl Iterator<Item = Record> {
@@ -130,7 +141,10 @@ impl<F: Flash> Records<F> {
     }
 
     pub fn tail(&self, place: Place) -> Tail {
-        let beyond_header = Place { offset: place.offset + HEADER_BYTES as u32, ..place };
+        let beyond_header = Place {
+            offset: place.offset + HEADER_BYTES as u32,
+            ..place
+        };
         if self.programmed_bits_from(place) == 0 {
             Tail::Erased
         } else if self.header_at(place).is_some() || self.programmed_bits_from(beyond_header) <= 1 {
@@ -158,23 +172,32 @@ impl<F: Flash> Records<F> {
         let (address, end) = (self.address(place), self.end(place, body.len()));
         let mut buffer: Buffer = [ERASED; _];
         let (header, rest) = buffer.split_at_mut(HEADER_BYTES);
-        header[..8]
-            .copy_from_slice(&((kind as u64) << 56 | (body.len() as u64) << 40 | serial).to_be_bytes());
+        header[..8].copy_from_slice(
+            &((kind as u64) << 56 | (body.len() as u64) << 40 | serial).to_be_bytes(),
+        );
         checksum::write::<HEADER_CHECKSUM_BYTES>(address.into(), header);
         rest[..body.len()].copy_from_slice(body);
         let salt = body_salt(address + HEADER_BYTES as u32, serial);
         checksum::write::<CHECKSUM_BYTES>(salt, &mut rest[..body.len() + CHECKSUM_BYTES]);
-        self.flash.write(address, &buffer[..(end.offset - place.offset) as usize]);
+        self.flash
+            .write(address, &buffer[..(end.offset - place.offset) as usize]);
 
         let is_durable = matches!(kind, Kind::Mark | Kind::Start) || self.flash.sync();
-        let pieces =
-            buffer[..body.len() + OVERHEAD_BYTES].chunks(PIECE_BYTES).zip((address..).step_by(PIECE_BYTES));
-        let wrong_bits: u32 = pieces.map(|(piece, address)| self.bits_unlike(address, piece)).sum();
+        let pieces = buffer[..body.len() + OVERHEAD_BYTES]
+            .chunks(PIECE_BYTES)
+            .zip((address..).step_by(PIECE_BYTES));
+        let wrong_bits: u32 = pieces
+            .map(|(piece, address)| self.bits_unlike(address, piece))
+            .sum();
         if is_durable && wrong_bits == 0 {
             return Written::Well(end);
         }
         self.failed_writes = self.failed_writes.saturating_add(1);
-        if is_durable && wrong_bits == 1 { Written::Barely } else { Written::Badly }
+        if is_durable && wrong_bits == 1 {
+            Written::Barely
+        } else {
+            Written::Badly
+        }
     }
 
     fn header_at(&self, place: Place) -> Option<Record> {
@@ -186,19 +209,33 @@ impl<F: Flash> Records<F> {
 
     /// Finds the first header beyond damage. It corrects none, since junk would then pass too easily.
     fn search_from(&self, Place { sector, offset }: Place) -> Option<Record> {
-        let Geometry { sector_bytes, write_bytes, .. } = self.geometry;
+        let Geometry {
+            sector_bytes,
+            write_bytes,
+            ..
+        } = self.geometry;
         let mut buffer = [0; PIECE_BYTES + HEADER_BYTES - 1];
-        (offset..sector_bytes).step_by(PIECE_BYTES).find_map(|offset| {
-            let length = buffer.len().min((sector_bytes - offset) as usize);
-            self.read_steadily(self.address(Place { sector, offset }), &mut buffer[..length]);
-            let mut headers =
-                buffer[..length].windows(HEADER_BYTES).zip(offset..).step_by(write_bytes as usize);
-            headers.find_map(|(header, offset)| {
-                let record = self.parse(header, Place { sector, offset })?;
-                checksum::holds::<HEADER_CHECKSUM_BYTES>(self.address(record.place).into(), header)
+        (offset..sector_bytes)
+            .step_by(PIECE_BYTES)
+            .find_map(|offset| {
+                let length = buffer.len().min((sector_bytes - offset) as usize);
+                self.read_steadily(
+                    self.address(Place { sector, offset }),
+                    &mut buffer[..length],
+                );
+                let mut headers = buffer[..length]
+                    .windows(HEADER_BYTES)
+                    .zip(offset..)
+                    .step_by(write_bytes as usize);
+                headers.find_map(|(header, offset)| {
+                    let record = self.parse(header, Place { sector, offset })?;
+                    checksum::holds::<HEADER_CHECKSUM_BYTES>(
+                        self.address(record.place).into(),
+                        header,
+                    )
                     .then_some(record)
+                })
             })
-        })
     }
 
     fn parse(&self, header: &[u8], place: Place) -> Option<Record> {
@@ -206,7 +243,13 @@ impl<F: Flash> Records<F> {
         let kind = *kinds.get(usize::from(header[0]).checked_sub(1)?)?;
         let word = u64::from_be_bytes(*header.first_chunk()?);
         let (length, serial) = (usize::from((word >> 40) as u16), word % (1 << 40));
-        let record = Record { kind, serial, length, place, end: self.end(place, length) };
+        let record = Record {
+            kind,
+            serial,
+            length,
+            place,
+            end: self.end(place, length),
+        };
         (length <= MAX_REPORT_BYTES && self.has_room(place, length)).then_some(record)
     }
 
@@ -220,15 +263,25 @@ impl<F: Flash> Records<F> {
         let sector_bytes = self.geometry.sector_bytes;
         let in_piece = |offset| {
             let length = PIECE_BYTES.min((sector_bytes - offset) as usize);
-            self.bits_unlike(self.address(Place { sector, offset }), &[ERASED; PIECE_BYTES][..length])
+            self.bits_unlike(
+                self.address(Place { sector, offset }),
+                &[ERASED; PIECE_BYTES][..length],
+            )
         };
-        (offset..sector_bytes).step_by(PIECE_BYTES).map(in_piece).sum()
+        (offset..sector_bytes)
+            .step_by(PIECE_BYTES)
+            .map(in_piece)
+            .sum()
     }
 
     fn bits_unlike(&self, address: u32, expected: &[u8]) -> u32 {
         let found = &mut [0; PIECE_BYTES][..expected.len()];
         self.read_steadily(address, found);
-        found.iter().zip(expected).map(|(found, expected)| (found ^ expected).count_ones()).sum()
+        found
+            .iter()
+            .zip(expected)
+            .map(|(found, expected)| (found ^ expected).count_ones())
+            .sum()
     }
 
     /// For bytes that no checksum vouches for: reads until two reads in a row agree.
@@ -245,7 +298,12 @@ impl<F: Flash> Records<F> {
     }
 
     /// Fills `bytes`, which end in a checksum of `N`.
-    fn read_checked<const N: usize>(&self, address: u32, salt: u64, bytes: &mut [u8]) -> Option<()> {
+    fn read_checked<const N: usize>(
+        &self,
+        address: u32,
+        salt: u64,
+        bytes: &mut [u8],
+    ) -> Option<()> {
         (0..READS).find_map(|_| {
             self.flash.read(address, bytes);
             if !checksum::holds::<N>(salt, bytes) {
@@ -261,8 +319,12 @@ impl<F: Flash> Records<F> {
     }
 
     fn end(&self, place: Place, body_bytes: usize) -> Place {
-        let bytes = ((body_bytes + OVERHEAD_BYTES) as u32).next_multiple_of(self.geometry.write_bytes);
-        Place { offset: place.offset + bytes, ..place }
+        let bytes =
+            ((body_bytes + OVERHEAD_BYTES) as u32).next_multiple_of(self.geometry.write_bytes);
+        Place {
+            offset: place.offset + bytes,
+            ..place
+        }
     }
 }
 

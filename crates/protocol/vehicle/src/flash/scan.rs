@@ -21,9 +21,15 @@ pub struct Scan {
 
 impl Scan {
     #[inline(never)] // Its buffers must not be on the stack while the caller builds a vehicle.
-    pub fn of(records: &Records<impl Flash>, owner: &VehicleCertificate) -> Result<Self, FlashError> {
+    pub fn of(
+        records: &Records<impl Flash>,
+        owner: &VehicleCertificate,
+    ) -> Result<Self, FlashError> {
         let (checkpoints, saved) = Checkpoints::load(records)?;
-        let (session, enrolment) = (owner.session, *owner.signature.first_chunk().expect("it is 64 bytes"));
+        let (session, enrolment) = (
+            owner.session,
+            *owner.signature.first_chunk().expect("it is 64 bytes"),
+        );
         let blank = Checkpoint {
             session,
             enrolment,
@@ -34,15 +40,26 @@ impl Scan {
             handshake_key: None,
         };
         let state = match saved {
-            Some(saved) if saved.session != session => return Err(FlashError::OtherSession(saved.session)),
-            // New credentials bring their own key, and may be of another group.
-            Some(saved) if saved.enrolment != enrolment => {
-                Checkpoint { enrolment, handshake_key: None, ..saved }
+            Some(saved) if saved.session != session => {
+                return Err(FlashError::OtherSession(saved.session));
             }
+            // New credentials bring their own key, and may be of another group.
+            Some(saved) if saved.enrolment != enrolment => Checkpoint {
+                enrolment,
+                handshake_key: None,
+                ..saved
+            },
             saved => saved.unwrap_or(blank),
         };
         let head = Place::default();
-        let mut scan = Self { checkpoints, state, back: 0, head, is_head_erased: false, front_hint: head };
+        let mut scan = Self {
+            checkpoints,
+            state,
+            back: 0,
+            head,
+            is_head_erased: false,
+            front_hint: head,
+        };
         scan.find_head(records);
         scan.find_front(records);
         Ok(scan)
@@ -53,10 +70,15 @@ impl Scan {
         let (mut newest, buffer) = (None, &mut [0; _]);
         for sector in 0..records.geometry.sectors {
             let mut first = None;
-            for record in records.in_sector(sector).take_while(|record| record.kind != Kind::Checkpoint) {
+            for record in records
+                .in_sector(sector)
+                .take_while(|record| record.kind != Kind::Checkpoint)
+            {
                 if record.kind == Kind::Mark
                     && record.serial > self.state.front
-                    && let Some(position) = records.body(&record, buffer).and_then(checkpoint::position_in)
+                    && let Some(position) = records
+                        .body(&record, buffer)
+                        .and_then(checkpoint::position_in)
                 {
                     (self.state.front, self.state.position) = (record.serial, Some(position));
                 }
@@ -80,7 +102,9 @@ impl Scan {
     fn find_front(&mut self, records: &Records<impl Flash>) {
         let front = self.state.front;
         let oldest = (self.back > front).then(|| {
-            let mut ring = records.sectors_after(self.head.sector).flat_map(|it| records.in_sector(it));
+            let mut ring = records
+                .sectors_after(self.head.sector)
+                .flat_map(|it| records.in_sector(it));
             ring.find(|record| record.kind == Kind::Report && record.serial >= front)
         });
         let oldest = oldest.flatten();

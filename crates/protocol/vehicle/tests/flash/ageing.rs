@@ -24,15 +24,25 @@ fn pushes(first: usize, count: usize) -> impl Iterator<Item = Step> {
 fn used_chip(write_bytes: u32) -> (Chip, Contents) {
     let (mut outbox, chip) = Chip::new(SECTORS, write_bytes).boot();
     let laps = (0..6).flat_map(|lap| pushes(10 * lap, 7).chain([Step::Release(7)]));
-    let steps = [Step::Number(Position::default()), Step::Key(1)].into_iter().chain(laps);
-    let steps = steps.chain(pushes(100, 14)).chain([Step::Release(2), Step::Key(2)]);
-    let held = steps.fold(Contents::default(), |held, step| take(&step, &mut outbox, &held).unwrap());
+    let steps = [Step::Number(Position::default()), Step::Key(1)]
+        .into_iter()
+        .chain(laps);
+    let steps = steps
+        .chain(pushes(100, 14))
+        .chain([Step::Release(2), Step::Key(2)]);
+    let held = steps.fold(Contents::default(), |held, step| {
+        take(&step, &mut outbox, &held).unwrap()
+    });
     (chip.copy(), held)
 }
 
 /// Every kind of step, and enough of them to write every sector again.
 fn another_lap() -> impl Iterator<Item = Step> {
-    let laps = (0..5).flat_map(|lap| [Step::Release(20)].into_iter().chain(pushes(300 + 10 * lap, 8)));
+    let laps = (0..5).flat_map(|lap| {
+        [Step::Release(20)]
+            .into_iter()
+            .chain(pushes(300 + 10 * lap, 8))
+    });
     pushes(200, 2)
         .chain([Step::Release(3), Step::Key(3)])
         .chain(laps)
@@ -48,9 +58,13 @@ fn assert_costs_nothing(chip: &Chip, held: &Contents, fault: &str) -> bool {
         if matches!(step, Step::Release(_)) {
             assert!(Contents::of(&outbox) == held, "{fault}");
         }
-        held = take(&step, &mut outbox, &held).unwrap_or_else(|| panic!("{fault}: a step was refused"));
+        held = take(&step, &mut outbox, &held)
+            .unwrap_or_else(|| panic!("{fault}: a step was refused"));
     }
-    assert!(Contents::of(&outbox) == held && Contents::of(&shared.copy().boot().0) == held, "{fault}");
+    assert!(
+        Contents::of(&outbox) == held && Contents::of(&shared.copy().boot().0) == held,
+        "{fault}"
+    );
     assert_eq!(outbox.damage().lost_reports, 0, "{fault}");
     outbox.damage().corrected_reads + outbox.damage().failed_writes > 0
 }
@@ -59,12 +73,23 @@ fn assert_costs_nothing(chip: &Chip, held: &Contents, fault: &str) -> bool {
 fn a_flipped_bit_at_any_byte_costs_nothing_and_one_in_a_held_report_is_made_known() {
     for write_bytes in [1, 8] {
         let (chip, held) = used_chip(write_bytes);
-        let starts = Vec::from_iter(held.reports.iter().flatten().map(|report| chip.find(report)));
+        let starts = Vec::from_iter(
+            held.reports
+                .iter()
+                .flatten()
+                .map(|report| chip.find(report)),
+        );
         for at in 0..chip.bytes.len() {
             let mut chip = chip.clone();
             chip.bytes[at] ^= 1 << (at % 8);
             let is_known = assert_costs_nothing(&chip, &held, &format!("a flip at {at}"));
-            assert!(is_known || !starts.iter().any(|start| (start - 12..start + 208).contains(&at)), "{at}");
+            assert!(
+                is_known
+                    || !starts
+                        .iter()
+                        .any(|start| (start - 12..start + 208).contains(&at)),
+                "{at}"
+            );
         }
     }
 }
@@ -100,7 +125,9 @@ fn reads_in(chip: &Chip, work: impl FnOnce(&mut FlashOutbox<Shared>)) -> usize {
 fn any_one_read_that_gives_all_ones_or_all_zeros_costs_nothing() {
     let (chip, held) = used_chip(8);
     let reads = reads_in(&chip, |outbox| {
-        another_lap().fold(Contents::of(outbox), |held, step| take(&step, outbox, &held).unwrap());
+        another_lap().fold(Contents::of(outbox), |held, step| {
+            take(&step, outbox, &held).unwrap()
+        });
     });
     for (read, byte) in (0..reads).flat_map(|read| [(read, 0), (read, 0xff)]) {
         let mut chip = chip.clone();
@@ -113,11 +140,19 @@ fn any_one_read_that_gives_all_ones_or_all_zeros_costs_nothing() {
 fn a_chip_that_reads_as_erased_for_any_spell_may_refuse_reports_but_loses_none() {
     let (chip, held) = used_chip(8);
     let fill = |outbox: &mut FlashOutbox<Shared>| {
-        Vec::from_iter((200..230).map(report).filter(|report| outbox.push(report).is_ok()))
+        Vec::from_iter(
+            (200..230)
+                .map(report)
+                .filter(|report| outbox.push(report).is_ok()),
+        )
     };
-    let (booting, all) = (reads_in(&chip, |_| ()), reads_in(&chip, |outbox| drop(fill(outbox))));
-    for (first, length) in
-        (0..all).step_by(3).flat_map(|first| [2, 3, 8, 50, 400, booting].map(|it| (first, it)))
+    let (booting, all) = (
+        reads_in(&chip, |_| ()),
+        reads_in(&chip, |outbox| drop(fill(outbox))),
+    );
+    for (first, length) in (0..all)
+        .step_by(3)
+        .flat_map(|first| [2, 3, 8, 50, 400, booting].map(|it| (first, it)))
     {
         let shared = chip.powered();
         shared.0.borrow_mut().misread = Some(Misread::Spell(first..first + length, 0xff));
@@ -126,9 +161,18 @@ fn a_chip_that_reads_as_erased_for_any_spell_may_refuse_reports_but_loses_none()
 
         let found = Contents::of(&shared.copy().boot().0);
         let mut reports = found.reports.iter().flatten();
-        let is_kept = held.reports.iter().flatten().chain(&taken).all(|it| reports.any(|found| found == it));
+        let is_kept = held
+            .reports
+            .iter()
+            .flatten()
+            .chain(&taken)
+            .all(|it| reports.any(|found| found == it));
         assert!(is_kept, "{length} reads from {first}");
-        assert_eq!((found.position, found.key), (held.position, held.key), "{length} reads from {first}");
+        assert_eq!(
+            (found.position, found.key),
+            (held.position, held.key),
+            "{length} reads from {first}"
+        );
     }
 }
 
@@ -139,7 +183,10 @@ fn a_chip_that_wakes_after_it_was_opened_is_not_written_over() {
     let (mut outbox, shared) = chip.boot();
     shared.0.borrow_mut().misread = None;
 
-    assert!(matches!(outbox.push(b"north"), Err(PushError::Storage(FlashError::Unsteady))));
+    assert!(matches!(
+        outbox.push(b"north"),
+        Err(PushError::Storage(FlashError::Unsteady))
+    ));
     assert!(Contents::of(&shared.copy().boot().0) == held);
 }
 
@@ -154,7 +201,13 @@ fn a_sector_of_unsent_reports_is_not_erased_however_long_it_reads_as_erased() {
         (0..30).for_each(|_| outbox.number_from(Position::default()).unwrap());
 
         let found = Contents::of(&shared.copy().boot().0);
-        assert!(found.reports.iter().take(held.reports.len()).eq(&held.reports));
+        assert!(
+            found
+                .reports
+                .iter()
+                .take(held.reports.len())
+                .eq(&held.reports)
+        );
     }
 }
 
@@ -176,14 +229,18 @@ fn a_power_cut_at_any_byte_and_then_a_flipped_bit_lose_nothing_that_was_taken() 
             }
             // Half the flips are in what was being written, where they are the hardest to judge.
             let changed = (0..left.bytes.len()).rfind(|at| left.bytes[*at] != chip.bytes[*at]);
-            let near =
-                changed.filter(|_| rng.random()).map(|at| at.saturating_sub(20) + rng.random_range(0..40));
+            let near = changed
+                .filter(|_| rng.random())
+                .map(|at| at.saturating_sub(20) + rng.random_range(0..40));
             let at = near.unwrap_or(rng.random_range(0..left.bytes.len())) % left.bytes.len();
             left.bytes[at] ^= 1 << rng.random_range(0..8);
 
             let found = Contents::of(&left.boot().0).without_last_holes();
             let allowed = held.after_failing(&step);
-            assert!(allowed.iter().any(|it| found.leads_to(it)), "a cut at {power}, and a flip at {at}");
+            assert!(
+                allowed.iter().any(|it| found.leads_to(it)),
+                "a cut at {power}, and a flip at {at}"
+            );
         }
     }
 }
@@ -191,18 +248,29 @@ fn a_power_cut_at_any_byte_and_then_a_flipped_bit_lose_nothing_that_was_taken() 
 #[test]
 fn flash_with_no_good_sector_says_so() {
     let mut chip = Chip::new(4, 8);
-    chip.stuck.extend((0..4).map(|sector| (2048 * sector + 1, 0xff)));
+    chip.stuck
+        .extend((0..4).map(|sector| (2048 * sector + 1, 0xff)));
 
-    assert!(matches!(chip.boot().0.push(b"north"), Err(PushError::Storage(FlashError::NotWritten))));
+    assert!(matches!(
+        chip.boot().0.push(b"north"),
+        Err(PushError::Storage(FlashError::NotWritten))
+    ));
 }
 
 #[test]
 fn another_sessions_flash_is_refused_and_new_credentials_keep_the_reports() {
     let (chip, held) = used_chip(8);
-    let open = |owner| FlashOutbox::open(chip.powered(), &owner).map(|outbox| Contents::of(&outbox));
+    let open =
+        |owner| FlashOutbox::open(chip.powered(), &owner).map(|outbox| Contents::of(&outbox));
 
-    let stranger = VehicleCertificate { session: SessionId(9), ..*OWNER };
+    let stranger = VehicleCertificate {
+        session: SessionId(9),
+        ..*OWNER
+    };
     assert_eq!(open(stranger), Err(FlashError::OtherSession(OWNER.session)));
-    let replaced = VehicleCertificate { signature: [1; _], ..*OWNER };
+    let replaced = VehicleCertificate {
+        signature: [1; _],
+        ..*OWNER
+    };
     assert_eq!(open(replaced), Ok(Contents { key: None, ..held }));
 }

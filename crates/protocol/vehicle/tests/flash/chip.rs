@@ -8,8 +8,11 @@ use wrenfield_vehicle::{Flash, FlashOutbox, Geometry, VehicleCertificate};
 
 use crate::group::Group;
 
-pub static OWNER: LazyLock<VehicleCertificate> =
-    LazyLock::new(|| Group::new(1, Duration::from_secs(3600)).enroll().certificate);
+pub static OWNER: LazyLock<VehicleCertificate> = LazyLock::new(|| {
+    Group::new(1, Duration::from_secs(3600))
+        .enroll()
+        .certificate
+});
 
 /// NOR flash that allows each unit one write between erasures, as flash with ECC does.
 #[derive(Clone)]
@@ -43,8 +46,14 @@ pub struct Shared(pub Rc<RefCell<Chip>>);
 impl Chip {
     /// It holds junk, as if it had been used for something else.
     pub fn new(sectors: u32, write_bytes: u32) -> Self {
-        let (geometry, size) =
-            (Geometry { sector_bytes: 2048, sectors, write_bytes }, sectors as usize * 2048);
+        let (geometry, size) = (
+            Geometry {
+                sector_bytes: 2048,
+                sectors,
+                write_bytes,
+            },
+            sectors as usize * 2048,
+        );
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         Self {
             geometry,
@@ -59,7 +68,11 @@ impl Chip {
 
     /// A copy of it, with the power on.
     pub fn powered(&self) -> Shared {
-        Shared(Rc::new(RefCell::new(Self { power: usize::MAX, reads: 0, ..self.clone() })))
+        Shared(Rc::new(RefCell::new(Self {
+            power: usize::MAX,
+            reads: 0,
+            ..self.clone()
+        })))
     }
 
     pub fn boot(&self) -> (FlashOutbox<Shared>, Shared) {
@@ -69,11 +82,17 @@ impl Chip {
 
     /// Where the last report with these bytes is.
     pub fn find(&self, report: &[u8]) -> usize {
-        self.bytes.windows(report.len()).rposition(|bytes| bytes == report).unwrap()
+        self.bytes
+            .windows(report.len())
+            .rposition(|bytes| bytes == report)
+            .unwrap()
     }
 
     fn movable_bits(&self, at: usize) -> u8 {
-        self.stuck.iter().filter(|(stuck, _)| *stuck == at).fold(0xff, |bits, (_, stuck)| bits & !stuck)
+        self.stuck
+            .iter()
+            .filter(|(stuck, _)| *stuck == at)
+            .fold(0xff, |bits, (_, stuck)| bits & !stuck)
     }
 
     /// Which bits of the next byte still change.
@@ -89,7 +108,10 @@ impl Flash for Shared {
     }
 
     fn read(&self, address: u32, bytes: &mut [u8]) {
-        let (chip, range) = (&mut *self.0.borrow_mut(), address as usize..address as usize + bytes.len());
+        let (chip, range) = (
+            &mut *self.0.borrow_mut(),
+            address as usize..address as usize + bytes.len(),
+        );
         bytes.copy_from_slice(&chip.bytes[range.clone()]);
         match &chip.misread {
             Some(Misread::Bit(at)) if range.contains(at) => {
@@ -110,7 +132,10 @@ impl Flash for Shared {
         assert_eq!(address / 2048, (address + bytes.len() - 1) / 2048);
         for (at, byte) in (address..).zip(bytes) {
             let mask = chip.draw_power();
-            assert!(mask == 0 || !chip.is_written[at], "byte {at} was written twice");
+            assert!(
+                mask == 0 || !chip.is_written[at],
+                "byte {at} was written twice"
+            );
             chip.bytes[at] &= byte | !(mask & chip.movable_bits(at));
             chip.is_written[at] |= mask == 0xff || chip.bytes[at] != 0xff;
         }
@@ -130,6 +155,9 @@ impl Flash for Shared {
 impl Shared {
     /// The chip as it is now, with no misread to come.
     pub fn copy(&self) -> Chip {
-        Chip { misread: None, ..self.0.borrow().clone() }
+        Chip {
+            misread: None,
+            ..self.0.borrow().clone()
+        }
     }
 }

@@ -37,8 +37,16 @@ impl Tracker {
         let vehicle = Vehicle::new(credentials.clone(), outbox);
         let rng = ChaCha8Rng::seed_from_u64(0);
         let now = Duration::ZERO;
-        let mut tracker =
-            Self { group, credentials, vehicle, chip, now, rng, lost: 0, may_be_renumbered: false };
+        let mut tracker = Self {
+            group,
+            credentials,
+            vehicle,
+            chip,
+            now,
+            rng,
+            lost: 0,
+            may_be_renumbered: false,
+        };
         tracker.vehicle.push(&report(0)).unwrap();
         tracker.drain();
         (1..=40).for_each(|number| tracker.vehicle.push(&report(number)).unwrap());
@@ -54,20 +62,27 @@ impl Tracker {
     fn damage(&self, number: usize, offset: isize) {
         let chip = &mut *self.chip.0.borrow_mut();
         let at = chip.find(&report(number)).wrapping_add_signed(offset);
-        chip.bytes[at..at + 2].iter_mut().for_each(|byte| *byte ^= 0x5a);
+        chip.bytes[at..at + 2]
+            .iter_mut()
+            .for_each(|byte| *byte ^= 0x5a);
     }
 
     fn transmit(&mut self) -> Option<(Sent, Vec<u8>)> {
         self.now = self.vehicle.next_deadline().unwrap().max(self.now);
         assert!(self.now.as_secs() < 600, "the outbox never emptied");
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let transmit = self.vehicle.poll_transmit(self.now, &mut self.rng, &mut buffer)?;
+        let transmit = self
+            .vehicle
+            .poll_transmit(self.now, &mut self.rng, &mut buffer)?;
         Some((transmit.sent, buffer[..transmit.len].to_vec()))
     }
 
     fn deliver(&mut self, datagram: &[u8]) {
         for reply in self.group.receive(datagram, self.now) {
-            if let Ok(Event::Acked(acked)) = self.vehicle.handle_datagram(self.now, &mut self.rng, &reply) {
+            if let Ok(Event::Acked(acked)) =
+                self.vehicle
+                    .handle_datagram(self.now, &mut self.rng, &reply)
+            {
                 assert!(acked.renumbered.is_none() || self.may_be_renumbered);
                 self.lost += acked.lost;
             }
@@ -90,10 +105,16 @@ impl Tracker {
         self.vehicle.push(&report(41)).unwrap();
         self.drain();
         let expected = (0..=41).filter(|number| !lost.contains(number)).map(report);
-        assert!(self.group.session.saved.iter().cloned().eq(expected), "without {lost:?}");
+        assert!(
+            self.group.session.saved.iter().cloned().eq(expected),
+            "without {lost:?}"
+        );
         self.reboot();
         assert_eq!(
-            (self.lost, self.vehicle.outbox().damage().lost_reports as usize),
+            (
+                self.lost,
+                self.vehicle.outbox().damage().lost_reports as usize
+            ),
             (lost.len(), lost.len())
         );
     }
@@ -103,7 +124,10 @@ impl Tracker {
 fn damage_to_any_report_costs_that_one_and_is_made_known() {
     for number in 1..=40 {
         // Its header's length, serial and checksum; its bytes; and their checksum.
-        for (offset, reboots) in [-11, -6, -2, 50, 104].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for (offset, reboots) in [-11, -6, -2, 50, 104]
+            .into_iter()
+            .flat_map(|it| [(it, false), (it, true)])
+        {
             let mut tracker = Tracker::new();
             tracker.damage(number, offset);
             if reboots {
@@ -161,13 +185,22 @@ fn a_power_cut_at_any_byte_while_a_lost_report_is_given_up_saves_the_rest_once()
 #[test]
 fn a_dead_sector_costs_only_the_reports_in_it() {
     let newest = Tracker::new().chip.copy().find(&report(40)) / 2048;
-    for (sector, byte) in (0..8).filter(|it| *it != newest).flat_map(|it| [(it, 0), (it, 0xff)]) {
+    for (sector, byte) in (0..8)
+        .filter(|it| *it != newest)
+        .flat_map(|it| [(it, 0), (it, 0xff)])
+    {
         let mut tracker = Tracker::new();
         let chip = tracker.chip.copy();
-        let lost = Vec::from_iter((1..=40).filter(|number| chip.find(&report(*number)) / 2048 == sector));
+        let lost =
+            Vec::from_iter((1..=40).filter(|number| chip.find(&report(*number)) / 2048 == sector));
         let dead = 2048 * sector..2048 * (sector + 1);
         tracker.chip.0.borrow_mut().bytes[dead.clone()].fill(byte);
-        tracker.chip.0.borrow_mut().stuck.extend(dead.step_by(64).map(|at| (at, 0xff)));
+        tracker
+            .chip
+            .0
+            .borrow_mut()
+            .stuck
+            .extend(dead.step_by(64).map(|at| (at, 0xff)));
         tracker.reboot();
         tracker.assert_saves_all_but(&lost);
     }
@@ -203,7 +236,10 @@ fn a_spell_of_misreads_while_a_lost_report_is_given_up_costs_no_other() {
             tracker.chip.0.borrow_mut().misread = Some(Misread::Spell(start..start + length, 0xff));
             tracker.drain();
             let expected = (0..=40).filter(|number| *number != 1).map(report);
-            assert!(tracker.group.session.saved.iter().cloned().eq(expected), "{length} reads from {start}");
+            assert!(
+                tracker.group.session.saved.iter().cloned().eq(expected),
+                "{length} reads from {start}"
+            );
         }
     }
 }
@@ -211,7 +247,9 @@ fn a_spell_of_misreads_while_a_lost_report_is_given_up_costs_no_other() {
 /// Nothing shows how many were destroyed, so later reports take the places of some that the group has.
 #[test]
 fn reports_pushed_after_the_newest_were_destroyed_are_not_erased_as_if_they_were_those() {
-    for (destroyed, reboots) in (1..=5).flat_map(|destroyed| [(destroyed, false), (destroyed, true)]) {
+    for (destroyed, reboots) in
+        (1..=5).flat_map(|destroyed| [(destroyed, false), (destroyed, true)])
+    {
         let mut tracker = Tracker::new();
         tracker.drain();
         for number in 41..=45 {
@@ -219,7 +257,10 @@ fn reports_pushed_after_the_newest_were_destroyed_are_not_erased_as_if_they_were
             tracker.drain();
         }
         let mut chip = tracker.chip.0.borrow_mut();
-        let (from, to) = (chip.find(&report(46 - destroyed)) - 12, chip.find(&report(45)) + 150);
+        let (from, to) = (
+            chip.find(&report(46 - destroyed)) - 12,
+            chip.find(&report(45)) + 150,
+        );
         chip.bytes[from..to].fill(0);
         drop(chip);
         tracker.reboot();
@@ -231,7 +272,13 @@ fn reports_pushed_after_the_newest_were_destroyed_are_not_erased_as_if_they_were
         tracker.may_be_renumbered = destroyed > 1;
         tracker.drain();
         assert!(
-            tracker.group.session.saved.iter().cloned().eq((0..=55).map(report)),
+            tracker
+                .group
+                .session
+                .saved
+                .iter()
+                .cloned()
+                .eq((0..=55).map(report)),
             "{destroyed} destroyed"
         );
     }
@@ -250,5 +297,13 @@ fn reports_pushed_behind_a_hole_are_saved_once_though_it_reboots_soon_after_pass
     }
     tracker.reboot();
     tracker.drain();
-    assert!(tracker.group.session.saved.iter().cloned().eq((0..=60).map(report)));
+    assert!(
+        tracker
+            .group
+            .session
+            .saved
+            .iter()
+            .cloned()
+            .eq((0..=60).map(report))
+    );
 }

@@ -14,9 +14,15 @@ fn a_power_cut_at_any_byte_loses_nothing_that_was_taken_and_leaves_the_outbox_wo
     for (write_bytes, lengths) in [(1, 1..400), (8, 1..1025), (32, 1..400)] {
         let mut rng = ChaCha8Rng::seed_from_u64(write_bytes.into());
         let (mut chip, mut cuts) = (Chip::new(5, write_bytes), 0);
-        let first = [Step::Push(vec![0xff; 255]), Step::Number(Position::default())];
-        let steps =
-            Vec::from_iter(first.into_iter().chain((0..150).map(|_| draw_step(&mut rng, lengths.clone()))));
+        let first = [
+            Step::Push(vec![0xff; 255]),
+            Step::Number(Position::default()),
+        ];
+        let steps = Vec::from_iter(
+            first
+                .into_iter()
+                .chain((0..150).map(|_| draw_step(&mut rng, lengths.clone()))),
+        );
         for step in &steps {
             let (before, mut outcomes) = (Contents::of(&chip.boot().0), Vec::new());
             for power in 1.. {
@@ -29,7 +35,10 @@ fn a_power_cut_at_any_byte_loses_nothing_that_was_taken_and_leaves_the_outbox_wo
                 let found = Contents::of(&rebooted);
                 let is_allowed = match &taken {
                     Some(after) => found.leads_to(after),
-                    None => before.after_failing(step).iter().any(|it| found.leads_to(it)),
+                    None => before
+                        .after_failing(step)
+                        .iter()
+                        .any(|it| found.leads_to(it)),
                 };
                 assert!(is_allowed, "after a cut at byte {power}");
                 // Whatever the cut left behind must neither be written over nor come back.
@@ -59,7 +68,10 @@ fn a_power_cut_at_any_byte_loses_nothing_that_was_taken_and_leaves_the_outbox_wo
                 outcomes.len() - 1
             });
         }
-        assert!(cuts > 20_000, "the ring must have gone round several times, but only {cuts} bytes changed");
+        assert!(
+            cuts > 20_000,
+            "the ring must have gone round several times, but only {cuts} bytes changed"
+        );
     }
 }
 
@@ -67,22 +79,37 @@ fn a_power_cut_at_any_byte_loses_nothing_that_was_taken_and_leaves_the_outbox_wo
 fn a_long_life_without_a_reboot_keeps_every_report_and_could_be_cut_short_at_any_step() {
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     let (mut outbox, chip) = Chip::new(6, 4).boot();
-    let mut expected = take(&Step::Number(Position::default()), &mut outbox, &Contents::default()).unwrap();
+    let mut expected = take(
+        &Step::Number(Position::default()),
+        &mut outbox,
+        &Contents::default(),
+    )
+    .unwrap();
     let mut refused = 0;
     for _ in 0..20_000 {
         // Now and then a write fails, as on worn flash.
-        chip.0.borrow_mut().power =
-            if rng.random_ratio(1, 20) { rng.random_range(1..2500) } else { usize::MAX };
+        chip.0.borrow_mut().power = if rng.random_ratio(1, 20) {
+            rng.random_range(1..2500)
+        } else {
+            usize::MAX
+        };
         let step = draw_step(&mut rng, 1..1025);
-        let allowed =
-            take(&step, &mut outbox, &expected).map_or_else(|| expected.after_failing(&step), |it| vec![it]);
+        let allowed = take(&step, &mut outbox, &expected)
+            .map_or_else(|| expected.after_failing(&step), |it| vec![it]);
         refused += usize::from(allowed.len() > 1);
         expected = Contents::of(&outbox);
         assert!(allowed.contains(&expected));
         let found = Contents::of(&chip.0.borrow().boot().0);
-        assert!(allowed.iter().any(|it| found.without_last_holes().leads_to(&it.without_last_holes())));
+        assert!(allowed.iter().any(|it| {
+            found
+                .without_last_holes()
+                .leads_to(&it.without_last_holes())
+        }));
     }
-    assert!((100..5000).contains(&refused), "{refused} steps were refused");
+    assert!(
+        (100..5000).contains(&refused),
+        "{refused} steps were refused"
+    );
 }
 
 #[test]
@@ -98,7 +125,10 @@ fn a_full_outbox_refuses_until_some_are_released_and_an_emptied_one_boots_empty(
     outbox.release(outbox.len(), position).unwrap();
     assert_eq!(
         Contents::of(&chip.0.borrow().boot().0),
-        Contents { position: Some(position), ..Contents::default() }
+        Contents {
+            position: Some(position),
+            ..Contents::default()
+        }
     );
     outbox.push(&report).unwrap();
 }

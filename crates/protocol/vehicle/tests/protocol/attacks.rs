@@ -17,7 +17,10 @@ fn intercept_reply(world: &mut World) -> Vec<u8> {
     world.link = Link::DOWN;
     world.transmit();
     world.link = Link::default();
-    world.group.receive(&world.sent.last().unwrap().bytes, world.now)[0].to_vec()
+    world
+        .group
+        .receive(&world.sent.last().unwrap().bytes, world.now)[0]
+        .to_vec()
 }
 
 #[test]
@@ -26,7 +29,10 @@ fn forged_hints_that_beat_every_ack_cause_no_handshake() {
     for _ in 0..100 {
         world.push(100);
         world.transmit();
-        assert_eq!(world.deliver(&Reply::expired(last_tag(&world), KeyId::default())), Event::Hinted);
+        assert_eq!(
+            world.deliver(&Reply::expired(last_tag(&world), KeyId::default())),
+            Event::Hinted
+        );
         world.run_for(secs(5));
     }
 
@@ -89,7 +95,10 @@ fn an_ack_with_any_bit_flipped_erases_nothing() {
     for bit in 0..8 * ack.len() {
         let mut altered = ack.clone();
         altered[bit / 8] ^= 1 << (bit % 8);
-        assert!(matches!(world.deliver(&altered), Event::Ignored(_)), "bit {bit}");
+        assert!(
+            matches!(world.deliver(&altered), Event::Ignored(_)),
+            "bit {bit}"
+        );
     }
     assert_eq!(world.vehicle.outbox().len(), 1);
     world.deliver(&ack);
@@ -106,7 +115,10 @@ fn an_altered_welcome_that_comes_first_does_not_spoil_the_real_one() {
         altered[byte] ^= 1;
 
         assert_eq!(world.deliver(&altered), Event::Ignored(Ignored::Unreadable));
-        assert!(matches!(world.deliver(&welcome), Event::Welcomed { .. }), "byte {byte}");
+        assert!(
+            matches!(world.deliver(&welcome), Event::Welcomed { .. }),
+            "byte {byte}"
+        );
         world.assert_all_saved_once();
     }
 }
@@ -198,11 +210,17 @@ fn acks_held_back_from_the_last_generation_neither_renumber_nor_close_the_new_on
     let welcome = intercept_reply(&mut world);
     assert!(matches!(world.deliver(&welcome), Event::Welcomed { .. }));
 
-    assert_eq!(world.deliver(&oldest_ack), Event::Ignored(Ignored::Unreadable));
+    assert_eq!(
+        world.deliver(&oldest_ack),
+        Event::Ignored(Ignored::Unreadable)
+    );
     world.assert_all_saved_once();
 
     let superseded = world.group.receive(&old_packet, world.now).remove(0);
-    assert_eq!(world.deliver(&superseded), Event::Ignored(Ignored::Unreadable));
+    assert_eq!(
+        world.deliver(&superseded),
+        Event::Ignored(Ignored::Unreadable)
+    );
     assert!(world.vehicle.is_connected());
 }
 
@@ -216,7 +234,14 @@ fn a_thief_with_the_credentials_fences_the_vehicle_off_only_until_it_handshakes(
     world.report_every(secs(1), 1);
 
     world.assert_all_saved_once();
-    assert_eq!(world.acks().filter(|acked| acked.renumbered.is_some()).count(), 1, "the vehicle is told");
+    assert_eq!(
+        world
+            .acks()
+            .filter(|acked| acked.renumbered.is_some())
+            .count(),
+        1,
+        "the vehicle is told"
+    );
 }
 
 #[test]
@@ -252,7 +277,10 @@ fn a_handshake_key_is_taken_only_if_the_root_signed_it_and_it_is_newer() {
         stolen.successor,
     );
     for key in [stolen, forged] {
-        assert!(matches!(world.deliver(&Reply::new_key(last_tag(&world), &key)), Event::Ignored(_)));
+        assert!(matches!(
+            world.deliver(&Reply::new_key(last_tag(&world), &key)),
+            Event::Ignored(_)
+        ));
     }
     assert_eq!(world.vehicle.outbox().handshake_key().unwrap().series, 1);
 }

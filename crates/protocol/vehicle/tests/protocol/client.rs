@@ -26,8 +26,16 @@ fn reports_taken_while_the_group_is_away_are_delivered_by_the_next_process() {
     let reports: Vec<Vec<u8>> = (0..50).map(|number| vec![number; 300]).collect();
 
     let mut client = start();
-    reports.iter().for_each(|report| client.push(report).unwrap());
-    assert!(matches!(client.flush(ms(50)), Err(ClientError::Stalled { unacknowledged: 50, .. })));
+    reports
+        .iter()
+        .for_each(|report| client.push(report).unwrap());
+    assert!(matches!(
+        client.flush(ms(50)),
+        Err(ClientError::Stalled {
+            unacknowledged: 50,
+            ..
+        })
+    ));
     drop(client);
 
     let server = thread::spawn(move || {
@@ -41,7 +49,10 @@ fn reports_taken_while_the_group_is_away_are_delivered_by_the_next_process() {
         group.session.saved
     });
     start().flush(secs(30)).unwrap();
-    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[], address).unwrap();
+    UdpSocket::bind("127.0.0.1:0")
+        .unwrap()
+        .send_to(&[], address)
+        .unwrap();
 
     assert_eq!(server.join().unwrap(), reports);
 }

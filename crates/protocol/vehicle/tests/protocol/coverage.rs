@@ -25,13 +25,18 @@ fn twenty_hours_without_coverage_cost_under_500_transmissions() {
 }
 
 #[test]
-fn an_outage_of_up_to_nine_minutes_ends_within_eight_seconds_and_a_longer_one_within_a_sixth_of_its_length() {
+fn an_outage_of_up_to_nine_minutes_ends_within_eight_seconds_and_a_longer_one_within_a_sixth_of_its_length()
+ {
     for outage_s in [1, 30, 120, 540, 700, 1200, 2400] {
         for mut world in out_of_coverage() {
             world.run_for(secs(outage_s));
             world.link = Link::default();
 
-            let most = if outage_s <= 540 { ms(8300) } else { secs(outage_s / 6) };
+            let most = if outage_s <= 540 {
+                ms(8300)
+            } else {
+                secs(outage_s / 6)
+            };
             assert!(world.drain() <= most, "after {outage_s} s");
         }
     }

@@ -19,7 +19,9 @@ impl PrivateKey for SecureElement {
     }
 
     fn agree(&self, peer: &PublicKey) -> Option<Secret> {
-        self.is_awake.replace(!self.is_awake.get()).then(|| self.key.agree(peer))?
+        self.is_awake
+            .replace(!self.is_awake.get())
+            .then(|| self.key.agree(peer))?
     }
 }
 
@@ -30,7 +32,10 @@ fn a_vehicle_handshakes_with_a_key_that_it_cannot_read_and_that_does_not_always_
     let mut file = serde_json::to_value(&enrolled).unwrap();
     file.as_object_mut().unwrap().remove("private_key").unwrap();
     let keyless: Credentials<Option<Secret>> = serde_json::from_value(file).unwrap();
-    let element = SecureElement { key: enrolled.private_key, is_awake: Cell::new(false) };
+    let element = SecureElement {
+        key: enrolled.private_key,
+        is_awake: Cell::new(false),
+    };
     let mut vehicle = Vehicle::new(keyless.with_private_key(element), MemoryOutbox::new(1));
     vehicle.push(b"north").unwrap();
 
@@ -38,7 +43,9 @@ fn a_vehicle_handshakes_with_a_key_that_it_cannot_read_and_that_does_not_always_
     while !vehicle.outbox().is_empty() {
         now = vehicle.next_deadline().unwrap().max(now);
         assert!(now.as_secs() < 5);
-        let Some(transmit) = vehicle.poll_transmit(now, rng, &mut buffer) else { continue };
+        let Some(transmit) = vehicle.poll_transmit(now, rng, &mut buffer) else {
+            continue;
+        };
         for reply in group.receive(&buffer[..transmit.len], now) {
             vehicle.handle_datagram(now, rng, &reply).unwrap();
         }
@@ -49,7 +56,13 @@ fn a_vehicle_handshakes_with_a_key_that_it_cannot_read_and_that_does_not_always_
 #[test]
 fn erased_or_zeroed_credentials_are_refused() {
     let good = Group::new(1, HOUR).enroll();
-    let start = |credentials| Client::new("127.0.0.1:9".parse().unwrap(), credentials, MemoryOutbox::new(1));
+    let start = |credentials| {
+        Client::new(
+            "127.0.0.1:9".parse().unwrap(),
+            credentials,
+            MemoryOutbox::new(1),
+        )
+    };
     for blank in [0, 0xff] {
         let mut bad = [(); 4].map(|()| good.clone());
         bad[0].private_key = Secret::new([blank; _]);
@@ -57,7 +70,11 @@ fn erased_or_zeroed_credentials_are_refused() {
         bad[2].handshake_key.root.0 = [blank; _];
         bad[3].handshake_key.public.0 = [blank; _];
         for (index, credentials) in bad.into_iter().enumerate() {
-            let why = if index == 0 { BadCredentials::OtherKey } else { BadCredentials::Blank };
+            let why = if index == 0 {
+                BadCredentials::OtherKey
+            } else {
+                BadCredentials::Blank
+            };
             assert!(matches!(start(credentials), Err(ClientError::Credentials(it)) if it == why));
         }
     }

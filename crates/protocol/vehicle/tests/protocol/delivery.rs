@@ -15,7 +15,14 @@ fn a_lone_report_costs_one_packet_38_bytes_longer_and_one_ack_of_26() {
 
         assert_eq!(world.drain(), ms(100));
         assert_eq!(world.vehicle.next_deadline(), None);
-        assert_eq!(world.sent.iter().map(|sent| sent.bytes.len()).collect::<Vec<_>>(), [length + 38]);
+        assert_eq!(
+            world
+                .sent
+                .iter()
+                .map(|sent| sent.bytes.len())
+                .collect::<Vec<_>>(),
+            [length + 38]
+        );
         assert_eq!(world.received.last().unwrap().len(), 26);
     }
 }
@@ -24,7 +31,10 @@ fn a_lone_report_costs_one_packet_38_bytes_longer_and_one_ack_of_26() {
 fn an_empty_or_oversized_report_is_refused() {
     let mut world = World::new(1, HOUR);
     assert!(matches!(world.vehicle.push(&[]), Err(PushError::Length(0))));
-    assert!(matches!(world.vehicle.push(&[0; 1025]), Err(PushError::Length(1025))));
+    assert!(matches!(
+        world.vehicle.push(&[0; 1025]),
+        Err(PushError::Length(1025))
+    ));
     assert_eq!(world.vehicle.next_deadline(), None);
 }
 
@@ -41,12 +51,19 @@ fn every_report_is_saved_once_through_any_mix_of_faults() {
                 41 => world.link.mtu = Some(world.rng.random_range(256..1200)),
                 6..8 => world.link = Link::DOWN,
                 8..16 => world.link = Link::AWFUL,
-                16..18 => world.link = Link { extra: ms(900), jitter: secs(2), ..Link::AWFUL },
+                16..18 => {
+                    world.link = Link {
+                        extra: ms(900),
+                        jitter: secs(2),
+                        ..Link::AWFUL
+                    }
+                }
                 18..26 => world.group.busy_ms = world.rng.random_bool(0.2).then_some(300),
                 26..28 => world.group.wants_cookies ^= true,
                 28..31 => (0..100).for_each(|_| world.push(60)),
                 31..40 if !world.received.is_empty() => {
-                    let old = world.received[world.rng.random_range(..world.received.len())].clone();
+                    let old =
+                        world.received[world.rng.random_range(..world.received.len())].clone();
                     world.deliver(&old);
                 }
                 _ => {
@@ -60,7 +77,10 @@ fn every_report_is_saved_once_through_any_mix_of_faults() {
         (world.link, world.group.busy_ms) = (Link::default(), None);
 
         world.assert_all_saved_once();
-        assert!(world.acks().all(|acked| acked.renumbered.is_none()), "seed {seed}");
+        assert!(
+            world.acks().all(|acked| acked.renumbered.is_none()),
+            "seed {seed}"
+        );
     }
 }
 
@@ -101,7 +121,13 @@ fn a_hundred_reports_a_second_each_wait_one_round_trip() {
 fn a_backlog_of_5000_starts_with_a_few_packets_and_crosses_a_lossy_link_in_ten_seconds() {
     for seed in 0..20 {
         let mut world = World::connected(seed, HOUR);
-        world.link = Link { jitter: ms(20), loss: 0.08, duplicate: 0.01, reorder: 0.02, ..Link::default() };
+        world.link = Link {
+            jitter: ms(20),
+            loss: 0.08,
+            duplicate: 0.01,
+            reorder: 0.02,
+            ..Link::default()
+        };
         (0..5000).for_each(|_| world.push(120));
         world.transmit();
         assert!(world.sent.len() <= 3, "seed {seed}");
@@ -132,12 +158,21 @@ fn silence_is_probed_every_two_seconds_then_every_eight_and_causes_no_handshake(
     world.assert_all_saved_once();
 
     assert_eq!(world.hellos(), 0);
-    let gaps: Vec<(Duration, Duration)> =
-        world.sent.windows(2).map(|two| (two[0].at, two[1].at - two[0].at)).collect();
+    let gaps: Vec<(Duration, Duration)> = world
+        .sent
+        .windows(2)
+        .map(|two| (two[0].at, two[1].at - two[0].at))
+        .collect();
     assert!((ms(250)..ms(400)).contains(&gaps[0].1));
     for (at, gap) in gaps {
-        assert!(gap <= if at < secs(50) { secs(2) } else { secs(8) }, "{gap:?} at {at:?}");
-        assert!(gap > secs(6) || !(secs(80)..secs(290)).contains(&at), "{gap:?} at {at:?}");
+        assert!(
+            gap <= if at < secs(50) { secs(2) } else { secs(8) },
+            "{gap:?} at {at:?}"
+        );
+        assert!(
+            gap > secs(6) || !(secs(80)..secs(290)).contains(&at),
+            "{gap:?} at {at:?}"
+        );
     }
 }
 
@@ -171,11 +206,15 @@ fn a_tiny_report_whose_ack_was_lost_is_padded_to_draw_another() {
     world.link.loses_all_replies = false;
 
     world.assert_all_saved_once();
-    assert_eq!(Vec::from_iter(world.sent.iter().map(|sent| sent.bytes.len())), [39, 51]);
+    assert_eq!(
+        Vec::from_iter(world.sent.iter().map(|sent| sent.bytes.len())),
+        [39, 51]
+    );
 }
 
 #[test]
-fn a_backlog_beyond_one_tickets_numbers_is_saved_once_though_every_packet_is_replayed_a_wrap_later() {
+fn a_backlog_beyond_one_tickets_numbers_is_saved_once_though_every_packet_is_replayed_a_wrap_later()
+{
     let mut world = World::connected(1, HOUR);
     for _ in 0..14 {
         (0..10_000).for_each(|_| world.push(4));
@@ -216,8 +255,11 @@ fn a_vehicle_whose_storage_was_rolled_back_renumbers_instead_of_losing_reports()
         world.reboot_with(old_disk);
 
         world.assert_all_saved_once();
-        let moves: Vec<_> =
-            world.acks().filter_map(|it| it.renumbered).map(|it| (it.from.next, it.to.next)).collect();
+        let moves: Vec<_> = world
+            .acks()
+            .filter_map(|it| it.renumbered)
+            .map(|it| (it.from.next, it.to.next))
+            .collect();
         assert_eq!(moves, [(2, 5)]);
     }
 }
@@ -246,7 +288,13 @@ fn a_group_restored_from_an_old_backup_is_found_out_and_reporting_goes_on() {
     world.report_every(secs(1), 3);
 
     world.assert_all_saved_once();
-    assert_eq!(world.acks().filter(|acked| acked.renumbered.is_some()).count(), 1);
+    assert_eq!(
+        world
+            .acks()
+            .filter(|acked| acked.renumbered.is_some())
+            .count(),
+        1
+    );
 }
 
 #[test]
@@ -265,6 +313,9 @@ fn a_revoked_vehicle_falls_silent_and_keeps_its_reports() {
 
         world.group.session.revoked = false;
         world.run_for(2 * HOUR);
-        assert!(world.vehicle.outbox().is_empty(), "it asks again now and then");
+        assert!(
+            world.vehicle.outbox().is_empty(),
+            "it asks again now and then"
+        );
     }
 }

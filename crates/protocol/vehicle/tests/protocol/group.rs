@@ -4,15 +4,15 @@
 use std::{mem, net::SocketAddr, time::Duration};
 
 use keys::{
-    AckSealer, GroupSecret, GroupTime, HandshakeSeed, Keyring, NonceRange, Refusal, Responder, Schedule,
-    Seeds, Unopened, steps_behind,
+    AckSealer, GroupSecret, GroupTime, HandshakeSeed, Keyring, NonceRange, Refusal, Responder,
+    Schedule, Seeds, Unopened, steps_behind,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::{
     Ack, Body, BusyReason, Credentials, Datagram, Epoch, ExtrasBuf, Generation, Hello, KeyId,
-    MAX_DATAGRAM_BYTES, MAX_REPORTS_PER_TICKET, Outcome, Position, Reply, RootKey, RootPublic, Secret,
-    SessionId, ShardId, SignedHandshakeKey, Welcome,
+    MAX_DATAGRAM_BYTES, MAX_REPORTS_PER_TICKET, Outcome, Position, Reply, RootKey, RootPublic,
+    Secret, SessionId, ShardId, SignedHandshakeKey, Welcome,
 };
 
 const EARLY: Duration = Duration::from_secs(1);
@@ -61,7 +61,11 @@ pub struct Session {
 impl Session {
     fn save(&mut self, Body { first, reports, .. }: Body<'_>) -> Outcome {
         let next = self.position.next;
-        let first = if reports.len() == 0 { Some(next) } else { first.nearest(next) };
+        let first = if reports.len() == 0 {
+            Some(next)
+        } else {
+            first.nearest(next)
+        };
         let Some(already_saved) = first.and_then(|first| next.checked_sub(first)) else {
             return Outcome::Gap;
         };
@@ -69,25 +73,43 @@ impl Session {
             self.position = self.position.after(report);
             self.saved.push(report.to_vec());
         }
-        assert!(self.position.next - self.opened_at <= MAX_REPORTS_PER_TICKET, "a ticket was overused");
-        Outcome::Saved { position: self.position, saved_now: (self.position.next - next) as u8 }
+        assert!(
+            self.position.next - self.opened_at <= MAX_REPORTS_PER_TICKET,
+            "a ticket was overused"
+        );
+        Outcome::Saved {
+            position: self.position,
+            saved_now: (self.position.next - next) as u8,
+        }
     }
 }
 
 impl Group {
     pub fn new(seed: u64, period: Duration) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
-        let (root, secret) = (RootKey::from_seed(&rng.random()), GroupSecret::random(&mut rng));
+        let (root, secret) = (
+            RootKey::from_seed(&rng.random()),
+            GroupSecret::random(&mut rng),
+        );
         let schedule = Schedule::new(GroupTime(0), period.as_millis() as u64);
         let successor = RootKey::from_seed(&rng.random());
-        let handshake = HandshakeSeed::new(KeyId::default(), &secret, &root, successor.public(), &mut rng);
+        let handshake = HandshakeSeed::new(
+            KeyId::default(),
+            &secret,
+            &root,
+            successor.public(),
+            &mut rng,
+        );
         let seeds = Seeds::new(handshake, &schedule, GroupTime(0), &mut rng);
         Self {
             session: Session::default(),
             busy_ms: None,
             wants_cookies: false,
             keyring: Keyring::new(&secret, &seeds, schedule),
-            sealer: AckSealer::new(NonceRange { shard: ShardId(0), grant: 0 }),
+            sealer: AckSealer::new(NonceRange {
+                shard: ShardId(0),
+                grant: 0,
+            }),
             step: 0,
             grace_ends: Duration::ZERO,
             time_offset_ms: 0,
@@ -107,7 +129,11 @@ impl Group {
     }
 
     pub fn enroll(&mut self) -> Credentials {
-        self.root.enroll(SESSION, Secret::random(&mut self.rng), *self.seeds.handshake_key())
+        self.root.enroll(
+            SESSION,
+            Secret::random(&mut self.rng),
+            *self.seeds.handshake_key(),
+        )
     }
 
     pub fn rekey(&mut self, now: Duration) {
@@ -136,7 +162,10 @@ impl Group {
         self.issuers.push(new.public());
         let old = mem::replace(&mut self.root, new);
         self.begin_series(
-            KeyId { series: KeyId::first_series_of(self.key_id().root_number() + 1), date: 0 },
+            KeyId {
+                series: KeyId::first_series_of(self.key_id().root_number() + 1),
+                date: 0,
+            },
             now,
         );
         self.rollovers.push(*self.seeds.handshake_key());
@@ -144,8 +173,13 @@ impl Group {
     }
 
     pub fn begin_series(&mut self, id: KeyId, now: Duration) {
-        let handshake =
-            HandshakeSeed::new(id, &self.secret, &self.root, self.successor.public(), &mut self.rng);
+        let handshake = HandshakeSeed::new(
+            id,
+            &self.secret,
+            &self.root,
+            self.successor.public(),
+            &mut self.rng,
+        );
         self.seeds = Seeds::new(handshake, &self.schedule, self.time(now), &mut self.rng);
         self.keyring = Keyring::new(&self.secret, &self.seeds, self.schedule);
     }
@@ -187,36 +221,61 @@ impl Group {
     }
 
     fn answer_hello(&mut self, hello: &Hello, now: Duration) -> Option<Reply> {
-        let responder =
-            Responder::trusting(&self.secret, &self.seeds, self.issuers.clone(), self.rollovers.clone());
+        let responder = Responder::trusting(
+            &self.secret,
+            &self.seeds,
+            self.issuers.clone(),
+            self.rollovers.clone(),
+        );
         let from = SocketAddr::from(([192, 0, 2, 1], 4000));
         if self.wants_cookies && !responder.has_cookie(hello, from, self.time(now)) {
             return Some(responder.demand_cookie(hello, from, self.time(now)));
         }
         let greeted = match responder.greet(hello, Secret::random(&mut self.rng)) {
             Ok(greeted) => greeted,
-            Err(refusal) => return (refusal == Refusal::OlderSeries).then(|| responder.new_key(hello)),
+            Err(refusal) => {
+                return (refusal == Refusal::OlderSeries).then(|| responder.new_key(hello));
+            }
         };
-        let (generation, time) = (self.session.generation.successor(self.rng.random()), self.time(now));
+        let (generation, time) = (
+            self.session.generation.successor(self.rng.random()),
+            self.time(now),
+        );
         Some(greeted.welcome(&match self.busy_ms {
             _ if self.session.revoked => Welcome::Revoked,
-            Some(retry_ms) => Welcome::Busy { retry_ms, reason: BusyReason::Unavailable },
+            Some(retry_ms) => Welcome::Busy {
+                retry_ms,
+                reason: BusyReason::Unavailable,
+            },
             None => {
-                let grant =
-                    self.keyring.grant(SESSION, generation, self.session.position, self.step, time)?;
+                let grant = self.keyring.grant(
+                    SESSION,
+                    generation,
+                    self.session.position,
+                    self.step,
+                    time,
+                )?;
                 self.ticket_secret = Some(grant.secret.clone());
                 Welcome::Granted(grant)
             }
         }))
     }
 
-    fn answer_packet(&mut self, datagram: &[u8], hold_until: Duration, now: Duration) -> Option<Reply> {
-        let Ok(Datagram::Packet(packet)) = Datagram::parse(datagram) else { return None };
+    fn answer_packet(
+        &mut self,
+        datagram: &[u8],
+        hold_until: Duration,
+        now: Duration,
+    ) -> Option<Reply> {
+        let Ok(Datagram::Packet(packet)) = Datagram::parse(datagram) else {
+            return None;
+        };
         let (mut scratch, time) = ([0; MAX_DATAGRAM_BYTES], self.time(now));
         let opened = match self.keyring.open(&packet, time, &mut scratch) {
             Ok(opened) => opened,
             Err(why) => {
-                return (why != Unopened::NotYetKnown).then(|| Reply::expired(packet.tag, self.key_id()));
+                return (why != Unopened::NotYetKnown)
+                    .then(|| Reply::expired(packet.tag, self.key_id()));
             }
         };
         let (epoch, reports) = (opened.epoch, opened.body.reports.len() as u8);
@@ -227,7 +286,10 @@ impl Group {
         let is_accepted = self.accepts(epoch, now);
         let session = &mut self.session;
         let outcome = if let Some(retry_ms) = self.busy_ms {
-            Outcome::Busy { retry_ms, reason: BusyReason::Unavailable }
+            Outcome::Busy {
+                retry_ms,
+                reason: BusyReason::Unavailable,
+            }
         } else if !is_accepted {
             Outcome::Stale
         } else if session.revoked {
@@ -247,16 +309,25 @@ impl Group {
 
         let clock = self.schedule.clock(self.step, time);
         let is_in_force = steps_behind(epoch, self.step) == 0 && epoch.period == clock.period;
-        let is_short = matches!(outcome, Outcome::Saved { saved_now: count @ 1.., .. } if count == reports);
+        let is_short =
+            matches!(outcome, Outcome::Saved { saved_now: count @ 1.., .. } if count == reports);
         let clock = (outcome == Outcome::Stale || is_short && !is_in_force).then_some(clock);
         self.sealer
-            .seal(&opened.ack_key, &Ack { packet_number: packet.packet_number, outcome, clock }, reports)
+            .seal(
+                &opened.ack_key,
+                &Ack {
+                    packet_number: packet.packet_number,
+                    outcome,
+                    clock,
+                },
+                reports,
+            )
             .ok()
     }
 
     fn accepts(&self, epoch: Epoch, now: Duration) -> bool {
-        let periods =
-            [self.time(now) - GRACE, self.time(now) + EARLY].map(|time| self.schedule.period_at(time));
+        let periods = [self.time(now) - GRACE, self.time(now) + EARLY]
+            .map(|time| self.schedule.period_at(time));
         (periods[0]..=periods[1]).contains(&epoch.period)
             && steps_behind(epoch, self.step) <= u16::from(now < self.grace_ends)
     }

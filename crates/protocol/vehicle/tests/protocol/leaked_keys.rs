@@ -1,6 +1,8 @@
 //! What someone on the path can do with the keys of one epoch, and for how long.
 
-use wire::{Ack, AckNonce, Clock, Datagram, Expected, Extras, Header, Outcome, Reply, Secret, ShardId};
+use wire::{
+    Ack, AckNonce, Clock, Datagram, Expected, Extras, Header, Outcome, Reply, Secret, ShardId,
+};
 use wrenfield_vehicle::{Event, Ignored, Outbox, Sent};
 
 use crate::world::{HOUR, Link, World, secs};
@@ -18,19 +20,29 @@ pub fn intercept_packet(world: &mut World) -> (Header, Expected) {
 
 /// Says that the packet is saved.
 pub fn ack(expected: Expected, clock: Option<Clock>, extras: &Extras<'_>, key: &Secret) -> Reply {
-    let outcome = Outcome::Saved { position: expected.end, saved_now: expected.reports };
-    let nonce = AckNonce { shard: ShardId(0), grant: 0, counter: 0 };
-    Ack { packet_number: expected.packet_number, outcome, clock }.seal_with(
-        extras,
-        expected.reports,
-        key,
-        nonce,
-    )
+    let outcome = Outcome::Saved {
+        position: expected.end,
+        saved_now: expected.reports,
+    };
+    let nonce = AckNonce {
+        shard: ShardId(0),
+        grant: 0,
+        counter: 0,
+    };
+    Ack {
+        packet_number: expected.packet_number,
+        outcome,
+        clock,
+    }
+    .seal_with(extras, expected.reports, key, nonce)
 }
 
 /// Whether the vehicle takes a forged ack. The world itself would fail the test if it saw one taken.
 fn is_fooled(world: &mut World, ack: &[u8]) -> bool {
-    world.vehicle.handle_datagram(world.now, &mut world.rng, ack).unwrap()
+    world
+        .vehicle
+        .handle_datagram(world.now, &mut world.rng, ack)
+        .unwrap()
         != Event::Ignored(Ignored::Unreadable)
 }
 
@@ -38,11 +50,18 @@ fn is_fooled(world: &mut World, ack: &[u8]) -> bool {
 fn the_key_of_packets_forges_no_ack() {
     let mut world = World::connected(1, HOUR);
     let (header, expected) = intercept_packet(&mut world);
-    let leaked = header.epoch.packet_key(world.group.ticket_secret.as_ref().unwrap());
-    let Ok(Datagram::Packet(packet)) = Datagram::parse(&world.sent[0].bytes) else { panic!("not a packet") };
+    let leaked = header
+        .epoch
+        .packet_key(world.group.ticket_secret.as_ref().unwrap());
+    let Ok(Datagram::Packet(packet)) = Datagram::parse(&world.sent[0].bytes) else {
+        panic!("not a packet")
+    };
     assert!(packet.open(&leaked, &mut [0; _]).is_ok());
 
-    assert!(!is_fooled(&mut world, &ack(expected, None, &Extras::default(), &leaked)));
+    assert!(!is_fooled(
+        &mut world,
+        &ack(expected, None, &Extras::default(), &leaked)
+    ));
     assert_eq!(world.vehicle.outbox().len(), 1);
 }
 
@@ -52,11 +71,23 @@ fn no_clock_holds_a_vehicle_in_an_epoch_whose_ack_key_has_leaked() {
     for (period, ends_in_ms) in [(0, u32::MAX), (0, 3_600_000), (u32::MAX, 0)] {
         let mut world = World::connected(1, HOUR);
         let (header, mut expected) = intercept_packet(&mut world);
-        let (leaked, clock) =
-            (world.vehicle.ack_key(&header).unwrap(), Clock { step: 0, period, ends_in_ms });
+        let (leaked, clock) = (
+            world.vehicle.ack_key(&header).unwrap(),
+            Clock {
+                step: 0,
+                period,
+                ends_in_ms,
+            },
+        );
 
-        while is_fooled(&mut world, &ack(expected, Some(clock), &Extras::default(), &leaked)) {
-            assert!(world.now < HOUR + secs(2), "{clock:?} has outlived its period");
+        while is_fooled(
+            &mut world,
+            &ack(expected, Some(clock), &Extras::default(), &leaked),
+        ) {
+            assert!(
+                world.now < HOUR + secs(2),
+                "{clock:?} has outlived its period"
+            );
             world.run_for(secs(30));
             expected = intercept_packet(&mut world).1;
         }
@@ -69,21 +100,45 @@ fn no_clock_takes_a_vehicle_back_to_an_earlier_step() {
     world.group.rekey(world.now);
     world.report_every(secs(1), 1);
     let (header, expected) = intercept_packet(&mut world);
-    let (key, clock) =
-        (world.vehicle.ack_key(&header).unwrap(), Clock { step: 0, period: 0, ends_in_ms: 3_600_000 });
-    assert!(is_fooled(&mut world, &ack(expected, Some(clock), &Extras::default(), &key)));
+    let (key, clock) = (
+        world.vehicle.ack_key(&header).unwrap(),
+        Clock {
+            step: 0,
+            period: 0,
+            ends_in_ms: 3_600_000,
+        },
+    );
+    assert!(is_fooled(
+        &mut world,
+        &ack(expected, Some(clock), &Extras::default(), &key)
+    ));
 
     assert_eq!(intercept_packet(&mut world).0.epoch.step, 1);
 }
 
 #[test]
 fn a_clock_that_names_a_step_or_a_period_too_soon_costs_one_handshake_and_mutes_nobody() {
-    for (step, period) in [(1, 0), (7, 0), (15, 0), (16, 0), (0, 1), (0, 4), (0, 5), (1, 1)] {
+    for (step, period) in [
+        (1, 0),
+        (7, 0),
+        (15, 0),
+        (16, 0),
+        (0, 1),
+        (0, 4),
+        (0, 5),
+        (1, 1),
+    ] {
         let mut world = World::connected(1, HOUR);
         let (header, expected) = intercept_packet(&mut world);
         world.group.receive(&world.sent[0].bytes, world.now);
-        let (key, clock) =
-            (world.vehicle.ack_key(&header).unwrap(), Clock { step, period, ends_in_ms: 3_000_000 });
+        let (key, clock) = (
+            world.vehicle.ack_key(&header).unwrap(),
+            Clock {
+                step,
+                period,
+                ends_in_ms: 3_000_000,
+            },
+        );
         let event = world.deliver(&ack(expected, Some(clock), &Extras::default(), &key));
         assert!(matches!(event, Event::Acked(_)));
 

@@ -13,9 +13,15 @@ fn a_backlog_finds_a_size_that_passes_handshake_included() {
             (0..reports).for_each(|_| world.push(60));
 
             let took = world.drain();
-            assert!(took < secs(8), "{reports} reports took {took:?} within {mtu} bytes");
+            assert!(
+                took < secs(8),
+                "{reports} reports took {took:?} within {mtu} bytes"
+            );
             world.assert_all_saved_once();
-            assert_eq!((world.hellos(), world.vehicle.too_long_for_path()), (1, None));
+            assert_eq!(
+                (world.hellos(), world.vehicle.too_long_for_path()),
+                (1, None)
+            );
         }
     }
 }
@@ -24,9 +30,17 @@ fn a_backlog_finds_a_size_that_passes_handshake_included() {
 fn a_report_that_cannot_fit_is_named_retried_slowly_and_saved_on_a_wider_path() {
     let mut world = World::connected(1, HOUR);
     world.link.mtu = Some(256);
-    [218, 219, 10].into_iter().for_each(|length| world.push(length));
+    [218, 219, 10]
+        .into_iter()
+        .for_each(|length| world.push(length));
     world.run_for(secs(10));
-    assert_eq!((world.vehicle.too_long_for_path(), world.vehicle.outbox().len()), (Some(257), 2));
+    assert_eq!(
+        (
+            world.vehicle.too_long_for_path(),
+            world.vehicle.outbox().len()
+        ),
+        (Some(257), 2)
+    );
 
     world.sent.clear();
     world.run_for(secs(60));
@@ -61,7 +75,12 @@ fn the_full_size_is_tried_again_later() {
         world.sent.clear();
         (0..100).for_each(|_| world.push(60));
         world.drain();
-        world.sent.iter().map(|sent| sent.bytes.len()).max().unwrap()
+        world
+            .sent
+            .iter()
+            .map(|sent| sent.bytes.len())
+            .max()
+            .unwrap()
     };
 
     longest_within(Some(1000), ms(0));

@@ -42,7 +42,9 @@ fn a_saturated_servers_silence_is_not_taken_for_a_narrow_path() {
             narrow += usize::from(next_backlogs_packet(&mut world) < 1000);
         }
         let each = datagrams as f64 / reports as f64;
-        println!("at a loss of {loss}: {each:.2} datagrams a report, and {narrow} of 200 still narrow");
+        println!(
+            "at a loss of {loss}: {each:.2} datagrams a report, and {narrow} of 200 still narrow"
+        );
         assert_eq!((narrow, gave_up), (0, 0));
     }
 }
@@ -79,8 +81,27 @@ fn a_busy_brings_back_the_full_size_and_its_answer_to_a_long_packet_ends_the_gue
 
 #[test]
 fn a_narrow_path_is_still_found_when_it_is_lossy_slow_or_busy_and_is_then_seldom_probed() {
-    let narrow = Link { mtu: Some(300), ..Link::default() };
-    let links = [(Link { loss: 0.1, ..narrow }, 0), (Link { extra: ms(1200), ..narrow }, 0), (narrow, 4)];
+    let narrow = Link {
+        mtu: Some(300),
+        ..Link::default()
+    };
+    let links = [
+        (
+            Link {
+                loss: 0.1,
+                ..narrow
+            },
+            0,
+        ),
+        (
+            Link {
+                extra: ms(1200),
+                ..narrow
+            },
+            0,
+        ),
+        (narrow, 4),
+    ];
     for (seed, (link, busy_one_in)) in (0..60).zip(links.into_iter().cycle()) {
         let mut world = World::connected(seed, HOUR);
         world.link = link;
@@ -90,10 +111,17 @@ fn a_narrow_path_is_still_found_when_it_is_lossy_slow_or_busy_and_is_then_seldom
             (0..8).for_each(|_| world.push(60));
             world.run_for(secs(1));
         }
-        assert!(world.vehicle.outbox().len() < 100, "seed {seed}: {}", world.vehicle.outbox().len());
+        assert!(
+            world.vehicle.outbox().len() < 100,
+            "seed {seed}: {}",
+            world.vehicle.outbox().len()
+        );
         let late = world.sent.iter().filter(|sent| sent.at > secs(300));
         let probes = late.filter(|sent| sent.bytes.len() > 300).count();
-        assert!(probes < if busy_one_in > 0 { 20 } else { 60 }, "seed {seed}: {probes}");
+        assert!(
+            probes < if busy_one_in > 0 { 20 } else { 60 },
+            "seed {seed}: {probes}"
+        );
         world.assert_all_saved_once();
     }
 }
@@ -104,7 +132,11 @@ fn a_busy_that_comes_late_is_obeyed_but_its_copies_are_not() {
     (world.link, world.group.busy_ms) = (Link::DOWN, Some(5000));
     world.push(MIN_PATH_BYTES / 2);
     world.run_for(secs(1));
-    let late = world.group.receive(&world.sent[0].bytes, world.now).pop().unwrap();
+    let late = world
+        .group
+        .receive(&world.sent[0].bytes, world.now)
+        .pop()
+        .unwrap();
     assert!(world.sent.len() > 1);
     world.deliver(&late);
     (world.link, world.group.busy_ms) = (Link::default(), None);

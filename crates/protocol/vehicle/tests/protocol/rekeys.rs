@@ -13,11 +13,19 @@ fn epochs_used(world: &World) -> BTreeSet<Epoch> {
 
 #[test]
 fn scheduled_rekeys_cost_an_active_vehicle_no_handshake_and_no_extra_packet() {
-    for (period, gap, reports) in [(secs(5), secs(5), 100), (secs(10), ms(70), 1000), (HOUR, secs(30), 600)] {
+    for (period, gap, reports) in [
+        (secs(5), secs(5), 100),
+        (secs(10), ms(70), 1000),
+        (HOUR, secs(30), 600),
+    ] {
         let mut world = World::connected(1, period);
         world.report_every(gap, reports);
 
-        assert_eq!((world.sent.len(), world.longest_wait()), (reports, ms(100)), "period {period:?}");
+        assert_eq!(
+            (world.sent.len(), world.longest_wait()),
+            (reports, ms(100)),
+            "period {period:?}"
+        );
         assert!(epochs_used(&world).len() as f64 >= world.now.div_duration_f64(period).floor());
     }
 }
@@ -28,19 +36,30 @@ fn a_vehicle_that_slept_through_many_periods_needs_one_round_trip() {
         let mut world = World::connected(1, period);
         world.report_every(sleep, 2);
 
-        assert_eq!((world.sent.len(), world.longest_wait()), (2, ms(100)), "{sleep:?}");
+        assert_eq!(
+            (world.sent.len(), world.longest_wait()),
+            (2, ms(100)),
+            "{sleep:?}"
+        );
     }
 }
 
 #[test]
 fn a_forced_rekey_costs_nothing_within_the_grace_and_one_round_trip_after_it() {
-    for (sleep, rekeys, wait) in [(secs(6), 1, ms(100)), (secs(8), 1, ms(200)), (5 * HOUR, 6, ms(200))] {
+    for (sleep, rekeys, wait) in [
+        (secs(6), 1, ms(100)),
+        (secs(8), 1, ms(200)),
+        (5 * HOUR, 6, ms(200)),
+    ] {
         let mut world = World::connected(1, HOUR);
         (0..rekeys).for_each(|_| world.group.rekey(world.now));
         world.run_for(sleep);
         world.report_every(secs(30), 2);
 
-        assert_eq!((world.hellos(), &world.waits[..]), (0, &[wait, ms(100)][..]));
+        assert_eq!(
+            (world.hellos(), &world.waits[..]),
+            (0, &[wait, ms(100)][..])
+        );
         assert_eq!(epochs_used(&world).last().unwrap().step, rekeys);
     }
 }
@@ -54,7 +73,10 @@ fn many_forced_rekeys_renew_the_ticket_before_it_is_outrun_and_not_all_at_once()
             world.report_every(secs(5), 2);
             first = first.or((world.hellos() > 0).then_some(rekeys));
         }
-        assert!(world.longest_wait() <= ms(200) && world.hellos() <= 6, "seed {seed}");
+        assert!(
+            world.longest_wait() <= ms(200) && world.hellos() <= 6,
+            "seed {seed}"
+        );
         first
     }));
 
@@ -63,7 +85,11 @@ fn many_forced_rekeys_renew_the_ticket_before_it_is_outrun_and_not_all_at_once()
 
 #[test]
 fn a_vehicle_that_outslept_its_ticket_or_met_a_blackout_handshakes_once() {
-    for (sleep, has_blackout) in [(29 * HOUR, false), (24 * 400 * HOUR, false), (secs(1), true)] {
+    for (sleep, has_blackout) in [
+        (29 * HOUR, false),
+        (24 * 400 * HOUR, false),
+        (secs(1), true),
+    ] {
         let mut world = World::connected(1, HOUR);
         has_blackout.then(|| world.group.black_out());
         world.run_for(sleep);
@@ -76,9 +102,17 @@ fn a_vehicle_that_outslept_its_ticket_or_met_a_blackout_handshakes_once() {
 
 #[test]
 fn a_vehicle_whose_clock_stopped_or_raced_is_put_right() {
-    for (periods_behind, hellos) in
-        [(1, 0), (11, 0), (12, 1), (16, 1), (40, 1), (-1, 1), (-4, 1), (-5, 1), (-16, 1)]
-    {
+    for (periods_behind, hellos) in [
+        (1, 0),
+        (11, 0),
+        (12, 1),
+        (16, 1),
+        (40, 1),
+        (-1, 1),
+        (-4, 1),
+        (-5, 1),
+        (-16, 1),
+    ] {
         // One that has raced needs a handshake, since no ack may put its time back.
         let mut world = World::new(1, secs(60));
         // It is the group's time that moves here, so all of this stays within one hour's seed.
@@ -88,7 +122,11 @@ fn a_vehicle_whose_clock_stopped_or_raced_is_put_right() {
         world.report_every(secs(5), 2);
 
         world.assert_all_saved_once();
-        assert_eq!((world.hellos() - 1, world.waits[2]), (hellos, ms(100)), "{periods_behind}");
+        assert_eq!(
+            (world.hellos() - 1, world.waits[2]),
+            (hellos, ms(100)),
+            "{periods_behind}"
+        );
     }
 }
 
@@ -102,7 +140,14 @@ fn after_a_fresh_rekey_the_vehicle_learns_the_new_handshake_key_and_keeps_it_thr
     world.report_every(secs(5), 1);
 
     world.assert_all_saved_once();
-    assert_eq!(world.events.iter().filter(|event| matches!(event, Event::NewHandshakeKey { .. })).count(), 1);
+    assert_eq!(
+        world
+            .events
+            .iter()
+            .filter(|event| matches!(event, Event::NewHandshakeKey { .. }))
+            .count(),
+        1
+    );
     assert_eq!(world.hellos(), 3);
 }
 
@@ -118,7 +163,10 @@ fn a_vehicle_handshakes_about_once_a_day() {
 #[test]
 fn a_welcome_that_arrives_after_the_hello_was_retried_is_taken() {
     let mut world = World::new(1, HOUR);
-    world.link = Link { extra: ms(700), ..Link::default() };
+    world.link = Link {
+        extra: ms(700),
+        ..Link::default()
+    };
     world.vehicle.connect();
     world.run_for(ms(1501));
 

@@ -46,7 +46,10 @@ impl Link {
         loses_all_replies: false,
         mtu: None,
     };
-    pub const DOWN: Self = Self { loss: 1.0, ..Self::AWFUL };
+    pub const DOWN: Self = Self {
+        loss: 1.0,
+        ..Self::AWFUL
+    };
 }
 
 pub struct Transmission {
@@ -131,8 +134,8 @@ impl World {
 
     /// Restarts the vehicle with `outbox`, which a rollback may have made older than its own.
     pub fn reboot_with(&mut self, outbox: MemoryOutbox) {
-        let held =
-            (0..outbox.len()).map(|index| (self.now, outbox.with_report(index, <[u8]>::to_vec).unwrap()));
+        let held = (0..outbox.len())
+            .map(|index| (self.now, outbox.with_report(index, <[u8]>::to_vec).unwrap()));
         self.waiting = held.collect();
         self.vehicle = Vehicle::new(self.group.enroll(), outbox);
     }
@@ -152,24 +155,39 @@ impl World {
     pub fn drain(&mut self) -> Duration {
         let began = self.now;
         while !self.vehicle.outbox().is_empty() {
-            assert!(self.step(began + secs(300)), "seed {}: the outbox never emptied", self.seed);
+            assert!(
+                self.step(began + secs(300)),
+                "seed {}: the outbox never emptied",
+                self.seed
+            );
         }
         self.now - began
     }
 
     pub fn assert_all_saved_once(&mut self) {
         self.drain();
-        assert!(self.group.session.saved == self.pushed, "seed {}: saved is not what was pushed", self.seed);
+        assert!(
+            self.group.session.saved == self.pushed,
+            "seed {}: saved is not what was pushed",
+            self.seed
+        );
     }
 
     pub fn hellos(&self) -> usize {
-        self.sent.iter().filter(|sent| sent.what == Sent::Hello).count()
+        self.sent
+            .iter()
+            .filter(|sent| sent.what == Sent::Hello)
+            .count()
     }
 
     pub fn acks(&self) -> impl Iterator<Item = &Acked> {
-        self.events
-            .iter()
-            .filter_map(|event| if let Event::Acked(acked) = event { Some(acked) } else { None })
+        self.events.iter().filter_map(|event| {
+            if let Event::Acked(acked) = event {
+                Some(acked)
+            } else {
+                None
+            }
+        })
     }
 
     pub fn longest_wait(&self) -> Duration {
@@ -178,12 +196,22 @@ impl World {
 
     /// Hands the vehicle a datagram at once, whoever made it.
     pub fn deliver(&mut self, datagram: &[u8]) -> Event {
-        let event = self.vehicle.handle_datagram(self.now, &mut self.rng, datagram).unwrap();
-        if let Event::Acked(Acked { released, outcome, .. }) = &event {
+        let event = self
+            .vehicle
+            .handle_datagram(self.now, &mut self.rng, datagram)
+            .unwrap();
+        if let Event::Acked(Acked {
+            released, outcome, ..
+        }) = &event
+        {
             for seq in released.clone() {
                 let (pushed_at, report) = self.waiting.pop_front().unwrap();
                 let is_saved = self.group.session.saved.get(seq as usize) == Some(&report);
-                assert!(is_saved, "seed {}: report {seq} was erased, but is not saved", self.seed);
+                assert!(
+                    is_saved,
+                    "seed {}: report {seq} was erased, but is not saved",
+                    self.seed
+                );
                 self.waits.push(self.now - pushed_at);
             }
             assert!(released.is_empty() || matches!(outcome, Outcome::Saved { .. }));
@@ -195,31 +223,59 @@ impl World {
 
     pub fn transmit(&mut self) {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        while let Some(transmit) = self.vehicle.poll_transmit(self.now, &mut self.rng, &mut buffer) {
+        while let Some(transmit) = self
+            .vehicle
+            .poll_transmit(self.now, &mut self.rng, &mut buffer)
+        {
             if let Sent::Packet { header, .. } = transmit.sent {
                 let is_fresh = self.nonces.insert((header.ticket, header.packet_number));
-                assert!(is_fresh, "seed {}: a key and nonce were used twice", self.seed);
+                assert!(
+                    is_fresh,
+                    "seed {}: a key and nonce were used twice",
+                    self.seed
+                );
             }
             let bytes = buffer[..transmit.len].to_vec();
             self.carry(Towards::Group, &bytes);
-            self.sent.push(Transmission { at: self.now, what: transmit.sent, bytes });
+            self.sent.push(Transmission {
+                at: self.now,
+                what: transmit.sent,
+                bytes,
+            });
         }
-        let would_spin = self.vehicle.next_deadline().is_some_and(|at| at <= self.now);
-        assert!(!would_spin, "seed {}: the deadline has passed, but there is nothing to send", self.seed);
+        let would_spin = self
+            .vehicle
+            .next_deadline()
+            .is_some_and(|at| at <= self.now);
+        assert!(
+            !would_spin,
+            "seed {}: the deadline has passed, but there is nothing to send",
+            self.seed
+        );
     }
 
     /// Does the next thing that is due by `end`, and says whether there was one.
     fn step(&mut self, end: Duration) -> bool {
         self.transmit();
         let arrival = self.travelling.first_key_value().map(|((at, _), _)| *at);
-        let due =
-            [arrival, self.vehicle.next_deadline(), self.group.next_deadline()].into_iter().flatten().min();
+        let due = [
+            arrival,
+            self.vehicle.next_deadline(),
+            self.group.next_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min();
         let Some(due) = due.filter(|due| *due <= end) else {
             self.now = end;
             return false;
         };
         self.now = due;
-        let arrived = self.travelling.first_entry().filter(|_| arrival == Some(due)).map(|it| it.remove());
+        let arrived = self
+            .travelling
+            .first_entry()
+            .filter(|_| arrival == Some(due))
+            .map(|it| it.remove());
         let replies: Vec<Reply> = match arrived {
             Some((Towards::Group, bytes)) => self.group.receive(&bytes, due),
             Some((Towards::Vehicle, bytes)) => {
@@ -229,22 +285,40 @@ impl World {
             None => self.group.answer_held(due),
         };
         if !self.link.loses_all_replies {
-            replies.iter().for_each(|reply| self.carry(Towards::Vehicle, reply));
+            replies
+                .iter()
+                .for_each(|reply| self.carry(Towards::Vehicle, reply));
         }
         true
     }
 
     fn carry(&mut self, towards: Towards, bytes: &[u8]) {
-        let Link { extra, jitter, loss, duplicate, reorder, mtu, .. } = self.link;
+        let Link {
+            extra,
+            jitter,
+            loss,
+            duplicate,
+            reorder,
+            mtu,
+            ..
+        } = self.link;
         if self.rng.random_bool(loss) || mtu.is_some_and(|mtu| bytes.len() > mtu) {
             return;
         }
         for _ in 0..1 + u8::from(self.rng.random_bool(duplicate)) {
-            let held = if self.rng.random_bool(reorder) { ms(200) } else { ms(0) };
+            let held = if self.rng.random_bool(reorder) {
+                ms(200)
+            } else {
+                ms(0)
+            };
             let at = self.now + ms(50) + extra + jitter.mul_f64(self.rng.random()) + held;
-            let order =
-                self.travelling.range((at, 0)..=(at, u64::MAX)).next_back().map_or(0, |((_, n), _)| n + 1);
-            self.travelling.insert((at, order), (towards, bytes.to_vec()));
+            let order = self
+                .travelling
+                .range((at, 0)..=(at, u64::MAX))
+                .next_back()
+                .map_or(0, |((_, n), _)| n + 1);
+            self.travelling
+                .insert((at, order), (towards, bytes.to_vec()));
         }
     }
 }

@@ -10,7 +10,9 @@ pub(crate) fn seal(key: &[u8; 32], nonce: [u8; 12], header: &[u8], body: &mut [u
     let tag = cipher(key)
         .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(header), body)
         .expect("a datagram is far below the cipher's limit");
-    tag.as_ref().try_into().expect("the cipher's tag is 16 bytes")
+    tag.as_ref()
+        .try_into()
+        .expect("the cipher's tag is 16 bytes")
 }
 
 pub(crate) fn open<'a>(
@@ -20,7 +22,11 @@ pub(crate) fn open<'a>(
     body_and_tag: &'a mut [u8],
 ) -> Option<&'a [u8]> {
     let nonce = Nonce::assume_unique_for_key(nonce);
-    Some(cipher(key).open_in_place(nonce, Aad::from(header), body_and_tag).ok()?)
+    Some(
+        cipher(key)
+            .open_in_place(nonce, Aad::from(header), body_and_tag)
+            .ok()?,
+    )
 }
 
 /// Set up for each datagram: a server keeps nothing between a session's packets.
@@ -29,14 +35,22 @@ fn cipher(key: &[u8; 32]) -> LessSafeKey {
 }
 
 pub(crate) fn public_key(private: &[u8; 32]) -> [u8; 32] {
-    let public = private_key(private).compute_public_key().expect("an X25519 key has a public half");
-    public.as_ref().try_into().expect("an X25519 key is 32 bytes")
+    let public = private_key(private)
+        .compute_public_key()
+        .expect("an X25519 key has a public half");
+    public
+        .as_ref()
+        .try_into()
+        .expect("an X25519 key is 32 bytes")
 }
 
 /// `None` if `public` is a point of low order.
 pub(crate) fn agree(private: &[u8; 32], public: &[u8; 32]) -> Option<[u8; 32]> {
     let public = agreement::UnparsedPublicKey::new(&X25519, public);
-    agreement::agree(&private_key(private), public, (), |shared| shared.try_into().map_err(drop)).ok()
+    agreement::agree(&private_key(private), public, (), |shared| {
+        shared.try_into().map_err(drop)
+    })
+    .ok()
 }
 
 fn private_key(bytes: &[u8; 32]) -> PrivateKey {
@@ -44,5 +58,7 @@ fn private_key(bytes: &[u8; 32]) -> PrivateKey {
 }
 
 pub(crate) fn verify(public: &[u8; 32], claim: &[u8], signature: &[u8; 64]) -> bool {
-    signature::UnparsedPublicKey::new(&ED25519, public).verify(claim, signature).is_ok()
+    signature::UnparsedPublicKey::new(&ED25519, public)
+        .verify(claim, signature)
+        .is_ok()
 }

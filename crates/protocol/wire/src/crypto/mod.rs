@@ -25,11 +25,20 @@ mod tests {
             let plain: Vec<u8> = (0..length).map(|_| rng.random()).collect();
             let (mut ours, mut theirs) = (plain.clone(), plain.clone());
             let tag = portable::seal(&key, nonce, b"header", &mut ours);
-            assert_eq!((aws_lc::seal(&key, nonce, b"header", &mut theirs), &theirs), (tag, &ours));
+            assert_eq!(
+                (aws_lc::seal(&key, nonce, b"header", &mut theirs), &theirs),
+                (tag, &ours)
+            );
 
             let sealed = [&ours[..], &tag].concat();
-            assert_eq!(portable::open(&key, nonce, b"header", &mut sealed.clone()), Some(&plain[..]));
-            assert_eq!(portable::open(&key, nonce, b"other", &mut sealed.clone()), None);
+            assert_eq!(
+                portable::open(&key, nonce, b"header", &mut sealed.clone()),
+                Some(&plain[..])
+            );
+            assert_eq!(
+                portable::open(&key, nonce, b"other", &mut sealed.clone()),
+                None
+            );
 
             let public = portable::public_key(&other);
             assert_eq!(public, aws_lc::public_key(&other));
@@ -39,16 +48,24 @@ mod tests {
 
     #[test]
     fn both_refuse_a_point_of_low_order() {
-        assert_eq!([portable::agree, aws_lc::agree].map(|agree| agree(&[1; 32], &[0; 32])), [None; 2]);
+        assert_eq!(
+            [portable::agree, aws_lc::agree].map(|agree| agree(&[1; 32], &[0; 32])),
+            [None; 2]
+        );
     }
 
     #[test]
     fn both_take_a_signature_only_for_its_own_claim() {
         let root = RootKey::from_seed(&[1; 32]);
-        let signed = root.sign_handshake_key(KeyId { series: 3, date: 0 }, PublicKey([2; 32]), root.public());
+        let signed = root.sign_handshake_key(
+            KeyId { series: 3, date: 0 },
+            PublicKey([2; 32]),
+            root.public(),
+        );
         for verify in [portable::verify, aws_lc::verify] {
             let claim = |series| SignedHandshakeKey { series, ..signed }.claim();
-            let verdicts = [3, 4].map(|series| verify(&root.public().0, &claim(series), &signed.signature));
+            let verdicts =
+                [3, 4].map(|series| verify(&root.public().0, &claim(series), &signed.signature));
             assert_eq!(verdicts, [true, false]);
         }
     }

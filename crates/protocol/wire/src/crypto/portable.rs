@@ -6,8 +6,10 @@ use subtle::ConstantTimeEq;
 use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
 
 pub(crate) fn seal(key: &[u8; 32], nonce: [u8; 12], header: &[u8], body: &mut [u8]) -> [u8; 16] {
-    let tag = Aes256GcmSiv::new(key.into()).encrypt_inout_detached(&nonce.into(), header, body.into());
-    tag.expect("a datagram is far below the cipher's limit").into()
+    let tag =
+        Aes256GcmSiv::new(key.into()).encrypt_inout_detached(&nonce.into(), header, body.into());
+    tag.expect("a datagram is far below the cipher's limit")
+        .into()
 }
 
 pub(crate) fn open<'a>(
@@ -18,7 +20,9 @@ pub(crate) fn open<'a>(
 ) -> Option<&'a [u8]> {
     let (body, tag) = body_and_tag.split_last_chunk_mut::<16>()?;
     let cipher = Aes256GcmSiv::new(key.into());
-    cipher.decrypt_inout_detached(&nonce.into(), header, (&mut *body).into(), &(*tag).into()).ok()?;
+    cipher
+        .decrypt_inout_detached(&nonce.into(), header, (&mut *body).into(), &(*tag).into())
+        .ok()?;
     Some(body)
 }
 

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use api::{Holder, Identity, Replicas, Revoked};
-use keys::{GroupTime, WallTime};
 use directory::{Directory, LogId, ServerId};
+use keys::{GroupTime, WallTime};
 use server::{Answer, LogStatus, Refusal, Request, ServerStatus};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
@@ -54,7 +54,9 @@ pub enum Unavailable {
     NotRunning,
     #[error("this server is out of service: {0}")]
     OutOfService(String),
-    #[error("these credentials have been revoked or replaced; `wrenfield credential issue` makes new ones")]
+    #[error(
+        "these credentials have been revoked or replaced; `wrenfield credential issue` makes new ones"
+    )]
     Revoked,
 }
 
@@ -89,7 +91,11 @@ impl<T> Responder<T> {
     /// Zero if its caller has given up or hung up.
     pub fn time_left(&self, now: Duration) -> Duration {
         let waited = now.saturating_sub(self.made_at);
-        if self.answer.is_closed() { Duration::ZERO } else { self.timeout.saturating_sub(waited) }
+        if self.answer.is_closed() {
+            Duration::ZERO
+        } else {
+            self.timeout.saturating_sub(waited)
+        }
     }
 
     pub fn answer(self, answer: T) {
@@ -99,7 +105,11 @@ impl<T> Responder<T> {
 
     pub fn answer_unless_revoked(self, answer: T, revoked: &Revoked) {
         self.answer
-            .send(if revoked.refuses(&self.holder) { Err(Unavailable::Revoked) } else { Ok(answer) })
+            .send(if revoked.refuses(&self.holder) {
+                Err(Unavailable::Revoked)
+            } else {
+                Ok(answer)
+            })
             .ok();
     }
 }
@@ -116,11 +126,20 @@ pub struct Caller {
 impl Caller {
     /// Each call that the loop has yet to answer holds one of `permits`. With none left, it is told to try again.
     pub fn new(inbox: inbox::Sender, holder: Holder, permits: Arc<Semaphore>) -> Self {
-        Self { inbox, holder: Arc::new(holder), permits, timeout: TIMEOUT }
+        Self {
+            inbox,
+            holder: Arc::new(holder),
+            permits,
+            timeout: TIMEOUT,
+        }
     }
 
     pub async fn call<T>(&self, make: impl FnOnce(Responder<T>) -> Call) -> Result<T, Unavailable> {
-        let _permit = self.permits.clone().try_acquire_owned().map_err(|_| Unavailable::Busy)?;
+        let _permit = self
+            .permits
+            .clone()
+            .try_acquire_owned()
+            .map_err(|_| Unavailable::Busy)?;
         let (answer, answered) = oneshot::channel();
         self.inbox.send(Input::Call(Box::new(make(Responder {
             answer,

@@ -53,7 +53,11 @@ pub struct Gate {
 }
 
 impl Gate {
-    pub fn new(credentials: &Credentials, inbox: inbox::Sender, threads: [runtime::Handle; 2]) -> Arc<Self> {
+    pub fn new(
+        credentials: &Credentials,
+        inbox: inbox::Sender,
+        threads: [runtime::Handle; 2],
+    ) -> Arc<Self> {
         let [for_data, for_admins] = threads;
         Arc::new(Self {
             tls: Arc::new(credentials.accepting()).into(),
@@ -83,7 +87,9 @@ pub async fn accept(listener: TcpListener, gate: Arc<Gate>) {
         unproven.retain(|(_, task)| !task.is_finished());
         if unproven.len() == MAX_UNPROVEN
             && let Some((began, mut oldest)) = unproven.pop_front()
-            && time::timeout_at(began + MIN_TIME_TO_PROVE, &mut oldest).await.is_err()
+            && time::timeout_at(began + MIN_TIME_TO_PROVE, &mut oldest)
+                .await
+                .is_err()
         {
             oldest.abort();
         }
@@ -94,10 +100,14 @@ pub async fn accept(listener: TcpListener, gate: Arc<Gate>) {
 
 async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
     socket.set_nodelay(true).ok()?;
-    let stream =
-        gate.tls.accept(socket).await.inspect_err(|error| debug!(%error, "refused an API caller")).ok()?;
-    let holder =
-        Holder::of(stream.get_ref().1.peer_certificates()?).filter(|who| !gate.revoked.refuses(who))?;
+    let stream = gate
+        .tls
+        .accept(socket)
+        .await
+        .inspect_err(|error| debug!(%error, "refused an API caller"))
+        .ok()?;
+    let holder = Holder::of(stream.get_ref().1.peer_certificates()?)
+        .filter(|who| !gate.revoked.refuses(who))?;
     let thread = match holder.identity {
         Identity::Server(_) | Identity::Scraper(_) => runtime::Handle::current(),
         Identity::Admin(_) => gate.for_admins.clone(),
@@ -115,9 +125,12 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
                 "{} has all the connections that it may; use fewer, or ask another server",
                 holder.identity
             );
-            let refusal = Router::new().fallback(async || Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
+            let refusal =
+                Router::new().fallback(async || Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
             gate.for_data.spawn(async move {
-                time::timeout(TURN_AWAY_TIMEOUT, serve(stream, refusal, false)).await.ok();
+                time::timeout(TURN_AWAY_TIMEOUT, serve(stream, refusal, false))
+                    .await
+                    .ok();
                 drop(permit);
             })
         }

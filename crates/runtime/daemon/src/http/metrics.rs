@@ -1,9 +1,9 @@
 //! One server's metrics, for Prometheus. They are worked out from a [`Snapshot`] at each scrape, so they
 //! cost reports nothing and need no other server. `deploy/alerts.yml` puts the group's together.
 
-use keys::WallTime;
 use directory::LogId;
 use health::{Claim, Doubt, Standing};
+use keys::WallTime;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder, proto};
 use serde::Serialize;
 use server::{Dropped, Health, LogStatus, ServerStatus, Slowness};
@@ -12,7 +12,9 @@ use super::Snapshot;
 use crate::clock;
 
 pub fn render(seen: &Snapshot) -> String {
-    let page = Page(Registry::new_custom(Some("wrenfield".into()), None).expect("the prefix is not empty"));
+    let page = Page(
+        Registry::new_custom(Some("wrenfield".into()), None).expect("the prefix is not empty"),
+    );
     page.claims(seen);
     page.condition(seen);
     page.traffic(&seen.counters);
@@ -21,14 +23,30 @@ pub fn render(seen: &Snapshot) -> String {
     page.archive(seen);
     let mut families = page.0.gather();
     families.extend(latencies(&seen.counters.server.latencies));
-    TextEncoder.encode_to_string(&families).expect("every gathered metric has a name and a sample")
+    TextEncoder
+        .encode_to_string(&families)
+        .expect("every gathered metric has a name and a sample")
 }
 
-fn latencies(server::Latencies { ack, commit, sync }: &server::Latencies) -> [proto::MetricFamily; 3] {
+fn latencies(
+    server::Latencies { ack, commit, sync }: &server::Latencies,
+) -> [proto::MetricFamily; 3] {
     [
-        histogram("ack_seconds", "From reading a packet to the ack that says saved.", ack),
-        histogram("commit_seconds", "From proposing an entry to applying it. Only from a leader.", commit),
-        histogram("sync_seconds", "From handing a write to the log until it is synced.", sync),
+        histogram(
+            "ack_seconds",
+            "From reading a packet to the ack that says saved.",
+            ack,
+        ),
+        histogram(
+            "commit_seconds",
+            "From proposing an entry to applying it. Only from a leader.",
+            commit,
+        ),
+        histogram(
+            "sync_seconds",
+            "From handing a write to the log until it is synced.",
+            sync,
+        ),
     ]
 }
 
@@ -58,30 +76,61 @@ struct Page(Registry);
 
 impl Page {
     /// This server's share of the verdict that `wrenfield status` gives.
-    fn claims(&self, Snapshot { status, directory, logs, replicas, date, .. }: &Snapshot) {
+    fn claims(
+        &self,
+        Snapshot {
+            status,
+            directory,
+            logs,
+            replicas,
+            date,
+            ..
+        }: &Snapshot,
+    ) {
         let set = |gauges: &GaugeVec, subject: &[&str], claim: Claim, doubts: &[Doubt]| {
             for standing in Standing::ALL {
-                let (labels, is_so) =
-                    ([word(&claim), word(&standing)], Standing::of(claim, doubts) == standing);
-                gauges.with_label_values(&[subject, &[&labels[0], &labels[1]]].concat()).set(is_so.into());
+                let (labels, is_so) = (
+                    [word(&claim), word(&standing)],
+                    Standing::of(claim, doubts) == standing,
+                );
+                gauges
+                    .with_label_values(&[subject, &[&labels[0], &labels[1]]].concat())
+                    .set(is_so.into());
             }
         };
         let help = "1 for how the claim stands. Only a leader can say more than unproven.";
-        let of_logs = self.add(GaugeVec::new(Opts::new("log_claim", help), &["log", "claim", "standing"]));
+        let of_logs = self.add(GaugeVec::new(
+            Opts::new("log_claim", help),
+            &["log", "claim", "standing"],
+        ));
         for (log, seen) in logs {
-            let mut doubts = health::judge_log(*log, Some(seen), &directory.layout, &Default::default());
-            if seen.replica.leader.is_some_and(|leader| leader != seen.seen_by) {
-                doubts.iter_mut().for_each(|doubt| doubt.standing = Standing::Unproven);
+            let mut doubts =
+                health::judge_log(*log, Some(seen), &directory.layout, &Default::default());
+            if seen
+                .replica
+                .leader
+                .is_some_and(|leader| leader != seen.seen_by)
+            {
+                doubts
+                    .iter_mut()
+                    .for_each(|doubt| doubt.standing = Standing::Unproven);
             }
-            let claims = Claim::ALL.into_iter().filter(|claim| claim.is_made_of(*log));
+            let claims = Claim::ALL
+                .into_iter()
+                .filter(|claim| claim.is_made_of(*log));
             claims.for_each(|claim| set(&of_logs, &[&label(*log)], claim, &doubts));
         }
 
         let help = "1 for how the claim stands, as far as this server goes.";
-        let of_server = self.add(GaugeVec::new(Opts::new("server_claim", help), &["claim", "standing"]));
+        let of_server = self.add(GaugeVec::new(
+            Opts::new("server_claim", help),
+            &["claim", "standing"],
+        ));
         let skew_ms = date.map(|date| status.wall_clock.ms_ahead_of(date));
         let doubts = health::judge_server(replicas.server, status, skew_ms);
-        [Claim::Room, Claim::Service].into_iter().for_each(|claim| set(&of_server, &[], claim, &doubts));
+        [Claim::Room, Claim::Service]
+            .into_iter()
+            .for_each(|claim| set(&of_server, &[], claim, &doubts));
         self.gauge(
             "can_receive",
             "1 if it has the time, keys and nonces to answer a vehicle, even if routes should avoid it.",
@@ -99,9 +148,24 @@ impl Page {
         );
     }
 
-    fn condition(&self, Snapshot { status, directory, counters, time, date, .. }: &Snapshot) {
+    fn condition(
+        &self,
+        Snapshot {
+            status,
+            directory,
+            counters,
+            time,
+            date,
+            ..
+        }: &Snapshot,
+    ) {
         let ServerStatus { health, slow, .. } = status;
-        self.gauges("build_info", "Always 1.", "version", [(env!("CARGO_PKG_VERSION").into(), 1.0)]);
+        self.gauges(
+            "build_info",
+            "Always 1.",
+            "version",
+            [(env!("CARGO_PKG_VERSION").into(), 1.0)],
+        );
         let healthy = [(word(health), f64::from(*health == Health::Healthy))];
         self.gauges(
             "healthy",
@@ -111,8 +175,17 @@ impl Page {
         );
         let causes = [Slowness::Network, Slowness::Disk, Slowness::Cpu];
         let causes = causes.map(|cause| (word(&cause), f64::from(*slow == Some(cause))));
-        self.gauges("slow", "1 while its neighbours find it slow for this cause.", "cause", causes);
-        self.gauge("directory_version", "Of this server's copy of the directory.", directory.version as f64);
+        self.gauges(
+            "slow",
+            "1 while its neighbours find it slow for this cause.",
+            "cause",
+            causes,
+        );
+        self.gauge(
+            "directory_version",
+            "Of this server's copy of the directory.",
+            directory.version as f64,
+        );
         self.gauge(
             "key_series",
             "The series of its keys: 256 for each rollover of the root, and one for each fresh rekey since.",
@@ -120,11 +193,19 @@ impl Page {
         );
         if let Some((until, now)) = directory.seeds.last_until(&directory.schedule).zip(*time) {
             let left = until.since(now);
-            self.gauge("keys_left_seconds", "Until the last key in hand runs out.", left.as_secs_f64());
+            self.gauge(
+                "keys_left_seconds",
+                "Until the last key in hand runs out.",
+                left.as_secs_f64(),
+            );
         }
         if let Some(date) = date {
             let skew_ms = WallTime::from_unix(clock::wall()).ms_ahead_of(*date);
-            self.gauge("date_seconds", "What a report would be dated now.", date.0 as f64 / 1e3);
+            self.gauge(
+                "date_seconds",
+                "What a report would be dated now.",
+                date.0 as f64 / 1e3,
+            );
             self.gauge(
                 "clock_skew_seconds",
                 "How far this wall clock is ahead of that.",
@@ -132,34 +213,95 @@ impl Page {
             );
         }
         let process = counters.process;
-        self.gauge("start_time_seconds", "When the process started.", process.started_ms as f64 / 1e3);
-        self.gauge("peak_memory_bytes", "The most that has been resident.", process.peak_rss_bytes as f64);
-        self.counter("cpu_seconds_total", "User and system.", process.cpu_us as f64 / 1e6);
+        self.gauge(
+            "start_time_seconds",
+            "When the process started.",
+            process.started_ms as f64 / 1e3,
+        );
+        self.gauge(
+            "peak_memory_bytes",
+            "The most that has been resident.",
+            process.peak_rss_bytes as f64,
+        );
+        self.counter(
+            "cpu_seconds_total",
+            "User and system.",
+            process.cpu_us as f64 / 1e6,
+        );
     }
 
-    fn traffic(&self, api::Counters { server, socket, peers, turns, .. }: &api::Counters) {
+    fn traffic(
+        &self,
+        api::Counters {
+            server,
+            socket,
+            peers,
+            turns,
+            ..
+        }: &api::Counters,
+    ) {
         for (name, help, count) in [
-            ("datagrams_total", "From vehicles, or from anyone else.", server.datagrams),
-            ("acks_total", "Acks that said saved, now or already.", server.acks),
-            ("reports_saved_total", "Reports that were saved by way of this server.", server.reports_saved),
-            ("handshakes_total", "Welcomes that carried a key.", server.handshakes),
-            ("replies_dropped_total", "Replies that the kernel would not take.", socket.replies_dropped),
-            ("entries_proposed_total", "By the shards that it leads.", server.entries_proposed),
+            (
+                "datagrams_total",
+                "From vehicles, or from anyone else.",
+                server.datagrams,
+            ),
+            (
+                "acks_total",
+                "Acks that said saved, now or already.",
+                server.acks,
+            ),
+            (
+                "reports_saved_total",
+                "Reports that were saved by way of this server.",
+                server.reports_saved,
+            ),
+            (
+                "handshakes_total",
+                "Welcomes that carried a key.",
+                server.handshakes,
+            ),
+            (
+                "replies_dropped_total",
+                "Replies that the kernel would not take.",
+                socket.replies_dropped,
+            ),
+            (
+                "entries_proposed_total",
+                "By the shards that it leads.",
+                server.entries_proposed,
+            ),
             ("turns_total", "Of the loop.", *turns),
             ("peer_dials_total", "Connections begun.", peers.dials),
-            ("peers_refused_total", "Callers that were not servers of this group.", peers.refused),
-            ("peer_frames_sent_total", "To other servers.", peers.messages_sent),
+            (
+                "peers_refused_total",
+                "Callers that were not servers of this group.",
+                peers.refused,
+            ),
+            (
+                "peer_frames_sent_total",
+                "To other servers.",
+                peers.messages_sent,
+            ),
             (
                 "peer_frames_dropped_total",
                 "For a peer that was slow or out of reach.",
                 peers.messages_dropped,
             ),
             ("peer_sent_bytes_total", "In frames.", peers.bytes_sent),
-            ("peer_received_bytes_total", "In frames.", peers.bytes_received),
+            (
+                "peer_received_bytes_total",
+                "In frames.",
+                peers.bytes_received,
+            ),
         ] {
             self.counter(name, help, count as f64);
         }
-        self.gauge("peers_connected", "Peers with an open connection.", peers.connected as f64);
+        self.gauge(
+            "peers_connected",
+            "Peers with an open connection.",
+            peers.connected as f64,
+        );
 
         // A series that first appears above zero hides its first rise from `rate`, so the reasons that
         // alerts watch are there from the start.
@@ -172,13 +314,22 @@ impl Page {
             Dropped::InvalidDirectory,
         ]
         .map(|reason| (word(&reason), 0));
-        let by_server = server.dropped.iter().map(|(reason, &count)| (word(reason), count));
-        let by_socket =
-            [("not_from_router", socket.not_from_router), ("bad_proxy_header", socket.bad_proxy_header)];
-        let dropped = CounterVec::new(Opts::new("dropped_total", "Input that saved nothing."), &["reason"]);
+        let by_server = server
+            .dropped
+            .iter()
+            .map(|(reason, &count)| (word(reason), count));
+        let by_socket = [
+            ("not_from_router", socket.not_from_router),
+            ("bad_proxy_header", socket.bad_proxy_header),
+        ];
+        let dropped = CounterVec::new(
+            Opts::new("dropped_total", "Input that saved nothing."),
+            &["reason"],
+        );
         let dropped = self.add(dropped);
-        for (reason, count) in
-            by_server.chain(watched).chain(by_socket.map(|(why, count)| (why.into(), count)))
+        for (reason, count) in by_server
+            .chain(watched)
+            .chain(by_socket.map(|(why, count)| (why.into(), count)))
         {
             dropped.with_label_values(&[&reason]).inc_by(count as f64);
         }
@@ -186,41 +337,76 @@ impl Page {
 
     fn logs(&self, Snapshot { logs, .. }: &Snapshot) {
         let of_each = |name, help, value: fn(&LogStatus) -> Option<u64>| {
-            let samples = logs.iter().filter_map(|(log, status)| Some((label(*log), value(status)? as f64)));
+            let samples = logs
+                .iter()
+                .filter_map(|(log, status)| Some((label(*log), value(status)? as f64)));
             self.gauges(name, help, "log", samples);
         };
-        of_each("log_leading", "1 if this replica leads, and what it proposes is being committed.", |it| {
-            Some(it.is_leading().into())
-        });
+        of_each(
+            "log_leading",
+            "1 if this replica leads, and what it proposes is being committed.",
+            |it| Some(it.is_leading().into()),
+        );
         of_each(
             "log_current_copies",
             "Voters that are live, trusted and caught up. Only from a leader.",
-            |it| it.is_leading().then(|| (it.replica.voters.len() - it.lagging().count()) as u64),
+            |it| {
+                it.is_leading()
+                    .then(|| (it.replica.voters.len() - it.lagging().count()) as u64)
+            },
         );
-        of_each("log_term", "Rises with each election.", |it| Some(it.replica.term));
-        of_each("log_campaigns", "Rises while this replica hears from no leader.", |it| {
-            Some(it.replica.campaigns)
+        of_each("log_term", "Rises with each election.", |it| {
+            Some(it.replica.term)
         });
-        of_each("log_applied", "The index of the last entry applied.", |it| Some(it.replica.applied));
+        of_each(
+            "log_campaigns",
+            "Rises while this replica hears from no leader.",
+            |it| Some(it.replica.campaigns),
+        );
+        of_each(
+            "log_applied",
+            "The index of the last entry applied.",
+            |it| Some(it.replica.applied),
+        );
         of_each(
             "shard_out_of_space",
             "1 if it refuses reports for want of disk space. Only from a leader.",
-            |it| it.epoch.filter(|_| it.is_leading()).map(|_| it.out_of_space.into()),
+            |it| {
+                it.epoch
+                    .filter(|_| it.is_leading())
+                    .map(|_| it.out_of_space.into())
+            },
         );
         of_each(
             "shard_segments_to_repair",
             "Those of which a server lacks its share. Only from a leader.",
-            |it| it.epoch.filter(|_| it.is_leading()).map(|_| it.history.segments_to_repair),
+            |it| {
+                it.epoch
+                    .filter(|_| it.is_leading())
+                    .map(|_| it.history.segments_to_repair)
+            },
         );
         of_each(
             "shard_spare_disks",
             "How many more its history could lose, up to 2. Only from a leader.",
-            |it| it.epoch.filter(|_| it.is_leading()).map(|_| it.history.spare_disks.unwrap_or(2).into()),
+            |it| {
+                it.epoch
+                    .filter(|_| it.is_leading())
+                    .map(|_| it.history.spare_disks.unwrap_or(2).into())
+            },
         );
-        of_each("shard_sessions", "Vehicles that have connected.", |it| it.epoch.map(|_| it.sessions));
-        of_each("shard_reports", "Saved, expired ones included.", |it| it.epoch.map(|_| it.reports));
-        of_each("shard_key_series", "The series of its epoch.", |it| Some(it.epoch?.series.into()));
-        of_each("shard_key_period", "The period of its epoch.", |it| Some(it.epoch?.period.into()));
+        of_each("shard_sessions", "Vehicles that have connected.", |it| {
+            it.epoch.map(|_| it.sessions)
+        });
+        of_each("shard_reports", "Saved, expired ones included.", |it| {
+            it.epoch.map(|_| it.reports)
+        });
+        of_each("shard_key_series", "The series of its epoch.", |it| {
+            Some(it.epoch?.series.into())
+        });
+        of_each("shard_key_period", "The period of its epoch.", |it| {
+            Some(it.epoch?.period.into())
+        });
         of_each(
             "shard_last_rekey",
             "32 bits of the id of the last forced rekey that it committed, or 0.",
@@ -229,12 +415,31 @@ impl Page {
     }
 
     fn disk(&self, storage: &storage::Status) {
-        let storage::DiskStatus { space, used_bytes, seconds_left, has_forecast } = storage.disk;
-        self.gauge("disk_size_bytes", "Of the filesystem, or tuning.capacity_mib.", space.total_bytes as f64);
+        let storage::DiskStatus {
+            space,
+            used_bytes,
+            seconds_left,
+            has_forecast,
+        } = storage.disk;
+        self.gauge(
+            "disk_size_bytes",
+            "Of the filesystem, or tuning.capacity_mib.",
+            space.total_bytes as f64,
+        );
         self.gauge("disk_free_bytes", "Of that size.", space.free_bytes as f64);
-        self.gauge("disk_used_bytes", "By the data directory.", used_bytes as f64);
-        let seconds_left = seconds_left
-            .map_or(if has_forecast { f64::INFINITY } else { f64::NAN }, |seconds| seconds as f64);
+        self.gauge(
+            "disk_used_bytes",
+            "By the data directory.",
+            used_bytes as f64,
+        );
+        let seconds_left = seconds_left.map_or(
+            if has_forecast {
+                f64::INFINITY
+            } else {
+                f64::NAN
+            },
+            |seconds| seconds as f64,
+        );
         self.gauge(
             "disk_left_seconds",
             "Until the disk is low, as it has been growing. NaN if it is too soon to say.",
@@ -245,16 +450,29 @@ impl Page {
                 name,
                 help,
                 "log",
-                storage.replicas.iter().map(|it| (label(it.log), value(it) as f64)),
+                storage
+                    .replicas
+                    .iter()
+                    .map(|it| (label(it.log), value(it) as f64)),
             );
         };
         of_each("history_bytes", "In segments.", |it| it.history_bytes);
-        of_each("history_tasks", "Pieces of history that it is about to rebuild or compact.", |it| {
-            it.tasks as u64
-        });
+        of_each(
+            "history_tasks",
+            "Pieces of history that it is about to rebuild or compact.",
+            |it| it.tasks as u64,
+        );
     }
 
-    fn archive(&self, Snapshot { directory, logs, counters, .. }: &Snapshot) {
+    fn archive(
+        &self,
+        Snapshot {
+            directory,
+            logs,
+            counters,
+            ..
+        }: &Snapshot,
+    ) {
         if directory.archive.is_none() {
             return;
         }
@@ -264,12 +482,30 @@ impl Page {
             "0 while this server cannot reach the store, or is refused.",
             failure.is_none().into(),
         );
-        self.counter("archive_requests_total", "To the store.", traffic.requests as f64);
-        self.counter("archive_failures_total", "Requests that failed or timed out.", traffic.failures as f64);
-        self.counter("archive_read_bytes_total", "From the store.", traffic.bytes_read as f64);
-        self.counter("archive_written_bytes_total", "To the store.", traffic.bytes_written as f64);
+        self.counter(
+            "archive_requests_total",
+            "To the store.",
+            traffic.requests as f64,
+        );
+        self.counter(
+            "archive_failures_total",
+            "Requests that failed or timed out.",
+            traffic.failures as f64,
+        );
+        self.counter(
+            "archive_read_bytes_total",
+            "From the store.",
+            traffic.bytes_read as f64,
+        );
+        self.counter(
+            "archive_written_bytes_total",
+            "To the store.",
+            traffic.bytes_written as f64,
+        );
         let of_each = |name, help, value: fn(&server::ArchiveProgress) -> u64| {
-            let led = logs.iter().filter(|(log, status)| *log != LogId::Control && status.is_leading());
+            let led = logs
+                .iter()
+                .filter(|(log, status)| *log != LogId::Control && status.is_leading());
             self.gauges(
                 name,
                 help,
@@ -277,7 +513,11 @@ impl Page {
                 led.map(|(log, status)| (label(*log), value(&status.archive) as f64)),
             );
         };
-        of_each("archive_bytes", "Of the shard's history in the store. Only from a leader.", |it| it.bytes);
+        of_each(
+            "archive_bytes",
+            "Of the shard's history in the store. Only from a leader.",
+            |it| it.bytes,
+        );
         of_each(
             "archive_behind_seconds",
             "Since its oldest local segment was due. Only from a leader.",
@@ -298,14 +538,27 @@ impl Page {
         self.add(prometheus::Gauge::new(name, help)).set(value);
     }
 
-    fn gauges(&self, name: &str, help: &str, label: &str, samples: impl IntoIterator<Item = (String, f64)>) {
+    fn gauges(
+        &self,
+        name: &str,
+        help: &str,
+        label: &str,
+        samples: impl IntoIterator<Item = (String, f64)>,
+    ) {
         let gauges = self.add(GaugeVec::new(Opts::new(name, help), &[label]));
-        samples.into_iter().for_each(|(label, value)| gauges.with_label_values(&[&label]).set(value));
+        samples
+            .into_iter()
+            .for_each(|(label, value)| gauges.with_label_values(&[&label]).set(value));
     }
 
-    fn add<M: prometheus::core::Collector + Clone + 'static>(&self, metric: prometheus::Result<M>) -> M {
+    fn add<M: prometheus::core::Collector + Clone + 'static>(
+        &self,
+        metric: prometheus::Result<M>,
+    ) -> M {
         let metric = metric.expect("the names above are valid");
-        self.0.register(Box::new(metric.clone())).expect("the names above are distinct");
+        self.0
+            .register(Box::new(metric.clone()))
+            .expect("the names above are distinct");
         metric
     }
 }
@@ -319,5 +572,9 @@ fn label(log: LogId) -> String {
 
 /// An enum's name as the rest of the API gives it.
 fn word(variant: &impl Serialize) -> String {
-    serde_json::to_value(variant).unwrap_or_default().as_str().unwrap_or_default().into()
+    serde_json::to_value(variant)
+        .unwrap_or_default()
+        .as_str()
+        .unwrap_or_default()
+        .into()
 }

@@ -36,28 +36,49 @@ struct Thread {
 }
 
 impl Api {
-    pub fn start(listener: TcpListener, credentials: &Credentials, inbox: inbox::Sender) -> io::Result<Self> {
-        let (main, data, admins) =
-            (Thread::start("api")?, Thread::start("api-data")?, Thread::start("api-admin")?);
+    pub fn start(
+        listener: TcpListener,
+        credentials: &Credentials,
+        inbox: inbox::Sender,
+    ) -> io::Result<Self> {
+        let (main, data, admins) = (
+            Thread::start("api")?,
+            Thread::start("api-data")?,
+            Thread::start("api-admin")?,
+        );
         data.runtime.spawn(async { host::thread::lower_priority() });
         let entered = main.runtime.enter();
         signals::forward(&inbox)?;
         listener.set_nonblocking(true)?;
-        let gate = connections::Gate::new(credentials, inbox, [data.runtime.clone(), admins.runtime.clone()]);
-        main.runtime.spawn(connections::accept(tokio::net::TcpListener::from_std(listener)?, gate));
+        let gate = connections::Gate::new(
+            credentials,
+            inbox,
+            [data.runtime.clone(), admins.runtime.clone()],
+        );
+        main.runtime.spawn(connections::accept(
+            tokio::net::TcpListener::from_std(listener)?,
+            gate,
+        ));
         drop(entered);
-        Ok(Self { _threads: [data, admins, main] })
+        Ok(Self {
+            _threads: [data, admins, main],
+        })
     }
 }
 
 impl Thread {
     fn start(name: &str) -> io::Result<Self> {
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
             runtime.block_on(stopped).ok();
         })?;
-        Ok(Self { runtime: handle, running: Some((stop, thread)) })
+        Ok(Self {
+            runtime: handle,
+            running: Some((stop, thread)),
+        })
     }
 }
 

@@ -36,19 +36,37 @@ pub async fn of_session(
     headers: HeaderMap,
 ) -> Reply {
     let invalid = |why| Failure::new(StatusCode::BAD_REQUEST, why);
-    let start = query.start().ok_or_else(|| invalid("give `from` or `last`, but not both"))?;
+    let start = query
+        .start()
+        .ok_or_else(|| invalid("give `from` or `last`, but not both"))?;
     if query.limit == Some(0) {
         return Err(invalid("give a `limit` of 1 or more"));
     }
-    let (until, left) = (query.until.unwrap_or(u64::MAX), query.limit.map_or(u64::MAX, u64::from));
-    let mut pages = Pages { caller, session, next: Some(start), until, left };
+    let (until, left) = (
+        query.until.unwrap_or(u64::MAX),
+        query.limit.map_or(u64::MAX, u64::from),
+    );
+    let mut pages = Pages {
+        caller,
+        session,
+        next: Some(start),
+        until,
+        left,
+    };
     // Read before the status is sent, so that a shard that is down is a 503 and not a broken stream.
-    let first = pages.next(0).await?.expect("there is a first page, if only an empty one");
+    let first = pages
+        .next(0)
+        .await?
+        .expect("there is a first page, if only an empty one");
     if !accepts(&headers, STREAM) {
         return Ok(Json(first).into_response());
     }
     let lines = stream::try_unfold((Some(first), pages), async |(first, mut pages)| {
-        let page = if first.is_some() { first } else { pages.next(MAX_WAITS).await? };
+        let page = if first.is_some() {
+            first
+        } else {
+            pages.next(MAX_WAITS).await?
+        };
         Ok::<_, Failure>(page.map(|page| (as_lines(&page), (None, pages))))
     });
     Ok(([(CONTENT_TYPE, STREAM)], Body::from_stream(lines)).into_response())
@@ -66,31 +84,55 @@ struct Pages {
 
 impl Pages {
     async fn next(&mut self, mut waits_left: usize) -> Result<Option<Page>, Failure> {
-        let Some(start) = self.next.take() else { return Ok(None) };
-        let in_range = if let Start::From(from) = start { self.until.saturating_sub(from) } else { u64::MAX };
+        let Some(start) = self.next.take() else {
+            return Ok(None);
+        };
+        let in_range = if let Start::From(from) = start {
+            self.until.saturating_sub(from)
+        } else {
+            u64::MAX
+        };
         let limit = self.left.min(in_range).try_into().unwrap_or(u32::MAX);
-        let request = Request::Reports { session: self.session, start, limit };
+        let request = Request::Reports {
+            session: self.session,
+            start,
+            limit,
+        };
         let answer = loop {
-            let answer = self.caller.call(|responder| Call::Ask(request.clone(), responder)).await?;
-            match answer.as_ref().err().and_then(Refusal::retry_after).filter(|_| waits_left > 0) {
+            let answer = self
+                .caller
+                .call(|responder| Call::Ask(request.clone(), responder))
+                .await?;
+            match answer
+                .as_ref()
+                .err()
+                .and_then(Refusal::retry_after)
+                .filter(|_| waits_left > 0)
+            {
                 Some(wait) => time::sleep(wait).await,
                 None => break answer?,
             }
             waits_left -= 1;
         };
-        let Answer::Reports(mut page) = answer else { unreachable!("reports were asked for") };
+        let Answer::Reports(mut page) = answer else {
+            unreachable!("reports were asked for")
+        };
         // It stops at the end that the first page gave, or it could chase a busy vehicle for ever.
         self.until = self.until.min(page.end);
         page.reports.retain(|report| report.seq < self.until);
         self.left = self.left.saturating_sub(page.reports.len() as u64);
         let after = page.reports.last().map(|report| report.seq + 1);
-        self.next = after.filter(|after| *after < self.until && self.left > 0).map(Start::From);
+        self.next = after
+            .filter(|after| *after < self.until && self.left > 0)
+            .map(Start::From);
         Ok(Some(page.into()))
     }
 }
 
 fn as_lines(page: &Page) -> Vec<u8> {
-    let expiry = page.kept_from.map(|seq| format!("{{\"kept_from\":{seq}}}\n"));
+    let expiry = page
+        .kept_from
+        .map(|seq| format!("{{\"kept_from\":{seq}}}\n"));
     let mut lines = expiry.unwrap_or_default().into_bytes();
     for report in &page.reports {
         serde_json::to_writer(&mut lines, report).expect("every field has a JSON form");
@@ -105,7 +147,10 @@ pub async fn feed_cursors(
 ) -> Reply {
     let directory = caller.call(Call::Look).await?.directory;
     let cursor = |shard| CursorText(Cursor::since(shard, since_ms.unwrap_or_default()));
-    Ok(Json(Cursors { cursors: directory.layout.shard_ids().map(cursor).collect() }).into_response())
+    Ok(Json(Cursors {
+        cursors: directory.layout.shard_ids().map(cursor).collect(),
+    })
+    .into_response())
 }
 
 pub async fn feed_page(
@@ -114,9 +159,17 @@ pub async fn feed_page(
     Query(FeedQuery { page_bytes }): Query<FeedQuery>,
     headers: HeaderMap,
 ) -> Reply {
-    let cursor = cursor.parse().map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
-    let request = Request::Feed { cursor, most_bytes: page_bytes.unwrap_or(u32::MAX) };
-    let Answer::Feed(page) = caller.call(|responder| Call::Ask(request, responder)).await?? else {
+    let cursor = cursor
+        .parse()
+        .map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
+    let request = Request::Feed {
+        cursor,
+        most_bytes: page_bytes.unwrap_or(u32::MAX),
+    };
+    let Answer::Feed(page) = caller
+        .call(|responder| Call::Ask(request, responder))
+        .await??
+    else {
         unreachable!("the feed was asked for")
     };
     Ok(match accepts(&headers, BINARY_PAGE) {
@@ -126,5 +179,8 @@ pub async fn feed_page(
 }
 
 fn accepts(headers: &HeaderMap, media_type: &str) -> bool {
-    headers.get_all(ACCEPT).iter().any(|types| types.to_str().is_ok_and(|types| types.contains(media_type)))
+    headers
+        .get_all(ACCEPT)
+        .iter()
+        .any(|types| types.to_str().is_ok_and(|types| types.contains(media_type)))
 }

@@ -34,11 +34,19 @@ fn may_call(who: &Identity, reads: bool, route: &str) -> bool {
 }
 
 /// Whether the caller has been revoked is for the loop to say, since it has the list.
-pub async fn authorise(Extension(caller): Extension<Caller>, request: Request, next: Next) -> Reply {
+pub async fn authorise(
+    Extension(caller): Extension<Caller>,
+    request: Request,
+    next: Next,
+) -> Reply {
     let (who, reads) = (&caller.holder.identity, request.method() == Method::GET);
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
     if !may_call(who, reads, route) {
-        let needed = if reads { "a reader's or an admin's" } else { "an admin's" };
+        let needed = if reads {
+            "a reader's or an admin's"
+        } else {
+            "an admin's"
+        };
         let why = format!("{who} may not make this call; use {needed} credentials");
         return Err(Failure::new(StatusCode::FORBIDDEN, why));
     }

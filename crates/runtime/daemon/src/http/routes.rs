@@ -1,8 +1,8 @@
 //! The calls that the `api` crate's `openapi.yaml` describes.
 
 use api::{
-    Compact, Founders, FreshRekey, Identity, NewServer, Problem, Progress, PublicDirectory, Recover,
-    Registration, Rekey, Retain, RevokeQuery, Vehicle, WriteOff,
+    Compact, Founders, FreshRekey, Identity, NewServer, Problem, Progress, PublicDirectory,
+    Recover, Registration, Rekey, Retain, RevokeQuery, Vehicle, WriteOff,
 };
 use axum::{
     Extension, Json, Router, body,
@@ -34,11 +34,17 @@ pub type Api = Extension<Caller>;
 pub type Reply = Result<Response, Failure>;
 
 pub fn router() -> Router {
-    let routed =
-        routes().into_iter().fold(Router::new(), |router, (path, methods)| router.route(path, methods));
+    let routed = routes()
+        .into_iter()
+        .fold(Router::new(), |router, (path, methods)| {
+            router.route(path, methods)
+        });
     routed
         .fallback(async || {
-            Failure::new(StatusCode::NOT_FOUND, "there is no such call; /v1/openapi.yaml lists them")
+            Failure::new(
+                StatusCode::NOT_FOUND,
+                "there is no such call; /v1/openapi.yaml lists them",
+            )
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn(roles::authorise))
@@ -47,7 +53,10 @@ pub fn router() -> Router {
 }
 
 async fn note_timeout(mut request: axum::extract::Request) -> axum::extract::Request {
-    let timeout_ms = request.headers().get(api::TIMEOUT_HEADER).and_then(|ms| ms.to_str().ok()?.parse().ok());
+    let timeout_ms = request
+        .headers()
+        .get(api::TIMEOUT_HEADER)
+        .and_then(|ms| ms.to_str().ok()?.parse().ok());
     if let (Some(ms), Some(caller)) = (timeout_ms, request.extensions_mut().get_mut::<Caller>()) {
         caller.timeout = std::time::Duration::from_millis(ms);
     }
@@ -57,16 +66,22 @@ async fn note_timeout(mut request: axum::extract::Request) -> axum::extract::Req
 /// `axum` refuses a bad parameter, body or method in plain text, and `openapi.yaml` promises a [`Problem`].
 /// Done here for every route, so that a new one cannot forget.
 async fn as_problem(response: Response) -> Response {
-    let is_json = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    let is_json = response
+        .headers()
+        .get(CONTENT_TYPE)
+        .is_some_and(|kind| kind == "application/json");
     if is_json || response.status().is_success() {
         return response;
     }
     let (status, body) = (response.status(), response.into_body());
-    let text = body::to_bytes(body, MAX_BODY_BYTES).await.unwrap_or_default();
+    let text = body::to_bytes(body, MAX_BODY_BYTES)
+        .await
+        .unwrap_or_default();
     match String::from_utf8_lossy(&text) {
-        text if text.is_empty() => {
-            Failure::new(status, format!("{status}; /v1/openapi.yaml lists the calls"))
-        }
+        text if text.is_empty() => Failure::new(
+            status,
+            format!("{status}; /v1/openapi.yaml lists the calls"),
+        ),
         text => Failure::new(status, text),
     }
     .into_response()
@@ -75,31 +90,67 @@ async fn as_problem(response: Response) -> Response {
 /// A test holds this list to `openapi.yaml`.
 pub fn routes() -> Vec<(&'static str, MethodRouter)> {
     vec![
-        ("/v1/openapi.yaml", get(async || ([(CONTENT_TYPE, "application/yaml")], api::OPENAPI))),
+        (
+            "/v1/openapi.yaml",
+            get(async || ([(CONTENT_TYPE, "application/yaml")], api::OPENAPI)),
+        ),
         ("/v1/sessions/{session}/reports", get(reports::of_session)),
         ("/v1/feed", get(reports::feed_cursors)),
         ("/v1/feed/{cursor}", get(reports::feed_page)),
         (
             "/v1/retention",
             put(async |api, Json(Retain { age_s })| {
-                ask(api, Request::Retain { age_s: age_s.map(u64::from) }).await
+                ask(
+                    api,
+                    Request::Retain {
+                        age_s: age_s.map(u64::from),
+                    },
+                )
+                .await
             }),
         ),
         (
             "/v1/sessions/{session}",
             get(async |api, Session(session)| ask(api, Request::Summary { session }).await),
         ),
-        ("/v1/redundancy", put(async |api, Json(scheme)| ask(api, Request::SetRedundancy(scheme)).await)),
-        ("/v1/quota", put(async |api, Json(quota)| ask(api, Request::SetQuota(quota)).await)),
+        (
+            "/v1/redundancy",
+            put(async |api, Json(scheme)| ask(api, Request::SetRedundancy(scheme)).await),
+        ),
+        (
+            "/v1/quota",
+            put(async |api, Json(quota)| ask(api, Request::SetQuota(quota)).await),
+        ),
         ("/v1/archive", put(set_archive)),
         ("/v1/archive/probe", post(probe_archive)),
-        ("/v1/vehicles/{name}", get(async |api, Path(name)| ask(api, Request::Find { name }).await)),
-        ("/v1/status", get(async |api| ask(api, Request::Status).await)),
-        ("/v1/directory", get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await)),
-        ("/v1/counters", get(async |api| look(api, |seen| seen.counters).await)),
-        ("/v1/replicas", get(async |api| look(api, |seen| seen.replicas).await)),
-        ("/v1/health", get(async |api| look(api, |seen| seen.status.health).await)),
-        ("/v1/server", get(async |api| look(api, |seen| seen.status).await)),
+        (
+            "/v1/vehicles/{name}",
+            get(async |api, Path(name)| ask(api, Request::Find { name }).await),
+        ),
+        (
+            "/v1/status",
+            get(async |api| ask(api, Request::Status).await),
+        ),
+        (
+            "/v1/directory",
+            get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await),
+        ),
+        (
+            "/v1/counters",
+            get(async |api| look(api, |seen| seen.counters).await),
+        ),
+        (
+            "/v1/replicas",
+            get(async |api| look(api, |seen| seen.replicas).await),
+        ),
+        (
+            "/v1/health",
+            get(async |api| look(api, |seen| seen.status.health).await),
+        ),
+        (
+            "/v1/server",
+            get(async |api| look(api, |seen| seen.status).await),
+        ),
         (
             "/metrics",
             get(async |Extension(caller): Api| -> Reply {
@@ -111,21 +162,51 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/bootstrap",
             get(async |api| ask(api, Request::Founders).await).post(
                 async |api, Json(Founders { incarnations })| {
-                    ask(api, Request::Bootstrap { founders: incarnations }).await
+                    ask(
+                        api,
+                        Request::Bootstrap {
+                            founders: incarnations,
+                        },
+                    )
+                    .await
                 },
             ),
         ),
-        ("/v1/rekey", post(async |api, Json(Rekey { id })| ask(api, Request::Rekey { id }).await)),
-        ("/v1/rekey/fresh", post(rekey_fresh).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
-        ("/v1/recover", post(recover).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
-        ("/v1/credentials", post(publish).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
-        ("/v1/vehicles", post(register).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))),
+        (
+            "/v1/rekey",
+            post(async |api, Json(Rekey { id })| ask(api, Request::Rekey { id }).await),
+        ),
+        (
+            "/v1/rekey/fresh",
+            post(rekey_fresh).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+        ),
+        (
+            "/v1/recover",
+            post(recover).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+        ),
+        (
+            "/v1/credentials",
+            post(publish).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+        ),
+        (
+            "/v1/vehicles",
+            post(register).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+        ),
         ("/v1/sessions/{session}/key", put(replace_key)),
         ("/v1/sessions/{session}/revoke", post(revoke)),
         ("/v1/cut", post(async |api| ask(api, Request::Cut).await)),
-        ("/v1/compact", post(async |api, Json(Compact { id })| ask(api, Request::Compact { id }).await)),
-        ("/v1/write-off/history", post(async |api| ask(api, Request::WriteOffHistory).await)),
-        ("/v1/servers/{id}", put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await)),
+        (
+            "/v1/compact",
+            post(async |api, Json(Compact { id })| ask(api, Request::Compact { id }).await),
+        ),
+        (
+            "/v1/write-off/history",
+            post(async |api| ask(api, Request::WriteOffHistory).await),
+        ),
+        (
+            "/v1/servers/{id}",
+            put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await),
+        ),
         (
             "/v1/servers/{id}/drain",
             post(async |api, Path(id)| ask(api, Request::Drain { id }).await)
@@ -134,7 +215,14 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         (
             "/v1/write-off",
             post(async |api, Json(WriteOff { write_offs, secret })| {
-                ask(api, Request::WriteOff { write_offs, secret: secret.into() }).await
+                ask(
+                    api,
+                    Request::WriteOff {
+                        write_offs,
+                        secret: secret.into(),
+                    },
+                )
+                .await
             }),
         ),
     ]
@@ -142,28 +230,65 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
 
 async fn set_archive(api: Api, Json(mut archive): Json<Option<directory::Archive>>) -> Reply {
     if let Some(directory::Archive { url, .. }) = &mut archive {
-        let location =
-            url.parse::<archive::Location>().map_err(|error| Failure::new(StatusCode::BAD_REQUEST, error))?;
+        let location = url
+            .parse::<archive::Location>()
+            .map_err(|error| Failure::new(StatusCode::BAD_REQUEST, error))?;
         *url = location.to_string();
     }
     ask(api, Request::SetArchive(archive)).await
 }
 
 async fn probe_archive(Extension(caller): Api, Json(probe): Json<api::ArchiveProbe>) -> Reply {
-    let probed = caller.call(|responder| Call::ProbeArchive(probe, responder)).await?;
+    let probed = caller
+        .call(|responder| Call::ProbeArchive(probe, responder))
+        .await?;
     Ok(Json(probed.map_err(|error| Failure::new(StatusCode::BAD_GATEWAY, error))?).into_response())
 }
 
-async fn add(api: Api, Path(id): Path<ServerId>, Json(NewServer { member, site }): Json<NewServer>) -> Reply {
+async fn add(
+    api: Api,
+    Path(id): Path<ServerId>,
+    Json(NewServer { member, site }): Json<NewServer>,
+) -> Reply {
     ask(api, Request::Add { id, member, site }).await
 }
 
-async fn rekey_fresh(api: Api, Json(FreshRekey { secret, removed, signed }): Json<FreshRekey>) -> Reply {
-    ask(api, Request::FreshRekey { secret: secret.into(), signed: signed.into(), removed }).await
+async fn rekey_fresh(
+    api: Api,
+    Json(FreshRekey {
+        secret,
+        removed,
+        signed,
+    }): Json<FreshRekey>,
+) -> Reply {
+    ask(
+        api,
+        Request::FreshRekey {
+            secret: secret.into(),
+            signed: signed.into(),
+            removed,
+        },
+    )
+    .await
 }
 
-async fn recover(api: Api, Json(Recover { secret, recovery, layout }): Json<Recover>) -> Reply {
-    ask(api, Request::Recover { secret: secret.into(), recovery, layout: Box::new(layout) }).await
+async fn recover(
+    api: Api,
+    Json(Recover {
+        secret,
+        recovery,
+        layout,
+    }): Json<Recover>,
+) -> Reply {
+    ask(
+        api,
+        Request::Recover {
+            secret: secret.into(),
+            recovery,
+            layout: Box::new(layout),
+        },
+    )
+    .await
 }
 
 async fn publish(api: Api, Json(list): Json<CredentialList>) -> Reply {
@@ -173,28 +298,53 @@ async fn publish(api: Api, Json(list): Json<CredentialList>) -> Reply {
 async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
     let invalid = |why| Err(Failure::new(StatusCode::BAD_REQUEST, why));
     if !(1..=Registration::MAX_IN_A_CALL).contains(&vehicles.len()) {
-        return invalid(format!("give 1 to {} vehicles in a call", Registration::MAX_IN_A_CALL));
+        return invalid(format!(
+            "give 1 to {} vehicles in a call",
+            Registration::MAX_IN_A_CALL
+        ));
     }
     if let Some(Registration { name, session, .. }) =
         vehicles.iter().find(|it| !it.session.is_named(&it.name))
     {
-        return invalid(format!("{session} is not the session of a vehicle named {name}"));
+        return invalid(format!(
+            "{session} is not the session of a vehicle named {name}"
+        ));
     }
     if let who @ Identity::Enroller(_) = &api.holder.identity {
         // If its key turns out to be stolen, these are the vehicles to check.
         info!(%who, sessions = ?Vec::from_iter(vehicles.iter().map(|it| it.session.to_string())), "registering");
     }
-    let vehicles = vehicles.iter().map(|it| (it.session, Fingerprint::of(it.session, it.public_key)));
+    let vehicles = vehicles
+        .iter()
+        .map(|it| (it.session, Fingerprint::of(it.session, it.public_key)));
     let by_admin = matches!(api.holder.identity, Identity::Admin(_));
-    ask(api, Request::Register { vehicles: vehicles.collect(), by_admin }).await
+    ask(
+        api,
+        Request::Register {
+            vehicles: vehicles.collect(),
+            by_admin,
+        },
+    )
+    .await
 }
 
-async fn replace_key(api: Api, Session(session): Session, Json(public): Json<wire::PublicKey>) -> Reply {
+async fn replace_key(
+    api: Api,
+    Session(session): Session,
+    Json(public): Json<wire::PublicKey>,
+) -> Reply {
     let look_up = |responder| Call::Ask(Request::Summary { session }, responder);
     if matches!(api.call(look_up).await??, Answer::Summary(None)) {
         return Err(Refusal::UnknownSession(session).into());
     }
-    ask(api, Request::ReplaceKey { session, public_key: Fingerprint::of(session, public) }).await
+    ask(
+        api,
+        Request::ReplaceKey {
+            session,
+            public_key: Fingerprint::of(session, public),
+        },
+    )
+    .await
 }
 
 async fn revoke(api: Api, Session(session): Session, Query(query): Query<RevokeQuery>) -> Reply {
@@ -207,16 +357,23 @@ async fn revoke(api: Api, Session(session): Session, Query(query): Query<RevokeQ
 }
 
 async fn ask(Extension(caller): Api, request: Request) -> Reply {
-    Ok(match caller.call(|responder| Call::Ask(request, responder)).await?? {
-        Answer::Reports(_) | Answer::Feed(_) => {
-            unreachable!("the calls that read reports take their own answers")
-        }
-        Answer::Summary(summary) => Json(summary).into_response(),
-        Answer::Found(session) => Json(session.map(|session| Vehicle { session })).into_response(),
-        Answer::Status(status) => Json(status).into_response(),
-        Answer::Founders(incarnations) => Json(Founders { incarnations }).into_response(),
-        Answer::WaitingFor(waiting_for) => Json(Progress { waiting_for }).into_response(),
-    })
+    Ok(
+        match caller
+            .call(|responder| Call::Ask(request, responder))
+            .await??
+        {
+            Answer::Reports(_) | Answer::Feed(_) => {
+                unreachable!("the calls that read reports take their own answers")
+            }
+            Answer::Summary(summary) => Json(summary).into_response(),
+            Answer::Found(session) => {
+                Json(session.map(|session| Vehicle { session })).into_response()
+            }
+            Answer::Status(status) => Json(status).into_response(),
+            Answer::Founders(incarnations) => Json(Founders { incarnations }).into_response(),
+            Answer::WaitingFor(waiting_for) => Json(Progress { waiting_for }).into_response(),
+        },
+    )
 }
 
 async fn look<T: serde::Serialize>(Extension(caller): Api, pick: fn(Snapshot) -> T) -> Reply {
@@ -232,9 +389,9 @@ impl FromRequestParts<()> for Session {
     async fn from_request_parts(parts: &mut Parts, state: &()) -> Result<Self, Failure> {
         let hex = Path::<String>::from_request_parts(parts, state).await;
         let session = hex.ok().and_then(|Path(hex)| hex.parse().ok());
-        session
-            .map(Self)
-            .ok_or_else(|| Failure::new(StatusCode::BAD_REQUEST, "give the session as 16 hex digits"))
+        session.map(Self).ok_or_else(|| {
+            Failure::new(StatusCode::BAD_REQUEST, "give the session as 16 hex digits")
+        })
     }
 }
 
@@ -244,14 +401,27 @@ pub struct Failure(StatusCode, Problem);
 
 impl Failure {
     pub fn new(status: StatusCode, error: impl ToString) -> Self {
-        Self(status, Problem { error: error.to_string(), refusal: None })
+        Self(
+            status,
+            Problem {
+                error: error.to_string(),
+                refusal: None,
+            },
+        )
     }
 }
 
 impl From<Unavailable> for Failure {
     fn from(why: Unavailable) -> Self {
         let is_revoked = matches!(why, Unavailable::Revoked);
-        Self::new(if is_revoked { StatusCode::FORBIDDEN } else { StatusCode::SERVICE_UNAVAILABLE }, why)
+        Self::new(
+            if is_revoked {
+                StatusCode::FORBIDDEN
+            } else {
+                StatusCode::SERVICE_UNAVAILABLE
+            },
+            why,
+        )
     }
 }
 
@@ -265,7 +435,13 @@ impl From<Refusal> for Failure {
             Refusal::ForeignCursor => StatusCode::BAD_REQUEST,
             _ => StatusCode::CONFLICT,
         };
-        Self(status, Problem { error: refusal.to_string(), refusal: Some(refusal) })
+        Self(
+            status,
+            Problem {
+                error: refusal.to_string(),
+                refusal: Some(refusal),
+            },
+        )
     }
 }
 
@@ -274,10 +450,14 @@ impl IntoResponse for Failure {
         let mut response = (self.0, Json(self.1)).into_response();
         if self.0 == StatusCode::SERVICE_UNAVAILABLE {
             // The header has only whole seconds. A refusal for overload gives milliseconds too.
-            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+            response
+                .headers_mut()
+                .insert(RETRY_AFTER, HeaderValue::from_static("1"));
         } else if self.0 == StatusCode::FORBIDDEN {
             // Or a revoked caller could keep its place in a pool.
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            response
+                .headers_mut()
+                .insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
     }

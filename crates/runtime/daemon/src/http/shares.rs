@@ -44,7 +44,12 @@ fn permits(count: usize) -> Arc<Semaphore> {
 impl Shares {
     pub fn new(me: Identity) -> Self {
         let (readers, admins) = (permits(POOL_CONNECTIONS), permits(POOL_CONNECTIONS));
-        Self { me, readers, admins, by_identity: Mutex::default() }
+        Self {
+            me,
+            readers,
+            admins,
+            by_identity: Mutex::default(),
+        }
     }
 
     pub fn take(&self, who: &Identity) -> Option<Place> {
@@ -53,8 +58,12 @@ impl Shares {
             Identity::Admin(_) => Some(&self.admins),
             _ => None,
         };
-        let name = Some(who.clone()).filter(|who| *who == self.me || !matches!(who, Identity::Server(_)));
-        let mut by_identity = self.by_identity.lock().expect("no holder of the lock panics");
+        let name =
+            Some(who.clone()).filter(|who| *who == self.me || !matches!(who, Identity::Server(_)));
+        let mut by_identity = self
+            .by_identity
+            .lock()
+            .expect("no holder of the lock panics");
         let share = by_identity.entry(name).or_insert_with(|| Share {
             reserved: permits(RESERVED_CONNECTIONS),
             from_pool: permits(MAX_FOR_ONE_IDENTITY - RESERVED_CONNECTIONS),
@@ -65,7 +74,10 @@ impl Shares {
             Some(reserved) => vec![reserved],
             None => vec![take(&share.from_pool)?, take(pool?)?],
         };
-        Some(Place { calls: share.calls.clone(), _permits })
+        Some(Place {
+            calls: share.calls.clone(),
+            _permits,
+        })
     }
 }
 
@@ -81,12 +93,20 @@ mod tests {
         let shares = Shares::new(me.clone());
         let take_all = |who: Identity| Vec::from_iter(std::iter::from_fn(|| shares.take(&who)));
 
-        let held: Vec<_> = (0..8).map(|nth| take_all(Identity::Reader(nth.to_string()))).collect();
+        let held: Vec<_> = (0..8)
+            .map(|nth| take_all(Identity::Reader(nth.to_string())))
+            .collect();
 
-        assert_eq!([held[0].len(), held[7].len()], [MAX_FOR_ONE_IDENTITY, RESERVED_CONNECTIONS]);
+        assert_eq!(
+            [held[0].len(), held[7].len()],
+            [MAX_FOR_ONE_IDENTITY, RESERVED_CONNECTIONS]
+        );
         let _strangers = take_all(Identity::Server(ServerId(2)));
         assert_eq!(take_all(Identity::Server(ServerId(3))).len(), 0);
         assert_eq!(take_all(me).len(), RESERVED_CONNECTIONS);
-        assert_eq!(take_all(Identity::Admin("ada".into())).len(), MAX_FOR_ONE_IDENTITY);
+        assert_eq!(
+            take_all(Identity::Admin("ada".into())).len(),
+            MAX_FOR_ONE_IDENTITY
+        );
     }
 }

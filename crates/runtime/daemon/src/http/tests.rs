@@ -8,8 +8,8 @@ use std::{
 };
 
 use api::{Client, Error, Start};
-use keys::{GroupTime, WallTime};
 use directory::{LogId, ServerId};
+use keys::{GroupTime, WallTime};
 use mio::{Poll, Token, Waker};
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
@@ -35,21 +35,37 @@ struct Served {
 
 impl Served {
     fn by(credentials: &Credentials) -> Self {
-        let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let (address, inbox) =
-            (listener.local_addr().unwrap(), Inbox::new(Waker::new(poll.registry(), Token(0)).unwrap()));
-        Self { address, _api: Api::start(listener, credentials, inbox.sender()).unwrap(), inbox, _poll: poll }
+        let (poll, listener) = (
+            Poll::new().unwrap(),
+            TcpListener::bind("127.0.0.1:0").unwrap(),
+        );
+        let (address, inbox) = (
+            listener.local_addr().unwrap(),
+            Inbox::new(Waker::new(poll.registry(), Token(0)).unwrap()),
+        );
+        Self {
+            address,
+            _api: Api::start(listener, credentials, inbox.sender()).unwrap(),
+            inbox,
+            _poll: poll,
+        }
     }
 
     /// Runs `caller`, and gives `on_call` every call that gets as far as the loop.
-    fn during<T: Send>(&self, caller: impl FnOnce() -> T + Send, mut on_call: impl FnMut(Call)) -> T {
+    fn during<T: Send>(
+        &self,
+        caller: impl FnOnce() -> T + Send,
+        mut on_call: impl FnMut(Call),
+    ) -> T {
         thread::scope(|scope| {
             let (caller, mut inputs) = (scope.spawn(caller), Vec::new());
             while !caller.is_finished() {
                 thread::sleep(Duration::from_millis(1));
                 self.inbox.collect(&mut inputs);
                 for input in inputs.drain(..) {
-                    let Input::Call(call) = input else { panic!("only calls were made") };
+                    let Input::Call(call) = input else {
+                        panic!("only calls were made")
+                    };
                     on_call(*call);
                 }
             }
@@ -58,18 +74,32 @@ impl Served {
     }
 
     /// Sends a request line as another language's client might, and returns the answer's head and body.
-    fn raw(&self, credentials: &Credentials, line: &str, on_call: impl FnMut(Call)) -> (String, String) {
-        let tls =
-            ClientConnection::new(credentials.dialling().into(), "1.server.wrenfield".try_into().unwrap());
+    fn raw(
+        &self,
+        credentials: &Credentials,
+        line: &str,
+        on_call: impl FnMut(Call),
+    ) -> (String, String) {
+        let tls = ClientConnection::new(
+            credentials.dialling().into(),
+            "1.server.wrenfield".try_into().unwrap(),
+        );
         let mut stream = StreamOwned::new(tls.unwrap(), TcpStream::connect(self.address).unwrap());
         let call = || {
             let mut answer = String::new();
-            write!(stream, "{line} HTTP/1.0\r\nAccept: application/x-ndjson\r\n\r\n").unwrap();
+            write!(
+                stream,
+                "{line} HTTP/1.0\r\nAccept: application/x-ndjson\r\n\r\n"
+            )
+            .unwrap();
             stream.read_to_string(&mut answer).unwrap();
             answer
         };
         let answer = self.during(call, on_call);
-        answer.split_once("\r\n\r\n").map(|(head, body)| (head.into(), body.into())).unwrap()
+        answer
+            .split_once("\r\n\r\n")
+            .map(|(head, body)| (head.into(), body.into()))
+            .unwrap()
     }
 
     /// How many of the client's reads, and how many of its commands, get as far as the loop.
@@ -113,7 +143,11 @@ impl Served {
             call.turn_away("this is a test");
         };
         self.during(reads, |call| count(call, &mut reached.0));
-        assert!(self.during(commands, |call| count(call, &mut reached.1)).iter().all(Result::is_err));
+        assert!(
+            self.during(commands, |call| count(call, &mut reached.1))
+                .iter()
+                .all(Result::is_err)
+        );
         reached
     }
 }
@@ -125,11 +159,20 @@ fn a_reader_may_read_an_admin_may_do_all_and_nobody_else_anything() {
 
     assert_eq!(served.reached_by(&group.admin(), &group), (8, 10));
     assert_eq!(served.reached_by(&group.reader(), &group), (8, 0));
-    assert_eq!(served.reached_by(&group.server(1), &group), (2, 0), "only health and status");
+    assert_eq!(
+        served.reached_by(&group.server(1), &group),
+        (2, 0),
+        "only health and status"
+    );
     assert_eq!(served.reached_by(&group.server(2), &group), (2, 0));
-    assert_eq!(served.reached_by(&group.posing_with(&other.paths.admin()), &group), (0, 0));
+    assert_eq!(
+        served.reached_by(&group.posing_with(&other.paths.admin()), &group),
+        (0, 0)
+    );
 
-    let refused = Client::new(&group.reader(), served.address).cut().unwrap_err();
+    let refused = Client::new(&group.reader(), served.address)
+        .cut()
+        .unwrap_err();
     assert!(refused.to_string().contains("use an admin's credentials") && !refused.is_transient());
 }
 
@@ -138,21 +181,34 @@ fn a_provisioner_can_certify_only_servers() {
     let group = TestGroup::found();
     let (served, folder) = (Served::by(&group.server(1)), group.paths.dir().join("ops"));
     let provisioner = api::Identity::Provisioner("ops".into());
-    authority::Authority::open(group.paths.dir()).unwrap().issue(provisioner.clone(), &folder).unwrap();
+    authority::Authority::open(group.paths.dir())
+        .unwrap()
+        .issue(provisioner.clone(), &folder)
+        .unwrap();
     let read = |file| std::fs::read_to_string(folder.join(file)).unwrap();
-    let (chain, key) = (read("cert.pem"), rcgen::KeyPair::from_pem(&read("key.pem")).unwrap());
+    let (chain, key) = (
+        read("cert.pem"),
+        rcgen::KeyPair::from_pem(&read("key.pem")).unwrap(),
+    );
     let mut issuer = rcgen::CertificateParams::default();
     issuer.distinguished_name = rcgen::DistinguishedName::new();
-    issuer.distinguished_name.push(rcgen::DnType::CommonName, provisioner.to_string());
+    issuer
+        .distinguished_name
+        .push(rcgen::DnType::CommonName, provisioner.to_string());
     let issuer = rcgen::Issuer::new(issuer, key);
 
     // It certifies its own key, so that only the certificate need be swapped.
     let reached_as = |name: &str| {
-        let made = rcgen::CertificateParams::new([name.into()]).unwrap().signed_by(issuer.key(), &issuer);
+        let made = rcgen::CertificateParams::new([name.into()])
+            .unwrap()
+            .signed_by(issuer.key(), &issuer);
         std::fs::write(folder.join("cert.pem"), made.unwrap().pem() + &chain).unwrap();
         served.reached_by(&Credentials::load(&folder).unwrap(), &group)
     };
-    assert_eq!(["1.server.wrenfield", "eve.admin.wrenfield"].map(reached_as), [(2, 0), (0, 0)]);
+    assert_eq!(
+        ["1.server.wrenfield", "eve.admin.wrenfield"].map(reached_as),
+        [(2, 0), (0, 0)]
+    );
 }
 
 #[test]
@@ -160,14 +216,18 @@ fn a_caller_without_a_certificate_gets_no_answer() {
     let group = TestGroup::found();
     let served = Served::by(&group.server(1));
     let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(group.paths.admin().join("root.pem")).unwrap()).unwrap();
-    let builder = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    roots
+        .add(CertificateDer::from_pem_file(group.paths.admin().join("root.pem")).unwrap())
+        .unwrap();
+    let builder =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
     let config = builder
         .with_safe_default_protocol_versions()
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let tls = ClientConnection::new(config.into(), "1.server.wrenfield".try_into().unwrap()).unwrap();
+    let tls =
+        ClientConnection::new(config.into(), "1.server.wrenfield".try_into().unwrap()).unwrap();
     let mut stream = StreamOwned::new(tls, TcpStream::connect(served.address).unwrap());
 
     let call = || {
@@ -175,14 +235,21 @@ fn a_caller_without_a_certificate_gets_no_answer() {
         stream.read(&mut [0])
     };
 
-    assert!(served.during(call, |_| panic!("it reached the loop")).is_err());
+    assert!(
+        served
+            .during(call, |_| panic!("it reached the loop"))
+            .is_err()
+    );
 }
 
 #[test]
 fn a_client_believes_only_a_server_of_its_group() {
     let (group, other) = (TestGroup::found(), TestGroup::found());
 
-    for impostor in [group.reader(), group.posing_with(&other.paths.server_folder(ServerId(1)))] {
+    for impostor in [
+        group.reader(),
+        group.posing_with(&other.paths.server_folder(ServerId(1))),
+    ] {
         let served = Served::by(&impostor);
         let client = Client::new(&group.admin(), served.address);
         let answer = served.during(|| client.status(), |_| panic!("it sent its call"));
@@ -198,7 +265,17 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
     let mut end = 8;
 
     let two_a_page = |call| {
-        let Call::Ask(Request::Reports { session: SESSION, start, .. }, responder) = call else { panic!() };
+        let Call::Ask(
+            Request::Reports {
+                session: SESSION,
+                start,
+                ..
+            },
+            responder,
+        ) = call
+        else {
+            panic!()
+        };
         end += 2;
         let first = match start {
             Start::From(first) => first,
@@ -216,7 +293,9 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
             kept_from: None,
         })));
     };
-    let reports = served.during(|| client.reports(SESSION, Start::Last(6)), two_a_page).unwrap();
+    let reports = served
+        .during(|| client.reports(SESSION, Start::Last(6)), two_a_page)
+        .unwrap();
 
     assert!(reports.iter().map(|report| report.payload[0]).eq(4..10));
 }
@@ -225,12 +304,17 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
 fn a_read_carries_its_callers_timeout_and_is_made_again_after_the_wait_that_a_refusal_gives() {
     let group = TestGroup::found();
     let served = Served::by(&group.server(1));
-    let (timeout, wait) = (Duration::from_secs(600), Refusal::OVERLOADED.retry_after().unwrap());
+    let (timeout, wait) = (
+        Duration::from_secs(600),
+        Refusal::OVERLOADED.retry_after().unwrap(),
+    );
     let client = Client::new(&group.reader(), served.address).with_timeout(timeout);
     let mut timeouts = Vec::new();
 
     let refuse_once = |call| {
-        let Call::Ask(Request::Summary { .. }, responder) = call else { panic!() };
+        let Call::Ask(Request::Summary { .. }, responder) = call else {
+            panic!()
+        };
         timeouts.push(responder.timeout);
         responder.answer(if timeouts.len() == 1 {
             Err(Refusal::OVERLOADED)
@@ -238,15 +322,29 @@ fn a_read_carries_its_callers_timeout_and_is_made_again_after_the_wait_that_a_re
             Ok(Answer::Summary(None))
         });
     };
-    served.during(|| client.summary(SESSION), refuse_once).unwrap();
+    served
+        .during(|| client.summary(SESSION), refuse_once)
+        .unwrap();
 
-    assert!(timeouts[0] > timeout / 2 && timeouts[1] <= timeout - wait, "{timeouts:?}");
+    assert!(
+        timeouts[0] > timeout / 2 && timeouts[1] <= timeout - wait,
+        "{timeouts:?}"
+    );
     let refuse = |call| {
-        let Call::Ask(_, responder) = call else { panic!() };
+        let Call::Ask(_, responder) = call else {
+            panic!()
+        };
         responder.answer(Err(Refusal::OVERLOADED));
     };
-    let (head, _) = served.raw(&group.reader(), &format!("GET /v1/sessions/{SESSION}"), refuse);
-    assert!(head.contains("503") && head.contains("retry-after: 1"), "{head}");
+    let (head, _) = served.raw(
+        &group.reader(),
+        &format!("GET /v1/sessions/{SESSION}"),
+        refuse,
+    );
+    assert!(
+        head.contains("503") && head.contains("retry-after: 1"),
+        "{head}"
+    );
 }
 
 #[test]
@@ -255,14 +353,19 @@ fn a_refusal_reaches_the_caller_as_it_was_given() {
     let served = Served::by(&group.server(1));
     let client = Client::new(&group.admin(), served.address);
 
-    for (refusal, transient) in
-        [(Refusal::Unavailable(LogId::Control), true), (Refusal::TooManyRekeys, false)]
-    {
+    for (refusal, transient) in [
+        (Refusal::Unavailable(LogId::Control), true),
+        (Refusal::TooManyRekeys, false),
+    ] {
         let refuse = |call| {
-            let Call::Ask(Request::Rekey { id: u64::MAX }, responder) = call else { panic!() };
+            let Call::Ask(Request::Rekey { id: u64::MAX }, responder) = call else {
+                panic!()
+            };
             responder.answer(Err(refusal.clone()));
         };
-        let error = served.during(|| client.rekey(u64::MAX), refuse).unwrap_err();
+        let error = served
+            .during(|| client.rekey(u64::MAX), refuse)
+            .unwrap_err();
         assert_eq!(error.is_transient(), transient);
         assert!(matches!(error, Error::Refused(given) if given == refusal));
     }
@@ -274,15 +377,38 @@ fn the_description_that_is_served_lists_exactly_the_calls_that_are() {
     let served = Served::by(&group.server(1));
     let call = |line: String| served.raw(&group.admin(), &line, |_| panic!("it reached the loop"));
 
-    let description = yaml_rust2::YamlLoader::load_from_str(&call("GET /v1/openapi.yaml".into()).1).unwrap();
-    let described = description[0]["paths"].as_hash().unwrap().iter().map(|(path, item)| {
-        let keys = item.as_hash().unwrap().keys().map(|key| key.as_str().unwrap().to_uppercase());
-        (path.as_str().unwrap(), keys.filter(|key| key != "PARAMETERS").collect::<BTreeSet<_>>())
-    });
+    let description =
+        yaml_rust2::YamlLoader::load_from_str(&call("GET /v1/openapi.yaml".into()).1).unwrap();
+    let described = description[0]["paths"]
+        .as_hash()
+        .unwrap()
+        .iter()
+        .map(|(path, item)| {
+            let keys = item
+                .as_hash()
+                .unwrap()
+                .keys()
+                .map(|key| key.as_str().unwrap().to_uppercase());
+            (
+                path.as_str().unwrap(),
+                keys.filter(|key| key != "PARAMETERS")
+                    .collect::<BTreeSet<_>>(),
+            )
+        });
     let routed = routes::routes().into_iter().map(|(path, _)| {
         let (head, _) = call(format!("OPTIONS {}", path.replace(['{', '}'], "")));
-        let allowed = head.lines().find_map(|line| line.strip_prefix("allow: ")).unwrap();
-        (path, allowed.split(',').filter(|method| *method != "HEAD").map(String::from).collect())
+        let allowed = head
+            .lines()
+            .find_map(|line| line.strip_prefix("allow: "))
+            .unwrap();
+        (
+            path,
+            allowed
+                .split(',')
+                .filter(|method| *method != "HEAD")
+                .map(String::from)
+                .collect(),
+        )
     });
 
     assert_eq!(BTreeMap::from_iter(described), BTreeMap::from_iter(routed));
@@ -293,18 +419,38 @@ fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
     let group = TestGroup::found();
     let served = Served::by(&group.server(1));
     let three_a_page = |call| {
-        let Call::Ask(Request::Reports { start, limit, .. }, responder) = call else { panic!() };
+        let Call::Ask(Request::Reports { start, limit, .. }, responder) = call else {
+            panic!()
+        };
         let asked = match start {
             Start::From(first) => first,
             Start::Last(last) => 10 - last,
         };
         let (first, kept_from) = (asked.max(2), (asked < 2).then_some(2));
-        let report = |seq| Report { seq, position: GroupTime(0), received: WallTime(0), payload: "x".into() };
-        let reports = (first..10).take(limit.clamp(1, 3) as usize).map(report).collect();
-        responder.answer(Ok(Answer::Reports(Page { reports, end: 10, kept_from })));
+        let report = |seq| Report {
+            seq,
+            position: GroupTime(0),
+            received: WallTime(0),
+            payload: "x".into(),
+        };
+        let reports = (first..10)
+            .take(limit.clamp(1, 3) as usize)
+            .map(report)
+            .collect();
+        responder.answer(Ok(Answer::Reports(Page {
+            reports,
+            end: 10,
+            kept_from,
+        })));
     };
     let stream = |query| {
-        served.raw(&group.reader(), &format!("GET /v1/sessions/{SESSION}/reports?{query}"), three_a_page).1
+        served
+            .raw(
+                &group.reader(),
+                &format!("GET /v1/sessions/{SESSION}/reports?{query}"),
+                three_a_page,
+            )
+            .1
     };
     let lines = |seqs: std::ops::Range<u64>| {
         String::from_iter(
@@ -324,7 +470,10 @@ fn every_mistake_in_a_call_is_answered_in_json() {
     let served = Served::by(&group.server(1));
 
     for (line, status) in [
-        (&*format!("GET /v1/sessions/{SESSION}/reports?from=soon"), "400"),
+        (
+            &*format!("GET /v1/sessions/{SESSION}/reports?from=soon"),
+            "400",
+        ),
         ("GET /v1/feed?since_ms=-1", "400"),
         ("GET /v1/vehicles/%ff", "400"),
         ("DELETE /v1/servers/first", "400"),
@@ -333,7 +482,16 @@ fn every_mistake_in_a_call_is_answered_in_json() {
         ("GET /v2", "404"),
     ] {
         let (head, body) = served.raw(&group.admin(), line, |_| panic!("it reached the loop"));
-        assert!(head.contains(status) && head.contains("content-type: application/json"), "{line}: {head}");
-        assert!(!serde_json::from_str::<api::Problem>(&body).unwrap().error.is_empty(), "{line}");
+        assert!(
+            head.contains(status) && head.contains("content-type: application/json"),
+            "{line}: {head}"
+        );
+        assert!(
+            !serde_json::from_str::<api::Problem>(&body)
+                .unwrap()
+                .error
+                .is_empty(),
+            "{line}"
+        );
     }
 }

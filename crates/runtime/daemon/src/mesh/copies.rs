@@ -37,7 +37,10 @@ pub struct Dialled(Arc<TcpStream>);
 
 impl Dialler {
     pub fn new(endpoint: Arc<Endpoint>) -> Arc<Self> {
-        Arc::new(Self { endpoint, open: Mutex::new(Some(Vec::new())) })
+        Arc::new(Self {
+            endpoint,
+            open: Mutex::new(Some(Vec::new())),
+        })
     }
 
     pub fn for_storage(self: &Arc<Self>) -> storage::Dial {
@@ -52,7 +55,10 @@ impl Dialler {
         stall_timeout: Duration,
     ) -> io::Result<StreamOwned<ClientConnection, Dialled>> {
         let members = self.endpoint.members();
-        let mut connected = Err(io::Error::new(ErrorKind::NotFound, format!("server {to} has no address")));
+        let mut connected = Err(io::Error::new(
+            ErrorKind::NotFound,
+            format!("server {to} has no address"),
+        ));
         if let Some(host_port) = members.addresses.get(&to) {
             for address in host_port.to_socket_addrs()? {
                 connected = connected.or_else(|_| self.connect(to, address));
@@ -65,7 +71,10 @@ impl Dialler {
             tls.complete_io(&mut socket)?;
         }
         if self.endpoint.admit(&tls)?.0 != to {
-            return Err(io::Error::new(ErrorKind::PermissionDenied, "its certificate names two servers"));
+            return Err(io::Error::new(
+                ErrorKind::PermissionDenied,
+                "its certificate names two servers",
+            ));
         }
         block_for(&socket.0, stall_timeout)?;
         Ok(StreamOwned::new(tls, socket))
@@ -75,7 +84,12 @@ impl Dialler {
         let socket = Arc::new(TcpStream::from(self.endpoint.socket_towards(address)?));
         match &mut *self.open() {
             Some(open) => open.push((to, Arc::downgrade(&socket))),
-            None => return Err(io::Error::new(ErrorKind::ConnectionAborted, "this server is stopping")),
+            None => {
+                return Err(io::Error::new(
+                    ErrorKind::ConnectionAborted,
+                    "this server is stopping",
+                ));
+            }
         }
         SockRef::from(&socket).connect_timeout(&address.into(), CONNECT_TIMEOUT)?;
         Ok(Dialled(socket))
@@ -105,7 +119,9 @@ impl Write for Dialled {
 /// Ends the connections to the chosen peers, and forgets those that have ended.
 fn hang_up(sockets: &mut Sockets, chosen: impl Fn(ServerId) -> bool) {
     sockets.retain(|(peer, socket)| {
-        let Some(socket) = socket.upgrade() else { return false };
+        let Some(socket) = socket.upgrade() else {
+            return false;
+        };
         if chosen(*peer) {
             socket.shutdown(Shutdown::Both).ok();
         }
@@ -135,23 +151,36 @@ struct Running {
 
 impl Copies {
     pub fn new(dialler: Arc<Dialler>, serve: impl Fn(Accepted) + Send + Sync + 'static) -> Self {
-        Self { dialler, serve: Arc::new(serve), running: Vec::new() }
+        Self {
+            dialler,
+            serve: Arc::new(serve),
+            running: Vec::new(),
+        }
     }
 
     pub(super) fn start(&mut self, peer: ServerId, stream: Accepted) -> io::Result<()> {
         self.cut(|_| false);
         if self.running.len() >= MAX_SERVED {
-            return Err(io::Error::new(ErrorKind::ResourceBusy, "too many copies are running"));
+            return Err(io::Error::new(
+                ErrorKind::ResourceBusy,
+                "too many copies are running",
+            ));
         }
         block_for(&stream.sock, STALL_TIMEOUT)?;
         let (socket, closer) = (stream.sock.try_clone()?, stream.sock.try_clone()?);
         let serve = self.serve.clone();
-        let thread = thread::Builder::new().name("copy-source".into()).spawn(move || {
-            serve(stream);
-            // Our own handle would otherwise keep the peer waiting on an open socket.
-            closer.shutdown(Shutdown::Write).ok();
-        })?;
-        self.running.push(Running { peer, socket, thread });
+        let thread = thread::Builder::new()
+            .name("copy-source".into())
+            .spawn(move || {
+                serve(stream);
+                // Our own handle would otherwise keep the peer waiting on an open socket.
+                closer.shutdown(Shutdown::Write).ok();
+            })?;
+        self.running.push(Running {
+            peer,
+            socket,
+            thread,
+        });
         Ok(())
     }
 
@@ -161,13 +190,20 @@ impl Copies {
         for copy in self.running.iter().filter(|copy| chosen(copy.peer)) {
             copy.socket.shutdown(Shutdown::Both).ok();
         }
-        self.dialler.open().iter_mut().for_each(|sockets| hang_up(sockets, &chosen));
+        self.dialler
+            .open()
+            .iter_mut()
+            .for_each(|sockets| hang_up(sockets, &chosen));
     }
 }
 
 impl Drop for Copies {
     fn drop(&mut self) {
-        self.dialler.open().take().iter_mut().for_each(|sockets| hang_up(sockets, |_| true));
+        self.dialler
+            .open()
+            .take()
+            .iter_mut()
+            .for_each(|sockets| hang_up(sockets, |_| true));
         self.cut(|_| true);
     }
 }

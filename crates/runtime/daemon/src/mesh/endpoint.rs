@@ -41,15 +41,23 @@ pub struct Members {
 
 impl Members {
     pub fn new(layout: &Layout, revoked: &Revoked) -> Self {
-        let addresses = layout.servers().map(|(id, member)| (id, member.addresses.peers.clone())).collect();
+        let addresses = layout
+            .servers()
+            .map(|(id, member)| (id, member.addresses.peers.clone()))
+            .collect();
         let mut revoked = revoked.clone();
         revoked.0.retain(|name, ended| {
             matches!(
                 (name, ended),
-                (Identity::Server(_), _) | (Identity::Provisioner(_) | Identity::Root(_), Ended::All)
+                (Identity::Server(_), _)
+                    | (Identity::Provisioner(_) | Identity::Root(_), Ended::All)
             )
         });
-        Self { addresses, removed: layout.removed.clone(), revoked }
+        Self {
+            addresses,
+            removed: layout.removed.clone(),
+            revoked,
+        }
     }
 }
 
@@ -79,7 +87,10 @@ impl Endpoint {
     }
 
     pub(super) fn members(&self) -> Arc<Members> {
-        self.members.read().expect("no holder of the lock panics").clone()
+        self.members
+            .read()
+            .expect("no holder of the lock panics")
+            .clone()
     }
 
     pub(super) fn set_members(&self, members: Members) {
@@ -89,7 +100,10 @@ impl Endpoint {
     /// For a process that has yet to serve, and knows only the directory on its disk.
     pub fn set_members_unless_known(&self, saved: &Directory) {
         if self.members().addresses.is_empty() {
-            self.set_members(Members::new(&saved.layout, &Revoked::from(&saved.signed.credentials)));
+            self.set_members(Members::new(
+                &saved.layout,
+                &Revoked::from(&saved.signed.credentials),
+            ));
         }
     }
 
@@ -105,8 +119,15 @@ impl Endpoint {
     }
 
     /// The handshake will fail unless it is `to` that answers.
-    pub(super) fn dial_tls(&self, to: ServerId, protocol: Protocol) -> io::Result<ClientConnection> {
-        let name = Identity::Server(to).to_string().try_into().map_err(io::Error::other)?;
+    pub(super) fn dial_tls(
+        &self,
+        to: ServerId,
+        protocol: Protocol,
+    ) -> io::Result<ClientConnection> {
+        let name = Identity::Server(to)
+            .to_string()
+            .try_into()
+            .map_err(io::Error::other)?;
         ClientConnection::new_with_alpn(self.dialling.clone(), name, vec![protocol.alpn()])
             .map_err(io::Error::other)
     }
@@ -119,8 +140,12 @@ impl Endpoint {
     /// for it, and it may be the one that brings us the directory which names it.
     pub(super) fn admit(&self, tls: &CommonState) -> io::Result<(ServerId, Protocol)> {
         let refuse = |why| Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
-        let Some(holder @ Holder { identity: Identity::Server(id), .. }) =
-            tls.peer_certificates().and_then(Holder::of)
+        let Some(
+            holder @ Holder {
+                identity: Identity::Server(id),
+                ..
+            },
+        ) = tls.peer_certificates().and_then(Holder::of)
         else {
             return refuse("its certificate is not a server's");
         };
@@ -128,11 +153,16 @@ impl Endpoint {
             return refuse("it holds this server's own certificate");
         }
         let members = self.members();
-        if members.removed.contains(&id) || members.revoked.refuses(&holder) || self.revoked.refuses(&holder)
+        if members.removed.contains(&id)
+            || members.revoked.refuses(&holder)
+            || self.revoked.refuses(&holder)
         {
             return refuse("it has been removed, or its certificate revoked");
         }
-        match Protocol::ALL.into_iter().find(|protocol| tls.alpn_protocol() == Some(&protocol.alpn())) {
+        match Protocol::ALL
+            .into_iter()
+            .find(|protocol| tls.alpn_protocol() == Some(&protocol.alpn()))
+        {
             Some(protocol) => Ok((id, protocol)),
             None => refuse("it named no protocol"),
         }

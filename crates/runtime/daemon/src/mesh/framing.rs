@@ -11,7 +11,9 @@ pub const MAX_FRAME_BYTES: usize = 64 << 20;
 pub const PREFIX_BYTES: usize = 4;
 
 pub fn prefix(frame: &[u8]) -> [u8; PREFIX_BYTES] {
-    u32::try_from(frame.len()).expect("longer frames are never queued").to_be_bytes()
+    u32::try_from(frame.len())
+        .expect("longer frames are never queued")
+        .to_be_bytes()
 }
 
 /// Gives each frame an allocation of exactly its size. Log entries live on as slices of their frame,
@@ -35,7 +37,9 @@ impl Deframer {
 
             let length = u32::from_be_bytes(self.prefix) as usize;
             if length > MAX_FRAME_BYTES {
-                return Err(io::Error::other(format!("a frame of {length} bytes is over the limit")));
+                return Err(io::Error::other(format!(
+                    "a frame of {length} bytes is over the limit"
+                )));
             }
             let missing = length - self.frame.len();
             self.frame.reserve_exact(missing);
@@ -66,11 +70,16 @@ mod tests {
     #[test]
     fn frames_survive_any_split_of_the_stream() {
         let frames = [vec![1; 300], vec![], vec![2], vec![3; 7], vec![]];
-        let stream: Vec<u8> = frames.iter().flat_map(|frame| [&prefix(frame)[..], frame].concat()).collect();
+        let stream: Vec<u8> = frames
+            .iter()
+            .flat_map(|frame| [&prefix(frame)[..], frame].concat())
+            .collect();
         for piece_bytes in 1..=stream.len() {
             let (mut deframer, mut delivered) = (Deframer::default(), Vec::new());
             for piece in stream.chunks(piece_bytes) {
-                deframer.push(piece, &mut |frame| delivered.push(frame)).unwrap();
+                deframer
+                    .push(piece, &mut |frame| delivered.push(frame))
+                    .unwrap();
             }
             assert_eq!(delivered, frames, "pieces of {piece_bytes}");
         }
@@ -78,6 +87,10 @@ mod tests {
 
     #[test]
     fn an_oversized_frame_is_refused_by_its_length_alone() {
-        assert!(Deframer::default().push(&[0xff; PREFIX_BYTES], &mut drop).is_err());
+        assert!(
+            Deframer::default()
+                .push(&[0xff; PREFIX_BYTES], &mut drop)
+                .is_err()
+        );
     }
 }

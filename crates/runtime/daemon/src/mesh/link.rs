@@ -43,7 +43,15 @@ impl Link {
         // Bounded by us instead: frames are sealed only once earlier ones have left.
         tls.set_buffer_limit(None);
         let deframer = Deframer::default();
-        Ok(Self { socket, tls, stage, deframer, readable: false, writable: false, hung_up: false })
+        Ok(Self {
+            socket,
+            tls,
+            stage,
+            deframer,
+            readable: false,
+            writable: false,
+            hung_up: false,
+        })
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -80,7 +88,11 @@ impl Link {
 
     /// Reads once, which is this link's share of a turn. Left to itself rustls would make a system
     /// call for every 4 KiB.
-    pub fn receive(&mut self, scratch: &mut [u8], deliver: &mut impl FnMut(Bytes)) -> io::Result<()> {
+    pub fn receive(
+        &mut self,
+        scratch: &mut [u8],
+        deliver: &mut impl FnMut(Bytes),
+    ) -> io::Result<()> {
         // Frames may have come in with the end of the handshake.
         self.deframe(deliver)?;
         if !self.readable {
@@ -132,7 +144,10 @@ impl Link {
     pub fn seal(&mut self, frame: &[u8]) -> io::Result<()> {
         let prefix = framing::prefix(frame);
         // With no buffer limit, rustls takes it all.
-        self.tls.writer().write_vectored(&[IoSlice::new(&prefix), IoSlice::new(frame)]).map(drop)
+        self.tls
+            .writer()
+            .write_vectored(&[IoSlice::new(&prefix), IoSlice::new(frame)])
+            .map(drop)
     }
 
     /// Returns whether the socket took everything.
@@ -149,6 +164,8 @@ impl Link {
 
     /// Makes closing discard what the kernel has not sent, instead of delivering it long after.
     pub fn discard_unsent(&self) {
-        SockRef::from(&self.socket).set_linger(Some(Duration::ZERO)).ok();
+        SockRef::from(&self.socket)
+            .set_linger(Some(Duration::ZERO))
+            .ok();
     }
 }

@@ -110,14 +110,19 @@ impl Mesh {
     pub fn set_members(&mut self, members: Members, now: Duration) {
         // A copy does not remember its peer's certificate, but it takes up where it left off.
         let is_revoking = members.revoked != self.endpoint.members().revoked;
-        self.copies.cut(|peer| is_revoking || members.removed.contains(&peer));
+        self.copies
+            .cut(|peer| is_revoking || members.removed.contains(&peer));
         for &id in &members.removed {
             self.cut(id, "it has been removed", now);
         }
         self.endpoint.set_members(members);
-        let open = self.links.iter().filter(|(_, link)| is_revoking && matches!(link.stage, Stage::Open(_)));
-        let refused: Vec<_> =
-            open.filter_map(|(key, link)| Some((key, self.endpoint.admit(&link.tls).err()?))).collect();
+        let open = self
+            .links
+            .iter()
+            .filter(|(_, link)| is_revoking && matches!(link.stage, Stage::Open(_)));
+        let refused: Vec<_> = open
+            .filter_map(|(key, link)| Some((key, self.endpoint.admit(&link.tls).err()?)))
+            .collect();
         for (key, why) in refused {
             self.links[key].discard_unsent();
             self.close(key, &why, now);
@@ -125,8 +130,15 @@ impl Mesh {
     }
 
     pub fn counters(&self) -> PeerCounters {
-        let connected = self.peers.values().filter(|peer| peer.link().is_some()).count();
-        PeerCounters { connected: connected as u64, ..self.counters }
+        let connected = self
+            .peers
+            .values()
+            .filter(|peer| peer.link().is_some())
+            .count();
+        PeerCounters {
+            connected: connected as u64,
+            ..self.counters
+        }
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -233,9 +245,9 @@ impl Mesh {
         while let Some(id) = self.unflushed.pop() {
             match self.peers[&id].link() {
                 None => self.dial(id, now),
-                Some(key) => {
-                    self.write(id, key, now).unwrap_or_else(|error| self.on_failure(key, &error, now))
-                }
+                Some(key) => self
+                    .write(id, key, now)
+                    .unwrap_or_else(|error| self.on_failure(key, &error, now)),
             }
         }
     }
@@ -295,7 +307,9 @@ impl Mesh {
     }
 
     fn close(&mut self, key: LinkKey, why: &io::Error, now: Duration) {
-        let Some(link) = self.links.try_remove(key) else { return };
+        let Some(link) = self.links.try_remove(key) else {
+            return;
+        };
         debug!(stage = ?link.stage, %why, "closed a peer connection");
         match link.stage {
             Stage::Open(id) => self.peers.entry(id).or_default().closed(key, now),

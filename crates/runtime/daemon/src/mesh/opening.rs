@@ -49,10 +49,16 @@ impl Mesh {
 
     fn make_room(&mut self, now: Duration) {
         if self.opening.len() > MAX_OPENING
-            && let Some(&(oldest, _)) =
-                self.opening.iter().find(|(key, _)| self.links[*key].stage == Stage::Accepting)
+            && let Some(&(oldest, _)) = self
+                .opening
+                .iter()
+                .find(|(key, _)| self.links[*key].stage == Stage::Accepting)
         {
-            self.close(oldest, &io::Error::other("too many handshakes are unfinished"), now);
+            self.close(
+                oldest,
+                &io::Error::other("too many handshakes are unfinished"),
+                now,
+            );
         }
     }
 
@@ -61,10 +67,15 @@ impl Mesh {
             return;
         }
         let members = self.endpoint.members();
-        let address = members.addresses.get(&to).and_then(|host_port| self.resolver.resolve(host_port, now));
+        let address = members
+            .addresses
+            .get(&to)
+            .and_then(|host_port| self.resolver.resolve(host_port, now));
         let begun = address.is_some_and(|address| {
             let begun = self.connect(to, address, now);
-            begun.inspect_err(|error| debug!(peer = %to, %address, %error, "cannot dial")).is_ok()
+            begun
+                .inspect_err(|error| debug!(peer = %to, %address, %error, "cannot dial"))
+                .is_ok()
         });
         let peer = self.peers.entry(to).or_default();
         peer.dialling = begun;
@@ -82,7 +93,14 @@ impl Mesh {
             _ => {}
         }
         let tls = self.endpoint.dial_tls(to, Protocol::Frames)?;
-        self.begin(Link::new(TcpStream::from_std(socket.into()), tls.into(), Stage::Dialling(to))?, now)
+        self.begin(
+            Link::new(
+                TcpStream::from_std(socket.into()),
+                tls.into(),
+                Stage::Dialling(to),
+            )?,
+            now,
+        )
     }
 
     /// Dials the next member after the last one tried that we have no link to.
@@ -92,10 +110,9 @@ impl Mesh {
         }
         self.warm_at = now + WARM_EVERY;
         let members = self.endpoint.members();
-        let cold =
-            members.addresses.keys().copied().filter(|id| {
-                *id != self.endpoint.me && self.peers.get(id).is_none_or(|peer| peer.may_dial(now))
-            });
+        let cold = members.addresses.keys().copied().filter(|id| {
+            *id != self.endpoint.me && self.peers.get(id).is_none_or(|peer| peer.may_dial(now))
+        });
         if let Some(next) = cold.min_by_key(|&id| (id <= self.last_warmed, id)) {
             self.last_warmed = next;
             self.dial(next, now);
@@ -105,14 +122,19 @@ impl Mesh {
     fn begin(&mut self, mut link: Link, now: Duration) -> io::Result<()> {
         let key = self.links.vacant_key();
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(&mut link.socket, Token(FIRST_LINK_TOKEN + key), interest)?;
+        self.registry
+            .register(&mut link.socket, Token(FIRST_LINK_TOKEN + key), interest)?;
         self.links.insert(link);
         self.opening.push_back((key, now));
         Ok(())
     }
 
     /// Returns the peer once the link is open for frames.
-    pub(super) fn shake_hands(&mut self, key: LinkKey, now: Duration) -> io::Result<Option<ServerId>> {
+    pub(super) fn shake_hands(
+        &mut self,
+        key: LinkKey,
+        now: Duration,
+    ) -> io::Result<Option<ServerId>> {
         let link = &mut self.links[key];
         if !link.shake_hands()? {
             return Ok(None);
@@ -120,7 +142,10 @@ impl Mesh {
         let (id, protocol) = self.endpoint.admit(&link.tls)?;
         let dialled = link.was_dialled();
         if link.stage != Stage::Accepting && link.stage != Stage::Dialling(id) {
-            return Err(io::Error::new(ErrorKind::PermissionDenied, "its certificate names two servers"));
+            return Err(io::Error::new(
+                ErrorKind::PermissionDenied,
+                "its certificate names two servers",
+            ));
         }
         self.opening.retain(|&(other, _)| other != key);
         if protocol == Protocol::Copies {
@@ -131,7 +156,11 @@ impl Mesh {
         let peer = self.peers.entry(id).or_default();
         peer.dialling &= !dialled;
         // An end dials again only when it has lost or given up on its last link.
-        let replaced = peer.links.iter().copied().find(|&old| self.links[old].was_dialled() == dialled);
+        let replaced = peer
+            .links
+            .iter()
+            .copied()
+            .find(|&old| self.links[old].was_dialled() == dialled);
         peer.opened(key);
         if let Some(old) = replaced {
             self.close(old, &io::Error::other("a newer one replaces it"), now);
@@ -141,13 +170,19 @@ impl Mesh {
     }
 
     fn hand_to_copies(&mut self, key: LinkKey, peer: ServerId) -> io::Result<()> {
-        let Link { mut socket, tls: Connection::Server(mut tls), .. } = self.links.remove(key) else {
+        let Link {
+            mut socket,
+            tls: Connection::Server(mut tls),
+            ..
+        } = self.links.remove(key)
+        else {
             unreachable!("the loop dials only for frames");
         };
         self.registry.deregister(&mut socket)?;
         // Writes must block again when the socket is full.
         tls.set_buffer_limit(Some(super::BATCH_BYTES));
-        self.copies.start(peer, StreamOwned::new(tls, socket.into()))
+        self.copies
+            .start(peer, StreamOwned::new(tls, socket.into()))
     }
 
     pub(super) fn abandon_slow_handshakes(&mut self, now: Duration) {
@@ -158,9 +193,18 @@ impl Mesh {
         }
     }
 
-    pub(super) fn failed_to_open(&mut self, key: LinkKey, stage: Stage, why: &io::Error, now: Duration) {
+    pub(super) fn failed_to_open(
+        &mut self,
+        key: LinkKey,
+        stage: Stage,
+        why: &io::Error,
+        now: Duration,
+    ) {
         self.opening.retain(|&(other, _)| other != key);
-        let distrusted = matches!(why.kind(), ErrorKind::InvalidData | ErrorKind::PermissionDenied);
+        let distrusted = matches!(
+            why.kind(),
+            ErrorKind::InvalidData | ErrorKind::PermissionDenied
+        );
         let Stage::Dialling(id) = stage else {
             self.counters.refused += u64::from(distrusted);
             return;

@@ -71,8 +71,14 @@ impl Peer {
 
     /// Returns how many frames were dropped.
     pub fn drop_stale(&mut self, now: Duration) -> usize {
-        let stale = self.queue.partition_point(|&(queued_at, _)| queued_at + MAX_QUEUED_FOR < now);
-        self.queued_bytes -= self.queue.drain(..stale).map(|(_, frame)| frame.len()).sum::<usize>();
+        let stale = self
+            .queue
+            .partition_point(|&(queued_at, _)| queued_at + MAX_QUEUED_FOR < now);
+        self.queued_bytes -= self
+            .queue
+            .drain(..stale)
+            .map(|(_, frame)| frame.len())
+            .sum::<usize>();
         stale
     }
 
@@ -86,11 +92,15 @@ impl Peer {
     }
 
     pub fn is_silent(&self, now: Duration) -> bool {
-        self.unanswered_since.is_some_and(|since| since + SILENCE <= now)
+        self.unanswered_since
+            .is_some_and(|since| since + SILENCE <= now)
     }
 
     pub fn is_owed_receipt(&self, now: Duration) -> bool {
-        !self.has_queued() && self.receipt_owed_since.is_some_and(|since| since + RECEIPT_AFTER <= now)
+        !self.has_queued()
+            && self
+                .receipt_owed_since
+                .is_some_and(|since| since + RECEIPT_AFTER <= now)
     }
 
     pub fn link(&self) -> Option<LinkKey> {

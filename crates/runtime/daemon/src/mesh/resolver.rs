@@ -68,7 +68,10 @@ impl Lookups {
                 }
             }
         };
-        thread::Builder::new().name("resolver".into()).spawn(look_up).expect("a thread can be started");
+        thread::Builder::new()
+            .name("resolver".into())
+            .spawn(look_up)
+            .expect("a thread can be started");
         Self { questions, answers }
     }
 }

@@ -25,26 +25,52 @@ struct Node {
 impl Node {
     /// Serves copies by echoing them.
     fn new(id: u16, credentials: &Credentials) -> Self {
-        let (poll, listener) = (Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (poll, listener) = (
+            Poll::new().unwrap(),
+            TcpListener::bind("127.0.0.1:0").unwrap(),
+        );
         let address = listener.local_addr().unwrap().to_string();
         let endpoint = Arc::new(Endpoint::new(ServerId(id), credentials, None));
         let dialler = copies::Dialler::new(endpoint.clone());
         let copies = Copies::new(dialler.clone(), |mut stream| {
             let mut byte = [0];
-            while stream.read_exact(&mut byte).and_then(|()| stream.write_all(&byte)).is_ok() {}
+            while stream
+                .read_exact(&mut byte)
+                .and_then(|()| stream.write_all(&byte))
+                .is_ok()
+            {}
         });
         let mut mesh = Mesh::new(endpoint, listener, copies, poll.registry()).unwrap();
         mesh.warm_at = Duration::MAX;
-        Self { mesh, dialler, poll, address, now: Duration::ZERO, received: Vec::new() }
+        Self {
+            mesh,
+            dialler,
+            poll,
+            address,
+            now: Duration::ZERO,
+            received: Vec::new(),
+        }
     }
 
     fn knows(&mut self, id: u16, address: &str) {
         let addresses = [(ServerId(id), address.into())].into();
-        self.mesh.set_members(Members { addresses, ..Members::default() }, self.now);
+        self.mesh.set_members(
+            Members {
+                addresses,
+                ..Members::default()
+            },
+            self.now,
+        );
     }
 
     fn removes(&mut self, id: u16) {
-        self.mesh.set_members(Members { removed: [ServerId(id)].into(), ..Members::default() }, self.now);
+        self.mesh.set_members(
+            Members {
+                removed: [ServerId(id)].into(),
+                ..Members::default()
+            },
+            self.now,
+        );
     }
 
     fn send(&mut self, to: u16, frame: impl Into<Bytes>) {
@@ -53,9 +79,12 @@ impl Node {
 
     fn turn(&mut self) {
         let mut events = Events::with_capacity(1024);
-        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        self.poll
+            .poll(&mut events, Some(Duration::from_millis(1)))
+            .unwrap();
         events.iter().for_each(|event| self.mesh.note(event));
-        self.mesh.receive(self.now, |from, frame| self.received.push((from.0, frame)));
+        self.mesh
+            .receive(self.now, |from, frame| self.received.push((from.0, frame)));
         self.mesh.flush(self.now);
     }
 
@@ -73,7 +102,10 @@ impl Node {
 fn run_until(a: &mut Node, b: &mut Node, mut done: impl FnMut(&mut Node, &mut Node) -> bool) {
     let started = Instant::now();
     while !done(a, b) {
-        assert!(started.elapsed() < Duration::from_secs(60), "it never happened");
+        assert!(
+            started.elapsed() < Duration::from_secs(60),
+            "it never happened"
+        );
         a.turn();
         b.turn();
     }
@@ -81,7 +113,10 @@ fn run_until(a: &mut Node, b: &mut Node, mut done: impl FnMut(&mut Node, &mut No
 
 /// Servers 1 and 2. Only the first knows where the other is.
 fn pair(group: &TestGroup) -> (Node, Node) {
-    let (mut one, two) = (Node::new(1, &group.server(1)), Node::new(2, &group.server(2)));
+    let (mut one, two) = (
+        Node::new(1, &group.server(1)),
+        Node::new(2, &group.server(2)),
+    );
     one.knows(2, &two.address);
     (one, two)
 }
@@ -99,8 +134,12 @@ fn frames_of_any_size_arrive_whole_and_in_order() {
     let sizes = [1, 16_380, 16_385, BATCH_BYTES, 20 << 20, 3];
     let frames = sizes.map(|size| (1, Bytes::from_iter((0..size).map(|at| (at % 251) as u8))));
 
-    frames.iter().for_each(|(_, frame)| one.send(2, frame.clone()));
-    run_until(&mut one, &mut two, |_, two| two.received.len() == frames.len());
+    frames
+        .iter()
+        .for_each(|(_, frame)| one.send(2, frame.clone()));
+    run_until(&mut one, &mut two, |_, two| {
+        two.received.len() == frames.len()
+    });
 
     assert!(two.received == frames);
 }
@@ -123,10 +162,15 @@ fn servers_that_dial_each_other_at_once_lose_nothing() {
     for round in 1..=20 {
         one.send(2, "ping");
         two.send(1, "pong");
-        run_until(&mut one, &mut two, |one, two| one.received.len() == round && two.received.len() == round);
+        run_until(&mut one, &mut two, |one, two| {
+            one.received.len() == round && two.received.len() == round
+        });
     }
 
-    assert_eq!([one.mesh.counters().dials, two.mesh.counters().dials], [1, 1]);
+    assert_eq!(
+        [one.mesh.counters().dials, two.mesh.counters().dials],
+        [1, 1]
+    );
 }
 
 #[test]
@@ -140,7 +184,10 @@ fn only_the_end_that_did_not_hang_up_reports_it() {
         !hung_up.is_empty()
     });
 
-    assert_eq!((hung_up, one.mesh.take_hung_up()), (vec![ServerId(1)], vec![]));
+    assert_eq!(
+        (hung_up, one.mesh.take_hung_up()),
+        (vec![ServerId(1)], vec![])
+    );
 }
 
 #[test]
@@ -160,7 +207,9 @@ fn members_are_connected_before_there_is_anything_to_send() {
     let (mut one, mut two) = pair(&TestGroup::found());
     one.mesh.warm_at = Duration::ZERO;
 
-    run_until(&mut one, &mut two, |_, two| two.mesh.counters().connected == 1);
+    run_until(&mut one, &mut two, |_, two| {
+        two.mesh.counters().connected == 1
+    });
 }
 
 #[test]
@@ -177,7 +226,9 @@ fn a_silent_peer_is_dialled_again_and_reached_when_it_returns() {
 
     one.send(2, "again");
     one.after(250);
-    run_until(&mut one, &mut returned, |_, returned| returned.has(1, "again"));
+    run_until(&mut one, &mut returned, |_, returned| {
+        returned.has(1, "again")
+    });
 }
 
 #[test]
@@ -185,11 +236,16 @@ fn a_peer_with_nothing_to_say_is_not_taken_for_silent() {
     let (mut one, mut two) = connected_pair(&TestGroup::found());
 
     two.after(1_000);
-    run_until(&mut one, &mut two, |one, _| !one.mesh.peers[&ServerId(2)].is_silent(Duration::MAX));
+    run_until(&mut one, &mut two, |one, _| {
+        !one.mesh.peers[&ServerId(2)].is_silent(Duration::MAX)
+    });
     one.after(10_000);
     two.after(10_000);
 
-    assert_eq!([one.mesh.counters().connected, two.mesh.counters().connected], [1, 1]);
+    assert_eq!(
+        [one.mesh.counters().connected, two.mesh.counters().connected],
+        [1, 1]
+    );
     assert_eq!(one.received, []);
 }
 
@@ -203,7 +259,9 @@ fn a_restarted_peer_is_answered_on_its_new_connection() {
     restarted.send(2, "back");
     run_until(&mut restarted, &mut two, |_, two| two.has(1, "back"));
     two.send(1, "welcome");
-    run_until(&mut restarted, &mut two, |restarted, _| restarted.has(2, "welcome"));
+    run_until(&mut restarted, &mut two, |restarted, _| {
+        restarted.has(2, "welcome")
+    });
 
     assert_eq!(two.mesh.links.len(), 1);
 }
@@ -211,7 +269,10 @@ fn a_restarted_peer_is_answered_on_its_new_connection() {
 #[test]
 fn frames_for_an_unreachable_peer_take_bounded_memory_for_a_bounded_time() {
     let mut one = Node::new(1, &TestGroup::found().server(1));
-    let (frame, fit) = (Bytes::from(vec![0; 1 << 20]), peer::MAX_QUEUED_BYTES as u64 >> 20);
+    let (frame, fit) = (
+        Bytes::from(vec![0; 1 << 20]),
+        peer::MAX_QUEUED_BYTES as u64 >> 20,
+    );
 
     (0..fit + 5).for_each(|_| one.send(2, frame.clone()));
     one.turn();
@@ -230,7 +291,9 @@ fn only_servers_of_this_group_are_heard() {
         let (mut impostor, mut two) = (Node::new(1, &credentials), Node::new(2, &group.server(2)));
         impostor.knows(2, &two.address);
         impostor.send(2, "trust me");
-        run_until(&mut impostor, &mut two, |_, two| two.mesh.counters().refused == 1);
+        run_until(&mut impostor, &mut two, |_, two| {
+            two.mesh.counters().refused == 1
+        });
 
         assert_eq!(two.received, [], "{}", credentials.identity());
     }
@@ -242,7 +305,9 @@ fn a_frame_goes_only_to_the_server_that_it_is_for() {
     one.knows(3, &two.address);
 
     one.send(3, "for three");
-    run_until(&mut one, &mut two, |one, _| one.mesh.peers[&ServerId(3)].impersonated);
+    run_until(&mut one, &mut two, |one, _| {
+        one.mesh.peers[&ServerId(3)].impersonated
+    });
 
     assert_eq!(one.mesh.counters().messages_sent, 0);
 }
@@ -252,10 +317,14 @@ fn a_removed_server_is_cut_off_and_kept_out() {
     let (mut one, mut two) = connected_pair(&TestGroup::found());
 
     two.removes(1);
-    run_until(&mut one, &mut two, |one, _| one.mesh.counters().connected == 0);
+    run_until(&mut one, &mut two, |one, _| {
+        one.mesh.counters().connected == 0
+    });
     one.send(2, "still here");
     one.after(500);
-    run_until(&mut one, &mut two, |_, two| two.mesh.counters().refused == 1);
+    run_until(&mut one, &mut two, |_, two| {
+        two.mesh.counters().refused == 1
+    });
 
     assert!(!two.has(1, "still here"));
 }
@@ -281,7 +350,10 @@ fn callers_that_never_speak_cannot_keep_a_peer_out() {
 
 fn echo(stream: &mut dyn storage::Stream) -> io::Result<[u8; 4]> {
     let mut echoed = [0; 4];
-    stream.write_all(b"file").and_then(|()| stream.read_exact(&mut echoed)).map(|()| echoed)
+    stream
+        .write_all(b"file")
+        .and_then(|()| stream.read_exact(&mut echoed))
+        .map(|()| echoed)
 }
 
 /// A working copy that `one` is taking from `two`.
@@ -322,7 +394,10 @@ fn a_stalled_copy_ends_with_the_mesh_and_not_by_its_timeout() {
 
     assert_eq!(stalled.join().unwrap(), io::ErrorKind::UnexpectedEof);
     assert_eq!(
-        dialler.dial(ServerId(2), Duration::from_secs(10)).err().map(|error| error.kind()),
+        dialler
+            .dial(ServerId(2), Duration::from_secs(10))
+            .err()
+            .map(|error| error.kind()),
         Some(io::ErrorKind::ConnectionAborted)
     );
 }

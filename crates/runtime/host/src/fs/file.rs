@@ -46,7 +46,10 @@ impl OpenOptions {
     }
 
     pub fn open(self, path: impl AsRef<Path>) -> io::Result<File> {
-        Ok(File { open: at(path.as_ref(), |it| it.open(path.as_ref(), self))?, offset: 0 })
+        Ok(File {
+            open: at(path.as_ref(), |it| it.open(path.as_ref(), self))?,
+            offset: 0,
+        })
     }
 }
 
@@ -98,7 +101,9 @@ impl Deref for File {
 
 impl Write for File {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.open.write_at(bytes, self.offset).inspect(|written| self.offset += *written as u64)
+        self.open
+            .write_at(bytes, self.offset)
+            .inspect(|written| self.offset += *written as u64)
     }
 
     fn flush(&mut self) -> io::Result<()> {

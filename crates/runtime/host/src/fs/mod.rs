@@ -67,7 +67,10 @@ pub struct Mount(PathBuf);
 
 /// Sends every call for a path under `root` to `file_system`. Mounts must not nest.
 pub fn mount(root: PathBuf, file_system: Arc<dyn FileSystem>) -> Mount {
-    MOUNTS.write().expect("no holder panics").insert(root.clone(), file_system);
+    MOUNTS
+        .write()
+        .expect("no holder panics")
+        .insert(root.clone(), file_system);
     Mount(root)
 }
 
@@ -80,8 +83,12 @@ impl Drop for Mount {
 fn at<T>(path: &Path, call: impl FnOnce(&dyn FileSystem) -> T) -> T {
     use std::ops::Bound::{Included, Unbounded};
     let mounts = MOUNTS.read().expect("no holder panics");
-    let nearest = mounts.range::<Path, _>((Unbounded, Included(path))).next_back();
-    let mounted = nearest.filter(|(root, _)| path.starts_with(root)).map(|(_, mounted)| mounted.clone());
+    let nearest = mounts
+        .range::<Path, _>((Unbounded, Included(path)))
+        .next_back();
+    let mounted = nearest
+        .filter(|(root, _)| path.starts_with(root))
+        .map(|(_, mounted)| mounted.clone());
     drop(mounts);
     call(mounted.as_deref().unwrap_or(&real::Real))
 }
@@ -140,7 +147,12 @@ pub fn read(path: impl AsRef<Path>) -> io::Result<Vec<u8>> {
 
 /// Neither atomic nor durable.
 pub fn write(path: impl AsRef<Path>, bytes: impl AsRef<[u8]>) -> io::Result<()> {
-    File::options().write(true).create(true).truncate(true).open(path)?.write_all_at(bytes.as_ref(), 0)
+    File::options()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .open(path)?
+        .write_all_at(bytes.as_ref(), 0)
 }
 
 pub fn copy(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {

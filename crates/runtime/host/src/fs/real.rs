@@ -13,10 +13,25 @@ pub struct Real;
 
 impl FileSystem for Real {
     fn open(&self, path: &Path, options: OpenOptions) -> io::Result<Box<dyn OpenFile>> {
-        let OpenOptions { read, write, create, truncate, direct } = options;
-        let flags = if direct { rustix::fs::OFlags::DIRECT.bits().cast_signed() } else { 0 };
+        let OpenOptions {
+            read,
+            write,
+            create,
+            truncate,
+            direct,
+        } = options;
+        let flags = if direct {
+            rustix::fs::OFlags::DIRECT.bits().cast_signed()
+        } else {
+            0
+        };
         let mut options = File::options();
-        options.read(read).write(write).create(create).truncate(truncate).custom_flags(flags);
+        options
+            .read(read)
+            .write(write)
+            .create(create)
+            .truncate(truncate)
+            .custom_flags(flags);
         Ok(Box::new(RealFile(options.open(path)?)))
     }
 
@@ -25,7 +40,9 @@ impl FileSystem for Real {
     }
 
     fn read_dir(&self, folder: &Path) -> io::Result<Vec<PathBuf>> {
-        fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+        fs::read_dir(folder)?
+            .map(|entry| Ok(entry?.path()))
+            .collect()
     }
 
     fn create_dir_all(&self, folder: &Path) -> io::Result<()> {
@@ -46,7 +63,10 @@ impl FileSystem for Real {
 
     fn space(&self, path: &Path) -> io::Result<Space> {
         let disk = rustix::fs::statvfs(path)?;
-        Ok(Space { total_bytes: disk.f_blocks * disk.f_frsize, free_bytes: disk.f_bavail * disk.f_frsize })
+        Ok(Space {
+            total_bytes: disk.f_blocks * disk.f_frsize,
+            free_bytes: disk.f_bavail * disk.f_frsize,
+        })
     }
 
     fn show_names_to_std(&self, _: &Path) -> io::Result<()> {

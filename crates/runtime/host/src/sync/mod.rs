@@ -59,7 +59,11 @@ impl<T> Mutex<T> {
     pub fn lock(&self) -> MutexGuard<'_, T> {
         let key = WaitKey::of(self);
         let guard = acquire(key, || self.0.try_lock(), || self.0.lock());
-        MutexGuard { guard, mutex: self, _waker: WakeOnDrop(key) }
+        MutexGuard {
+            guard,
+            mutex: self,
+            _waker: WakeOnDrop(key),
+        }
     }
 }
 
@@ -93,7 +97,10 @@ impl Condvar {
         mut condition: impl FnMut(&mut T) -> bool,
     ) -> MutexGuard<'a, T> {
         let Some(scheduler) = simulated() else {
-            let (guard, _) = self.0.wait_timeout_while(held.guard, timeout, condition).expect(POISONED);
+            let (guard, _) = self
+                .0
+                .wait_timeout_while(held.guard, timeout, condition)
+                .expect(POISONED);
             return MutexGuard { guard, ..held };
         };
         let (began, mutex) = (Instant::now(), held.mutex);
@@ -122,12 +129,18 @@ pub struct RwLockWriteGuard<'a> {
 
 impl RwLock {
     pub fn try_read(&self) -> Option<RwLockReadGuard<'_>> {
-        Some(RwLockReadGuard { _guard: self.0.try_read().ok()?, _waker: WakeOnDrop(WaitKey::of(self)) })
+        Some(RwLockReadGuard {
+            _guard: self.0.try_read().ok()?,
+            _waker: WakeOnDrop(WaitKey::of(self)),
+        })
     }
 
     pub fn write(&self) -> RwLockWriteGuard<'_> {
         let key = WaitKey::of(self);
         let _guard = acquire(key, || self.0.try_write(), || self.0.write());
-        RwLockWriteGuard { _guard, _waker: WakeOnDrop(key) }
+        RwLockWriteGuard {
+            _guard,
+            _waker: WakeOnDrop(key),
+        }
     }
 }

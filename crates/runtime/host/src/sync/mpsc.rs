@@ -39,13 +39,19 @@ impl Drop for Waker {
 
 pub fn channel<T>() -> (Sender<T>, Receiver<T>) {
     let ((sender, receiver), address) = (mpsc::channel(), Arc::new(0));
-    (Sender(sender, Waker(address.clone())), Receiver(receiver, address))
+    (
+        Sender(sender, Waker(address.clone())),
+        Receiver(receiver, address),
+    )
 }
 
 pub fn sync_channel<T>(bound: usize) -> (SyncSender<T>, Receiver<T>) {
     assert!(bound > 0, "a simulated receiver cannot be met halfway");
     let ((sender, receiver), address) = (mpsc::sync_channel(bound), Arc::new(0));
-    (SyncSender(sender, Waker(address.clone())), Receiver(receiver, address))
+    (
+        SyncSender(sender, Waker(address.clone())),
+        Receiver(receiver, address),
+    )
 }
 
 impl<T> Sender<T> {
@@ -62,7 +68,9 @@ impl<T> SyncSender<T> {
 
 impl<T> Receiver<T> {
     pub fn recv(&self) -> Result<T, RecvError> {
-        let Some(scheduler) = simulated() else { return self.0.recv() };
+        let Some(scheduler) = simulated() else {
+            return self.0.recv();
+        };
         loop {
             match self.0.try_recv() {
                 Err(TryRecvError::Empty) => scheduler.wait(WaitKey::of(&*self.1), Duration::MAX),
@@ -72,11 +80,15 @@ impl<T> Receiver<T> {
     }
 
     pub fn recv_timeout(&self, timeout: Duration) -> Result<T, RecvTimeoutError> {
-        let Some(scheduler) = simulated() else { return self.0.recv_timeout(timeout) };
+        let Some(scheduler) = simulated() else {
+            return self.0.recv_timeout(timeout);
+        };
         let began = Instant::now();
         loop {
             match (self.0.try_recv(), timeout.saturating_sub(began.elapsed())) {
-                (Err(TryRecvError::Empty), Duration::ZERO) => return Err(RecvTimeoutError::Timeout),
+                (Err(TryRecvError::Empty), Duration::ZERO) => {
+                    return Err(RecvTimeoutError::Timeout);
+                }
                 (Err(TryRecvError::Empty), left) => scheduler.wait(WaitKey::of(&*self.1), left),
                 (received, _) => return received.map_err(|_| RecvTimeoutError::Disconnected),
             }

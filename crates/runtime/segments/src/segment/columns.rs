@@ -61,7 +61,9 @@ static LENGTHS: LazyLock<SchemaDescriptor> =
     LazyLock::new(|| schema("message of { required int32 length; }"));
 
 fn schema(text: &str) -> SchemaDescriptor {
-    SchemaDescriptor::new(Arc::new(parse_message_type(text).expect("the schema is a constant")))
+    SchemaDescriptor::new(Arc::new(
+        parse_message_type(text).expect("the schema is a constant"),
+    ))
 }
 
 /// How a row group's pages are stored.
@@ -76,7 +78,8 @@ impl Codec {
     /// encrypted themselves cost next to nothing.
     pub fn best_for(payloads: &[u8]) -> Result<Self> {
         let sample = &payloads[..payloads.len().min(SAMPLE_BYTES)];
-        let pays = zstd::bulk::compress(sample, ZSTD_LEVEL)?.len() < sample.len() - sample.len() / 8;
+        let pays =
+            zstd::bulk::compress(sample, ZSTD_LEVEL)?.len() < sample.len() - sample.len() / 8;
         Ok(if pays { Self::Zstd } else { Self::Plain })
     }
 
@@ -92,13 +95,19 @@ impl Codec {
     fn compression(self) -> Compression {
         match self {
             Self::Plain => Compression::UNCOMPRESSED,
-            Self::Zstd => Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL).expect("the level is a constant")),
+            Self::Zstd => {
+                Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL).expect("the level is a constant"))
+            }
         }
     }
 }
 
 fn properties(codec: Codec) -> WriterPropertiesPtr {
-    let ascending = |column_idx| SortingColumn { column_idx, descending: false, nulls_first: false };
+    let ascending = |column_idx| SortingColumn {
+        column_idx,
+        descending: false,
+        nulls_first: false,
+    };
     let properties = WriterProperties::builder()
         .set_sorting_columns(Some(vec![ascending(0), ascending(1)]))
         .set_compression(codec.compression())
@@ -129,10 +138,14 @@ pub fn encode_numbers(column: usize, numbers: &[i64], codec: Codec) -> Result<Ch
 /// to each and copy it three more times.
 pub fn encode_payloads(lengths: &[i32], mut payloads: &[u8], codec: Codec) -> Result<Chunk> {
     let encoded_lengths = encode::<Int32Type>(LENGTHS.column(0), lengths, Codec::Plain)?.bytes;
-    let mut sink = TrackedWrite::new(Vec::with_capacity(encoded_lengths.len() * 2 + payloads.len()));
+    let mut sink = TrackedWrite::new(Vec::with_capacity(
+        encoded_lengths.len() * 2 + payloads.len(),
+    ));
     let mut writer = SerializedPageWriter::new(&mut sink);
     let mut pages = Vec::new();
-    let mut zstd = (codec == Codec::Zstd).then(|| zstd::bulk::Compressor::new(ZSTD_LEVEL)).transpose()?;
+    let mut zstd = (codec == Codec::Zstd)
+        .then(|| zstd::bulk::Compressor::new(ZSTD_LEVEL))
+        .transpose()?;
     let mut uncompressed_bytes = 0;
     let prefixes = pages_in(LENGTHS.column(0), encoded_lengths, Codec::Plain)?;
     for (prefix, lengths) in prefixes.zip(lengths.chunks(PAGE_ROWS)) {
@@ -169,21 +182,36 @@ pub fn encode_payloads(lengths: &[i32], mut payloads: &[u8], codec: Codec) -> Re
         column_index: None,
         offset_index: None,
     };
-    Ok(Chunk { bytes, pages, closed })
+    Ok(Chunk {
+        bytes,
+        pages,
+        closed,
+    })
 }
 
 fn encode<T: DataType>(column: ColumnDescPtr, values: &[T::T], codec: Codec) -> Result<Chunk> {
     let mut sink = TrackedWrite::new(Vec::with_capacity(size_of_val(values)));
-    let writer =
-        get_column_writer(column, codec.properties(), Box::new(SerializedPageWriter::new(&mut sink)));
+    let writer = get_column_writer(
+        column,
+        codec.properties(),
+        Box::new(SerializedPageWriter::new(&mut sink)),
+    );
     let mut writer = get_typed_column_writer::<T>(writer);
     writer.write_batch(values, None, None)?;
     let mut closed = writer.close()?;
     // Taken, because our own index stands in for it in the file.
-    let offset_index = closed.offset_index.take().expect("the properties leave the offset index on");
+    let offset_index = closed
+        .offset_index
+        .take()
+        .expect("the properties leave the offset index on");
     let locations = offset_index.page_locations().iter();
-    let pages = locations.map(|at| at.offset as usize..at.offset as usize + at.compressed_page_size as usize);
-    Ok(Chunk { bytes: sink.into_inner()?.into(), pages: pages.collect(), closed })
+    let pages = locations
+        .map(|at| at.offset as usize..at.offset as usize + at.compressed_page_size as usize);
+    Ok(Chunk {
+        bytes: sink.into_inner()?.into(),
+        pages: pages.collect(),
+        closed,
+    })
 }
 
 /// The same rows of every column, decoded.
@@ -209,14 +237,23 @@ impl Page {
     }
 
     pub fn key(&self, row: usize) -> Option<Key> {
-        Some((SessionId(self.sessions.get(row)?.cast_unsigned()), self.seqs[row].cast_unsigned()))
+        Some((
+            SessionId(self.sessions.get(row)?.cast_unsigned()),
+            self.seqs[row].cast_unsigned(),
+        ))
     }
 
     pub fn report(&self, row: usize) -> Option<Report<&[u8]>> {
         let (session, seq) = self.key(row)?;
         let received_ms = self.received_ms[row].cast_unsigned();
         let position_ms = received_ms.wrapping_sub_signed(self.clock_offsets_ms[row]);
-        Some(Report { session, seq, position_ms, received_ms, payload: self.payloads[row].data() })
+        Some(Report {
+            session,
+            seq,
+            position_ms,
+            received_ms,
+            payload: self.payloads[row].data(),
+        })
     }
 }
 
@@ -226,13 +263,20 @@ fn decode<T: DataType>(column: usize, page: Bytes, rows: usize, codec: Codec) ->
     let mut reader = ColumnReaderImpl::<T>::new(SCHEMA.column(column), Box::new(pages));
     reader.read_records(rows, None, None, &mut values)?;
     if values.len() != rows {
-        return Err(ParquetError::General(format!("a page of {rows} rows holds {}", values.len())));
+        return Err(ParquetError::General(format!(
+            "a page of {rows} rows holds {}",
+            values.len()
+        )));
     }
     Ok(values)
 }
 
 /// Reads any run of a column's pages, by presenting it to the library as a whole column chunk.
-fn pages_in(column: ColumnDescPtr, bytes: Bytes, codec: Codec) -> Result<SerializedPageReader<Bytes>> {
+fn pages_in(
+    column: ColumnDescPtr,
+    bytes: Bytes,
+    codec: Codec,
+) -> Result<SerializedPageReader<Bytes>> {
     let chunk = whole_chunk(column, &bytes, codec).build()?;
     // The count of rows is used only beside a list of page locations.
     SerializedPageReader::new(Arc::new(bytes), &chunk, 0, None)

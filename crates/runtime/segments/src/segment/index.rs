@@ -76,7 +76,10 @@ pub enum BadHeader {
 
 impl Header {
     pub fn description(&self) -> Description {
-        Description { bytes: self.footer.end(), fingerprint: xxh3_64(&self.encode()) }
+        Description {
+            bytes: self.footer.end(),
+            fingerprint: xxh3_64(&self.encode()),
+        }
     }
 
     /// The session index and the root index, which are all that it takes to know which row group to read.
@@ -97,7 +100,9 @@ impl Header {
         if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
             return Err(BadHeader::Damaged);
         }
-        let (version, fields) = checked[MAGIC.len()..].split_first_chunk().ok_or(BadHeader::Damaged)?;
+        let (version, fields) = checked[MAGIC.len()..]
+            .split_first_chunk()
+            .ok_or(BadHeader::Damaged)?;
         match u32::from_le_bytes(*version) {
             VERSION => postcard::from_bytes(fields).map_err(|_| BadHeader::Damaged),
             unknown => Err(BadHeader::Version(unknown)),
@@ -107,8 +112,15 @@ impl Header {
 
 impl Extent {
     pub fn of(bytes: &[u8], offset: u64) -> Self {
-        let len = bytes.len().try_into().expect("pages, indexes and footers are a few megabytes at most");
-        Self { offset, len, checksum: xxh3_64(bytes) }
+        let len = bytes
+            .len()
+            .try_into()
+            .expect("pages, indexes and footers are a few megabytes at most");
+        Self {
+            offset,
+            len,
+            checksum: xxh3_64(bytes),
+        }
     }
 
     pub fn end(self) -> u64 {
@@ -128,6 +140,9 @@ mod tests {
 
         let (checked, checksum) = header.split_last_chunk_mut().unwrap();
         *checksum = xxh3_64(checked).to_le_bytes();
-        assert!(matches!(Header::decode(&header), Err(BadHeader::Version(u32::MAX))));
+        assert!(matches!(
+            Header::decode(&header),
+            Err(BadHeader::Version(u32::MAX))
+        ));
     }
 }

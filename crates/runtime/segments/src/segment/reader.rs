@@ -15,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     columns::{COLUMNS, Page},
     index::{
-        BadHeader, Extent, HEADER_BYTES, Header, PageEntry, RowGroupEntry, SessionBlockEntry, SessionEntry,
+        BadHeader, Extent, HEADER_BYTES, Header, PageEntry, RowGroupEntry, SessionBlockEntry,
+        SessionEntry,
     },
 };
 use crate::{Error, Key, Source};
@@ -43,7 +44,11 @@ impl<'a> Part<'a> {
     /// Reads only the header.
     pub fn open(source: Source<'a>, shard: ShardId, id: PieceId) -> Result<Self, Error> {
         let header = Self::read_header(&source, source.bytes(), shard, id)?;
-        Ok(Self { source, header, indexes: None })
+        Ok(Self {
+            source,
+            header,
+            indexes: None,
+        })
     }
 
     /// Reads only row groups from `source`. Any fault in `indexes` is [`Error::Unreadable`], so that it is
@@ -54,24 +59,42 @@ impl<'a> Part<'a> {
         shard: ShardId,
         Object { id, fingerprint }: Object,
     ) -> Result<Self, Error> {
-        let header = Self::read_header(&indexes, source.bytes(), shard, id).map_err(bad_copy(id))?;
+        let header =
+            Self::read_header(&indexes, source.bytes(), shard, id).map_err(bad_copy(id))?;
         let Range { start, end } = header.indexes();
         let is_whole = indexes.bytes().checked_sub(HEADER_BYTES as u64) == end.checked_sub(start);
         if !is_whole || header.description().fingerprint != fingerprint {
-            return Err(bad_copy(id)(Error::damaged(id, "its indexes are cut short, or another file's")));
+            return Err(bad_copy(id)(Error::damaged(
+                id,
+                "its indexes are cut short, or another file's",
+            )));
         }
-        Ok(Self { source, header, indexes: Some(indexes) })
+        Ok(Self {
+            source,
+            header,
+            indexes: Some(indexes),
+        })
     }
 
-    fn read_header(source: &Source<'_>, bytes: u64, shard: ShardId, id: PieceId) -> Result<Header, Error> {
+    fn read_header(
+        source: &Source<'_>,
+        bytes: u64,
+        shard: ShardId,
+        id: PieceId,
+    ) -> Result<Header, Error> {
         let header = source.read_at(0, HEADER_BYTES.min(source.bytes() as usize))?;
-        let header = header.first_chunk().map_or(Err(BadHeader::Damaged), Header::decode);
+        let header = header
+            .first_chunk()
+            .map_or(Err(BadHeader::Damaged), Header::decode);
         let header = header.map_err(|bad| match bad {
             BadHeader::Damaged => Error::damaged(id, "its header fails its checksum"),
             BadHeader::Version(version) => Error::UnknownVersion { id, version },
         })?;
         if (header.shard, header.id) != (shard, id) {
-            return Err(Error::damaged(id, format_args!("it holds {} of shard {}", header.id, header.shard)));
+            return Err(Error::damaged(
+                id,
+                format_args!("it holds {} of shard {}", header.id, header.shard),
+            ));
         }
         if bytes != header.footer.end() {
             return Err(Error::damaged(
@@ -96,7 +119,11 @@ impl<'a> Part<'a> {
     /// What [`open_with_indexes`](Self::open_with_indexes) needs. It is checked as it is used.
     pub fn copy_indexes(&self) -> Result<Vec<u8>, Error> {
         let Range { start, end } = self.header.indexes();
-        Ok([&self.header.encode()[..], &self.source.read_at(start, (end - start) as usize)?].concat())
+        Ok([
+            &self.header.encode()[..],
+            &self.source.read_at(start, (end - start) as usize)?,
+        ]
+        .concat())
     }
 
     /// The numbers of a session's reports that are here. It reads no row group.
@@ -105,14 +132,19 @@ impl<'a> Part<'a> {
             self.source.prefetch(self.header.indexes())?;
         }
         let blocks: Vec<SessionBlockEntry> = self.read_index(self.header.sessions)?;
-        let Some(SessionBlockEntry { first, block }) = blocks.iter().rfind(|it| it.first <= session) else {
+        let Some(SessionBlockEntry { first, block }) =
+            blocks.iter().rfind(|it| it.first <= session)
+        else {
             return Ok(None);
         };
         let mut id = first.0;
-        let entry = self.read_index::<SessionEntry>(*block)?.into_iter().find(|entry| {
-            id = id.saturating_add(entry.id_step);
-            id == session.0
-        });
+        let entry = self
+            .read_index::<SessionEntry>(*block)?
+            .into_iter()
+            .find(|entry| {
+                id = id.saturating_add(entry.id_step);
+                id == session.0
+            });
         Ok(entry.map(|entry| entry.first_seq..entry.first_seq.saturating_add(entry.reports)))
     }
 
@@ -133,11 +165,18 @@ impl<'a> Part<'a> {
             .drain(..before)
             .next_back()
             .map_or(HEADER_BYTES as u64, |row_group| row_group.index.end());
-        let mut pages =
-            Pages { part: self, row_groups: row_groups.into_iter(), offset, pages: Default::default() };
+        let mut pages = Pages {
+            part: self,
+            row_groups: row_groups.into_iter(),
+            offset,
+            pages: Default::default(),
+        };
         let mut entries = pages.next_row_group()?.unwrap_or_default();
         entries.drain(..position(&entries, from, |page| page.first));
-        Ok(Pages { pages: entries.into_iter(), ..pages })
+        Ok(Pages {
+            pages: entries.into_iter(),
+            ..pages
+        })
     }
 
     /// Hands the file's bytes from `offset` on to `sink`, a checked extent at a time.
@@ -146,9 +185,12 @@ impl<'a> Part<'a> {
         offset: u64,
         mut sink: impl FnMut(&[u8]) -> ControlFlow<T>,
     ) -> Result<ControlFlow<T>, Error> {
-        if let stop @ ControlFlow::Break(_) =
-            sink(self.header.encode().get(offset as usize..).unwrap_or_default())
-        {
+        if let stop @ ControlFlow::Break(_) = sink(
+            self.header
+                .encode()
+                .get(offset as usize..)
+                .unwrap_or_default(),
+        ) {
             return Ok(stop);
         }
         let mut send = |extents: &[Extent]| {
@@ -163,16 +205,24 @@ impl<'a> Part<'a> {
             Ok(ControlFlow::Continue(()))
         };
         let root: Vec<RowGroupEntry> = self.read_index(self.header.root)?;
-        for row_group in root.iter().filter(|row_group| row_group.index.end() > offset) {
+        for row_group in root
+            .iter()
+            .filter(|row_group| row_group.index.end() > offset)
+        {
             let pages: Vec<PageEntry> = self.read_index(row_group.index)?;
-            let columns = (0..COLUMNS).flat_map(|column| pages.iter().map(move |page| page.columns[column]));
-            if let stop @ ControlFlow::Break(_) = send(&Vec::from_iter(columns.chain([row_group.index])))? {
+            let columns =
+                (0..COLUMNS).flat_map(|column| pages.iter().map(move |page| page.columns[column]));
+            if let stop @ ControlFlow::Break(_) =
+                send(&Vec::from_iter(columns.chain([row_group.index])))?
+            {
                 return Ok(stop);
             }
         }
         let blocks: Vec<SessionBlockEntry> = self.read_index(self.header.sessions)?;
         let ends = [self.header.sessions, self.header.root, self.header.footer];
-        send(&Vec::from_iter(blocks.iter().map(|entry| entry.block).chain(ends)))
+        send(&Vec::from_iter(
+            blocks.iter().map(|entry| entry.block).chain(ends),
+        ))
     }
 
     fn read_page(&self, entry: &PageEntry) -> Result<Page, Error> {
@@ -206,17 +256,27 @@ impl<'a> Part<'a> {
 fn read_checked(
     source: &Source<'_>,
     id: PieceId,
-    Extent { offset, len, checksum }: Extent,
+    Extent {
+        offset,
+        len,
+        checksum,
+    }: Extent,
 ) -> Result<Bytes, Error> {
     let bytes = source.read_at(offset, len as usize)?;
     if xxh3_64(&bytes) != checksum {
-        return Err(Error::damaged(id, format_args!("the {len} bytes at {offset} fail their checksum")));
+        return Err(Error::damaged(
+            id,
+            format_args!("the {len} bytes at {offset} fail their checksum"),
+        ));
     }
     Ok(bytes)
 }
 
 fn bad_copy(id: PieceId) -> impl FnOnce(Error) -> Error {
-    move |error| Error::Unreadable { id, source: io::Error::other(error) }
+    move |error| Error::Unreadable {
+        id,
+        source: io::Error::other(error),
+    }
 }
 
 /// A part's pages, in order.
@@ -234,13 +294,17 @@ impl Pages<'_> {
             if let Some(entry) = self.pages.next() {
                 return self.part.read_page(&entry).map(Some);
             }
-            let Some(pages) = self.next_row_group()? else { return Ok(None) };
+            let Some(pages) = self.next_row_group()? else {
+                return Ok(None);
+            };
             self.pages = pages.into_iter();
         }
     }
 
     fn next_row_group(&mut self) -> Result<Option<Vec<PageEntry>>, Error> {
-        let Some(RowGroupEntry { index, .. }) = self.row_groups.next() else { return Ok(None) };
+        let Some(RowGroupEntry { index, .. }) = self.row_groups.next() else {
+            return Ok(None);
+        };
         let start = mem::replace(&mut self.offset, index.end());
         if start < index.end() && index.end() <= self.part.header.footer.end() {
             self.part.source.prefetch(start..index.end())?;
@@ -250,5 +314,7 @@ impl Pages<'_> {
 }
 
 fn position<T>(entries: &[T], key: Key, first: impl Fn(&T) -> Key) -> usize {
-    entries.partition_point(|entry| first(entry) <= key).saturating_sub(1)
+    entries
+        .partition_point(|entry| first(entry) <= key)
+        .saturating_sub(1)
 }

@@ -14,7 +14,10 @@ use wire::{SessionId, ShardId};
 
 use super::{
     columns::{self, Codec, PAGE_ROWS, PAYLOAD_COLUMN, SCHEMA},
-    index::{Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry, SessionBlockEntry, SessionEntry},
+    index::{
+        Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry, SessionBlockEntry,
+        SessionEntry,
+    },
 };
 use crate::{Key, NewFile, Report, WriteError};
 
@@ -73,12 +76,20 @@ pub struct Writer<'a, S: Sink> {
 
 impl<'a> Writer<'a, BufWriter<NewFile>> {
     pub fn create(folder: &'a Path) -> Result<Self, WriteError> {
-        Self::new(BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?), folder)
+        Self::new(
+            BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?),
+            folder,
+        )
     }
 
     /// Returns the finished file, for the caller to commit.
-    pub fn finish_file(self, shard: ShardId, id: PieceId) -> Result<(NewFile, Description), WriteError> {
-        self.finish(shard, id).map(|(file, description)| (file.into_parts().0, description))
+    pub fn finish_file(
+        self,
+        shard: ShardId,
+        id: PieceId,
+    ) -> Result<(NewFile, Description), WriteError> {
+        self.finish(shard, id)
+            .map(|(file, description)| (file.into_parts().0, description))
     }
 }
 
@@ -87,7 +98,9 @@ impl<'a, S: Sink> Writer<'a, S> {
         let mut parquet =
             SerializedFileWriter::new(sink, SCHEMA.root_schema_ptr(), Codec::Plain.properties())
                 .map_err(failed(folder))?;
-        parquet.write_all(&[0; HEADER_BYTES][MAGIC.len()..]).map_err(WriteError::at(folder))?;
+        parquet
+            .write_all(&[0; HEADER_BYTES][MAGIC.len()..])
+            .map_err(WriteError::at(folder))?;
         Ok(Self {
             folder,
             parquet,
@@ -103,13 +116,19 @@ impl<'a, S: Sink> Writer<'a, S> {
 
     #[must_use]
     pub fn with_row_group_rows(self, row_group_rows: usize) -> Self {
-        Self { row_group_rows, ..self }
+        Self {
+            row_group_rows,
+            ..self
+        }
     }
 
     /// Returns how many bytes this sent to the disk, which is usually none.
     pub fn push(&mut self, report: Report<&[u8]>) -> Result<u64, WriteError> {
         let key = Some((report.session, report.seq));
-        assert!(self.last < key, "{report:?} is repeated or out of order, so lookups would miss it");
+        assert!(
+            self.last < key,
+            "{report:?} is repeated or out of order, so lookups would miss it"
+        );
         self.last = key;
         let next = report.seq.saturating_add(1);
         match self.sessions.last_mut() {
@@ -117,9 +136,12 @@ impl<'a, S: Sink> Writer<'a, S> {
             _ => self.sessions.push((report.session, report.seq..next)),
         }
         let clock_offset_ms = report.received_ms.wrapping_sub(report.position_ms);
-        for (column, number) in
-            self.numbers.iter_mut().zip([report.session.0, report.seq, report.received_ms, clock_offset_ms])
-        {
+        for (column, number) in self.numbers.iter_mut().zip([
+            report.session.0,
+            report.seq,
+            report.received_ms,
+            clock_offset_ms,
+        ]) {
             column.push(number.cast_signed());
         }
         self.payloads.extend_from_slice(report.payload);
@@ -146,7 +168,14 @@ impl<'a, S: Sink> Writer<'a, S> {
         let root = self.write_index(&root)?;
         let mut sink = self.parquet.into_inner()?;
         let footer = Extent::of(&sink.read_from(root.end())?, root.end());
-        let header = Header { shard, id, root, footer, sessions, indexes_offset };
+        let header = Header {
+            shard,
+            id,
+            root,
+            footer,
+            sessions,
+            indexes_offset,
+        };
         sink.overwrite_start(&header.encode())?;
         Ok((sink, header.description()))
     }
@@ -157,12 +186,19 @@ impl<'a, S: Sink> Writer<'a, S> {
         for (column, numbers) in self.numbers.iter().enumerate() {
             chunks.push(columns::encode_numbers(column, numbers, codec)?);
         }
-        chunks.push(columns::encode_payloads(&self.lengths, &self.payloads, codec)?);
+        chunks.push(columns::encode_payloads(
+            &self.lengths,
+            &self.payloads,
+            codec,
+        )?);
 
         let [sessions, seqs, ..] = &self.numbers;
         let mut pages: Vec<PageEntry> = (sessions.chunks(PAGE_ROWS).zip(seqs.chunks(PAGE_ROWS)))
             .map(|(sessions, seqs)| PageEntry {
-                first: (SessionId(sessions[0].cast_unsigned()), seqs[0].cast_unsigned()),
+                first: (
+                    SessionId(sessions[0].cast_unsigned()),
+                    seqs[0].cast_unsigned(),
+                ),
                 rows: sessions.len() as u16,
                 codec,
                 columns: Default::default(),
@@ -175,16 +211,24 @@ impl<'a, S: Sink> Writer<'a, S> {
         let mut offset = self.offset();
         let mut row_group = self.parquet.next_row_group()?;
         for (column, chunk) in chunks.into_iter().enumerate() {
-            assert_eq!(chunk.pages.len(), pages.len(), "the columns' pages must line up");
+            assert_eq!(
+                chunk.pages.len(),
+                pages.len(),
+                "the columns' pages must line up"
+            );
             for (page, at) in pages.iter_mut().zip(chunk.pages) {
-                page.columns[column] = Extent::of(&chunk.bytes[at.clone()], offset + at.start as u64);
+                page.columns[column] =
+                    Extent::of(&chunk.bytes[at.clone()], offset + at.start as u64);
             }
             offset += chunk.bytes.len() as u64;
             row_group.append_column(&chunk.bytes, chunk.closed)?;
         }
         row_group.close()?;
         let index = self.write_index(&pages)?;
-        self.root.push(RowGroupEntry { first: pages[0].first, index });
+        self.root.push(RowGroupEntry {
+            first: pages[0].first,
+            index,
+        });
         Ok(())
     }
 
@@ -197,7 +241,10 @@ impl<'a, S: Sink> Writer<'a, S> {
                 first_seq: seqs.start,
                 reports: seqs.end - seqs.start,
             }));
-            blocks.push(SessionBlockEntry { first, block: self.write_index(&entries)? });
+            blocks.push(SessionBlockEntry {
+                first,
+                block: self.write_index(&entries)?,
+            });
         }
         self.write_index(&blocks)
     }
@@ -218,7 +265,9 @@ impl<'a, S: Sink> Writer<'a, S> {
 fn failed(folder: &Path) -> impl FnOnce(ParquetError) -> WriteError + '_ {
     |error| {
         let source = match error {
-            ParquetError::External(cause) => cause.downcast().map_or_else(io::Error::other, |cause| *cause),
+            ParquetError::External(cause) => cause
+                .downcast()
+                .map_or_else(io::Error::other, |cause| *cause),
             other => io::Error::other(other),
         };
         WriteError::at(folder)(source)

@@ -16,8 +16,8 @@ use std::{
 
 use bytes::Bytes;
 use directory::{DiskLevel, Manifest, Object};
-use segments::{Folder, Part, ReadAt, Source};
 use host::{fs, thread, time::Instant};
+use segments::{Folder, Part, ReadAt, Source};
 
 use super::{Connection, connect};
 use crate::{lock, replica::Replica, shared::Shared};
@@ -35,7 +35,9 @@ fn copies_in(folder: &Folder) -> PathBuf {
 }
 
 fn path_of(folder: &Folder, object: Object) -> PathBuf {
-    copies_in(folder).join(object.to_string()).with_extension("index")
+    copies_in(folder)
+        .join(object.to_string())
+        .with_extension("index")
 }
 
 /// The part in `source`, with its indexes read from here. A power cut may have torn any number of copies, so
@@ -57,11 +59,16 @@ pub fn keep_fetching(shared: &Shared) {
     while shared.rest(None, POLL_INTERVAL) {
         last_passes.retain(|log, _| shared.replica(*log).is_some());
         for replica in shared.replicas() {
-            let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else { continue };
-            let Some(manifest) = shared.manifest(folder.shard()) else { continue };
-            let ends =
-                [manifest.archived().first(), manifest.archived().last()].map(|end| end.map(|it| it.id));
-            let is_fresh = |(as_of, at): &(_, Instant)| *as_of == ends && at.elapsed() < PASS_INTERVAL;
+            let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else {
+                continue;
+            };
+            let Some(manifest) = shared.manifest(folder.shard()) else {
+                continue;
+            };
+            let ends = [manifest.archived().first(), manifest.archived().last()]
+                .map(|end| end.map(|it| it.id));
+            let is_fresh =
+                |(as_of, at): &(_, Instant)| *as_of == ends && at.elapsed() < PASS_INTERVAL;
             if !last_passes.get(&replica.log).is_some_and(is_fresh)
                 && pass(shared, &replica, folder, &manifest).is_some()
             {
@@ -74,26 +81,45 @@ pub fn keep_fetching(shared: &Shared) {
 /// Deletes the copies that are not wanted, and fetches those that are missing, newest first. `None` if the
 /// store cannot be tried just now.
 fn pass(shared: &Shared, replica: &Replica, folder: &Folder, manifest: &Manifest) -> Option<()> {
-    let is_short_of_room = shared.data_dir.space().is_ok_and(|space| space.level() > DiskLevel::Ample);
+    let is_short_of_room = shared
+        .data_dir
+        .space()
+        .is_ok_and(|space| space.level() > DiskLevel::Ample);
     let mut unwanted = BTreeSet::from_iter(fs::read_dir(copies_in(folder)).unwrap_or_default());
     let wanted = manifest.objects().filter(|_| !is_short_of_room);
-    let missing = Vec::from_iter(wanted.filter(|(object, _)| !unwanted.remove(&path_of(folder, *object))));
+    let missing =
+        Vec::from_iter(wanted.filter(|(object, _)| !unwanted.remove(&path_of(folder, *object))));
     unwanted.iter().for_each(|path| drop(fs::remove_file(path)));
     if missing.is_empty() {
         return Some(());
     }
-    let connection = connect(shared, None).ok().filter(|it| lock(&it.failure).is_none())?;
+    let connection = connect(shared, None)
+        .ok()
+        .filter(|it| lock(&it.failure).is_none())?;
     let (taken, failures) = (AtomicUsize::new(0), AtomicUsize::new(0));
     thread::map_in_parallel([(); FETCHES_AT_ONCE], |()| {
         while !shared.is_stopped()
             && !replica.is_retired()
             && failures.load(Ordering::Relaxed) < MAX_FAILURES
-            && let Some(&(object, bytes)) = missing.iter().nth_back(taken.fetch_add(1, Ordering::Relaxed))
+            && let Some(&(object, bytes)) = missing
+                .iter()
+                .nth_back(taken.fetch_add(1, Ordering::Relaxed))
         {
             let path = object.path(connection.group, folder.shard());
-            if let Err(error) = fetch(shared, folder, Remote { connection: &connection, object, path, bytes })
-            {
-                tracing::debug!("shard {}: cannot copy the indexes of {object}: {error}", folder.shard());
+            if let Err(error) = fetch(
+                shared,
+                folder,
+                Remote {
+                    connection: &connection,
+                    object,
+                    path,
+                    bytes,
+                },
+            ) {
+                tracing::debug!(
+                    "shard {}: cannot copy the indexes of {object}: {error}",
+                    folder.shard()
+                );
                 failures.fetch_add(1, Ordering::Relaxed);
             }
         }
@@ -128,7 +154,12 @@ impl ReadAt for Remote<'_> {
     }
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, segments::Error> {
-        let read = self.connection.store.read(&self.path, offset..offset + len as u64);
-        read.ok().filter(|bytes| bytes.len() == len).ok_or(segments::Error::Unavailable(self.object.id))
+        let read = self
+            .connection
+            .store
+            .read(&self.path, offset..offset + len as u64);
+        read.ok()
+            .filter(|bytes| bytes.len() == len)
+            .ok_or(segments::Error::Unavailable(self.object.id))
     }
 }

@@ -32,13 +32,20 @@ pub struct ArchiveInspection {
 impl ArchiveListing {
     pub fn of(store: &Path) -> Result<Self, Failure> {
         let mut objects = Vec::new();
-        for group in list(store)?.into_iter().filter(|group| host::fs::is_dir(group)) {
+        for group in list(store)?
+            .into_iter()
+            .filter(|group| host::fs::is_dir(group))
+        {
             for folder in list(&group)? {
-                let Some(shard) = name_of(&folder).strip_prefix("shard-").and_then(|it| it.parse().ok())
+                let Some(shard) = name_of(&folder)
+                    .strip_prefix("shard-")
+                    .and_then(|it| it.parse().ok())
                 else {
                     continue;
                 };
-                let object = |file: PathBuf| Some((ShardId(shard), Object::from_name(name_of(&file))?, file));
+                let object = |file: PathBuf| {
+                    Some((ShardId(shard), Object::from_name(name_of(&file))?, file))
+                };
                 objects.extend(list(&folder)?.into_iter().filter_map(object));
             }
         }
@@ -62,11 +69,14 @@ impl ArchiveListing {
                 found.reports += 1;
                 Ok(ControlFlow::<Infallible>::Continue(()))
             })?;
-            let folders =
-                data_dirs.iter().map(|data_dir| data_dir::replica_folder(data_dir, LogId::Shard(*shard)));
-            let mut local = folders.flat_map(|folder| segments::pieces_in(&folder).unwrap_or_default());
-            let is_local =
-                local.any(|it| it.segment.first <= id.segment.last && id.segment.first <= it.segment.last);
+            let folders = data_dirs
+                .iter()
+                .map(|data_dir| data_dir::replica_folder(data_dir, LogId::Shard(*shard)));
+            let mut local =
+                folders.flat_map(|folder| segments::pieces_in(&folder).unwrap_or_default());
+            let is_local = local.any(|it| {
+                it.segment.first <= id.segment.last && id.segment.first <= it.segment.last
+            });
             found.pieces.entry(*shard).or_default().push(*id);
             found.bytes += bytes;
             found.bytes_nowhere_else += if is_local { 0 } else { bytes };
@@ -76,5 +86,7 @@ impl ArchiveListing {
 }
 
 fn name_of(path: &Path) -> &str {
-    path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+    path.file_name()
+        .and_then(|name| name.to_str())
+        .unwrap_or_default()
 }

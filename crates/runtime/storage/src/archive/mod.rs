@@ -86,18 +86,27 @@ impl Default for ArchiveClient {
 
 impl ArchiveClient {
     fn open(&self, url: &str) -> Result<Store, Error> {
-        lock(&self.opener).as_ref().ok_or_else(|| Error::Invalid("this server is starting".into()))?(url)
+        lock(&self.opener)
+            .as_ref()
+            .ok_or_else(|| Error::Invalid("this server is starting".into()))?(url)
     }
 
     pub fn status(&self) -> ArchiveStatus {
-        let Some(connection) = lock(&self.connection).clone() else { return ArchiveStatus::default() };
+        let Some(connection) = lock(&self.connection).clone() else {
+            return ArchiveStatus::default();
+        };
         let failure = lock(&connection.failure).as_ref().map(Error::to_string);
-        ArchiveStatus { failure, traffic: connection.store.traffic() }
+        ArchiveStatus {
+            failure,
+            traffic: connection.store.traffic(),
+        }
     }
 
     /// Abandons every request, and waits for the threads. Call once the storage has been told to stop.
     pub fn close(&self) {
-        lock(&self.connection).iter().for_each(|connection| connection.store.close());
+        lock(&self.connection)
+            .iter()
+            .for_each(|connection| connection.store.close());
         let threads = mem::take(&mut *lock(&self.threads));
         drop(threads);
     }
@@ -118,7 +127,9 @@ pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send 
     let shared = shared.clone();
     threads.spawn("archive", move || {
         job(&shared);
-        lock(&shared.archive.running).entry(work).and_modify(|count| *count -= 1);
+        lock(&shared.archive.running)
+            .entry(work)
+            .and_modify(|count| *count -= 1);
     });
     true
 }
@@ -126,10 +137,14 @@ pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send 
 /// The store that this server's directory names. With `epoch`, only if it has those very settings.
 pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, Error> {
     let directory = shared.directory();
-    let named = directory.as_ref().and_then(|directory| Some((directory.group, directory.archive.as_ref()?)));
+    let named = directory
+        .as_ref()
+        .and_then(|directory| Some((directory.group, directory.archive.as_ref()?)));
     let (group, archive) = named
         .filter(|(_, archive)| epoch.is_none_or(|epoch| epoch == archive.epoch))
-        .ok_or_else(|| Error::Invalid("it has yet to hear of the archive's latest settings".into()))?;
+        .ok_or_else(|| {
+            Error::Invalid("it has yet to hear of the archive's latest settings".into())
+        })?;
     let mut connection = lock(&shared.archive.connection);
     if shared.is_stopped() {
         return Err(Error::Unavailable("this server is stopping".into()));
@@ -142,7 +157,15 @@ pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, E
     }
     let store = shared.archive.open(&archive.url)?;
     let (url, cache, failure) = (archive.url.clone(), Mutex::default(), Mutex::default());
-    Ok(connection.insert(Arc::new(Connection { url, group, store, cache, failure })).clone())
+    Ok(connection
+        .insert(Arc::new(Connection {
+            url,
+            group,
+            store,
+            cache,
+            failure,
+        }))
+        .clone())
 }
 
 impl Connection {
@@ -162,7 +185,10 @@ impl Connection {
         if matches!(error, Some(Error::Missing(_))) {
             return;
         }
-        match (mem::replace(&mut *lock(&self.failure), error.cloned()), error) {
+        match (
+            mem::replace(&mut *lock(&self.failure), error.cloned()),
+            error,
+        ) {
             (None, Some(error)) => tracing::warn!("cannot use the archive: {error}"),
             (Some(_), None) => tracing::info!("the archive can be used again"),
             _ => {}
@@ -174,11 +200,20 @@ impl Connection {
 pub fn keep_checking(shared: &Shared) {
     let mut checked: Option<(String, Instant)> = None;
     while shared.rest(None, CHECK_INTERVAL_WHILE_FAILING) {
-        let Ok(connection) = connect(shared, None) else { continue };
-        let is_fresh =
-            checked.as_ref().is_some_and(|(url, at)| *url == connection.url && at.elapsed() < CHECK_INTERVAL);
+        let Ok(connection) = connect(shared, None) else {
+            continue;
+        };
+        let is_fresh = checked
+            .as_ref()
+            .is_some_and(|(url, at)| *url == connection.url && at.elapsed() < CHECK_INTERVAL);
         if !is_fresh || lock(&connection.failure).is_some() {
-            connection.note(connection.store.ping(connection.group, PING_TIMEOUT).err().as_ref());
+            connection.note(
+                connection
+                    .store
+                    .ping(connection.group, PING_TIMEOUT)
+                    .err()
+                    .as_ref(),
+            );
             checked = Some((connection.url.clone(), Instant::now()));
         }
     }

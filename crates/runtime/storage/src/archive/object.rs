@@ -23,7 +23,10 @@ impl Connection {
         self.clone().store.spawn(async move {
             let (path, offset) = (object.path(self.group, shard), range.start);
             // Copied, since the network's buffer may be far larger than what the cache would count.
-            let copy = |bytes: Bytes| Fetched { offset, bytes: Bytes::copy_from_slice(&bytes) };
+            let copy = |bytes: Bytes| Fetched {
+                offset,
+                bytes: Bytes::copy_from_slice(&bytes),
+            };
             let fetched = self.read_object(&path, object.id, range).await.map(copy);
             then(fetched.inspect(|fetched| lock(&self.cache).insert(object, fetched.clone())));
         });
@@ -47,9 +50,10 @@ impl Connection {
     ) -> Result<Bytes, Error> {
         match self.read(path, range.clone()).await {
             Ok(bytes) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
-            Ok(_) | Err(archive::Error::Missing(_)) => {
-                Err(Error::Damaged { id, why: "its object is missing or cut short".into() })
-            }
+            Ok(_) | Err(archive::Error::Missing(_)) => Err(Error::Damaged {
+                id,
+                why: "its object is missing or cut short".into(),
+            }),
             Err(_) => Err(Error::Unavailable(id)),
         }
     }
@@ -58,9 +62,11 @@ impl Connection {
     async fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, archive::Error> {
         self.check_is_back().await?;
         let outcome = match self.store.get_range(path, range).await {
-            missing @ Err(archive::Error::Missing(_)) => {
-                self.store.check_mark(self.group, PING_TIMEOUT).await.and(missing)
-            }
+            missing @ Err(archive::Error::Missing(_)) => self
+                .store
+                .check_mark(self.group, PING_TIMEOUT)
+                .await
+                .and(missing),
             outcome => outcome,
         };
         outcome.inspect_err(|error| self.note(Some(error)))
@@ -71,7 +77,10 @@ impl Connection {
     pub(super) async fn check_is_back(&self) -> Result<(), archive::Error> {
         let failure = lock(&self.failure).clone();
         if let Some(failure) = failure {
-            self.store.check_mark(self.group, BRIEF_PING_TIMEOUT).await.map_err(|_| failure)?;
+            self.store
+                .check_mark(self.group, BRIEF_PING_TIMEOUT)
+                .await
+                .map_err(|_| failure)?;
             self.note(None);
         }
         Ok(())

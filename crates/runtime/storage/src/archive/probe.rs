@@ -47,8 +47,14 @@ pub fn probe(
     });
 }
 
-fn carry_out(shared: &Shared, ArchiveProbe { url, token, step }: &ArchiveProbe) -> Result<Probed, Error> {
-    let group = shared.directory().ok_or_else(|| Error::Invalid("this server is starting".into()))?.group;
+fn carry_out(
+    shared: &Shared,
+    ArchiveProbe { url, token, step }: &ArchiveProbe,
+) -> Result<Probed, Error> {
+    let group = shared
+        .directory()
+        .ok_or_else(|| Error::Invalid("this server is starting".into()))?
+        .group;
     let store = shared.archive.open(url)?;
     let path = |server: ServerId| format!("group-{group:016x}/probe-{token:016x}-{server}");
     let (contents, mut lacking) = (token.to_le_bytes(), Vec::new());
@@ -77,7 +83,8 @@ fn carry_out(shared: &Shared, ArchiveProbe { url, token, step }: &ArchiveProbe) 
             for (shard, manifest) in shared.manifests() {
                 lacking.push((
                     shard,
-                    sweep::lacking(&manifest, &store.list(&Object::folder(group, shard))?).len() as u64,
+                    sweep::lacking(&manifest, &store.list(&Object::folder(group, shard))?).len()
+                        as u64,
                 ));
             }
         }

@@ -10,19 +10,42 @@ use server::{Done, Sample};
 use super::{Connection, Work, connect, spawn};
 use crate::shared::Shared;
 
-pub fn sample(shared: &Arc<Shared>, Sample { shard, object, bytes }: Sample) {
+pub fn sample(
+    shared: &Arc<Shared>,
+    Sample {
+        shard,
+        object,
+        bytes,
+    }: Sample,
+) {
     spawn(shared, Work::Sample(shard), move |shared| {
         let id = object.id;
-        let read = connect(shared, None).map_err(|_| Error::Unavailable(id)).and_then(|connection| {
-            let path = object.path(connection.group, shard);
-            Ok(Part::open(Box::new(Uncached { connection, path, id, bytes }), shard, id)?.description())
-        });
+        let read = connect(shared, None)
+            .map_err(|_| Error::Unavailable(id))
+            .and_then(|connection| {
+                let path = object.path(connection.group, shard);
+                Ok(Part::open(
+                    Box::new(Uncached {
+                        connection,
+                        path,
+                        id,
+                        bytes,
+                    }),
+                    shard,
+                    id,
+                )?
+                .description())
+            });
         let fault = match read {
             Ok(description) if description.fingerprint == object.fingerprint => None,
             Ok(_) | Err(Error::Damaged { .. }) => Some(ObjectFault::Damaged),
             Err(_) => Some(ObjectFault::Refused),
         };
-        shared.done(Done::Sampled { shard, object, fault });
+        shared.done(Done::Sampled {
+            shard,
+            object,
+            fault,
+        });
     });
 }
 
@@ -39,7 +62,9 @@ impl ReadAt for Uncached {
     }
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
-        let read = self.connection.read_object(&self.path, self.id, offset..offset + len as u64);
+        let read = self
+            .connection
+            .read_object(&self.path, self.id, offset..offset + len as u64);
         self.connection.store.block_on(read)
     }
 }

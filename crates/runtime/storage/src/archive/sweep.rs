@@ -22,14 +22,22 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 pub fn sweep(shared: &Arc<Shared>, sweep: Sweep) {
     let shard = sweep.shard;
-    spawn(shared, Work::Sweep(shard), move |shared| match carry_out(shared, &sweep) {
-        Ok(swept) => shared.done(swept),
-        Err(error) => tracing::debug!("cannot sweep the archive of shard {shard}: {error}"),
+    spawn(shared, Work::Sweep(shard), move |shared| {
+        match carry_out(shared, &sweep) {
+            Ok(swept) => shared.done(swept),
+            Err(error) => tracing::debug!("cannot sweep the archive of shard {shard}: {error}"),
+        }
     });
 }
 
 fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
-    let Sweep { shard, epoch, manifest, generation, to_read } = sweep;
+    let Sweep {
+        shard,
+        epoch,
+        manifest,
+        generation,
+        to_read,
+    } = sweep;
     let connection = connect(shared, Some(*epoch))?;
     let (group, late) = (connection.group, SystemTime::now() - ABANDONED_AFTER);
     let orphaned_before = SystemTime::now() - shared.data_dir.tuning().orphan_grace;
@@ -38,11 +46,12 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
     let mut damaged = lacking(manifest, &listed);
     for &object in to_read {
         let path = object.path(group, *shard);
-        let is_intact =
-            |store: &Store| match store.checksum(&path, |bytes| shared.archive.throttle.spend(bytes)) {
-                Err(Error::Missing(_)) => Ok(false),
-                read => Ok(Some(read?) == manifest.checksum_of(object)),
-            };
+        let is_intact = |store: &Store| match store
+            .checksum(&path, |bytes| shared.archive.throttle.spend(bytes))
+        {
+            Err(Error::Missing(_)) => Ok(false),
+            read => Ok(Some(read?) == manifest.checksum_of(object)),
+        };
         if !damaged.contains(&object) && !connection.call(is_intact)? {
             damaged.push(object);
         }
@@ -59,26 +68,50 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
     // the log back, and given its flushes' numbers to other reports. So may a fork.
     let keeps_orphans = !is_latest(&connection.store, group, *shard, *generation)
         || !damaged.is_empty()
-        || shared.directory().is_none_or(|it| it.layout.write_offs.count > 0);
+        || shared
+            .directory()
+            .is_none_or(|it| it.layout.write_offs.count > 0);
     // An upload that a new leader or a compaction has overtaken is never read back, and so leaves its receipt.
-    let first_local = manifest.next_to_archive().map_or(manifest.flushes(), |next| next.id.first);
-    let is_spent = |name: &str| receipted_by(name).is_some_and(|object| object.id.segment.last < first_local);
+    let first_local = manifest
+        .next_to_archive()
+        .map_or(manifest.flushes(), |next| next.id.first);
+    let is_spent =
+        |name: &str| receipted_by(name).is_some_and(|object| object.id.segment.last < first_local);
     let is_garbage = |found: &&Listed| match Object::from_name(&found.name) {
         Some(object) if manifest.has_expired(object) => true,
-        Some(object) => found.modified <= orphaned_before && !keeps_orphans && manifest.is_superseded(object),
+        Some(object) => {
+            found.modified <= orphaned_before && !keeps_orphans && manifest.is_superseded(object)
+        }
         // Whatever else is in the folder is not ours.
-        None => is_spent(&found.name) || found.modified < late && found.name.ends_with(RECEIPT_SUFFIX),
+        None => {
+            is_spent(&found.name) || found.modified < late && found.name.ends_with(RECEIPT_SUFFIX)
+        }
     };
     let delete = |path: String| {
         // The archive may have been paused since, to be copied.
         let deleted = connect(shared, Some(*epoch)).ok()?.store.delete(&path);
-        deleted.err().map(|error| format!("{path} is no longer needed, and cannot be deleted: {error}"))
+        deleted
+            .err()
+            .map(|error| format!("{path} is no longer needed, and cannot be deleted: {error}"))
     };
-    let undeleted =
-        listed.iter().filter(is_garbage).map(|found| format!("{folder}/{}", found.name)).find_map(delete);
+    let undeleted = listed
+        .iter()
+        .filter(is_garbage)
+        .map(|found| format!("{folder}/{}", found.name))
+        .find_map(delete);
     connection.store.delete_unfinished_uploads(&folder, late);
-    let intact = to_read.iter().copied().filter(|object| !damaged.contains(object)).collect();
-    Ok(Done::Swept { shard: *shard, as_of: sweep.as_of(), damaged, intact, undeleted })
+    let intact = to_read
+        .iter()
+        .copied()
+        .filter(|object| !damaged.contains(object))
+        .collect();
+    Ok(Done::Swept {
+        shard: *shard,
+        as_of: sweep.as_of(),
+        damaged,
+        intact,
+        undeleted,
+    })
 }
 
 /// Records `generation` in the store, and says whether no later one is there.
@@ -87,19 +120,35 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
 /// objects for orphans. They may be cut off from every server that knows better, but not from this.
 fn is_latest(store: &Store, group: u64, shard: ShardId, generation: u32) -> bool {
     let folder = format!("group-{group:016x}/generations/{shard}");
-    let Ok(listed) = store.list(&folder) else { return false };
+    let Ok(listed) = store.list(&folder) else {
+        return false;
+    };
     let recorded = Vec::from_iter(listed.iter().filter_map(|it| it.name.parse::<u32>().ok()));
     let latest = recorded.iter().copied().max().unwrap_or(0);
     // Whatever fails here is tried again at the next sweep.
-    if latest < generation && store.upload(&format!("{folder}/{generation}")).finish().is_ok() {
-        recorded.iter().for_each(|earlier| drop(store.delete(&format!("{folder}/{earlier}"))));
+    if latest < generation
+        && store
+            .upload(&format!("{folder}/{generation}"))
+            .finish()
+            .is_ok()
+    {
+        recorded
+            .iter()
+            .for_each(|earlier| drop(store.delete(&format!("{folder}/{earlier}"))));
     }
     latest <= generation
 }
 
 /// The objects of `manifest` that are absent from its shard's folder, or of the wrong length.
 pub fn lacking(manifest: &Manifest, listed: &[Listed]) -> Vec<Object> {
-    let found =
-        BTreeSet::from_iter(listed.iter().filter_map(|it| Some((Object::from_name(&it.name)?, it.bytes))));
-    manifest.objects().filter(|wanted| !found.contains(wanted)).map(|(object, _)| object).collect()
+    let found = BTreeSet::from_iter(
+        listed
+            .iter()
+            .filter_map(|it| Some((Object::from_name(&it.name)?, it.bytes))),
+    );
+    manifest
+        .objects()
+        .filter(|wanted| !found.contains(wanted))
+        .map(|(object, _)| object)
+        .collect()
 }

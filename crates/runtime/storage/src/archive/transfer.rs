@@ -18,20 +18,34 @@ const READ_BYTES: u64 = 1 << 20;
 pub type Recent = BTreeMap<(ShardId, Piece), (u64, Transferred)>;
 
 pub fn transfer(shared: &Arc<Shared>, transfer: Transfer) {
-    let Transfer { id, shard, object, .. } = transfer;
-    spawn(shared, Work::Transfer(shard, object.id.piece), move |shared| {
-        let (recent, key) = (&shared.archive.transfers, (shard, object.id.piece));
-        let known =
-            lock(recent).get(&key).filter(|(done, _)| *done == id).map(|(_, outcome)| outcome.clone());
-        let outcome =
-            known.unwrap_or_else(|| carry_out(shared, transfer).unwrap_or_else(Transferred::Failed));
-        lock(recent).insert(key, (id, outcome.clone()));
-        shared.done(Done::Transferred { shard, id, outcome });
-    });
+    let Transfer {
+        id, shard, object, ..
+    } = transfer;
+    spawn(
+        shared,
+        Work::Transfer(shard, object.id.piece),
+        move |shared| {
+            let (recent, key) = (&shared.archive.transfers, (shard, object.id.piece));
+            let known = lock(recent)
+                .get(&key)
+                .filter(|(done, _)| *done == id)
+                .map(|(_, outcome)| outcome.clone());
+            let outcome = known
+                .unwrap_or_else(|| carry_out(shared, transfer).unwrap_or_else(Transferred::Failed));
+            lock(recent).insert(key, (id, outcome.clone()));
+            shared.done(Done::Transferred { shard, id, outcome });
+        },
+    );
 }
 
 fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String> {
-    let Transfer { id, shard, object, epoch, step } = transfer;
+    let Transfer {
+        id,
+        shard,
+        object,
+        epoch,
+        step,
+    } = transfer;
     let connection = connect(shared, Some(epoch)).map_err(|error| error.to_string())?;
     let path = object.path(connection.group, shard);
     let receipt = |upload: u64| format!("{path}.{upload:016x}{RECEIPT_SUFFIX}");
@@ -43,12 +57,15 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
         }
     };
     let replica = shared.replica(LogId::Shard(shard));
-    let folder =
-        replica.as_ref().and_then(|replica| replica.folder.as_ref()).ok_or("it does not hold that shard")?;
+    let folder = replica
+        .as_ref()
+        .and_then(|replica| replica.folder.as_ref())
+        .ok_or("it does not hold that shard")?;
     let sources = Sources::new(shared, folder, &[]);
     // Every byte, decoded or not, is checked against the part's checksums, and those against the fingerprint
     // in the manifest. The read-back only shows that the store has what was sent.
-    let part = find(shared, folder, &sources, object).and_then(|it| CheckedPiece::open(it, shard, object.id));
+    let part = find(shared, folder, &sources, object)
+        .and_then(|it| CheckedPiece::open(it, shard, object.id));
     let uploaded = part.map_err(Failed::Here).and_then(|piece| {
         match piece.description().fingerprint == object.fingerprint {
             true => upload(shared, &connection, &piece, &path, replace),
@@ -83,12 +100,21 @@ fn find<'a>(
     sources: &'a Sources<'_>,
     Object { id, fingerprint }: Object,
 ) -> Result<Source<'a>, segments::Error> {
-    if folder.description(id).is_some_and(|here| here.fingerprint == fingerprint) {
+    if folder
+        .description(id)
+        .is_some_and(|here| here.fingerprint == fingerprint)
+    {
         return folder.source(id);
     }
-    let listed = shared.manifest(folder.shard()).and_then(|it| it.holding(id.segment.last).copied());
-    let segment = listed.filter(|it| it.id == id.segment).ok_or(segments::Error::Unavailable(id))?;
-    sources.piece(&segment, id, segment.seal.map(|seal| seal.parts)).map(ReadAhead::in_bulk)
+    let listed = shared
+        .manifest(folder.shard())
+        .and_then(|it| it.holding(id.segment.last).copied());
+    let segment = listed
+        .filter(|it| it.id == id.segment)
+        .ok_or(segments::Error::Unavailable(id))?;
+    sources
+        .piece(&segment, id, segment.seal.map(|seal| seal.parts))
+        .map(ReadAhead::in_bulk)
 }
 
 fn read_back(
@@ -100,11 +126,12 @@ fn read_back(
     if connection.call(|store| store.size(receipt))?.is_none() {
         return Ok(Transferred::Missing);
     }
-    let checksum =
-        match connection.call(|store| store.checksum(path, |bytes| shared.archive.throttle.spend(bytes))) {
-            Err(archive::Error::Missing(_)) => return Ok(Transferred::Missing),
-            read => read?,
-        };
+    let checksum = match connection
+        .call(|store| store.checksum(path, |bytes| shared.archive.throttle.spend(bytes)))
+    {
+        Err(archive::Error::Missing(_)) => return Ok(Transferred::Missing),
+        read => read?,
+    };
     // If this fails, a sweep does it.
     let _ = connection.store.delete(receipt);
     Ok(Transferred::Checksum(checksum))
@@ -138,7 +165,9 @@ fn upload(
         let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
         shared.archive.throttle.spend(bytes.len() as u64);
         checksum.update(&bytes);
-        upload.iter_mut().try_for_each(|upload| upload.write(&bytes))?;
+        upload
+            .iter_mut()
+            .try_for_each(|upload| upload.write(&bytes))?;
     }
     upload.map_or(Ok(()), archive::Upload::finish)?;
     Ok(checksum.digest())

@@ -26,14 +26,21 @@ struct Idle {
 
 impl Peers {
     pub fn new(dial: Dial) -> Self {
-        Self { dial, idle: Mutex::default() }
+        Self {
+            dial,
+            idle: Mutex::default(),
+        }
     }
 
     pub fn ask(&self, peer: ServerId, request: &Request) -> Result<Reply, CopyError> {
         let exchange = |mut stream: Box<dyn Stream>| {
             send(&mut *stream, request)?;
             let reply = receive(&mut *stream)?;
-            lock(&self.idle).push(Idle { to: peer, stream, since: Instant::now() });
+            lock(&self.idle).push(Idle {
+                to: peer,
+                stream,
+                since: Instant::now(),
+            });
             Ok(reply)
         };
         match self.take_idle(peer).map(exchange) {

@@ -51,8 +51,14 @@ pub struct Limits {
 impl Limits {
     pub fn new(bytes_per_s: u64) -> Self {
         let throttle = || Throttle::new(bytes_per_s);
-        let range_bytes = ((bytes_per_s / 16) as usize).next_power_of_two().clamp(64 << 10, MAX_RANGE_BYTES);
-        Self { incoming: throttle(), outgoing: throttle(), range_bytes }
+        let range_bytes = ((bytes_per_s / 16) as usize)
+            .next_power_of_two()
+            .clamp(64 << 10, MAX_RANGE_BYTES);
+        Self {
+            incoming: throttle(),
+            outgoing: throttle(),
+            range_bytes,
+        }
     }
 }
 
@@ -61,7 +67,12 @@ pub enum Request {
     /// The peer's checkpoint, if its index is above `after`.
     Checkpoint { log: LogId, after: Index },
     /// As much of this range of a piece as there is.
-    Range { shard: ShardId, id: PieceId, offset: u64, len: u32 },
+    Range {
+        shard: ShardId,
+        id: PieceId,
+        offset: u64,
+        len: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -35,7 +35,9 @@ impl CopySource {
                 Ok(true) => {}
                 // If it mattered, the peer tries again and says why.
                 Ok(false) | Err(CopyError::Network(_)) => return,
-                Err(error) => return tracing::warn!("a peer's request for a copy is refused: {error}"),
+                Err(error) => {
+                    return tracing::warn!("a peer's request for a copy is refused: {error}");
+                }
             }
         }
     }
@@ -43,14 +45,22 @@ impl CopySource {
 
 fn answer(shared: &Shared, request: Request) -> Option<Reply> {
     match request {
-        Request::Checkpoint { log, after } => {
-            shared.replica(log)?.checkpoint().filter(|it| it.at.index > after).map(Reply::Checkpoint)
-        }
-        Request::Range { shard, id, offset, len } => {
+        Request::Checkpoint { log, after } => shared
+            .replica(log)?
+            .checkpoint()
+            .filter(|it| it.at.index > after)
+            .map(Reply::Checkpoint),
+        Request::Range {
+            shard,
+            id,
+            offset,
+            len,
+        } => {
             let len = MAX_RANGE_BYTES.min(len as usize);
             let left = shared.description(shard, id)?.bytes.saturating_sub(offset);
             shared.copy_limits.outgoing.spend(left.min(len as u64));
-            read_range(shared, shard, id, offset, len).map(|(file, bytes)| Reply::Range(file, bytes))
+            read_range(shared, shard, id, offset, len)
+                .map(|(file, bytes)| Reply::Range(file, bytes))
         }
     }
 }
@@ -67,7 +77,11 @@ pub fn read_range(
     let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
     let read = folder.checked(id).and_then(|piece| {
         let offset = offset.min(piece.bytes());
-        let bytes = piece.read_at(offset, len.min(MAX_RANGE_BYTES).min((piece.bytes() - offset) as usize))?;
+        let bytes = piece.read_at(
+            offset,
+            len.min(MAX_RANGE_BYTES)
+                .min((piece.bytes() - offset) as usize),
+        )?;
         Ok((piece.description(), bytes))
     });
     read.map_err(|error| shared.put_up_with(folder, error)).ok()

@@ -24,7 +24,12 @@ impl DirectFile {
     /// `None` if the file system has no direct I/O.
     pub fn open(path: &Path) -> Option<Self> {
         let file = File::options().write(true).direct(true).open(path).ok()?;
-        Some(Self { length: file.metadata().ok()?.len, file, buffer: Vec::new(), end: None })
+        Some(Self {
+            length: file.metadata().ok()?.len,
+            file,
+            buffer: Vec::new(),
+            end: None,
+        })
     }
 
     /// Also writes zeros from the end of `bytes` to the end of its block. `cached` is the same file, from
@@ -89,7 +94,13 @@ mod tests {
                 rng.random_range(0..=100 * step)
             };
             let bytes = Vec::from_iter((0..length).map(|_| rng.random::<u8>()));
-            direct.write_at(&bytes, expected.len() as u64, &File::open(cached.path()).unwrap()).unwrap();
+            direct
+                .write_at(
+                    &bytes,
+                    expected.len() as u64,
+                    &File::open(cached.path()).unwrap(),
+                )
+                .unwrap();
             expected.extend(bytes);
             // As recovery does when it drops a torn tail.
             if step % 20 == 19 {

@@ -33,7 +33,10 @@ pub struct Fuse {
 impl Fuse {
     /// For looking at a log without changing it.
     pub fn blown() -> Self {
-        Self { blown: AtomicBool::new(true), cause: Mutex::default() }
+        Self {
+            blown: AtomicBool::new(true),
+            cause: Mutex::default(),
+        }
     }
 
     /// What the engine said, unless the disk has failed beneath it.
@@ -54,7 +57,9 @@ impl Fuse {
         if self.is_blown() {
             return None;
         }
-        change().map_err(|error| self.blow(Failure::writing(path)(error))).ok()
+        change()
+            .map_err(|error| self.blow(Failure::writing(path)(error)))
+            .ok()
     }
 
     fn blow(&self, cause: Failure) {
@@ -82,15 +87,26 @@ impl Files {
     }
 
     /// Syncs the folder after a change of names. The engine does so next, but panics if that fails.
-    fn change_names<T>(&self, path: &Path, change: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    fn change_names<T>(
+        &self,
+        path: &Path,
+        change: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
         let folder = path.parent().expect("the engine's files are in its folder");
-        let changed =
-            self.fuse.guard(path, || change().and_then(|done| File::open(folder)?.sync_all().map(|()| done)));
+        let changed = self.fuse.guard(path, || {
+            change().and_then(|done| File::open(folder)?.sync_all().map(|()| done))
+        });
         changed.ok_or_else(|| io::Error::other("the log takes no more changes"))
     }
 
     fn handle(&self, file: File, path: &Path, permission: Permission) -> LogFile {
-        LogFile { file, path: path.to_owned(), permission, files: self.clone(), written: Mutex::default() }
+        LogFile {
+            file,
+            path: path.to_owned(),
+            permission,
+            files: self.clone(),
+            written: Mutex::default(),
+        }
     }
 }
 
@@ -101,15 +117,28 @@ impl FileSystem for Files {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         let path = path.as_ref();
-        let create = || File::options().read(true).write(true).create(true).truncate(true).open(path);
-        Ok(self.handle(self.change_names(path, create)?, path, Permission::ReadWrite))
+        let create = || {
+            File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .open(path)
+        };
+        Ok(self.handle(
+            self.change_names(path, create)?,
+            path,
+            Permission::ReadWrite,
+        ))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
         // Recovery takes an error from here for damage, so a disk that only refuses writes must blow the fuse.
         let (path, readable) = (path.as_ref(), File::open(&path)?);
         let open = || File::options().read(true).write(true).open(path);
-        let writable = (permission == Permission::ReadWrite).then(|| self.fuse.guard(path, open)).flatten();
+        let writable = (permission == Permission::ReadWrite)
+            .then(|| self.fuse.guard(path, open))
+            .flatten();
         let is_writable = writable.is_some();
         let file = self.handle(writable.unwrap_or(readable), path, permission);
         if is_writable {
@@ -132,12 +161,20 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { file, direct: None, offset: 0, last_write_bytes: 0 })
+        Ok(Cursor {
+            file,
+            direct: None,
+            offset: 0,
+            last_write_bytes: 0,
+        })
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
         Ok(Cursor {
-            direct: self.fuse.guard(&file.path, || Ok(DirectFile::open(&file.path))).flatten(),
+            direct: self
+                .fuse
+                .guard(&file.path, || Ok(DirectFile::open(&file.path)))
+                .flatten(),
             ..self.new_reader(file)?
         })
     }
@@ -154,7 +191,9 @@ pub struct LogFile {
 
 impl LogFile {
     fn set_len(&self, bytes: usize) {
-        self.files.fuse.guard(&self.path, || self.file.set_len(bytes as u64));
+        self.files
+            .fuse
+            .guard(&self.path, || self.file.set_len(bytes as u64));
     }
 
     /// The file is kept in case someone needs to know what was in it.
@@ -179,13 +218,20 @@ impl Handle for LogFile {
         let mut is_damage = false;
         self.files.record(|synced| {
             is_damage = (offset as u64) < synced.of(&self.path);
-            if is_damage { synced.mark_damaged() } else { Ok(()) }
+            if is_damage {
+                synced.mark_damaged()
+            } else {
+                Ok(())
+            }
         });
         if self.permission == Permission::ReadOnly
             || is_damage && self.files.newest.as_ref() != Some(&self.path)
         {
             // The engine would go on to the next file, and panic at the hole.
-            return Err(io::Error::new(ErrorKind::InvalidData, "an older file ends in a damaged entry"));
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                "an older file ends in a damaged entry",
+            ));
         }
         if !self.files.fuse.is_blown() {
             self.keep_dropped_tail(offset);
@@ -201,9 +247,11 @@ impl Handle for LogFile {
     fn sync(&self) -> io::Result<()> {
         // After a failed sync Linux marks the unwritten pages clean, and the next recovery would read them
         // from the cache as if they were on the disk.
-        self.files
-            .fuse
-            .guard(&self.path, || self.file.sync_data().inspect_err(|_| self.file.forget_cached()));
+        self.files.fuse.guard(&self.path, || {
+            self.file
+                .sync_data()
+                .inspect_err(|_| self.file.forget_cached())
+        });
         let written = *lock(&self.written);
         if let Some(written) = written {
             self.files.record(|synced| synced.set(&self.path, written));
@@ -221,15 +269,25 @@ pub struct Cursor {
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let LogFile { file, path, files, .. } = &*self.file;
+        let LogFile {
+            file, path, files, ..
+        } = &*self.file;
         let read = file.read_at(buffer, self.offset).inspect_err(|error| {
             // The engine takes any error for the end of the log, and would cut off what a later read could get.
             if !is_unreadable(error) && error.kind() != ErrorKind::Interrupted {
-                files.fuse.blow(Failure::reading(path)(io::Error::new(error.kind(), error.to_string())));
+                files.fuse.blow(Failure::reading(path)(io::Error::new(
+                    error.kind(),
+                    error.to_string(),
+                )));
             }
         })?;
         // Only recovery reads on to a file's end. Later, the engine would panic at entries that are not all there.
-        let is_recovered = || files.synced.as_ref().is_some_and(|synced| lock(synced).is_recovered());
+        let is_recovered = || {
+            files
+                .synced
+                .as_ref()
+                .is_some_and(|synced| lock(synced).is_recovered())
+        };
         if read == 0 && !buffer.is_empty() && is_recovered() {
             return Err(io::Error::new(
                 ErrorKind::InvalidData,
@@ -258,7 +316,13 @@ fn clear_alignment(header: &mut [u8]) {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let LogFile { file, path, files, written, .. } = &*self.file;
+        let LogFile {
+            file,
+            path,
+            files,
+            written,
+            ..
+        } = &*self.file;
         let known = *lock(written);
         let mut prefix = known.unwrap_or(Prefix::EMPTY);
         if known.is_none() {
@@ -277,7 +341,12 @@ impl Write for Cursor {
         });
         // The engine leaves the header of a queue's first file unsynced, perhaps until it closes. The scrubber would
         // have no checksum for it meanwhile, yet the start after that would insist on it.
-        if self.offset == 0 && files.synced.as_ref().is_some_and(|synced| !lock(synced).is_recovered()) {
+        if self.offset == 0
+            && files
+                .synced
+                .as_ref()
+                .is_some_and(|synced| !lock(synced).is_recovered())
+        {
             self.file.sync()?;
         }
         self.offset += bytes.len() as u64;
@@ -304,7 +373,9 @@ impl Seek for Cursor {
 impl WriteExt for Cursor {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
         self.file.set_len(offset);
-        self.direct.iter_mut().for_each(|direct| direct.length = offset as u64);
+        self.direct
+            .iter_mut()
+            .for_each(|direct| direct.length = offset as u64);
         self.offset = offset as u64;
         Ok(())
     }
@@ -313,14 +384,20 @@ impl WriteExt for Cursor {
     /// Beside large writes that is little, and writing everything twice would cost more.
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
         static ZEROS: [u8; 32 << 10] = [0; _];
-        self.direct.iter_mut().for_each(|direct| direct.length = (offset + size) as u64);
+        self.direct
+            .iter_mut()
+            .for_each(|direct| direct.length = (offset + size) as u64);
         if self.last_write_bytes >= ZEROS.len() {
             return Ok(());
         }
-        let LogFile { file, path, files, .. } = &*self.file;
+        let LogFile {
+            file, path, files, ..
+        } = &*self.file;
         let end = offset + size;
         let fill = |at: usize| file.write_all_at(&ZEROS[..ZEROS.len().min(end - at)], at as u64);
-        files.fuse.guard(path, || (offset..end).step_by(ZEROS.len()).try_for_each(fill));
+        files.fuse.guard(path, || {
+            (offset..end).step_by(ZEROS.len()).try_for_each(fill)
+        });
         Ok(())
     }
 }
@@ -337,10 +414,19 @@ mod tests {
         let null = Path::new("/dev/null");
         let unsyncable = files.handle(File::open(null).unwrap(), null, Permission::ReadWrite);
 
-        unsyncable.sync().expect("an error would make the engine panic");
-        files.new_writer(sound.clone()).unwrap().write_all(b"later").unwrap();
+        unsyncable
+            .sync()
+            .expect("an error would make the engine panic");
+        files
+            .new_writer(sound.clone())
+            .unwrap()
+            .write_all(b"later")
+            .unwrap();
 
-        assert!(matches!(files.fuse.check(Ok(())), Err(Failure::Write { .. })));
+        assert!(matches!(
+            files.fuse.check(Ok(())),
+            Err(Failure::Write { .. })
+        ));
         assert!(files.fuse.check(Ok(())).is_err());
         assert_eq!(sound.file_size().unwrap(), 0);
     }

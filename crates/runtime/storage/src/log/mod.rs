@@ -46,7 +46,12 @@ impl MessageExt for Entries {
 
 impl Log {
     /// A disk of `disk_bytes` that is too small for the usual length gets a short log, which keeps no spare files.
-    fn open(folder: &Path, tuning: Tuning, disk_bytes: u64, files: Files) -> raft_engine::Result<Self> {
+    fn open(
+        folder: &Path,
+        tuning: Tuning,
+        disk_bytes: u64,
+        files: Files,
+    ) -> raft_engine::Result<Self> {
         let not_text = || raft_engine::Error::InvalidArgument("the path must be UTF-8".into());
         let purge_above_bytes = PURGE_ABOVE_FILES * tuning.log_file_bytes;
         let config = Config {
@@ -54,7 +59,9 @@ impl Log {
             // Off: entries live for seconds, and the disk costs less than the CPU would.
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(tuning.log_file_bytes),
-            purge_threshold: ReadableSize((disk_bytes / 16).clamp(tuning.log_file_bytes, purge_above_bytes)),
+            purge_threshold: ReadableSize(
+                (disk_bytes / 16).clamp(tuning.log_file_bytes, purge_above_bytes),
+            ),
             enable_log_recycle: disk_bytes / 16 >= purge_above_bytes,
             recovery_threads: tuning.recovery_threads,
             ..Config::default()
@@ -70,7 +77,10 @@ impl Log {
         self.files.fuse.check(self.engine.write(batch, true))
     }
 
-    fn record(&self, change: impl FnOnce(&mut SyncedLengths) -> Result<(), Failure>) -> Result<(), Failure> {
+    fn record(
+        &self,
+        change: impl FnOnce(&mut SyncedLengths) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
         self.files.record(change);
         self.files.fuse.check(Ok(()))
     }
@@ -79,11 +89,20 @@ impl Log {
         // The engine caches the last block that each thread read by its place alone, and simulated servers
         // share a thread. A simulation stands still during the purge, so the record must be free before it.
         self.record(|_| Ok(()))?;
-        self.files.fuse.check(thread::with_fresh_locals(|| self.engine.purge_expired_files())).map(drop)
+        self.files
+            .fuse
+            .check(thread::with_fresh_locals(|| {
+                self.engine.purge_expired_files()
+            }))
+            .map(drop)
     }
 }
 
-fn add_change(batch: &mut raft_engine::LogBatch, log: LogId, change: &LogChange) -> Result<(), Failure> {
+fn add_change(
+    batch: &mut raft_engine::LogBatch,
+    log: LogId,
+    change: &LogChange,
+) -> Result<(), Failure> {
     let LogChange::Write(write) = change else {
         batch.add_command(group_of(log), Command::Clean);
         return Ok(());
@@ -93,7 +112,10 @@ fn add_change(batch: &mut raft_engine::LogBatch, log: LogId, change: &LogChange)
             batch.add_command(group_of(log), Command::Compact { index: index + 1 })
         }
         Some(Discard::All) => {
-            assert!(write.hard_state.is_some(), "cleaning would lose the hard state of {log}");
+            assert!(
+                write.hard_state.is_some(),
+                "cleaning would lose the hard state of {log}"
+            );
             batch.add_command(group_of(log), Command::Clean);
         }
         None => {}
@@ -108,9 +130,13 @@ fn add_contents(
     hard_state: Option<HardState>,
 ) -> Result<(), Failure> {
     let failed = |error: raft_engine::Error| Failure::Log(error.to_string());
-    batch.add_entries::<Entries>(group_of(log), entries).map_err(failed)?;
+    batch
+        .add_entries::<Entries>(group_of(log), entries)
+        .map_err(failed)?;
     hard_state
-        .map_or(Ok(()), |state| batch.put(group_of(log), HARD_STATE.to_vec(), sealed::seal(&state)))
+        .map_or(Ok(()), |state| {
+            batch.put(group_of(log), HARD_STATE.to_vec(), sealed::seal(&state))
+        })
         .map_err(failed)
 }
 
@@ -125,6 +151,8 @@ fn group_of(log: LogId) -> u64 {
 fn log_of(group: u64) -> Option<LogId> {
     match group {
         1 => Some(LogId::Control),
-        _ => Some(LogId::Shard(ShardId(group.checked_sub(2)?.try_into().ok()?))),
+        _ => Some(LogId::Shard(ShardId(
+            group.checked_sub(2)?.try_into().ok()?,
+        ))),
     }
 }

@@ -15,10 +15,17 @@ pub struct Prefix {
 }
 
 impl Prefix {
-    pub const EMPTY: Self = Self { bytes: 0, checksum: Some(0) };
+    pub const EMPTY: Self = Self {
+        bytes: 0,
+        checksum: Some(0),
+    };
 
     /// Reads the first `bytes` of `path`, and calls `pace` with the size of each read.
-    pub fn read(path: &Path, bytes: u64, mut pace: impl FnMut(u64) -> io::Result<()>) -> io::Result<Self> {
+    pub fn read(
+        path: &Path,
+        bytes: u64,
+        mut pace: impl FnMut(u64) -> io::Result<()>,
+    ) -> io::Result<Self> {
         let file = File::open(path)?;
         // The page cache would say what was written, and not what the disk holds.
         file.forget_cached();

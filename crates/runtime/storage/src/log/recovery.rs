@@ -11,10 +11,10 @@ use std::{
 };
 
 use directory::LogId;
-use segments::create_folder;
 use host::{fs, sync::Mutex, thread};
 use raft_engine::{Command, Error};
 use replication::SavedLog;
+use segments::create_folder;
 use server::SavedReplica;
 
 use super::{
@@ -41,15 +41,26 @@ impl Log {
         let mut mends = raft_engine::LogBatch::default();
         for id in log.logs() {
             let replica = replicas.entry(id).or_default();
-            let checkpointed = replica.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.at.index);
+            let checkpointed = replica
+                .checkpoint
+                .as_ref()
+                .map_or(0, |checkpoint| checkpoint.at.index);
             let (mut saved, mut damage) = log.read(id)?;
-            if saved.entries.first().is_some_and(|first| first.index > checkpointed + 1) {
+            if saved
+                .entries
+                .first()
+                .is_some_and(|first| first.index > checkpointed + 1)
+            {
                 damage = Some("the checkpoint or the entries before them are lost".to_owned());
                 saved.entries.clear();
             }
             saved.hard_state.joined &= damage.is_none() && !has_lost_writes;
             if let Some(why) = damage {
-                let last = saved.entries.last().map_or(0, |entry| entry.index).max(checkpointed);
+                let last = saved
+                    .entries
+                    .last()
+                    .map_or(0, |entry| entry.index)
+                    .max(checkpointed);
                 // Only here do we know what is left to be a true beginning. Otherwise a commit index beyond it
                 // tells replication that writes are missing, and that it may hold entries which they replaced.
                 saved.hard_state.commit = saved.hard_state.commit.min(last);
@@ -85,7 +96,10 @@ impl Log {
             folder,
             Tuning::default(),
             u64::MAX,
-            Files { fuse: Arc::new(Fuse::blown()), ..Files::default() },
+            Files {
+                fuse: Arc::new(Fuse::blown()),
+                ..Files::default()
+            },
         )
         .map_err(|error| Failure::Log(error.to_string()))?;
         let read = |id| match log.read(id)? {
@@ -119,10 +133,17 @@ impl Log {
         let fuse = Arc::new(Fuse::default());
         loop {
             let newest = paths.pop();
-            let files = Files { fuse: fuse.clone(), synced: Some(synced.clone()), newest: newest.clone() };
+            let files = Files {
+                fuse: fuse.clone(),
+                synced: Some(synced.clone()),
+                newest: newest.clone(),
+            };
             match (Self::open(folder, tuning, disk_bytes, files), newest) {
                 (Err(error), Some(newest)) if is_damage(&error) && !fuse.is_blown() => {
-                    set_aside(&newest, &format!("it or an older part of the log is unreadable: {error}"))?;
+                    set_aside(
+                        &newest,
+                        &format!("it or an older part of the log is unreadable: {error}"),
+                    )?;
                 }
                 (opened, _) => return fuse.check(opened),
             }
@@ -130,7 +151,9 @@ impl Log {
     }
 
     fn logs(&self) -> impl Iterator<Item = LogId> {
-        BTreeSet::from_iter(self.engine.raft_groups()).into_iter().filter_map(log_of)
+        BTreeSet::from_iter(self.engine.raft_groups())
+            .into_iter()
+            .filter_map(log_of)
     }
 
     /// The engine checks entries only as they are read. If one is damaged this stops, and says why.
@@ -138,15 +161,27 @@ impl Log {
         let group = group_of(id);
         let mut saved = SavedLog::default();
         if let Some(bytes) = self.engine.get(group, HARD_STATE) {
-            saved.hard_state = sealed::unseal(&bytes).map_err(|why| Failure::Log(format!("{id}: {why}")))?;
+            saved.hard_state =
+                sealed::unseal(&bytes).map_err(|why| Failure::Log(format!("{id}: {why}")))?;
         }
-        let Some((first, last)) = self.engine.first_index(group).zip(self.engine.last_index(group)) else {
+        let Some((first, last)) = self
+            .engine
+            .first_index(group)
+            .zip(self.engine.last_index(group))
+        else {
             return Ok((saved, None));
         };
         // The engine caches the last block that each thread read by its place alone, so a thread that
         // has read another log, or this one before it was mended, could be handed that one's entries.
-        let fetch =
-            || self.engine.fetch_entries_to::<Entries>(group, first, last + 1, None, &mut saved.entries);
+        let fetch = || {
+            self.engine.fetch_entries_to::<Entries>(
+                group,
+                first,
+                last + 1,
+                None,
+                &mut saved.entries,
+            )
+        };
         match thread::with_fresh_locals(fetch) {
             Ok(_) => Ok((saved, None)),
             // `Other` is a failure to decompress: the flag that asks for it is under no checksum.
@@ -160,7 +195,10 @@ impl Log {
 
 fn files_oldest_first(folder: &Path) -> Result<Vec<PathBuf>, Failure> {
     let mut files = list(folder)?;
-    files.retain(|path| path.extension().is_some_and(|kind| kind == "rewrite" || kind == "raftlog"));
+    files.retain(|path| {
+        path.extension()
+            .is_some_and(|kind| kind == "rewrite" || kind == "raftlog")
+    });
     files.sort_by(|a, b| age_order(a).cmp(&age_order(b)));
     Ok(files)
 }
@@ -180,16 +218,27 @@ fn first_short(
     found: &[PathBuf],
     synced: &SyncedLengths,
 ) -> Result<Option<PathBuf>, Failure> {
-    let mut short =
-        Vec::from_iter(synced.prefixes().into_iter().map(|(file, _)| file).filter(|it| !found.contains(it)));
+    let mut short = Vec::from_iter(
+        synced
+            .prefixes()
+            .into_iter()
+            .map(|(file, _)| file)
+            .filter(|it| !found.contains(it)),
+    );
     for file in found {
         // The engine moves on from a `raftlog` file only when it is full, which tells even if the record is lost.
         let was_full = is_raftlog(file) && Some(file) != found.last();
-        if length_of(file)? < synced.of(file).max(if was_full { tuning.log_file_bytes } else { 0 }) {
+        if length_of(file)?
+            < synced
+                .of(file)
+                .max(if was_full { tuning.log_file_bytes } else { 0 })
+        {
             short.push(file.clone());
         }
     }
-    Ok(short.into_iter().min_by(|a, b| age_order(a).cmp(&age_order(b))))
+    Ok(short
+        .into_iter()
+        .min_by(|a, b| age_order(a).cmp(&age_order(b))))
 }
 
 fn length_of(file: &Path) -> Result<u64, Failure> {

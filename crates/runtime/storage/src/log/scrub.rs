@@ -22,11 +22,20 @@ const BYTES_PER_S: u64 = 8 << 20;
 impl Log {
     /// Fails if anything that was synced is wrong. The next start finds out whether the replicas needed it.
     pub(super) fn keep_scrubbing(&self, shared: &Shared) -> Result<(), Failure> {
-        let Some(synced) = &self.files.synced else { return Ok(()) };
-        let (interval, throttle) = (shared.data_dir.tuning().log_scrub_interval, Throttle::new(BYTES_PER_S));
+        let Some(synced) = &self.files.synced else {
+            return Ok(());
+        };
+        let (interval, throttle) = (
+            shared.data_dir.tuning().log_scrub_interval,
+            Throttle::new(BYTES_PER_S),
+        );
         let mut pace = |bytes| {
             throttle.spend(bytes);
-            if shared.is_stopped() { Err(ErrorKind::Interrupted.into()) } else { Ok(()) }
+            if shared.is_stopped() {
+                Err(ErrorKind::Interrupted.into())
+            } else {
+                Ok(())
+            }
         };
         let mut read_at = Instant::now();
         while shared.rest(None, LISTING_INTERVAL) {
@@ -36,14 +45,22 @@ impl Log {
                 (synced.copies(), synced.prefixes())
             };
             if !copies.iter().all(fs::exists) {
-                return Err(Failure::Log("its record of synced lengths has been deleted".into()));
+                return Err(Failure::Log(
+                    "its record of synced lengths has been deleted".into(),
+                ));
             }
             for (path, prefix) in files {
-                let expected = Prefix { checksum: prefix.checksum.filter(|_| should_read), ..prefix };
+                let expected = Prefix {
+                    checksum: prefix.checksum.filter(|_| should_read),
+                    ..prefix
+                };
                 // The engine may have deleted or reused the file meanwhile, but it never takes a name twice.
                 if is_damaged(&path, expected, &mut pace) && lock(synced).expects(&path) {
                     self.record(|synced: &mut SyncedLengths| synced.distrust(&path))?;
-                    return Err(Failure::Log(format!("{} is damaged or missing", path.display())));
+                    return Err(Failure::Log(format!(
+                        "{} is damaged or missing",
+                        path.display()
+                    )));
                 }
             }
             if should_read {
@@ -66,6 +83,7 @@ fn is_damaged(path: &Path, expected: Prefix, pace: impl FnMut(u64) -> io::Result
         None => fs::metadata(path).map(|found| found.len < expected.bytes),
     };
     differs.unwrap_or_else(|error| {
-        is_unreadable(&error) || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+        is_unreadable(&error)
+            || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
     })
 }

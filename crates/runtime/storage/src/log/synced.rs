@@ -16,8 +16,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use segments::sync_folder;
 use host::fs::File;
+use segments::sync_folder;
 use serde::{Deserialize, Serialize};
 
 use super::prefix::Prefix;
@@ -50,10 +50,16 @@ impl SyncedLengths {
     pub fn open(folder: &Path, has_files: bool) -> Result<Self, Failure> {
         let open = |name| {
             let path = folder.join(name);
-            let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
+            let file = File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(&path);
             // A killed process may have left it in the page cache, and we are about to rely on it being durable.
-            let file =
-                file.and_then(|file| file.sync_data().map(|()| file)).map_err(Failure::writing(&path))?;
+            let file = file
+                .and_then(|file| file.sync_data().map(|()| file))
+                .map_err(Failure::writing(&path))?;
             Ok::<_, Failure>((read(&file).map_err(Failure::reading(&path))?, (path, file)))
         };
         let mut found = [open("synced.0")?, open("synced.1")?];
@@ -62,14 +68,20 @@ impl SyncedLengths {
         let [(_, older), (record, newer)] = found;
         Ok(Self {
             folder: folder.to_owned(),
-            record: record.unwrap_or(Record { is_damaged: has_files, ..Record::default() }),
+            record: record.unwrap_or(Record {
+                is_damaged: has_files,
+                ..Record::default()
+            }),
             copies: [older, newer],
             recovering: Some(BTreeMap::new()),
         })
     }
 
     pub fn of(&self, file: &Path) -> u64 {
-        self.record.files.get(name_of(file)).map_or(0, |prefix| prefix.bytes)
+        self.record
+            .files
+            .get(name_of(file))
+            .map_or(0, |prefix| prefix.bytes)
     }
 
     /// Whether the next start would miss `file`. It would, even if nothing in it has been synced yet.
@@ -78,7 +90,11 @@ impl SyncedLengths {
     }
 
     pub fn prefixes(&self) -> Vec<(PathBuf, Prefix)> {
-        self.record.files.iter().map(|(name, prefix)| (self.folder.join(name), *prefix)).collect()
+        self.record
+            .files
+            .iter()
+            .map(|(name, prefix)| (self.folder.join(name), *prefix))
+            .collect()
     }
 
     /// The first `bytes` of `file`. They are read only if the record cannot say, as after a crash.
@@ -86,7 +102,10 @@ impl SyncedLengths {
         match self.record.files.get(name_of(file)) {
             _ if bytes == 0 => Prefix::EMPTY,
             Some(known) if known.bytes == bytes && known.checksum.is_some() => *known,
-            _ => Prefix::read(file, bytes, |_| Ok(())).unwrap_or(Prefix { bytes, checksum: None }),
+            _ => Prefix::read(file, bytes, |_| Ok(())).unwrap_or(Prefix {
+                bytes,
+                checksum: None,
+            }),
         }
     }
 
@@ -104,7 +123,11 @@ impl SyncedLengths {
 
     /// Call before anything damaged is cut or set aside, since that destroys the evidence.
     pub fn mark_damaged(&mut self) -> Result<(), Failure> {
-        if std::mem::replace(&mut self.record.is_damaged, true) { Ok(()) } else { self.save_both() }
+        if std::mem::replace(&mut self.record.is_damaged, true) {
+            Ok(())
+        } else {
+            self.save_both()
+        }
     }
 
     /// Starts afresh from a recovered log, whose replicas have been made blank if it was damaged. `lengths` are
@@ -112,7 +135,9 @@ impl SyncedLengths {
     pub fn finish_recovery(&mut self, lengths: Vec<(&Path, u64)>) -> Result<(), Failure> {
         let mut files = self.recovering.take().unwrap_or_default();
         for (file, bytes) in lengths {
-            files.entry(name_of(file).into()).or_insert_with(|| self.prefix(file, bytes));
+            files
+                .entry(name_of(file).into())
+                .or_insert_with(|| self.prefix(file, bytes));
         }
         (self.record.files, self.record.is_damaged) = (files, false);
         self.save_both()
@@ -125,21 +150,42 @@ impl SyncedLengths {
             gathered.insert(name.to_owned(), prefix);
             return Ok(());
         }
-        let is_distrusted = self.record.files.get(name).is_some_and(|known| known.checksum.is_none());
-        let prefix = Prefix { checksum: prefix.checksum.filter(|_| !is_distrusted), ..prefix };
-        let before = self.record.files.insert(name.to_owned(), prefix).unwrap_or(Prefix::EMPTY);
-        if before == prefix { Ok(()) } else { self.save() }
+        let is_distrusted = self
+            .record
+            .files
+            .get(name)
+            .is_some_and(|known| known.checksum.is_none());
+        let prefix = Prefix {
+            checksum: prefix.checksum.filter(|_| !is_distrusted),
+            ..prefix
+        };
+        let before = self
+            .record
+            .files
+            .insert(name.to_owned(), prefix)
+            .unwrap_or(Prefix::EMPTY);
+        if before == prefix {
+            Ok(())
+        } else {
+            self.save()
+        }
     }
 
     /// Call before the engine deletes or reuses `file`.
     pub fn forget(&mut self, file: &Path) -> Result<(), Failure> {
-        self.record.files.remove(name_of(file)).map_or(Ok(()), |_| self.save())
+        self.record
+            .files
+            .remove(name_of(file))
+            .map_or(Ok(()), |_| self.save())
     }
 
     /// Has the next start take `file` as it finds it. If the damage is in entries that no replica needs any more,
     /// every later scrub would otherwise find it again.
     pub fn distrust(&mut self, file: &Path) -> Result<(), Failure> {
-        self.record.files.entry(name_of(file).into()).and_modify(|prefix| prefix.checksum = None);
+        self.record
+            .files
+            .entry(name_of(file).into())
+            .and_modify(|prefix| prefix.checksum = None);
         self.save_both()
     }
 
@@ -155,7 +201,9 @@ impl SyncedLengths {
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
         let (path, file) = &self.copies[0];
-        file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()).map_err(Failure::writing(path))?;
+        file.write_all_at(&bytes, 0)
+            .and_then(|()| file.sync_data())
+            .map_err(Failure::writing(path))?;
         self.copies.reverse();
         Ok(())
     }
@@ -170,11 +218,14 @@ fn read(file: &File) -> io::Result<Option<Record>> {
         }
         outcome => outcome?,
     }
-    let checksummed =
-        bytes.split_first_chunk().and_then(|(len, rest)| rest.get(..u32::from_le_bytes(*len) as usize));
+    let checksummed = bytes
+        .split_first_chunk()
+        .and_then(|(len, rest)| rest.get(..u32::from_le_bytes(*len) as usize));
     Ok(checksummed.and_then(|checksummed| sealed::unseal(checksummed).ok()))
 }
 
 fn name_of(file: &Path) -> &str {
-    file.file_name().and_then(|name| name.to_str()).expect("the engine names its files in ASCII")
+    file.file_name()
+        .and_then(|name| name.to_str())
+        .expect("the engine names its files in ASCII")
 }

@@ -26,15 +26,25 @@ impl LogWriter {
         let writer = (Arc::new(log), shared.clone());
         let (log, shared) = writer.clone();
         threads.spawn("purge", move || {
-            purges.iter().try_for_each(|()| log.purge()).unwrap_or_else(|failure| shared.fail(failure));
+            purges
+                .iter()
+                .try_for_each(|()| log.purge())
+                .unwrap_or_else(|failure| shared.fail(failure));
         });
         let (log, shared) = writer.clone();
-        threads.spawn("log-scrub", move || log.keep_scrubbing(&shared).unwrap_or_else(|it| shared.fail(it)));
+        threads.spawn("log-scrub", move || {
+            log.keep_scrubbing(&shared)
+                .unwrap_or_else(|it| shared.fail(it))
+        });
         let (log, shared) = writer;
         threads.spawn("log", move || {
-            keep_writing(&log, &shared, &waiting, &purge).unwrap_or_else(|failure| shared.fail(failure));
+            keep_writing(&log, &shared, &waiting, &purge)
+                .unwrap_or_else(|failure| shared.fail(failure));
         });
-        Self { batches, _threads: threads }
+        Self {
+            batches,
+            _threads: threads,
+        }
     }
 
     pub fn write(&self, batch: LogBatch) {
@@ -57,13 +67,17 @@ fn keep_writing(
         let (mut number, mut frees_entries, mut is_critical) = (first.number, false, false);
         for batch in [first].into_iter().chain(waiting.try_iter()) {
             number = batch.number;
-            frees_entries |= batch
+            frees_entries |= batch.changes.iter().any(
+                |(_, change)| !matches!(change, LogChange::Write(write) if write.discard.is_none()),
+            );
+            is_critical |= batch
                 .changes
                 .iter()
-                .any(|(_, change)| !matches!(change, LogChange::Write(write) if write.discard.is_none()));
-            is_critical |=
-                batch.changes.iter().any(|(_, it)| matches!(it, LogChange::Write(it) if it.is_critical));
-            batch.changes.iter().try_for_each(|(id, change)| add_change(&mut merged, *id, change))?;
+                .any(|(_, it)| matches!(it, LogChange::Write(it) if it.is_critical));
+            batch
+                .changes
+                .iter()
+                .try_for_each(|(id, change)| add_change(&mut merged, *id, change))?;
             if merged.approximate_size() >= MAX_WRITE_BYTES {
                 break;
             }

@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use directory::{Description, Object, PARTS, PieceId, Segment};
-use segments::{Error, ReadAt};
 use host::sync::Mutex;
+use segments::{Error, ReadAt};
 
 use crate::{
     cache::{Cache, Fetched},
@@ -28,15 +28,29 @@ pub struct Decoded<'a> {
 impl Decoded<'_> {
     fn block(&self, number: u64) -> Result<Bytes, Error> {
         // The fingerprint keeps apart files that have had the same name.
-        let file = Object { id: self.id, fingerprint: self.id.piece.description(&self.parts).fingerprint };
-        let (offset, end) = (number * BLOCK_BYTES, self.bytes().min((number + 1) * BLOCK_BYTES));
+        let file = Object {
+            id: self.id,
+            fingerprint: self.id.piece.description(&self.parts).fingerprint,
+        };
+        let (offset, end) = (
+            number * BLOCK_BYTES,
+            self.bytes().min((number + 1) * BLOCK_BYTES),
+        );
         if let Some(cached) = lock(self.cache).get(file, &(offset..end)) {
             return Ok(cached.bytes);
         }
-        let piece = self.sources.piece(self.segment, self.id, Some(self.parts))?;
+        let piece = self
+            .sources
+            .piece(self.segment, self.id, Some(self.parts))?;
         // Copied, or it could keep a whole frame in memory.
         let bytes = Bytes::copy_from_slice(&piece.read_at(offset, (end - offset) as usize)?);
-        lock(self.cache).insert(file, Fetched { offset, bytes: bytes.clone() });
+        lock(self.cache).insert(
+            file,
+            Fetched {
+                offset,
+                bytes: bytes.clone(),
+            },
+        );
         Ok(bytes)
     }
 }
@@ -54,6 +68,10 @@ impl ReadAt for Decoded<'_> {
             [only] => only.clone(),
             blocks => blocks.concat().into(),
         };
-        Ok(if len == 0 { Bytes::new() } else { joined.slice((offset % BLOCK_BYTES) as usize..).slice(..len) })
+        Ok(if len == 0 {
+            Bytes::new()
+        } else {
+            joined.slice((offset % BLOCK_BYTES) as usize..).slice(..len)
+        })
     }
 }

@@ -11,8 +11,8 @@ use std::{
 };
 
 use directory::{LogId, PieceId, Pieces, ServerId};
-use segments::Error;
 use host::{sync::mpsc, time::Instant};
+use segments::Error;
 use server::{
     CallId, Done, Found, HistoryRead, Lookup, ReadMessage, ReadReply, ReadRequest, overload::Queue,
 };
@@ -38,10 +38,25 @@ const MAX_PAGE_BYTES_ON_A_LINK: usize = 256 << 10;
 const TICK: Duration = Duration::from_millis(25);
 
 pub enum Input {
-    Read { id: u64, read: HistoryRead, came: Instant },
-    Message { from: ServerId, message: ReadMessage, came: Instant },
-    Worked { worker: usize, query: Option<(Outcome, Box<Query>)> },
-    FromArchive { key: u64, file: File, fetched: Result<Fetched, Error> },
+    Read {
+        id: u64,
+        read: HistoryRead,
+        came: Instant,
+    },
+    Message {
+        from: ServerId,
+        message: ReadMessage,
+        came: Instant,
+    },
+    Worked {
+        worker: usize,
+        query: Option<(Outcome, Box<Query>)>,
+    },
+    FromArchive {
+        key: u64,
+        file: File,
+        fetched: Result<Fetched, Error>,
+    },
     Stop,
 }
 
@@ -73,7 +88,10 @@ enum Purpose {
 
 impl Dispatcher {
     pub fn new(shared: &Arc<Shared>, inputs: &Arc<mpsc::Sender<Input>>) -> Self {
-        let slots = |free| Slots { free, waiting: Queue::new(TARGET_DELAY, MAX_DELAY) };
+        let slots = |free| Slots {
+            free,
+            waiting: Queue::new(TARGET_DELAY, MAX_DELAY),
+        };
         Self {
             shared: shared.clone(),
             inputs: inputs.clone(),
@@ -90,21 +108,35 @@ impl Dispatcher {
 
     pub fn run(mut self, inputs: &mpsc::Receiver<Input>) {
         loop {
-            let input = if self.has_timeouts() { inputs.recv_timeout(TICK).ok() } else { inputs.recv().ok() };
+            let input = if self.has_timeouts() {
+                inputs.recv_timeout(TICK).ok()
+            } else {
+                inputs.recv().ok()
+            };
             match input {
                 Some(Input::Stop) => return,
-                Some(Input::Read { id, read, came }) => self.route(Query::new(id, None, read, came)),
-                Some(Input::Message { from, message: ReadMessage::Request { call, request }, came }) => {
-                    self.on_request((from, call), request, came)
+                Some(Input::Read { id, read, came }) => {
+                    self.route(Query::new(id, None, read, came))
                 }
-                Some(Input::Message { from, message: ReadMessage::Reply { call, reply }, .. }) => {
+                Some(Input::Message {
+                    from,
+                    message: ReadMessage::Request { call, request },
+                    came,
+                }) => self.on_request((from, call), request, came),
+                Some(Input::Message {
+                    from,
+                    message: ReadMessage::Reply { call, reply },
+                    ..
+                }) => {
                     if let Some(purpose) = self.calls.close(from, call) {
                         self.on_reply(from, purpose, Some(reply));
                     }
                 }
                 Some(Input::Worked { worker, query }) => {
                     self.workers.on_idle(worker);
-                    query.into_iter().for_each(|(outcome, query)| self.on_outcome(query, outcome));
+                    query
+                        .into_iter()
+                        .for_each(|(outcome, query)| self.on_outcome(query, outcome));
                 }
                 Some(Input::FromArchive { key, file, fetched }) => {
                     self.on_fetched(key, |query| query.remote.on_fetched(file, fetched))
@@ -112,7 +144,9 @@ impl Dispatcher {
                 None => {}
             }
             while let Some((peer, purposes)) = self.calls.take_overdue() {
-                purposes.into_iter().for_each(|purpose| self.on_reply(peer, purpose, None));
+                purposes
+                    .into_iter()
+                    .for_each(|purpose| self.on_reply(peer, purpose, None));
             }
             self.give_out_work();
             (0..self.slots.len()).for_each(|kind| self.give_out_slots(kind));
@@ -124,14 +158,19 @@ impl Dispatcher {
 
     fn has_timeouts(&self) -> bool {
         let are_slots_awaited = self.slots.iter().any(|slots| !slots.waiting.is_empty());
-        !self.calls.is_empty() || !self.new.is_empty() || !self.nearly_done.is_empty() || are_slots_awaited
+        !self.calls.is_empty()
+            || !self.new.is_empty()
+            || !self.nearly_done.is_empty()
+            || are_slots_awaited
     }
 
     fn route(&mut self, mut query: Box<Query>) {
         query.silent.extend(self.calls.avoided());
         let time_left = query.deadline - Instant::now();
         let is_stuck = self.workers.is_any_stuck();
-        query.silent.extend(is_stuck.then(|| self.shared.data_dir.server()));
+        query
+            .silent
+            .extend(is_stuck.then(|| self.shared.data_dir.server()));
         // Any peer can decode what this disk cannot give.
         let stand_in = || is_stuck.then(|| query.untried_peers(&self.shared).next())?;
         match query
@@ -140,12 +179,23 @@ impl Dispatcher {
             .filter(|_| query.asker.is_none() && !time_left.is_zero())
         {
             Some(holder) => {
-                let (shard, mut lookup, silent) = (query.shard, query.lookup.clone(), query.silent.clone());
+                let (shard, mut lookup, silent) =
+                    (query.shard, query.lookup.clone(), query.silent.clone());
                 if let Lookup::Scan(scan) = &mut lookup {
                     scan.most_bytes = scan.most_bytes.min(MAX_PAGE_BYTES_ON_A_LINK);
                 }
-                let read = HistoryRead { shard, lookup, silent, time_left: time_left.min(CALL_TIMEOUT) };
-                self.calls.make(holder, query.id, ReadRequest::Lookup(read), Purpose::Lookup(query));
+                let read = HistoryRead {
+                    shard,
+                    lookup,
+                    silent,
+                    time_left: time_left.min(CALL_TIMEOUT),
+                };
+                self.calls.make(
+                    holder,
+                    query.id,
+                    ReadRequest::Lookup(read),
+                    Purpose::Lookup(query),
+                );
             }
             None if self.workers.are_all_stuck() => self.finish(query, None),
             None => self.new.push(query, self.started.elapsed()),
@@ -153,21 +203,45 @@ impl Dispatcher {
     }
 
     fn reply(&self, (to, call): (ServerId, CallId), reply: ReadReply) {
-        self.shared.done(Done::Send { to, message: ReadMessage::Reply { call, reply } });
+        self.shared.done(Done::Send {
+            to,
+            message: ReadMessage::Reply { call, reply },
+        });
     }
 
     fn on_request(&mut self, asker: (ServerId, CallId), request: ReadRequest, came: Instant) {
         match request {
             // Unlike a refusal, this sends the asker to other disks.
             _ if self.workers.are_all_stuck() => self.reply(asker, ReadReply::Nothing),
-            ReadRequest::Lookup(read) => self.route(Query::new(asker.1.read, Some(asker), read, came)),
-            ReadRequest::Describe { shard, segment } => {
-                let describe =
-                    |piece| Some((piece, self.shared.description(shard, PieceId { segment, piece })?));
-                self.reply(asker, ReadReply::Pieces(Pieces::ALL.iter().filter_map(describe).collect()));
+            ReadRequest::Lookup(read) => {
+                self.route(Query::new(asker.1.read, Some(asker), read, came))
             }
-            ReadRequest::Range { shard, id, offset, len } => {
-                let range = RangeForPeer { asker, shard, id, offset, len, deadline: came + CALL_TIMEOUT };
+            ReadRequest::Describe { shard, segment } => {
+                let describe = |piece| {
+                    Some((
+                        piece,
+                        self.shared.description(shard, PieceId { segment, piece })?,
+                    ))
+                };
+                self.reply(
+                    asker,
+                    ReadReply::Pieces(Pieces::ALL.iter().filter_map(describe).collect()),
+                );
+            }
+            ReadRequest::Range {
+                shard,
+                id,
+                offset,
+                len,
+            } => {
+                let range = RangeForPeer {
+                    asker,
+                    shard,
+                    id,
+                    offset,
+                    len,
+                    deadline: came + CALL_TIMEOUT,
+                };
                 self.nearly_done.push_back(Work::Range(range));
             }
         }
@@ -177,25 +251,53 @@ impl Dispatcher {
     fn on_reply(&mut self, peer: ServerId, purpose: Purpose, reply: Option<ReadReply>) {
         match (purpose, reply) {
             // Even if it is a refusal. To decode round a busy holder would ask three servers for much more.
-            (Purpose::Lookup(query), Some(ReadReply::Found(found))) if query.is_answered_by(&found) => {
+            (Purpose::Lookup(query), Some(ReadReply::Found(found)))
+                if query.is_answered_by(&found) =>
+            {
                 self.finish(query, Some(found))
             }
             (Purpose::Lookup(mut query), _) => {
                 query.tried.push(peer);
                 self.route(query);
             }
-            (Purpose::Fetch { key, .. }, None) => self.on_fetched(key, |query| query.silent.push(peer)),
-            (Purpose::Fetch { key, want: Want::Descriptions(segment) }, Some(reply)) => {
-                let pieces = if let ReadReply::Pieces(pieces) = reply { pieces } else { Vec::new() };
-                self.on_fetched(key, |query| query.remote.on_described(segment, peer, pieces));
+            (Purpose::Fetch { key, .. }, None) => {
+                self.on_fetched(key, |query| query.silent.push(peer))
             }
-            (Purpose::Fetch { key, want: Want::Range(file, range) }, Some(reply)) => {
-                let File::AtPeer(_, id, expected) = file else { unreachable!("a peer was asked") };
+            (
+                Purpose::Fetch {
+                    key,
+                    want: Want::Descriptions(segment),
+                },
+                Some(reply),
+            ) => {
+                let pieces = if let ReadReply::Pieces(pieces) = reply {
+                    pieces
+                } else {
+                    Vec::new()
+                };
+                self.on_fetched(key, |query| {
+                    query.remote.on_described(segment, peer, pieces)
+                });
+            }
+            (
+                Purpose::Fetch {
+                    key,
+                    want: Want::Range(file, range),
+                },
+                Some(reply),
+            ) => {
+                let File::AtPeer(_, id, expected) = file else {
+                    unreachable!("a peer was asked")
+                };
                 let fetched = match reply {
                     ReadReply::Range(description, bytes)
-                        if (description, bytes.len() as u64) == (expected, range.end - range.start) =>
+                        if (description, bytes.len() as u64)
+                            == (expected, range.end - range.start) =>
                     {
-                        Ok(Fetched { offset: range.start, bytes })
+                        Ok(Fetched {
+                            offset: range.start,
+                            bytes,
+                        })
                     }
                     _ => Err(Error::Unavailable(id)),
                 };
@@ -221,7 +323,10 @@ impl Dispatcher {
     /// With no worker idle, it gives only work whose time is up.
     fn next_work(&mut self, now: Instant) -> Option<Work> {
         match self.workers.has_idle() {
-            true => self.nearly_done.pop_front().or_else(|| self.new.pop().map(Work::Query)),
+            true => self
+                .nearly_done
+                .pop_front()
+                .or_else(|| self.new.pop().map(Work::Query)),
             false => self.nearly_done.pop_front_if(|work| now >= work.deadline()),
         }
     }
@@ -257,7 +362,11 @@ impl Dispatcher {
         }
         self.last_key += 1;
         let key = self.last_key;
-        match wants.into_iter().map(|want| self.ask_for(want, key, &query)).sum() {
+        match wants
+            .into_iter()
+            .map(|want| self.ask_for(want, key, &query))
+            .sum()
+        {
             0 => self.finish(query, None),
             awaited => drop(self.fetching.insert(key, (query, awaited))),
         }
@@ -271,26 +380,46 @@ impl Dispatcher {
                 let mut peers = self.shared.peers_of(LogId::Shard(shard));
                 peers.retain(|peer| !query.silent.contains(peer));
                 for &peer in &peers {
-                    let purpose = Purpose::Fetch { key, want: want.clone() };
-                    self.calls.make(peer, query.id, ReadRequest::Describe { shard, segment }, purpose);
+                    let purpose = Purpose::Fetch {
+                        key,
+                        want: want.clone(),
+                    };
+                    self.calls.make(
+                        peer,
+                        query.id,
+                        ReadRequest::Describe { shard, segment },
+                        purpose,
+                    );
                 }
                 return peers.len();
             }
             Want::Range(File::AtPeer(peer, id, _), Range { start, end }) => {
-                let request = ReadRequest::Range { shard, id, offset: start, len: (end - start) as u32 };
-                self.calls.make(peer, query.id, request, Purpose::Fetch { key, want });
+                let request = ReadRequest::Range {
+                    shard,
+                    id,
+                    offset: start,
+                    len: (end - start) as u32,
+                };
+                self.calls
+                    .make(peer, query.id, request, Purpose::Fetch { key, want });
             }
             Want::Range(file @ File::Archived(object), range) => {
                 let (connection, inputs) = (query.connection.clone(), self.inputs.clone());
-                let then = move |fetched| drop(inputs.send(Input::FromArchive { key, file, fetched }));
-                connection.expect("it was reading the archive").begin_fetch(shard, object, range, then);
+                let then =
+                    move |fetched| drop(inputs.send(Input::FromArchive { key, file, fetched }));
+                connection
+                    .expect("it was reading the archive")
+                    .begin_fetch(shard, object, range, then);
             }
         }
         1
     }
 
     fn on_fetched(&mut self, key: u64, take: impl FnOnce(&mut Query)) {
-        let (mut query, awaited) = self.fetching.remove(&key).expect("it waits for every answer");
+        let (mut query, awaited) = self
+            .fetching
+            .remove(&key)
+            .expect("it waits for every answer");
         take(&mut query);
         match awaited - 1 {
             0 => self.nearly_done.push_back(Work::Query(query)),
@@ -299,14 +428,20 @@ impl Dispatcher {
     }
 
     fn finish(&mut self, mut query: Box<Query>, found: Option<Found>) {
-        self.slots[usize::from(query.is_in_archive)].free += usize::from(std::mem::take(&mut query.has_slot));
+        self.slots[usize::from(query.is_in_archive)].free +=
+            usize::from(std::mem::take(&mut query.has_slot));
         match (query.asker, found) {
             (None, Some(Found::ArchiveUnavailable)) if !query.is_in_archive => {
                 query.turn_to_archive();
                 self.new.push(query, self.started.elapsed());
             }
-            (None, found) => self.shared.done(Done::Read { id: query.id, found }),
-            (Some(asker), found) => self.reply(asker, found.map_or(ReadReply::Nothing, ReadReply::Found)),
+            (None, found) => self.shared.done(Done::Read {
+                id: query.id,
+                found,
+            }),
+            (Some(asker), found) => {
+                self.reply(asker, found.map_or(ReadReply::Nothing, ReadReply::Found))
+            }
         }
     }
 }

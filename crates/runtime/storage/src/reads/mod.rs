@@ -36,15 +36,26 @@ impl Reads {
         let inputs = Arc::new(inputs);
         let (dispatcher, mut thread) = (Dispatcher::new(shared, &inputs), Threads::default());
         thread.spawn("dispatch-reads", move || dispatcher.run(&received));
-        Self { inputs, _dispatcher: thread }
+        Self {
+            inputs,
+            _dispatcher: thread,
+        }
     }
 
     pub fn begin(&self, id: u64, read: HistoryRead) {
-        self.send(Input::Read { id, read, came: Instant::now() });
+        self.send(Input::Read {
+            id,
+            read,
+            came: Instant::now(),
+        });
     }
 
     pub fn receive(&self, from: ServerId, message: ReadMessage) {
-        self.send(Input::Message { from, message, came: Instant::now() });
+        self.send(Input::Message {
+            from,
+            message,
+            came: Instant::now(),
+        });
     }
 
     fn send(&self, input: Input) {

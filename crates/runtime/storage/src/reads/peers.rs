@@ -43,29 +43,67 @@ struct Peer<T> {
 }
 
 fn bytes_of(request: &ReadRequest) -> u32 {
-    if let ReadRequest::Range { len, .. } = request { *len } else { 0 }
+    if let ReadRequest::Range { len, .. } = request {
+        *len
+    } else {
+        0
+    }
 }
 
 impl<T> Calls<T> {
     pub fn new() -> Self {
-        Self { sent: BTreeMap::new(), peers: BTreeMap::new(), last_number: 0 }
+        Self {
+            sent: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            last_number: 0,
+        }
     }
 
     pub fn make(&mut self, peer: ServerId, read: u64, request: ReadRequest, purpose: T) {
         let unsent = &mut self.peer(peer).unsent;
-        unsent.insert(if bytes_of(&request) == 0 { 0 } else { unsent.len() }, (read, request, purpose));
+        unsent.insert(
+            if bytes_of(&request) == 0 {
+                0
+            } else {
+                unsent.len()
+            },
+            (read, request, purpose),
+        );
     }
 
     pub fn take_sendable(&mut self) -> Vec<(ServerId, ReadMessage)> {
         let mut messages = Vec::new();
-        for (&peer, Peer { unsent, bytes_asked, .. }) in &mut self.peers {
-            while let Some((read, request, purpose)) =
-                unsent.pop_front_if(|(_, request, _)| bytes_of(request) == 0 || *bytes_asked < WINDOW_BYTES)
-            {
+        for (
+            &peer,
+            Peer {
+                unsent,
+                bytes_asked,
+                ..
+            },
+        ) in &mut self.peers
+        {
+            while let Some((read, request, purpose)) = unsent.pop_front_if(|(_, request, _)| {
+                bytes_of(request) == 0 || *bytes_asked < WINDOW_BYTES
+            }) {
                 self.last_number += 1;
-                let (call, bytes) = (CallId { read, number: self.last_number }, bytes_of(&request));
+                let (call, bytes) = (
+                    CallId {
+                        read,
+                        number: self.last_number,
+                    },
+                    bytes_of(&request),
+                );
                 *bytes_asked += bytes;
-                self.sent.insert(call.number, Sent { peer, call, at: Instant::now(), bytes, purpose });
+                self.sent.insert(
+                    call.number,
+                    Sent {
+                        peer,
+                        call,
+                        at: Instant::now(),
+                        bytes,
+                        purpose,
+                    },
+                );
                 messages.push((peer, ReadMessage::Request { call, request }));
             }
         }
@@ -74,7 +112,9 @@ impl<T> Calls<T> {
 
     /// `None` for a reply that is late, repeated, or meant for an earlier process.
     pub fn close(&mut self, peer: ServerId, call: CallId) -> Option<T> {
-        self.sent.get(&call.number).filter(|sent| (sent.peer, sent.call) == (peer, call))?;
+        self.sent
+            .get(&call.number)
+            .filter(|sent| (sent.peer, sent.call) == (peer, call))?;
         let (sent, peer) = (self.sent.remove(&call.number)?, self.peer(peer));
         (peer.bytes_asked, peer.avoided_until) = (peer.bytes_asked - sent.bytes, None);
         Some(sent.purpose)
@@ -82,12 +122,24 @@ impl<T> Calls<T> {
 
     /// A peer that has let a call time out, with that call and those that were waiting behind it.
     pub fn take_overdue(&mut self) -> Option<(ServerId, Vec<T>)> {
-        let sent =
-            self.sent.first_entry().filter(|oldest| oldest.get().at.elapsed() >= CALL_TIMEOUT)?.remove();
+        let sent = self
+            .sent
+            .first_entry()
+            .filter(|oldest| oldest.get().at.elapsed() >= CALL_TIMEOUT)?
+            .remove();
         let peer = self.peer(sent.peer);
-        (peer.bytes_asked, peer.avoided_until) =
-            (peer.bytes_asked - sent.bytes, Some(Instant::now() + AVOID_FOR));
-        Some((sent.peer, peer.unsent.drain(..).map(|(.., purpose)| purpose).chain([sent.purpose]).collect()))
+        (peer.bytes_asked, peer.avoided_until) = (
+            peer.bytes_asked - sent.bytes,
+            Some(Instant::now() + AVOID_FOR),
+        );
+        Some((
+            sent.peer,
+            peer.unsent
+                .drain(..)
+                .map(|(.., purpose)| purpose)
+                .chain([sent.purpose])
+                .collect(),
+        ))
     }
 
     fn peer(&mut self, peer: ServerId) -> &mut Peer<T> {
@@ -99,8 +151,14 @@ impl<T> Calls<T> {
     }
 
     pub fn avoided(&self) -> impl Iterator<Item = ServerId> {
-        let is_avoided = |peer: &Peer<T>| peer.avoided_until.is_some_and(|until| Instant::now() < until);
-        self.peers.iter().filter(move |(_, peer)| is_avoided(peer)).map(|(id, _)| *id)
+        let is_avoided = |peer: &Peer<T>| {
+            peer.avoided_until
+                .is_some_and(|until| Instant::now() < until)
+        };
+        self.peers
+            .iter()
+            .filter(move |(_, peer)| is_avoided(peer))
+            .map(|(id, _)| *id)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -117,16 +175,29 @@ mod tests {
 
     /// Asks server 2 for a megabyte `count` times, and gives the calls that are sent.
     fn ask(calls: &mut Calls<()>, read: u64, count: usize) -> Vec<CallId> {
-        let id = PieceId { segment: SegmentId { first: 0, last: 0, term: 1 }, piece: Piece::PARTS[0] };
+        let id = PieceId {
+            segment: SegmentId {
+                first: 0,
+                last: 0,
+                term: 1,
+            },
+            piece: Piece::PARTS[0],
+        };
         for _ in 0..count {
             calls.make(
                 ServerId(2),
                 read,
-                ReadRequest::Range { shard: ShardId(0), id, offset: 0, len: 1 << 20 },
+                ReadRequest::Range {
+                    shard: ShardId(0),
+                    id,
+                    offset: 0,
+                    len: 1 << 20,
+                },
                 (),
             );
         }
-        let call_of = |(_, ReadMessage::Request { call, .. } | ReadMessage::Reply { call, .. })| call;
+        let call_of =
+            |(_, ReadMessage::Request { call, .. } | ReadMessage::Reply { call, .. })| call;
         calls.take_sendable().into_iter().map(call_of).collect()
     }
 

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use directory::{LogId, Object, PieceId, ServerId};
-use segments::Error;
 use host::time::Instant;
+use segments::Error;
 use server::{CallId, Found, HistoryRead, Lookup};
 use wire::ShardId;
 
@@ -58,8 +58,18 @@ pub enum Outcome {
 }
 
 impl Query {
-    pub fn new(id: u64, asker: Option<(ServerId, CallId)>, read: HistoryRead, came: Instant) -> Box<Self> {
-        let HistoryRead { shard, lookup, silent, time_left } = read;
+    pub fn new(
+        id: u64,
+        asker: Option<(ServerId, CallId)>,
+        read: HistoryRead,
+        came: Instant,
+    ) -> Box<Self> {
+        let HistoryRead {
+            shard,
+            lookup,
+            silent,
+            time_left,
+        } = read;
         let time_left = time_left.min(HistoryRead::MAX_TIME_LEFT);
         Box::new(Self {
             id,
@@ -86,13 +96,23 @@ impl Query {
         let log = LogId::Shard(self.shard);
         let (replica, manifest) = (shared.replica(log)?, shared.manifest(self.shard)?);
         let (piece, flushes) = scope(&self.lookup, self.shard);
-        let (folder, segment) = (replica.folder.as_ref()?, manifest.overlapping(flushes).last()?);
-        if folder.description(PieceId { segment: segment.id, piece }).is_some() || segment.archived.is_some()
+        let (folder, segment) = (
+            replica.folder.as_ref()?,
+            manifest.overlapping(flushes).last()?,
+        );
+        if folder
+            .description(PieceId {
+                segment: segment.id,
+                piece,
+            })
+            .is_some()
+            || segment.archived.is_some()
         {
             return None;
         }
         let holders = segment.seal.map(|seal| seal.holders).or(manifest.target)?;
-        self.untried_peers(shared).find(|peer| holders.of(*peer).contains(piece))
+        self.untried_peers(shared)
+            .find(|peer| holders.of(*peer).contains(piece))
     }
 
     pub fn untried_peers(&self, shared: &Shared) -> impl Iterator<Item = ServerId> {
@@ -105,7 +125,10 @@ impl Query {
         let (Lookup::Session { seqs, .. }, Found::Reports(reports)) = (&self.lookup, found) else {
             return true;
         };
-        reports.iter().map(|report| report.seq).eq(seqs.clone().take(reports.len()))
+        reports
+            .iter()
+            .map(|report| report.seq)
+            .eq(seqs.clone().take(reports.len()))
     }
 
     pub fn turn_to_archive(&mut self) {
@@ -123,13 +146,20 @@ impl Query {
                 None => self.failed_tries += 1,
             }
         }
-        Outcome::Finished(self.gathered.take().or(self.damaged.first().copied().map(Found::ArchiveDamaged)))
+        Outcome::Finished(
+            self.gathered
+                .take()
+                .or(self.damaged.first().copied().map(Found::ArchiveDamaged)),
+        )
     }
 
     /// `None` if it is worth another try.
     fn try_once(&mut self, shared: &Shared) -> Option<Outcome> {
         let (shard, archive) = (self.shard, self.connection.as_deref());
-        let (replica, manifest) = (shared.replica(LogId::Shard(shard))?, shared.manifest(shard)?);
+        let (replica, manifest) = (
+            shared.replica(LogId::Shard(shard))?,
+            shared.manifest(shard)?,
+        );
         let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
         let (piece, flushes) = scope(&self.lookup, shard);
         let reader = Reader {
@@ -144,23 +174,40 @@ impl Query {
             page_due: self.page_due,
         };
         let found = match &self.lookup {
-            Lookup::Session { session, seqs, kept, most_bytes } => {
-                reader.session(*session, seqs.clone(), kept.since, *most_bytes, &mut self.gathered)
-            }
-            Lookup::Scan(scan) => {
-                reader.scan(scan, shared.data_dir.tuning().reports_a_scan, &mut self.gathered).map(Some)
-            }
+            Lookup::Session {
+                session,
+                seqs,
+                kept,
+                most_bytes,
+            } => reader.session(
+                *session,
+                seqs.clone(),
+                kept.since,
+                *most_bytes,
+                &mut self.gathered,
+            ),
+            Lookup::Scan(scan) => reader
+                .scan(
+                    scan,
+                    shared.data_dir.tuning().reports_a_scan,
+                    &mut self.gathered,
+                )
+                .map(Some),
         };
         let object_of = |id: PieceId| Some(manifest.holding(id.segment.last)?.object(id.piece)?.0);
         match found {
             Ok(found) => return found.map(|found| Outcome::Finished(Some(found))),
             Err(Error::WouldBlock) => {
-                let page = (Instant::now() >= self.page_due).then(|| self.gathered.take()).flatten();
+                let page = (Instant::now() >= self.page_due)
+                    .then(|| self.gathered.take())
+                    .flatten();
                 let finished = page.map(|page| Outcome::Finished(Some(page)));
                 return Some(finished.unwrap_or_else(|| Outcome::Lacks(self.remote.end_run())));
             }
             Err(Error::Unavailable(id)) if manifest.is_archived(id.segment) => {
-                return Some(Outcome::Finished(self.gathered.take().or(Some(Found::ArchiveUnavailable))));
+                return Some(Outcome::Finished(
+                    self.gathered.take().or(Some(Found::ArchiveUnavailable)),
+                ));
             }
             // Every peer has said what it has, so the next try asks none of them again.
             Err(Error::Unavailable(_)) => {}

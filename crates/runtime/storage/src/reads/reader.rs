@@ -9,10 +9,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use keys::{GroupTime, WallTime};
 use directory::{Object, Piece, PieceId, Seal, Segment};
-use segments::{Error, Key, Part, Whereabouts, interleave};
 use host::{sync::Mutex, time::Instant};
+use keys::{GroupTime, WallTime};
+use segments::{Error, Key, Part, Whereabouts, interleave};
 use server::{Batch, Found, LoggedReport, Lookup, Report, Scan};
 use wire::{SessionId, ShardId};
 
@@ -69,9 +69,10 @@ impl Gathered {
         match self.scanned_last.take() {
             None if self.reports.is_empty() => None,
             None => Some(Found::Reports(mem::take(self).reports)),
-            stopped_after => {
-                Some(Found::Scanned { reports: Batch(mem::take(self).batch.into()), stopped_after })
-            }
+            stopped_after => Some(Found::Scanned {
+                reports: Batch(mem::take(self).batch.into()),
+                stopped_after,
+            }),
         }
     }
 }
@@ -89,24 +90,49 @@ impl<'a> Reader<'a> {
     fn open(&self, place: usize) -> Result<Result<Part<'a>, Obstacle>, Error> {
         let segment = &self.segments[place];
         if segment.lost.contains(self.piece) {
-            return Ok(Err(Obstacle::Lost(Found::Lost { segment: segment.id, part: self.piece })));
+            return Ok(Err(Obstacle::Lost(Found::Lost {
+                segment: segment.id,
+                part: self.piece,
+            })));
         }
-        let id = PieceId { segment: segment.id, piece: self.piece };
+        let id = PieceId {
+            segment: segment.id,
+            piece: self.piece,
+        };
         if let Some((object, bytes)) = segment.archived.and(segment.object(self.piece)) {
             return match self.archive {
                 None => Ok(Err(Obstacle::Archived)),
                 Some(_) if self.damaged.contains(&object) => Ok(Err(Obstacle::Damaged(object))),
                 Some((connection, remote)) => {
-                    let source = || Box::new(ObjectReader { remote, connection, object, bytes });
+                    let source = || {
+                        Box::new(ObjectReader {
+                            remote,
+                            connection,
+                            object,
+                            bytes,
+                        })
+                    };
                     let is_usable = !self.bad_copies.contains(&object);
-                    let near = is_usable.then(|| indexes::open(self.sources.folder, object, source()));
-                    near.flatten().map_or_else(|| Part::open(source(), self.shard, id), Ok).map(Ok)
+                    let near =
+                        is_usable.then(|| indexes::open(self.sources.folder, object, source()));
+                    near.flatten()
+                        .map_or_else(|| Part::open(source(), self.shard, id), Ok)
+                        .map(Ok)
                 }
             };
         }
-        let opened = match segment.seal.filter(|_| self.sources.folder.description(id).is_none()) {
+        let opened = match segment
+            .seal
+            .filter(|_| self.sources.folder.description(id).is_none())
+        {
             Some(Seal { parts, .. }) => {
-                let source = Decoded { sources: self.sources, cache: self.decoded, segment, id, parts };
+                let source = Decoded {
+                    sources: self.sources,
+                    cache: self.decoded,
+                    segment,
+                    id,
+                    parts,
+                };
                 Part::open(Box::new(source), self.shard, id)
             }
             None => self.sources.open_part(segment, id),
@@ -132,7 +158,9 @@ impl<'a> Reader<'a> {
             stride = next_stride;
             next_stride = next_stride.saturating_mul(2);
             for place in (start..=probe).rev() {
-                let Ok(part) = self.open(place)? else { continue };
+                let Ok(part) = self.open(place)? else {
+                    continue;
+                };
                 match part.whereabouts(key)? {
                     Whereabouts::Here => return Ok(place),
                     Whereabouts::Earlier => {
@@ -161,10 +189,17 @@ impl<'a> Reader<'a> {
         most_bytes: usize,
         gathered: &mut Gathered,
     ) -> Result<Option<Found>, Error> {
-        let Gathered { reports, bytes, resume_at, .. } = gathered;
+        let Gathered {
+            reports,
+            bytes,
+            resume_at,
+            ..
+        } = gathered;
         let (mut obstacle, mut stopped_at) = (None, None);
         let first = match *resume_at {
-            Some(flush) => self.segments.partition_point(|segment| segment.id.last < flush),
+            Some(flush) => self
+                .segments
+                .partition_point(|segment| segment.id.last < flush),
             None => self.search((session, seqs.start))?,
         };
         for place in first..self.segments.len() {
@@ -173,7 +208,10 @@ impl<'a> Reader<'a> {
                 *resume_at = Some(self.segments[place].id.first);
             }
             // What is on servers' disks is read much faster by their holders, for the next page.
-            if self.archive.is_some() && self.segments[place].archived.is_none() && !reports.is_empty() {
+            if self.archive.is_some()
+                && self.segments[place].archived.is_none()
+                && !reports.is_empty()
+            {
                 break;
             }
             let part = match self.open(place)? {
@@ -188,7 +226,9 @@ impl<'a> Reader<'a> {
                 }
             };
             let from = (session, seqs.start + reports.len() as u64);
-            let Some(held) = part.seqs_of(session)?.filter(|held| held.end > from.1) else { continue };
+            let Some(held) = part.seqs_of(session)?.filter(|held| held.end > from.1) else {
+                continue;
+            };
             let visited = interleave(&[part], from, |report| {
                 let next = seqs.start + reports.len() as u64;
                 // To look past the session's last report here could cost a request for the next row group.
@@ -202,7 +242,13 @@ impl<'a> Reader<'a> {
                     return Ok(go_on);
                 } else if report.seq == next {
                     *bytes += report.payload.len();
-                    let LoggedReport { seq, position, received, payload, .. } = as_logged(report);
+                    let LoggedReport {
+                        seq,
+                        position,
+                        received,
+                        payload,
+                        ..
+                    } = as_logged(report);
                     // Copied, or each report would keep its whole page in memory.
                     reports.push(Report {
                         seq,
@@ -224,11 +270,18 @@ impl<'a> Reader<'a> {
         match obstacle {
             _ if !reports.is_empty() => Ok(gathered.take()),
             Some(obstacle) => obstacle.into_outcome().map(Some),
-            None => Ok((since.0 > 0).then_some(Found::Expired { first_kept: stopped_at })),
+            None => Ok((since.0 > 0).then_some(Found::Expired {
+                first_kept: stopped_at,
+            })),
         }
     }
 
-    pub fn scan(&self, scan: &Scan, max_scanned: usize, gathered: &mut Gathered) -> Result<Found, Error> {
+    pub fn scan(
+        &self,
+        scan: &Scan,
+        max_scanned: usize,
+        gathered: &mut Gathered,
+    ) -> Result<Found, Error> {
         let mut parts = Vec::new();
         for place in 0..self.segments.len() {
             match self.open(place)? {
@@ -236,21 +289,37 @@ impl<'a> Reader<'a> {
                 Err(obstacle) => return obstacle.into_outcome(),
             }
         }
-        let Gathered { batch, scanned, scanned_last, .. } = gathered;
-        let from = Scan { after: scanned_last.or(scan.after), ..scan.clone() }.first_key();
+        let Gathered {
+            batch,
+            scanned,
+            scanned_last,
+            ..
+        } = gathered;
+        let from = Scan {
+            after: scanned_last.or(scan.after),
+            ..scan.clone()
+        }
+        .first_key();
         let visited = interleave(&parts, from, |report| {
             let report = as_logged(report);
             if scan.positions.contains(&report.position) {
                 Batch::put(&report, batch);
             }
             (*scanned, *scanned_last) = (*scanned + 1, Some(report.key()));
-            Ok(match batch.len() >= scan.most_bytes || *scanned == max_scanned {
-                true => ControlFlow::Break(report.key()),
-                false => ControlFlow::Continue(()),
-            })
+            Ok(
+                match batch.len() >= scan.most_bytes || *scanned == max_scanned {
+                    true => ControlFlow::Break(report.key()),
+                    false => ControlFlow::Continue(()),
+                },
+            )
         });
-        let stopped_after = visited?.break_value().or(Scan::end_of(self.piece, self.shard));
-        Ok(Found::Scanned { reports: Batch(mem::take(batch).into()), stopped_after })
+        let stopped_after = visited?
+            .break_value()
+            .or(Scan::end_of(self.piece, self.shard));
+        Ok(Found::Scanned {
+            reports: Batch(mem::take(batch).into()),
+            stopped_after,
+        })
     }
 }
 
@@ -266,6 +335,18 @@ impl Obstacle {
 }
 
 fn as_logged(report: segments::Report<&[u8]>) -> LoggedReport<'_> {
-    let segments::Report { session, seq, position_ms, received_ms, payload } = report;
-    LoggedReport { session, seq, position: GroupTime(position_ms), received: WallTime(received_ms), payload }
+    let segments::Report {
+        session,
+        seq,
+        position_ms,
+        received_ms,
+        payload,
+    } = report;
+    LoggedReport {
+        session,
+        seq,
+        position: GroupTime(position_ms),
+        received: WallTime(received_ms),
+        payload,
+    }
 }

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, mem, ops::Range};
 
 use bytes::Bytes;
 use directory::{Description, Object, Piece, PieceId, SegmentId, ServerId};
-use segments::{Error, ReadAt};
 use host::sync::Mutex;
+use segments::{Error, ReadAt};
 
 use crate::{archive::Connection, cache::Fetched, lock, sources::PeerFiles};
 
@@ -57,7 +57,12 @@ impl Remote {
         *lock(&self.state) = State::default();
     }
 
-    pub fn on_described(&self, segment: SegmentId, peer: ServerId, pieces: Vec<(Piece, Description)>) {
+    pub fn on_described(
+        &self,
+        segment: SegmentId,
+        peer: ServerId,
+        pieces: Vec<(Piece, Description)>,
+    ) {
         lock(&self.state).described.insert((segment, peer), pieces);
     }
 
@@ -66,9 +71,11 @@ impl Remote {
         match (fetched, file) {
             (Ok(fetched), _) => state.ranges.push((file, fetched, false)),
             (Err(error), File::Archived(object)) => state.failures.push((object, error)),
-            (Err(_), File::AtPeer(peer, id, _)) => {
-                state.described.entry((id.segment, peer)).or_default().retain(|(piece, _)| *piece != id.piece)
-            }
+            (Err(_), File::AtPeer(peer, id, _)) => state
+                .described
+                .entry((id.segment, peer))
+                .or_default()
+                .retain(|(piece, _)| *piece != id.piece),
         }
     }
 }
@@ -93,7 +100,10 @@ impl PeerFiles for &Remote {
     fn describe(&self, peer: ServerId, id: PieceId) -> Result<Option<Description>, Error> {
         let mut state = lock(&self.state);
         match state.described.get(&(id.segment, peer)) {
-            Some(pieces) => Ok(pieces.iter().find(|(piece, _)| *piece == id.piece).map(|(_, it)| *it)),
+            Some(pieces) => Ok(pieces
+                .iter()
+                .find(|(piece, _)| *piece == id.piece)
+                .map(|(_, it)| *it)),
             None => state.lack(Want::Descriptions(id.segment)),
         }
     }
@@ -106,7 +116,9 @@ impl PeerFiles for &Remote {
         range: Range<u64>,
     ) -> Result<Bytes, Error> {
         let (mut state, at_peer) = (lock(&self.state), File::AtPeer(peer, id, file));
-        state.held(at_peer, &range).map_or_else(|| state.lack(Want::Range(at_peer, range)), Ok)
+        state
+            .held(at_peer, &range)
+            .map_or_else(|| state.lack(Want::Range(at_peer, range)), Ok)
     }
 
     fn waits(&self) -> bool {
@@ -132,19 +144,32 @@ impl ReadAt for ObjectReader<'_> {
         let mut state = lock(&self.remote.state);
         if let Some(bytes) = state.held(file, &range) {
             Ok(bytes)
-        } else if let Some(place) = state.failures.iter().position(|(object, _)| *object == self.object) {
+        } else if let Some(place) = state
+            .failures
+            .iter()
+            .position(|(object, _)| *object == self.object)
+        {
             Err(state.failures.remove(place).1)
         } else if let Some(fetched) = self.connection.cached(self.object, &range) {
             // Kept here too, since the cache might let go of it before the next run.
             state.ranges.push((file, fetched, true));
-            state.held(file, &range).ok_or(Error::Unavailable(self.object.id))
-        } else {
             state
-                .lack(Want::Range(file, if self.bytes <= SMALL_OBJECT_BYTES { 0..self.bytes } else { range }))
+                .held(file, &range)
+                .ok_or(Error::Unavailable(self.object.id))
+        } else {
+            state.lack(Want::Range(
+                file,
+                if self.bytes <= SMALL_OBJECT_BYTES {
+                    0..self.bytes
+                } else {
+                    range
+                },
+            ))
         }
     }
 
     fn prefetch(&self, range: Range<u64>) -> Result<(), Error> {
-        self.read_at(range.start, (range.end - range.start) as usize).map(drop)
+        self.read_at(range.start, (range.end - range.start) as usize)
+            .map(drop)
     }
 }

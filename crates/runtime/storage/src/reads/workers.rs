@@ -49,7 +49,8 @@ impl Workers {
     pub fn start(shared: &Arc<Shared>, inputs: &Arc<mpsc::Sender<Input>>) -> Self {
         let mut threads = Threads::default();
         let start = |worker| {
-            let ((channel, given), shared, inputs) = (mpsc::channel(), shared.clone(), inputs.clone());
+            let ((channel, given), shared, inputs) =
+                (mpsc::channel(), shared.clone(), inputs.clone());
             threads.spawn("read", move || {
                 thread::lower_priority();
                 for work in given.iter() {
@@ -66,7 +67,11 @@ impl Workers {
             channel
         };
         let channels = (0..WORKERS).map(start).collect();
-        Self { channels, busy_since: [None; WORKERS], _threads: threads }
+        Self {
+            channels,
+            busy_since: [None; WORKERS],
+            _threads: threads,
+        }
     }
 
     pub fn has_idle(&self) -> bool {
@@ -82,7 +87,11 @@ impl Workers {
     }
 
     pub fn give(&mut self, work: Work) {
-        let worker = self.busy_since.iter().position(Option::is_none).expect("one is idle");
+        let worker = self
+            .busy_since
+            .iter()
+            .position(Option::is_none)
+            .expect("one is idle");
         self.busy_since[worker] = Some(Instant::now());
         self.channels[worker].send(work).ok();
     }
@@ -98,11 +107,21 @@ fn is_stuck(busy_since: &Option<Instant>) -> bool {
 
 impl RangeForPeer {
     fn answer(self, shared: &Shared) {
-        let Self { asker: (to, call), shard, id, offset, len, .. } = self;
+        let Self {
+            asker: (to, call),
+            shard,
+            id,
+            offset,
+            len,
+            ..
+        } = self;
         let reply = match read_range(shared, shard, id, offset, len as usize) {
             Some((description, bytes)) => ReadReply::Range(description, bytes),
             None => ReadReply::Nothing,
         };
-        shared.done(Done::Send { to, message: ReadMessage::Reply { call, reply } });
+        shared.done(Done::Send {
+            to,
+            message: ReadMessage::Reply { call, reply },
+        });
     }
 }

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use segments::{Error, Folder, file_name, pieces_in};
 use host::{fs, time::Instant};
+use segments::{Error, Folder, file_name, pieces_in};
 use server::Done;
 
 use crate::{Failure, lock, replica::CHECKPOINT, shared::Shared};
@@ -15,7 +15,10 @@ const MAX_INTERVAL: Duration = Duration::from_secs(30);
 const INTERVAL_A_PIECE: Duration = Duration::from_micros(400);
 
 pub fn keep_listing(shared: &Shared) {
-    while shared.rest(None, (INTERVAL_A_PIECE * list(shared)).clamp(MIN_INTERVAL, MAX_INTERVAL)) {}
+    while shared.rest(
+        None,
+        (INTERVAL_A_PIECE * list(shared)).clamp(MIN_INTERVAL, MAX_INTERVAL),
+    ) {}
 }
 
 /// Tells the server what has gone, and then that the rest is there. Returns how many pieces that is.
@@ -24,7 +27,9 @@ pub(super) fn list(shared: &Shared) -> u32 {
         Ok(pieces) => {
             // Held until the server has been told, so that an older word cannot overtake a newer.
             let scrub = lock(&shared.scrub);
-            let is_verified = scrub.verified_until.is_some_and(|until| Instant::now() < until);
+            let is_verified = scrub
+                .verified_until
+                .is_some_and(|until| Instant::now() < until);
             shared.done(Done::Listed {
                 seconds_left: (!is_verified).then_some(scrub.seconds_left),
                 can_use_archive: shared.archive.status().failure.is_none(),
@@ -42,7 +47,9 @@ fn look_for_everything(shared: &Shared) -> Result<u32, Failure> {
     shared.data_dir.restore_mark()?;
     let mut pieces = 0;
     for replica in shared.replicas() {
-        let Some(_held) = replica.hold() else { continue };
+        let Some(_held) = replica.hold() else {
+            continue;
+        };
         // Its folder may have gone too. Writing to that fails, and the storage is then opened afresh.
         if !fs::exists(replica.path().join(CHECKPOINT)) {
             replica.scrub_checkpoint()?;
@@ -58,7 +65,10 @@ fn look_for_pieces(folder: &Folder) -> Result<u32, Failure> {
         // A file that is being replaced may be missing from a listing, or have another length than was expected.
         match fs::metadata(folder.path().join(file_name(id))) {
             Err(_) if found.binary_search(&id).is_err() => {
-                folder.note(&Error::Damaged { id, why: "its file has been deleted".into() })?;
+                folder.note(&Error::Damaged {
+                    id,
+                    why: "its file has been deleted".into(),
+                })?;
             }
             Ok(file) if file.len != description.bytes => {
                 if let Err(error) = folder.checked(id) {

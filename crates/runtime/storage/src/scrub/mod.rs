@@ -13,8 +13,8 @@ mod listing;
 use std::{path::PathBuf, time::Duration};
 
 use directory::{LogId, PieceId};
-use segments::Error;
 use host::time::Instant;
+use segments::Error;
 use serde::{Deserialize, Serialize};
 
 pub use self::listing::keep_listing;
@@ -87,13 +87,29 @@ pub fn keep_scrubbing(shared: &Shared) {
             throttle = (bytes_per_s, Throttle::new(bytes_per_s));
         }
         throttle.1.spend(bytes);
-        if shared.is_stopped() { Err(Error::Stopped) } else { Ok(()) }
+        if shared.is_stopped() {
+            Err(Error::Stopped)
+        } else {
+            Ok(())
+        }
     };
-    let Tuning { first_scrub_after, rest_between_scrubs, .. } = shared.data_dir.tuning();
+    let Tuning {
+        first_scrub_after,
+        rest_between_scrubs,
+        ..
+    } = shared.data_dir.tuning();
     let scrubbed = Scrubber::start(shared, wall_s(), &mut pace).and_then(|mut scrubber| {
-        let mut rest = if scrubber.is_verified() { first_scrub_after } else { Duration::ZERO };
+        let mut rest = if scrubber.is_verified() {
+            first_scrub_after
+        } else {
+            Duration::ZERO
+        };
         while shared.rest(None, rest) {
-            rest = if scrubber.finish_pass(&mut pace)? { rest_between_scrubs } else { RETRY_AFTER };
+            rest = if scrubber.finish_pass(&mut pace)? {
+                rest_between_scrubs
+            } else {
+                RETRY_AFTER
+            };
         }
         scrubber.stop(wall_s())
     });
@@ -110,7 +126,12 @@ impl<'a> Scrubber<'a> {
         let mut record: Record = sealed::load(&file)?.unwrap_or_default();
         let stopped_at_s = record.stopped_at_s.take();
         record.saved_s += stopped_at_s.map_or(0, |at_s| wall_s.saturating_sub(at_s));
-        let mut scrubber = Self { shared, file, record, saved_at: Instant::now() };
+        let mut scrubber = Self {
+            shared,
+            file,
+            record,
+            saved_at: Instant::now(),
+        };
         if stopped_at_s.is_none() {
             scrubber.doubt_everything();
         }
@@ -124,11 +145,20 @@ impl<'a> Scrubber<'a> {
 
     fn stop(mut self, wall_s: u64) -> Result<(), Failure> {
         self.record.stopped_at_s = Some(wall_s);
-        if self.shared.has_failed() { Ok(()) } else { self.save() }
+        if self.shared.has_failed() {
+            Ok(())
+        } else {
+            self.save()
+        }
     }
 
     fn doubt_everything(&mut self) {
-        let Record { origin, place, verified_s, .. } = &mut self.record;
+        let Record {
+            origin,
+            place,
+            verified_s,
+            ..
+        } = &mut self.record;
         (*origin, *verified_s) = (place.take().or(*origin), None);
     }
 
@@ -149,16 +179,22 @@ impl<'a> Scrubber<'a> {
     /// Returns whether it did. If not, the next call goes on from the piece that could not be read.
     fn finish_pass(&mut self, pace: Pace<'_>) -> Result<bool, Failure> {
         for replica in self.shared.replicas() {
-            let Some(_held) = replica.hold() else { continue };
+            let Some(_held) = replica.hold() else {
+                continue;
+            };
             replica.scrub_checkpoint()?;
-            replica.folder.iter().try_for_each(|folder| folder.sweep_copies())?;
+            replica
+                .folder
+                .iter()
+                .try_for_each(|folder| folder.sweep_copies())?;
         }
         let Record { origin, place, .. } = self.record;
         if place.is_none() {
             self.record.pass_began_s = self.now_s();
         }
         let mut pieces = self.pieces_after(origin);
-        let total_bytes = |pieces: &[(Place, u64)]| pieces.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        let total_bytes =
+            |pieces: &[(Place, u64)]| pieces.iter().map(|(_, bytes)| bytes).sum::<u64>();
         let usual_bytes_per_s = MIN_BYTES_PER_S.max(total_bytes(&pieces) / MAX_PASS_S);
         pieces.retain(|(it, _)| place.is_none_or(|place| rank(*it, origin) > rank(place, origin)));
 
@@ -167,7 +203,11 @@ impl<'a> Scrubber<'a> {
             let (shared, is_verified) = (self.shared, self.is_verified());
             let mut pace = |bytes| {
                 let may_hurry = !is_verified && !shared.strain.stops_merges();
-                let bytes_per_s = if may_hurry { HURRIED_BYTES_PER_S } else { usual_bytes_per_s };
+                let bytes_per_s = if may_hurry {
+                    HURRIED_BYTES_PER_S
+                } else {
+                    usual_bytes_per_s
+                };
                 bytes_left = bytes_left.saturating_sub(bytes);
                 lock(&shared.scrub).seconds_left = bytes_left.div_ceil(bytes_per_s);
                 pace(bytes, bytes_per_s)
@@ -197,9 +237,19 @@ impl<'a> Scrubber<'a> {
     }
 
     fn read(&self, (log, id): Place, pace: segments::Pace<'_>) -> Outcome {
-        let Some(replica) = self.shared.replica(log) else { return Outcome::Intact };
-        let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else { return Outcome::Intact };
-        let mut pace = |bytes| if replica.is_retired() { Err(Error::Stopped) } else { pace(bytes) };
+        let Some(replica) = self.shared.replica(log) else {
+            return Outcome::Intact;
+        };
+        let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else {
+            return Outcome::Intact;
+        };
+        let mut pace = |bytes| {
+            if replica.is_retired() {
+                Err(Error::Stopped)
+            } else {
+                pace(bytes)
+            }
+        };
         let Err(error) = folder.checked(id).and_then(|piece| piece.verify(&mut pace)) else {
             return Outcome::Intact;
         };
@@ -219,7 +269,9 @@ impl<'a> Scrubber<'a> {
     }
 
     fn verified_for(&self) -> Option<Duration> {
-        (self.record.verified_s? + VERIFIED_FOR_S).checked_sub(self.now_s()).map(Duration::from_secs)
+        (self.record.verified_s? + VERIFIED_FOR_S)
+            .checked_sub(self.now_s())
+            .map(Duration::from_secs)
     }
 
     fn is_verified(&self) -> bool {
@@ -227,7 +279,8 @@ impl<'a> Scrubber<'a> {
     }
 
     fn publish(&self) {
-        lock(&self.shared.scrub).verified_until = self.verified_for().map(|left| Instant::now() + left);
+        lock(&self.shared.scrub).verified_until =
+            self.verified_for().map(|left| Instant::now() + left);
         listing::list(self.shared);
     }
 
@@ -256,8 +309,14 @@ mod tests {
     use super::*;
     use crate::{DataDir, copy};
 
-    const PIECE: PieceId =
-        PieceId { segment: SegmentId { first: 0, last: 0, term: 1 }, piece: Piece::PARTS[0] };
+    const PIECE: PieceId = PieceId {
+        segment: SegmentId {
+            first: 0,
+            last: 0,
+            term: 1,
+        },
+        piece: Piece::PARTS[0],
+    };
 
     /// Starts on `folder`, with a piece in each of three shards.
     fn start(folder: &Path) -> Arc<Shared> {
@@ -268,8 +327,10 @@ mod tests {
             let replica = shared.open_replica(LogId::Shard(shard)).unwrap();
             let folder = replica.folder.as_ref().unwrap();
             if folder.list().is_empty() {
-                let (file, description) =
-                    Writer::create(folder.path()).unwrap().finish_file(shard, PIECE).unwrap();
+                let (file, description) = Writer::create(folder.path())
+                    .unwrap()
+                    .finish_file(shard, PIECE)
+                    .unwrap();
                 folder.add(PIECE, description, file).unwrap();
             }
         }
@@ -286,7 +347,9 @@ mod tests {
     }
 
     fn piece_of(folder: &Path, shard: u16) -> PathBuf {
-        folder.join(format!("shards/{shard}")).join(segments::file_name(PIECE))
+        folder
+            .join(format!("shards/{shard}"))
+            .join(segments::file_name(PIECE))
     }
 
     fn scrubber(shared: &Shared, wall_s: u64) -> Scrubber<'_> {
@@ -309,14 +372,22 @@ mod tests {
     fn a_scrub_finds_damage_that_nothing_else_reads() {
         let folder = tempfile::tempdir().unwrap();
         let shared = start(folder.path());
-        let checkpoint =
-            Checkpoint { at: Default::default(), cuts: 1, state: "state".into(), roll: Default::default() };
-        shared.replicas()[0].save_checkpoint(checkpoint, drop).unwrap();
+        let checkpoint = Checkpoint {
+            at: Default::default(),
+            cuts: 1,
+            state: "state".into(),
+            roll: Default::default(),
+        };
+        shared.replicas()[0]
+            .save_checkpoint(checkpoint, drop)
+            .unwrap();
         let checkpoint = folder.path().join("shards/0/checkpoint");
         let intact = damage(&checkpoint);
         damage(&piece_of(folder.path(), 0));
 
-        scrubber(&shared, 0).finish_pass(&mut |_, _| Ok(())).unwrap();
+        scrubber(&shared, 0)
+            .finish_pass(&mut |_, _| Ok(()))
+            .unwrap();
 
         assert_eq!(fs::read(checkpoint).unwrap(), intact);
         assert_eq!(shared.description(ShardId(0), PIECE), None);
@@ -326,19 +397,30 @@ mod tests {
     fn a_server_that_never_lives_for_a_whole_pass_still_gets_to_its_last_shard() {
         for stops_cleanly in [true, false] {
             let folder = tempfile::tempdir().unwrap();
-            let piece_bytes = start(folder.path()).description(ShardId(2), PIECE).unwrap().bytes;
+            let piece_bytes = start(folder.path())
+                .description(ShardId(2), PIECE)
+                .unwrap()
+                .bytes;
             let last = piece_of(folder.path(), 2);
             damage(&last);
 
             for _ in 0..3 {
                 let mut life_bytes = piece_bytes + 1;
                 let mut pace = |bytes, _| {
-                    life_bytes.checked_sub(bytes).map(|left| life_bytes = left).ok_or(Error::Stopped)
+                    life_bytes
+                        .checked_sub(bytes)
+                        .map(|left| life_bytes = left)
+                        .ok_or(Error::Stopped)
                 };
                 let shared = start(folder.path());
                 let mut scrubber = Scrubber::start(&shared, 0, &mut pace).unwrap();
                 scrubber.finish_pass(&mut pace).unwrap();
-                if stops_cleanly { scrubber.stop(0) } else { scrubber.save() }.unwrap();
+                if stops_cleanly {
+                    scrubber.stop(0)
+                } else {
+                    scrubber.save()
+                }
+                .unwrap();
             }
 
             assert!(last.with_extension("damaged").exists());
@@ -353,7 +435,10 @@ mod tests {
 
         let folder = verified(true);
         assert!(is_verified(folder.path(), DAY_S));
-        assert!(!is_verified(folder.path(), DAY_S), "one clean stop excused a later crash");
+        assert!(
+            !is_verified(folder.path(), DAY_S),
+            "one clean stop excused a later crash"
+        );
     }
 
     #[test]

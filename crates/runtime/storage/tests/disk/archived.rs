@@ -8,8 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keys::GroupTime;
 use directory::{Manifest, ManifestChange, Piece, PieceId, Pieces};
+use keys::GroupTime;
 use segments::{Report, Writer};
 use server::{Done, Found, Job, Kept, Lookup, Sweep};
 use tempfile::TempDir;
@@ -50,8 +50,12 @@ struct Archived {
 
 impl Archived {
     fn new(segments: u64) -> Self {
-        let (disk, lake, mut manifest, mut ends) =
-            (Disk::alone(), TempDir::new().unwrap(), manifest(segments), [0; 5]);
+        let (disk, lake, mut manifest, mut ends) = (
+            Disk::alone(),
+            TempDir::new().unwrap(),
+            manifest(segments),
+            [0; 5],
+        );
         disk.flush(0..1);
         for segment in 0..segments {
             let mut writer = Writer::new(Vec::new(), lake.path()).unwrap();
@@ -59,7 +63,13 @@ impl Archived {
                 for seq in *end..*end + reports_in(segment, session) {
                     let payload = &crate::group::payload(seq)[..200];
                     writer
-                        .push(Report { session, seq, position_ms: segment, received_ms: 0, payload })
+                        .push(Report {
+                            session,
+                            seq,
+                            position_ms: segment,
+                            received_ms: 0,
+                            payload,
+                        })
                         .unwrap();
                     *end += 1;
                 }
@@ -78,7 +88,12 @@ impl Archived {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, file).unwrap();
         }
-        let mut archived = Self { disk, manifest, lake, ends };
+        let mut archived = Self {
+            disk,
+            manifest,
+            lake,
+            ends,
+        };
         archived.restart();
         archived.wait_for_copies();
         archived
@@ -92,9 +107,13 @@ impl Archived {
     }
 
     fn copies(&self) -> Vec<PathBuf> {
-        let files = fs::read_dir(self.disk.path("shards/0/indexes")).into_iter().flatten();
+        let files = fs::read_dir(self.disk.path("shards/0/indexes"))
+            .into_iter()
+            .flatten();
         let mut copies = Vec::from_iter(
-            files.map(|it| it.unwrap().path()).filter(|it| it.extension().unwrap() == "index"),
+            files
+                .map(|it| it.unwrap().path())
+                .filter(|it| it.extension().unwrap() == "index"),
         );
         copies.sort();
         copies
@@ -109,10 +128,22 @@ impl Archived {
         let requests = || self.disk.storage().status().archive.traffic.requests;
         let before = requests();
         while !seqs.is_empty() {
-            let kept = Kept { cuts: 0..self.manifest.flushes(), since: GroupTime(0) };
-            let lookup = Lookup::Session { session, seqs: seqs.clone(), kept, most_bytes: usize::MAX };
+            let kept = Kept {
+                cuts: 0..self.manifest.flushes(),
+                since: GroupTime(0),
+            };
+            let lookup = Lookup::Session {
+                session,
+                seqs: seqs.clone(),
+                kept,
+                most_bytes: usize::MAX,
+            };
             self.disk.storage().submit(crate::group::read_job(lookup));
-            let Done::Read { found: Some(Found::Reports(reports)), .. } = self.disk.done() else {
+            let Done::Read {
+                found: Some(Found::Reports(reports)),
+                ..
+            } = self.disk.done()
+            else {
                 panic!("reports {seqs:?} of session {session} were not found")
             };
             for report in reports {
@@ -127,7 +158,11 @@ impl Archived {
 #[test]
 fn any_ten_reports_of_any_vehicle_take_one_request_for_each_row_group_that_they_are_in() {
     let mut year = Archived::new(SEGMENTS_IN_A_YEAR);
-    assert!(SESSIONS.iter().all(|session| Piece::of(*session) == part(0, 0).piece));
+    assert!(
+        SESSIONS
+            .iter()
+            .all(|session| Piece::of(*session) == part(0, 0).piece)
+    );
     let middle = |session: SessionId| year.ends[session.0 as usize - 1] / 2;
     for (session, first, row_groups) in [
         (STEADY, 0, 10),
@@ -142,8 +177,14 @@ fn any_ten_reports_of_any_vehicle_take_one_request_for_each_row_group_that_they_
         year.restart();
         // A server that starts asks once whether the store is there.
         eventually(|| (year.disk.storage().status().archive.traffic.requests > 0).then_some(()));
-        let (began, requests) = (Instant::now(), year.requests_for(session, first..first + 10));
-        println!("session {session} from {first}: {requests} requests in {:.0?}", began.elapsed());
+        let (began, requests) = (
+            Instant::now(),
+            year.requests_for(session, first..first + 10),
+        );
+        println!(
+            "session {session} from {first}: {requests} requests in {:.0?}",
+            began.elapsed()
+        );
         assert_eq!(requests, row_groups, "session {session} from {first}");
     }
 }
@@ -171,7 +212,10 @@ fn a_bad_copy_of_an_index_changes_no_answer_and_is_replaced() {
 #[test]
 fn a_lookup_succeeds_however_many_copies_are_empty() {
     let archived = Archived::new(40);
-    archived.copies().iter().for_each(|copy| fs::write(copy, "").unwrap());
+    archived
+        .copies()
+        .iter()
+        .for_each(|copy| fs::write(copy, "").unwrap());
 
     archived.requests_for(STEADY, 0..40);
 }
@@ -194,8 +238,13 @@ fn a_log_that_lacks_a_move_does_not_take_the_rightful_logs_objects_for_orphans()
     archived.restart();
     let sweep = |generation| {
         let manifest = Arc::new(archived.manifest.clone());
-        let order =
-            || Sweep { shard: SHARD, epoch: 0, manifest: manifest.clone(), generation, to_read: Vec::new() };
+        let order = || Sweep {
+            shard: SHARD,
+            epoch: 0,
+            manifest: manifest.clone(),
+            generation,
+            to_read: Vec::new(),
+        };
         // An order is dropped while the thread of the last one has yet to end.
         eventually(|| {
             archived.disk.storage().submit(Job::Sweep(order()));

@@ -2,7 +2,9 @@
 
 use std::{fs, os::unix::fs::symlink, path::Path, sync::mpsc};
 
-use directory::{Manifest, ManifestChange, PARITY_FILE, Piece, PieceId, Pieces, Redundancy, Seal, SegmentId};
+use directory::{
+    Manifest, ManifestChange, PARITY_FILE, Piece, PieceId, Pieces, Redundancy, Seal, SegmentId,
+};
 use server::{Done, Job, Recipe, Transfer, TransferStep, Transferred};
 use tempfile::TempDir;
 use wire::ShardId;
@@ -18,12 +20,24 @@ fn piece(number: usize) -> Piece {
 }
 
 fn seal(disks: &[Disk; 5], manifest: &mut Manifest, segment: SegmentId) {
-    let parts =
-        Piece::PARTS.map(|piece| disks[piece.index()].description(PieceId { segment, piece }).unwrap());
+    let parts = Piece::PARTS.map(|piece| {
+        disks[piece.index()]
+            .description(PieceId { segment, piece })
+            .unwrap()
+    });
     for (disk, piece) in disks.iter().zip(Pieces::ALL.iter()) {
-        assert_eq!(disk.description(PieceId { segment, piece }), Some(piece.description(&parts)));
+        assert_eq!(
+            disk.description(PieceId { segment, piece }),
+            Some(piece.description(&parts))
+        );
     }
-    manifest.apply(ManifestChange::Seal(segment, Seal { parts, holders: manifest.target.unwrap() }));
+    manifest.apply(ManifestChange::Seal(
+        segment,
+        Seal {
+            parts,
+            holders: manifest.target.unwrap(),
+        },
+    ));
     disks.iter().for_each(|disk| disk.show(manifest));
 }
 
@@ -32,7 +46,8 @@ fn coded() -> ([Disk; 5], Manifest) {
     let ((_, disks), mut manifest) = (group(), manifest_with(Redundancy::Coded, FLUSHES));
     for flush in 0..FLUSHES {
         for (number, disk) in disks.iter().enumerate() {
-            disk.storage().submit(flush_job(flush, piece(number).into()));
+            disk.storage()
+                .submit(flush_job(flush, piece(number).into()));
             assert!(matches!(disk.done(), Done::Flushed { .. }));
         }
         seal(&disks, &mut manifest, part(flush, flush).segment);
@@ -48,10 +63,17 @@ fn rebuild(manifest: &Manifest, flush: u64) -> Recipe {
 fn with_any_two_disks_gone_every_report_is_read_and_both_are_rebuilt_as_they_were() {
     let (mut disks, manifest) = coded();
     for gone in (0..5).flat_map(|one| (0..one).map(move |other| [one, other])) {
-        let id = |number| PieceId { piece: piece(number), ..part(2, 2) };
+        let id = |number| PieceId {
+            piece: piece(number),
+            ..part(2, 2)
+        };
         let before = gone.map(|number| fs::read(disks[number].file(id(number))).unwrap());
         gone.iter().for_each(|&number| disks[number].stop());
-        assert!((0..5).filter(|number| !gone.contains(number)).all(|number| disks[number].can_read(FLUSHES)));
+        assert!(
+            (0..5)
+                .filter(|number| !gone.contains(number))
+                .all(|number| disks[number].can_read(FLUSHES))
+        );
 
         for number in gone {
             fs::remove_file(disks[number].file(id(number))).unwrap();
@@ -67,14 +89,19 @@ fn with_any_two_disks_gone_every_report_is_read_and_both_are_rebuilt_as_they_wer
 #[test]
 fn with_three_gone_a_query_fails_and_is_never_short() {
     let (mut disks, _) = coded();
-    [0, 1, 4].into_iter().for_each(|number| disks[number].stop());
+    [0, 1, 4]
+        .into_iter()
+        .for_each(|number| disks[number].stop());
     assert_eq!(disks[2].read(0..10, usize::MAX), None);
 }
 
 #[test]
 fn a_damaged_piece_is_found_by_its_holder_and_never_decoded_into_another() {
     let (disks, manifest) = coded();
-    let parity = PieceId { piece: piece(3), ..part(2, 2) };
+    let parity = PieceId {
+        piece: piece(3),
+        ..part(2, 2)
+    };
     let before = fs::read(disks[0].segment(2, 2)).unwrap();
     flip(&disks[0].segment(2, 2), 30_000);
     flip(&disks[3].file(parity), 30_000);
@@ -106,7 +133,10 @@ fn a_piece_that_cannot_be_read_for_any_reason_is_done_without_and_rebuilt() {
 
         assert!(disks[0].can_read(FLUSHES) && disks[1].can_read(FLUSHES));
 
-        assert!(!disks[0].has(part(2, 2)), "the leader would not know to repair it");
+        assert!(
+            !disks[0].has(part(2, 2)),
+            "the leader would not know to repair it"
+        );
         assert!(disks[0].make(&manifest, part(2, 2), rebuild(&manifest, 2)));
         assert!(fs::read(disks[0].segment(2, 2)).unwrap() == before);
     }
@@ -115,11 +145,18 @@ fn a_piece_that_cannot_be_read_for_any_reason_is_done_without_and_rebuilt() {
 #[test]
 fn history_that_three_servers_could_not_read_for_a_while_comes_back_by_itself() {
     let (disks, _) = coded();
-    let files = [0, 3, 4].map(|number| disks[number].file(PieceId { piece: piece(number), ..part(2, 2) }));
+    let files = [0, 3, 4].map(|number| {
+        disks[number].file(PieceId {
+            piece: piece(number),
+            ..part(2, 2)
+        })
+    });
     files.iter().for_each(|file| make_unreadable(file));
     assert!(!disks[1].can_read(FLUSHES) && !disks[0].has(part(2, 2)));
 
-    files.iter().for_each(|file| fs::rename(file.with_extension("intact"), file).unwrap());
+    files
+        .iter()
+        .for_each(|file| fs::rename(file.with_extension("intact"), file).unwrap());
 
     eventually(|| disks[0].has(part(2, 2)).then_some(()));
     assert!(disks[1].can_read(FLUSHES));
@@ -131,10 +168,22 @@ fn upload(disk: &Disk, manifest: &Manifest) -> Option<Vec<u8>> {
     disk.use_archive(lake.path());
     let (object, _) = manifest.holding(2).unwrap().object(piece(0)).unwrap();
     let step = TransferStep::Upload { replace: false };
-    disk.storage().submit(Job::Transfer(Transfer { id: 1, shard, object, epoch: 0, step }));
-    let Done::Transferred { outcome, .. } = disk.done() else { panic!("not a transfer") };
+    disk.storage().submit(Job::Transfer(Transfer {
+        id: 1,
+        shard,
+        object,
+        epoch: 0,
+        step,
+    }));
+    let Done::Transferred { outcome, .. } = disk.done() else {
+        panic!("not a transfer")
+    };
     let uploaded = fs::read(lake.path().join(object.path(1, shard))).ok();
-    assert_eq!(uploaded.is_some(), matches!(outcome, Transferred::Checksum(_)), "{outcome:?}");
+    assert_eq!(
+        uploaded.is_some(),
+        matches!(outcome, Transferred::Checksum(_)),
+        "{outcome:?}"
+    );
     uploaded
 }
 
@@ -144,7 +193,10 @@ fn a_part_that_no_disk_has_is_decoded_as_it_is_uploaded() {
     disks[0].stop();
 
     assert!(upload(&disks[1], &manifest) == fs::read(disks[0].segment(2, 2)).ok());
-    assert!(!disks[1].has(part(2, 2)), "a full disk would have no room for it");
+    assert!(
+        !disks[1].has(part(2, 2)),
+        "a full disk would have no room for it"
+    );
 }
 
 /// The read-back only compares the store with what was sent, and every piece is deleted after it.
@@ -153,26 +205,38 @@ fn a_part_that_decodes_to_other_bytes_than_were_sealed_is_never_uploaded() {
     let (mut disks, manifest) = coded();
     disks[0].stop();
     // Parity that was computed wrongly passes its own checksums.
-    let id = PieceId { piece: piece(3), ..part(2, 2) };
+    let id = PieceId {
+        piece: piece(3),
+        ..part(2, 2)
+    };
     let mut file = fs::read(disks[3].file(id)).unwrap();
-    let framed = file[PARITY_FILE.header_bytes as usize..].chunks_mut(PARITY_FILE.block_bytes as usize + 8);
+    let framed =
+        file[PARITY_FILE.header_bytes as usize..].chunks_mut(PARITY_FILE.block_bytes as usize + 8);
     let (block, checksum) = { framed }.next().unwrap().split_last_chunk_mut().unwrap();
     block[3000] ^= 1;
-    *checksum = xxh3_64_with_seed(block, disks[3].description(id).unwrap().fingerprint).to_le_bytes();
+    *checksum =
+        xxh3_64_with_seed(block, disks[3].description(id).unwrap().fingerprint).to_le_bytes();
     fs::write(disks[3].file(id), file).unwrap();
 
     assert_eq!(upload(&disks[3], &manifest), None);
-    assert!(disks[3].has(id), "the parity's own checksums were meant to pass");
+    assert!(
+        disks[3].has(id),
+        "the parity's own checksums were meant to pass"
+    );
 }
 
 #[test]
 fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_loses_nothing() {
     let (mut disks, mut manifest) = coded();
     let segment = part(0, FLUSHES - 1).segment;
-    let id = |number| PieceId { segment, piece: piece(number) };
+    let id = |number| PieceId {
+        segment,
+        piece: piece(number),
+    };
     manifest.apply(ManifestChange::Compact(segment));
     assert!((0..3).all(|number| disks[number].make(&manifest, id(number), Recipe::Compact)));
-    let parity = Recipe::Rebuild([0, 1, 2].map(|number| disks[number].description(id(number)).unwrap()));
+    let parity =
+        Recipe::Rebuild([0, 1, 2].map(|number| disks[number].description(id(number)).unwrap()));
 
     disks[3].copy_bytes_per_s = 128 << 10;
     disks[3].restart();
@@ -183,11 +247,21 @@ fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_lose
     assert!(!disks[3].has(id(3)) && disks[3].can_read(FLUSHES));
 
     disks[0].restart();
-    assert!([3, 4].into_iter().all(|number| disks[number].make(&manifest, id(number), parity)));
+    assert!(
+        [3, 4]
+            .into_iter()
+            .all(|number| disks[number].make(&manifest, id(number), parity))
+    );
     seal(&disks, &mut manifest, segment);
     for (number, disk) in disks.iter().enumerate() {
-        let inputs = (0..FLUSHES).map(|flush| PieceId { piece: piece(number), ..part(flush, flush) });
-        disk.storage().submit(Job::Delete { shard: wire::ShardId(0), pieces: inputs.collect() });
+        let inputs = (0..FLUSHES).map(|flush| PieceId {
+            piece: piece(number),
+            ..part(flush, flush)
+        });
+        disk.storage().submit(Job::Delete {
+            shard: wire::ShardId(0),
+            pieces: inputs.collect(),
+        });
         eventually(|| (disk.status().pieces == 1).then_some(()));
     }
     [0, 4].into_iter().for_each(|number| disks[number].stop());
@@ -198,16 +272,31 @@ fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_lose
 #[test]
 fn a_task_that_is_under_way_never_replaces_a_piece_that_a_seal_has_since_named() {
     let (disks, sealed) = coded();
-    let (id, mut unsealed) =
-        (PieceId { piece: piece(3), ..part(2, 2) }, manifest_with(Redundancy::Coded, FLUSHES));
-    let (before, parts) = (disks[3].description(id), sealed.holding(2).unwrap().seal.unwrap().parts);
-    unsealed.apply(ManifestChange::Lose(id.segment, Pieces::PARTS - piece(0).into()));
+    let (id, mut unsealed) = (
+        PieceId {
+            piece: piece(3),
+            ..part(2, 2)
+        },
+        manifest_with(Redundancy::Coded, FLUSHES),
+    );
+    let (before, parts) = (
+        disks[3].description(id),
+        sealed.holding(2).unwrap().seal.unwrap().parts,
+    );
+    unsealed.apply(ManifestChange::Lose(
+        id.segment,
+        Pieces::PARTS - piece(0).into(),
+    ));
     let ((has_begun, began), (go_on, may_go_on)) = (mpsc::channel(), mpsc::channel::<()>());
     *disks[3].network.on_read.lock().unwrap() = Some(Box::new(move |_| {
         let _ = (has_begun.send(()), may_go_on.recv());
         Ok(())
     }));
-    disks[3].order(&unsealed, id, Recipe::Rebuild([parts[0], Default::default(), Default::default()]));
+    disks[3].order(
+        &unsealed,
+        id,
+        Recipe::Rebuild([parts[0], Default::default(), Default::default()]),
+    );
     began.recv().unwrap();
 
     disks[3].show(&sealed);
@@ -220,7 +309,10 @@ fn a_task_that_is_under_way_never_replaces_a_piece_that_a_seal_has_since_named()
 #[test]
 fn a_spill_that_fails_part_way_leaves_only_whole_pieces_and_is_finished_after_a_restart() {
     let mut disk = Disk::alone();
-    let obstacle = disk.file(PieceId { piece: piece(1), ..part(0, 0) });
+    let obstacle = disk.file(PieceId {
+        piece: piece(1),
+        ..part(0, 0)
+    });
     fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
     disk.restart();
     fs::create_dir(&obstacle).unwrap();
@@ -228,7 +320,11 @@ fn a_spill_that_fails_part_way_leaves_only_whole_pieces_and_is_finished_after_a_
     assert!(matches!(disk.event(), Event::Failed(Failure::Write { .. })));
     fs::remove_dir(obstacle).unwrap();
 
-    let saved = disk.restart().replicas.remove(&crate::group::SHARD).unwrap();
+    let saved = disk
+        .restart()
+        .replicas
+        .remove(&crate::group::SHARD)
+        .unwrap();
 
     assert!(saved.checkpoint.is_none() && saved.pieces.iter().map(|(id, _)| *id).eq([part(0, 0)]));
     assert_eq!(fs::read_dir(disk.path("shards/0")).unwrap().count(), 1);
@@ -239,12 +335,21 @@ fn a_spill_that_fails_part_way_leaves_only_whole_pieces_and_is_finished_after_a_
 #[test]
 fn what_is_left_after_a_write_off_is_protected_again() {
     let (mut disks, mut manifest) = coded();
-    let (segment, parts) = (part(2, 2).segment, manifest.holding(2).unwrap().seal.unwrap().parts);
-    manifest.apply(ManifestChange::Lose(segment, Pieces::PARTS - piece(0).into()));
+    let (segment, parts) = (
+        part(2, 2).segment,
+        manifest.holding(2).unwrap().seal.unwrap().parts,
+    );
+    manifest.apply(ManifestChange::Lose(
+        segment,
+        Pieces::PARTS - piece(0).into(),
+    ));
     let left = Recipe::Rebuild([parts[0], Default::default(), Default::default()]);
     assert!([3, 4].into_iter().all(|number| disks[number].make(
         &manifest,
-        PieceId { segment, piece: piece(number) },
+        PieceId {
+            segment,
+            piece: piece(number)
+        },
         left
     )));
     let before = fs::read(disks[0].segment(2, 2)).unwrap();

@@ -20,13 +20,31 @@ fn a_fetch_brings_the_checkpoint_alone_and_saves_nothing() {
     let (network, [source, mut behind]) = group();
     source.flush(0..10);
     behind.flush(0..1);
-    behind.storage().submit(Job::Fetch { log: SHARD, from: ServerId(1), after: 1 });
-    let Done::Fetched { checkpoint: Some(checkpoint), .. } = behind.done() else { panic!("none came") };
+    behind.storage().submit(Job::Fetch {
+        log: SHARD,
+        from: ServerId(1),
+        after: 1,
+    });
+    let Done::Fetched {
+        checkpoint: Some(checkpoint),
+        ..
+    } = behind.done()
+    else {
+        panic!("none came")
+    };
 
-    let sessions = server::positions_at(&checkpoint).map(|(session, position)| (session, position.next));
+    let sessions =
+        server::positions_at(&checkpoint).map(|(session, position)| (session, position.next));
     assert_eq!(Vec::from_iter(sessions), [(SESSION, 10 * REPORTS_IN_A_CUT)]);
     assert!(network.bytes_delivered.load(Ordering::SeqCst) < 1000);
-    assert_eq!(behind.restart().replicas[&SHARD].checkpoint.as_ref().unwrap().cuts, 1);
+    assert_eq!(
+        behind.restart().replicas[&SHARD]
+            .checkpoint
+            .as_ref()
+            .unwrap()
+            .cuts,
+        1
+    );
 }
 
 #[test]
@@ -34,8 +52,14 @@ fn the_control_group_is_fetched_in_the_same_way() {
     let (_, [source, empty]) = group();
     source.storage().submit(checkpoint_job(LogId::Control, 8));
     source.done();
-    empty.storage().submit(Job::Fetch { log: LogId::Control, from: ServerId(1), after: 0 });
-    assert!(matches!(empty.done(), Done::Fetched { checkpoint: Some(fetched), .. } if fetched.at.index == 8));
+    empty.storage().submit(Job::Fetch {
+        log: LogId::Control,
+        from: ServerId(1),
+        after: 0,
+    });
+    assert!(
+        matches!(empty.done(), Done::Fetched { checkpoint: Some(fetched), .. } if fetched.at.index == 8)
+    );
 }
 
 #[test]
@@ -55,12 +79,22 @@ fn a_fetch_shows_in_status_and_holds_up_no_flush() {
     let (allow, allowed) = mpsc::channel::<()>();
     *network.on_read.lock().unwrap() = Some(Box::new(move |_| allowed.recv().or(Ok(()))));
 
-    empty.storage().submit(Job::Fetch { log: SHARD, from: ServerId(1), after: 0 });
+    empty.storage().submit(Job::Fetch {
+        log: SHARD,
+        from: ServerId(1),
+        after: 0,
+    });
     empty.flush(0..1);
     eventually(|| empty.status().is_fetching.then_some(()));
     drop(allow);
 
-    assert!(matches!(empty.done(), Done::Fetched { checkpoint: Some(_), .. }));
+    assert!(matches!(
+        empty.done(),
+        Done::Fetched {
+            checkpoint: Some(_),
+            ..
+        }
+    ));
     assert!(!empty.status().is_fetching);
 }
 
@@ -70,19 +104,32 @@ fn a_broken_copy_resumes_within_a_piece_after_a_restart_and_from_another_peer() 
     let mut manifest = sealed(&[&first, &second], 16);
     let whole = first.compact(&mut manifest.clone(), 0..16);
     second.compact(&mut manifest, 0..16);
-    let broken =
-        |delivered| if delivered > 600_000 { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) };
+    let broken = |delivered| {
+        if delivered > 600_000 {
+            Err(io::ErrorKind::ConnectionReset.into())
+        } else {
+            Ok(())
+        }
+    };
     *network.on_read.lock().unwrap() = Some(Box::new(broken));
     empty.copy_bytes_per_s = 1 << 20;
     empty.restart();
     empty.fetch(1);
-    assert!(!empty.make(&manifest, whole, Recipe::Rebuild(first.parts(whole.segment))));
+    assert!(!empty.make(
+        &manifest,
+        whole,
+        Recipe::Rebuild(first.parts(whole.segment))
+    ));
 
     *network.on_read.lock().unwrap() = None;
     network.bytes_delivered.store(0, Ordering::SeqCst);
     first.stop();
     empty.restart();
-    assert!(empty.make(&manifest, whole, Recipe::Rebuild(second.parts(whole.segment))));
+    assert!(empty.make(
+        &manifest,
+        whole,
+        Recipe::Rebuild(second.parts(whole.segment))
+    ));
     assert!(network.bytes_delivered.load(Ordering::SeqCst) < 400_000);
     drop(second);
     assert!(empty.can_read(16));
@@ -96,13 +143,19 @@ fn a_copy_for_a_replica_that_has_moved_away_is_abandoned() {
     leaving.copy_bytes_per_s = 64 << 10;
     leaving.restart();
     leaving.fetch(1);
-    leaving.order(&manifest, whole, Recipe::Rebuild(source.parts(whole.segment)));
+    leaving.order(
+        &manifest,
+        whole,
+        Recipe::Rebuild(source.parts(whole.segment)),
+    );
     eventually(|| leaving.status().copy.filter(|copy| copy.bytes_received > 0));
 
     leaving.storage().submit(Job::Discard { log: SHARD });
 
     eventually(|| (!leaving.path("shards/0").exists()).then_some(()));
-    assert!(network.bytes_delivered.load(Ordering::SeqCst) < source.parts(whole.segment)[0].bytes / 2);
+    assert!(
+        network.bytes_delivered.load(Ordering::SeqCst) < source.parts(whole.segment)[0].bytes / 2
+    );
 }
 
 #[test]
@@ -118,7 +171,10 @@ fn a_source_never_spreads_damage_and_learns_of_its_own() {
     assert!(damaged.segment(1, 1).with_extension("damaged").exists() && !damaged.has(part(1, 1)));
     assert!(damaged.make(&manifest, part(1, 1), rebuild));
     for disk in [&empty, &damaged] {
-        assert!(std::fs::read(disk.segment(1, 1)).unwrap() == std::fs::read(sound.segment(1, 1)).unwrap());
+        assert!(
+            std::fs::read(disk.segment(1, 1)).unwrap()
+                == std::fs::read(sound.segment(1, 1)).unwrap()
+        );
     }
 }
 
@@ -130,7 +186,11 @@ fn a_source_answers_nonsense_with_nothing() {
     for _ in 0..2000 {
         let mut request = vec![0; rng.random_range(4..40)];
         rng.fill_bytes(&mut request);
-        let claimed: u32 = if rng.random() { request.len() as u32 - 4 } else { rng.random() };
+        let claimed: u32 = if rng.random() {
+            request.len() as u32 - 4
+        } else {
+            rng.random()
+        };
         request[..4].copy_from_slice(&claimed.to_le_bytes());
         let (mut ours, theirs) = UnixStream::pair().unwrap();
         ours.write_all(&request).unwrap();

@@ -11,7 +11,10 @@ use crate::group::{Disk, REPORTS_IN_A_CUT, SESSION, SHARD, append, flip, payload
 fn a_directory_in_use_is_refused_until_it_is_let_go() {
     let folder = TempDir::new().unwrap();
     let first = DataDir::lock(folder.path(), 1, ServerId(1)).unwrap();
-    assert!(matches!(DataDir::lock(folder.path(), 1, ServerId(1)), Err(OpenError::InUse(_))));
+    assert!(matches!(
+        DataDir::lock(folder.path(), 1, ServerId(1)),
+        Err(OpenError::InUse(_))
+    ));
     assert!(matches!(inspect(folder.path()), Err(OpenError::InUse(_))));
     drop(first);
     DataDir::lock(folder.path(), 1, ServerId(1)).unwrap();
@@ -50,8 +53,9 @@ fn inspection_follows_the_bytes_through_segments_and_log_and_changes_nothing() {
     let torn = [fs::read(&log_file).unwrap(), vec![0xab; 100]].concat();
     fs::write(&log_file, &torn).unwrap();
     let inspect = || inspect(&disk.path(""));
-    let position_after =
-        |cuts| (0..cuts * REPORTS_IN_A_CUT).fold(Position::default(), |at, seq| at.after(&payload(seq)));
+    let position_after = |cuts| {
+        (0..cuts * REPORTS_IN_A_CUT).fold(Position::default(), |at, seq| at.after(&payload(seq)))
+    };
 
     let inspection = inspect().unwrap();
     assert_eq!(inspection.sessions, [(SESSION, position_after(3))]);

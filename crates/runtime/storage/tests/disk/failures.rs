@@ -30,10 +30,16 @@ fn a_failed_write_to_the_log_is_reported_and_loses_nothing_that_was_synced() {
     let next_file = disk.path("log/0000000000000002.raftlog");
     symlink("/dev/null", &next_file).unwrap();
     let (synced, failure) = write_until_failure(&mut disk);
-    assert!(matches!(&failure, Failure::Write { path, .. } if *path == next_file), "{failure}");
+    assert!(
+        matches!(&failure, Failure::Write { path, .. } if *path == next_file),
+        "{failure}"
+    );
     disk.stop();
     fs::remove_file(&next_file).unwrap();
-    assert_eq!(disk.restart().replicas[&SHARD].log.entries.len() as u64, synced);
+    assert_eq!(
+        disk.restart().replicas[&SHARD].log.entries.len() as u64,
+        synced
+    );
 }
 
 #[test]
@@ -41,10 +47,18 @@ fn a_flush_that_cannot_be_written_is_a_failure_and_leaves_the_checkpoint_alone()
     let mut disk = Disk::alone();
     disk.flush(0..1);
     fs::create_dir(disk.segment(1, 1)).unwrap();
-    disk.storage().submit(flush_job(1, directory::Pieces::PARTS));
+    disk.storage()
+        .submit(flush_job(1, directory::Pieces::PARTS));
     assert!(matches!(disk.event(), Event::Failed(Failure::Write { .. })));
     fs::remove_dir(disk.segment(1, 1)).unwrap();
-    assert_eq!(disk.restart().replicas[&SHARD].checkpoint.as_ref().unwrap().cuts, 1);
+    assert_eq!(
+        disk.restart().replicas[&SHARD]
+            .checkpoint
+            .as_ref()
+            .unwrap()
+            .cuts,
+        1
+    );
 }
 
 #[test]
@@ -62,9 +76,21 @@ fn a_full_disk_takes_the_server_out_until_there_is_room() {
     }
 
     let small = Mounted(TempDir::new().unwrap());
-    if mount("tmpfs", small.0.path(), "tmpfs", MountFlags::empty(), c"size=40m").is_err() {
+    if mount(
+        "tmpfs",
+        small.0.path(),
+        "tmpfs",
+        MountFlags::empty(),
+        c"size=40m",
+    )
+    .is_err()
+    {
         // The harness would hide an `eprintln!`.
-        writeln!(io::stderr(), "skipped the test of a full disk: it needs root").ok();
+        writeln!(
+            io::stderr(),
+            "skipped the test of a full disk: it needs root"
+        )
+        .ok();
         return;
     }
     let mut disk = Disk::within(TempDir::new_in(&small.0).unwrap(), 1, &Default::default());

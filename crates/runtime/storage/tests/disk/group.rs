@@ -17,16 +17,16 @@ use std::{
 };
 
 use bytes::{BufMut, Bytes};
-use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use directory::{
-    Description, Directory, Holders, Layout, LogId, Manifest, ManifestChange, Milestone, PARTS, Piece,
-    PieceId, Pieces, Placement, Redundancy, Seal, SegmentId, ServerId, SiteId,
+    Description, Directory, Holders, Layout, LogId, Manifest, ManifestChange, Milestone, PARTS,
+    Piece, PieceId, Pieces, Placement, Redundancy, Seal, SegmentId, ServerId, SiteId,
 };
+use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use replication::{Checkpointed, Entry, HardState, LogWrite};
 use server::{
-    Checkpoint, Done, Found, HistoryRead, Job, Kept, LogBatch, LogChange, Lookup, ReadMessage, Recipe, Saved,
-    Task,
+    Checkpoint, Done, Found, HistoryRead, Job, Kept, LogBatch, LogChange, Lookup, ReadMessage,
+    Recipe, Saved, Task,
 };
 use tempfile::TempDir;
 use wire::{RootKey, SessionId, ShardId};
@@ -53,15 +53,24 @@ impl Network {
     /// A server that is not there refuses at once, so that no test waits for a timeout.
     fn deliver(&self, from: ServerId, to: ServerId, message: ReadMessage) {
         let bytes = postcard::to_extend(&message, Vec::new()).unwrap().len();
-        self.bytes_delivered.fetch_add(bytes as u64, Ordering::SeqCst);
+        self.bytes_delivered
+            .fetch_add(bytes as u64, Ordering::SeqCst);
         let storages = self.storages.lock().unwrap();
         let submit = |to, from, message| {
-            storages.get(&to).and_then(Weak::upgrade).map(|it| it.submit(Job::Receive { from, message }))
+            storages
+                .get(&to)
+                .and_then(Weak::upgrade)
+                .map(|it| it.submit(Job::Receive { from, message }))
         };
         match message {
-            ReadMessage::Request { call, .. } if !storages.contains_key(&to) => {
-                submit(from, to, ReadMessage::Reply { call, reply: server::ReadReply::Nothing })
-            }
+            ReadMessage::Request { call, .. } if !storages.contains_key(&to) => submit(
+                from,
+                to,
+                ReadMessage::Reply {
+                    call,
+                    reply: server::ReadReply::Nothing,
+                },
+            ),
             message => submit(to, from, message),
         };
     }
@@ -77,9 +86,11 @@ impl Read for Connection {
         if let Some(on_read) = &mut *network.on_read.lock().unwrap() {
             on_read(network.bytes_delivered.load(Ordering::SeqCst))?;
         }
-        socket
-            .read(buffer)
-            .inspect(|read| _ = network.bytes_delivered.fetch_add(*read as u64, Ordering::SeqCst))
+        socket.read(buffer).inspect(|read| {
+            _ = network
+                .bytes_delivered
+                .fetch_add(*read as u64, Ordering::SeqCst)
+        })
     }
 }
 
@@ -109,7 +120,12 @@ pub struct Disk {
 pub fn read_job(lookup: Lookup) -> Job {
     Job::Read {
         id: 1,
-        read: HistoryRead { shard: ShardId(0), lookup, silent: Vec::new(), time_left: TIMEOUT },
+        read: HistoryRead {
+            shard: ShardId(0),
+            lookup,
+            silent: Vec::new(),
+            time_left: TIMEOUT,
+        },
     }
 }
 
@@ -168,21 +184,36 @@ impl Disk {
         let (notify, events) = mpsc::channel();
         let (pieces, network, me) = (self.pieces.clone(), self.network.clone(), self.id);
         let notify = move |event| match event {
-            Event::Done(Done::Pieces { changes, .. }) => changes.into_iter().for_each(|(id, description)| {
-                let mut pieces = pieces.lock().unwrap();
-                pieces.remove(&id);
-                pieces.extend(description.map(|description| (id, description)));
-            }),
+            Event::Done(Done::Pieces { changes, .. }) => {
+                changes.into_iter().for_each(|(id, description)| {
+                    let mut pieces = pieces.lock().unwrap();
+                    pieces.remove(&id);
+                    pieces.extend(description.map(|description| (id, description)));
+                })
+            }
             Event::Done(Done::Send { to, message }) => network.deliver(me, to, message),
             Event::Done(Done::Listed { .. }) => {}
             event => _ = notify.send(event),
         };
-        let (storage, saved) = Storage::open(&self.lock(), self.copy_bytes_per_s, dial, notify).unwrap();
-        *self.pieces.lock().unwrap() = saved.replicas.values().flat_map(|it| it.pieces.clone()).collect();
+        let (storage, saved) =
+            Storage::open(&self.lock(), self.copy_bytes_per_s, dial, notify).unwrap();
+        *self.pieces.lock().unwrap() = saved
+            .replicas
+            .values()
+            .flat_map(|it| it.pieces.clone())
+            .collect();
         storage.set_directory(Arc::new(directory(0)));
-        self.network.sources.lock().unwrap().insert(self.id, storage.copy_source());
+        self.network
+            .sources
+            .lock()
+            .unwrap()
+            .insert(self.id, storage.copy_source());
         let storage = Arc::new(storage);
-        self.network.storages.lock().unwrap().insert(self.id, Arc::downgrade(&storage));
+        self.network
+            .storages
+            .lock()
+            .unwrap()
+            .insert(self.id, Arc::downgrade(&storage));
         self.running = Some((storage, events));
         saved
     }
@@ -209,7 +240,12 @@ impl Disk {
     }
 
     pub fn event(&self) -> Event {
-        self.running.as_ref().unwrap().1.recv_timeout(TIMEOUT).unwrap()
+        self.running
+            .as_ref()
+            .unwrap()
+            .1
+            .recv_timeout(TIMEOUT)
+            .unwrap()
     }
 
     pub fn done(&self) -> Done {
@@ -220,7 +256,13 @@ impl Disk {
     }
 
     pub fn done_soon(&self) -> Option<Done> {
-        match self.running.as_ref()?.1.recv_timeout(Duration::from_millis(200)).ok()? {
+        match self
+            .running
+            .as_ref()?
+            .1
+            .recv_timeout(Duration::from_millis(200))
+            .ok()?
+        {
             Event::Done(done) => Some(done),
             Event::Failed(failure) => panic!("{failure}"),
         }
@@ -228,7 +270,10 @@ impl Disk {
 
     pub fn begin_write(&mut self, changes: Vec<(LogId, LogChange)>) {
         self.batches += 1;
-        self.storage().write(LogBatch { number: self.batches, changes });
+        self.storage().write(LogBatch {
+            number: self.batches,
+            changes,
+        });
     }
 
     pub fn wait_for_sync(&self) {
@@ -244,24 +289,39 @@ impl Disk {
     pub fn flush(&self, flushes: Range<u64>) {
         for flush in flushes.clone() {
             self.storage().submit(flush_job(flush, Pieces::PARTS));
-            let Done::Flushed { checkpoint, .. } = self.done() else { panic!("not a flush") };
-            self.storage().submit(Job::SaveCheckpoint { log: SHARD, checkpoint });
+            let Done::Flushed { checkpoint, .. } = self.done() else {
+                panic!("not a flush")
+            };
+            self.storage().submit(Job::SaveCheckpoint {
+                log: SHARD,
+                checkpoint,
+            });
             assert!(matches!(self.done(), Done::Checkpointed { .. }));
         }
         self.show(&manifest(flushes.end));
     }
 
     pub fn show(&self, manifest: &Manifest) {
-        self.storage().submit(Job::Manifest { shard: ShardId(0), manifest: Arc::new(manifest.clone()) });
+        self.storage().submit(Job::Manifest {
+            shard: ShardId(0),
+            manifest: Arc::new(manifest.clone()),
+        });
     }
 
     /// Until its next start.
     pub fn use_archive(&self, lake: &Path) {
         let url = format!("file://{}", lake.display());
-        archive::Store::new(&url, Path::new("")).unwrap().mark(1).unwrap();
-        self.storage().open_archives_with(|url| archive::Store::new(url, Path::new("")));
+        archive::Store::new(&url, Path::new(""))
+            .unwrap()
+            .mark(1)
+            .unwrap();
+        self.storage()
+            .open_archives_with(|url| archive::Store::new(url, Path::new("")));
         let archive = Some(directory::Archive::new(url, 1));
-        self.storage().set_directory(Arc::new(Directory { archive, ..directory(0) }));
+        self.storage().set_directory(Arc::new(Directory {
+            archive,
+            ..directory(0)
+        }));
     }
 
     pub fn has(&self, piece: PieceId) -> bool {
@@ -278,8 +338,16 @@ impl Disk {
 
     pub fn order(&self, manifest: &Manifest, piece: PieceId, recipe: Recipe) {
         self.show(manifest);
-        let tasks = vec![Task { piece, recipe, spare_disks: 1 }];
-        self.storage().submit(Job::Make { shard: ShardId(0), tasks, silent: Vec::new() });
+        let tasks = vec![Task {
+            piece,
+            recipe,
+            spare_disks: 1,
+        }];
+        self.storage().submit(Job::Make {
+            shard: ShardId(0),
+            tasks,
+            silent: Vec::new(),
+        });
     }
 
     /// Returns whether that succeeded.
@@ -299,7 +367,10 @@ impl Disk {
         )));
         manifest.apply(ManifestChange::Seal(
             segment,
-            Seal { parts: self.parts(segment), holders: manifest.target.unwrap() },
+            Seal {
+                parts: self.parts(segment),
+                holders: manifest.target.unwrap(),
+            },
         ));
         self.show(manifest);
         part(segment.first, segment.last)
@@ -307,8 +378,14 @@ impl Disk {
 
     /// Returns how many flushes the fetched checkpoint comes after.
     pub fn fetch(&self, from: u16) -> Option<u64> {
-        self.storage().submit(Job::Fetch { log: SHARD, from: ServerId(from), after: 0 });
-        let Done::Fetched { checkpoint, .. } = self.done() else { panic!("not a fetch") };
+        self.storage().submit(Job::Fetch {
+            log: SHARD,
+            from: ServerId(from),
+            after: 0,
+        });
+        let Done::Fetched { checkpoint, .. } = self.done() else {
+            panic!("not a fetch")
+        };
         checkpoint.map(|checkpoint| checkpoint.cuts)
     }
 
@@ -319,17 +396,30 @@ impl Disk {
         since: GroupTime,
         most_bytes: usize,
     ) -> Option<Found> {
-        let lookup = Lookup::Session { session: SESSION, seqs, kept: Kept { cuts, since }, most_bytes };
+        let lookup = Lookup::Session {
+            session: SESSION,
+            seqs,
+            kept: Kept { cuts, since },
+            most_bytes,
+        };
         self.storage().submit(read_job(lookup));
-        let Done::Read { found, .. } = self.done() else { panic!("not a read") };
+        let Done::Read { found, .. } = self.done() else {
+            panic!("not a read")
+        };
         found
     }
 
     /// Returns how many reports came, having checked that they are the right ones.
     pub fn read(&self, seqs: Range<u64>, most_bytes: usize) -> Option<u64> {
-        let found =
-            self.look_up(seqs.clone(), 0..seqs.end.div_ceil(REPORTS_IN_A_CUT), GroupTime(0), most_bytes)?;
-        let Found::Reports(reports) = found else { panic!("nothing has expired") };
+        let found = self.look_up(
+            seqs.clone(),
+            0..seqs.end.div_ceil(REPORTS_IN_A_CUT),
+            GroupTime(0),
+            most_bytes,
+        )?;
+        let Found::Reports(reports) = found else {
+            panic!("nothing has expired")
+        };
         for (report, seq) in reports.iter().zip(seqs) {
             assert_eq!((report.seq, &report.payload[..]), (seq, &payload(seq)[..]));
         }
@@ -346,7 +436,12 @@ impl Disk {
     }
 
     pub fn status(&self) -> ReplicaStatus {
-        self.storage().status().replicas.into_iter().find(|replica| replica.log == SHARD).unwrap()
+        self.storage()
+            .status()
+            .replicas
+            .into_iter()
+            .find(|replica| replica.log == SHARD)
+            .unwrap()
     }
 }
 
@@ -362,10 +457,15 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
 }
 
 pub fn flip(path: &Path, offset: u64) {
-    let file = fs::File::options().read(true).write(true).open(path).unwrap();
+    let file = fs::File::options()
+        .read(true)
+        .write(true)
+        .open(path)
+        .unwrap();
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
-    file.write_all_at(&[byte[0] ^ 1 << (offset % 8)], offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1 << (offset % 8)], offset)
+        .unwrap();
 }
 
 pub fn payload(seq: u64) -> Vec<u8> {
@@ -383,11 +483,19 @@ pub fn reports_of(cut: u64) -> Bytes {
     for seq in cut * REPORTS_IN_A_CUT..(cut + 1) * REPORTS_IN_A_CUT {
         let payload = payload(seq);
         entry.put_u8(8);
-        entry.put_u64_le(if seq % REPORTS_IN_A_CUT == 0 { SESSION.0 } else { 0 });
+        entry.put_u64_le(if seq % REPORTS_IN_A_CUT == 0 {
+            SESSION.0
+        } else {
+            0
+        });
         entry.extend(postcard::to_stdvec(&(seq, 0_u16, payload.len())).unwrap());
         entry.extend(payload);
     }
-    assert_eq!(server::reports_in(&entry).count() as u64, REPORTS_IN_A_CUT, "the entry's layout has changed");
+    assert_eq!(
+        server::reports_in(&entry).count() as u64,
+        REPORTS_IN_A_CUT,
+        "the entry's layout has changed"
+    );
     entry.into()
 }
 
@@ -397,7 +505,14 @@ pub fn time_of(cut: u64) -> GroupTime {
 
 /// The part of a segment that holds the session's reports.
 pub fn part(first: u64, last: u64) -> PieceId {
-    PieceId { segment: SegmentId { first, last, term: 1 }, piece: Piece::of(SESSION) }
+    PieceId {
+        segment: SegmentId {
+            first,
+            last,
+            term: 1,
+        },
+        piece: Piece::of(SESSION),
+    }
 }
 
 /// With none of its flushes sealed.
@@ -407,7 +522,11 @@ pub fn manifest(flushes: u64) -> Manifest {
 
 pub fn manifest_with(redundancy: Redundancy, flushes: u64) -> Manifest {
     let mut manifest = Manifest::default();
-    manifest.apply(ManifestChange::Target(Holders::among([1, 2, 3, 4, 5].map(ServerId), redundancy, None)));
+    manifest.apply(ManifestChange::Target(Holders::among(
+        [1, 2, 3, 4, 5].map(ServerId),
+        redundancy,
+        None,
+    )));
     (1..=flushes).for_each(|index| _ = manifest.flush(Milestone { term: 1, index }));
     manifest
 }
@@ -419,7 +538,10 @@ pub fn sealed(disks: &[&Disk], flushes: u64) -> Manifest {
     for id in (0..flushes).map(|flush| part(flush, flush).segment) {
         manifest.apply(ManifestChange::Seal(
             id,
-            Seal { parts: disks[0].parts(id), holders: manifest.target.unwrap() },
+            Seal {
+                parts: disks[0].parts(id),
+                holders: manifest.target.unwrap(),
+            },
         ));
     }
     disks.iter().for_each(|disk| disk.show(&manifest));
@@ -428,9 +550,14 @@ pub fn sealed(disks: &[&Disk], flushes: u64) -> Manifest {
 
 pub fn flush_job(cut: u64, pieces: Pieces) -> Job {
     // The session's row, laid out as in `server`'s `shard/roll.rs`.
-    let mut roll = [SESSION.0, cut * REPORTS_IN_A_CUT].map(u64::to_le_bytes).concat();
+    let mut roll = [SESSION.0, cut * REPORTS_IN_A_CUT]
+        .map(u64::to_le_bytes)
+        .concat();
     roll.resize(59, 0);
-    let checkpoint = Checkpoint { roll: roll.into(), ..checkpoint(cut + 1, cut + 1) };
+    let checkpoint = Checkpoint {
+        roll: roll.into(),
+        ..checkpoint(cut + 1, cut + 1)
+    };
     Job::Flush {
         shard: ShardId(0),
         cut: server::Cut::new(vec![reports_of(cut)], checkpoint),
@@ -440,20 +567,38 @@ pub fn flush_job(cut: u64, pieces: Pieces) -> Job {
 }
 
 pub fn checkpoint_job(log: LogId, index: u64) -> Job {
-    Job::SaveCheckpoint { log, checkpoint: checkpoint(index, 0) }
+    Job::SaveCheckpoint {
+        log,
+        checkpoint: checkpoint(index, 0),
+    }
 }
 
 pub fn checkpoint(index: u64, cuts: u64) -> Checkpoint {
     let mut at = Checkpointed::default();
     at.index = index;
-    Checkpoint { at, cuts, state: format!("the state at {index}").into(), roll: Bytes::new() }
+    Checkpoint {
+        at,
+        cuts,
+        state: format!("the state at {index}").into(),
+        roll: Bytes::new(),
+    }
 }
 
 /// Appends and commits an application's entries.
 pub fn append(term: u64, indexes: Range<u64>, data: impl Fn(u64) -> Bytes) -> LogWrite {
     let mut write = LogWrite::default();
-    write.hard_state = Some(HardState { term, commit: indexes.end - 1, joined: true });
-    let entry = |index| Entry { term, index, data: data(index), context: "a".into(), ..Entry::default() };
+    write.hard_state = Some(HardState {
+        term,
+        commit: indexes.end - 1,
+        joined: true,
+    });
+    let entry = |index| Entry {
+        term,
+        index,
+        data: data(index),
+        context: "a".into(),
+        ..Entry::default()
+    };
     write.entries = indexes.map(entry).collect();
     write
 }
@@ -470,7 +615,10 @@ pub fn directory(version: u64) -> Directory {
         revision: 0,
         settled_at: Default::default(),
     };
-    let (root, schedule) = (RootKey::from_seed(&[1; 32]), Schedule::new(GroupTime(0), 3_600_000));
+    let (root, schedule) = (
+        RootKey::from_seed(&[1; 32]),
+        Schedule::new(GroupTime(0), 3_600_000),
+    );
     let handshake = HandshakeSeed::new(
         Default::default(),
         &GroupSecret::random(&mut rng),

@@ -12,8 +12,10 @@ use crate::group::{
 fn a_compaction_that_is_stopped_part_way_leaves_nothing_and_can_be_done_again() {
     let mut disk = Disk::alone();
     let mut manifest = sealed(&[&disk], 32);
-    let (files, mut compacting) =
-        (|disk: &Disk| fs::read_dir(disk.path("shards/0")).unwrap().count(), manifest.clone());
+    let (files, mut compacting) = (
+        |disk: &Disk| fs::read_dir(disk.path("shards/0")).unwrap().count(),
+        manifest.clone(),
+    );
     let before = files(&disk);
     compacting.apply(ManifestChange::Compact(part(0, 31).segment));
     disk.order(&compacting, part(0, 31), Recipe::Compact);
@@ -34,7 +36,11 @@ fn a_compaction_that_finds_an_input_damaged_takes_it_from_a_peer() {
     manifest.apply(ManifestChange::Compact(part(0, 7).segment));
 
     assert!(!damaged.make(&manifest, part(0, 7), Recipe::Compact));
-    assert!([&damaged, &sound].iter().all(|disk| disk.make(&manifest, part(0, 7), Recipe::Compact)));
+    assert!([&damaged, &sound].iter().all(|disk| disk.make(
+        &manifest,
+        part(0, 7),
+        Recipe::Compact
+    )));
     assert!(fs::read(damaged.segment(0, 7)).unwrap() == fs::read(sound.segment(0, 7)).unwrap());
 }
 
@@ -43,7 +49,14 @@ fn a_replayed_flush_does_not_take_the_checkpoint_back() {
     let mut disk = Disk::alone();
     disk.flush(0..3);
     disk.flush(1..2);
-    assert_eq!(disk.restart().replicas[&SHARD].checkpoint.as_ref().unwrap().cuts, 3);
+    assert_eq!(
+        disk.restart().replicas[&SHARD]
+            .checkpoint
+            .as_ref()
+            .unwrap()
+            .cuts,
+        3
+    );
 }
 
 #[test]
@@ -68,8 +81,10 @@ fn a_discarded_replica_leaves_nothing_and_can_be_made_again() {
 #[test]
 fn the_newest_directory_is_kept_and_a_damaged_one_is_set_aside() {
     let mut disk = Disk::alone();
-    let saved =
-        |version| server::SavedDirectory { directory: Arc::new(directory(version)), secrets: Vec::new() };
+    let saved = |version| server::SavedDirectory {
+        directory: Arc::new(directory(version)),
+        secrets: Vec::new(),
+    };
     (1..=50).for_each(|version| disk.storage().submit(Job::SaveDirectory(saved(version))));
     assert_eq!(disk.restart().directory, Some(saved(50)));
     disk.stop();

@@ -24,27 +24,49 @@ fn save_checkpoint(disk: &Disk, log: LogId, index: u64) {
 /// Restarts, and returns how many of the shard's entries are left. They must be the first ones
 /// written, and the log must carry on from them. It must be blank if they are fewer than were `synced`.
 fn surviving(disk: &mut Disk, bytes: usize, synced: u64) -> u64 {
-    let saved = disk.restart().replicas.remove(&SHARD).unwrap_or_default().log;
+    let saved = disk
+        .restart()
+        .replicas
+        .remove(&SHARD)
+        .unwrap_or_default()
+        .log;
     let kept = saved.entries.len() as u64;
-    assert!(kept >= synced || !saved.hard_state.joined, "it counts, with {kept} entries of {synced}");
-    assert_eq!(disk.restart().replicas.remove(&SHARD).unwrap_or_default().log, saved);
+    assert!(
+        kept >= synced || !saved.hard_state.joined,
+        "it counts, with {kept} entries of {synced}"
+    );
+    assert_eq!(
+        disk.restart()
+            .replicas
+            .remove(&SHARD)
+            .unwrap_or_default()
+            .log,
+        saved
+    );
     assert!(saved.entries == append(1, 1..kept + 1, filled(bytes)).entries);
     assert!(saved.hard_state.commit <= kept);
     disk.write(SHARD, append(2, kept + 1..kept + 2, filled(1)));
-    assert_eq!(disk.restart().replicas[&SHARD].log.entries.len() as u64, kept + 1);
+    assert_eq!(
+        disk.restart().replicas[&SHARD].log.entries.len() as u64,
+        kept + 1
+    );
     kept
 }
 
 /// Puts back the log's files as they are now, each time it is called.
 fn backup(disk: &mut Disk) -> impl Fn(&mut Disk) + use<> {
     disk.stop();
-    let files = fs::read_dir(disk.path("log")).unwrap().map(|file| file.unwrap().path());
+    let files = fs::read_dir(disk.path("log"))
+        .unwrap()
+        .map(|file| file.unwrap().path());
     let files: Vec<_> = files.map(|path| (fs::read(&path).unwrap(), path)).collect();
     move |disk| {
         disk.stop();
         fs::remove_dir_all(disk.path("log")).unwrap();
         fs::create_dir(disk.path("log")).unwrap();
-        files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        files
+            .iter()
+            .for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     }
 }
 
@@ -60,19 +82,30 @@ fn any_mix_of_changes_reads_back_as_replication_expects_and_the_log_stays_small(
     let mut expected = BTreeMap::<LogId, (SavedLog, u64)>::new();
     // This one is never cut, so the engine must carry it forward.
     disk.write(SHARD, append(1, 1..100, filled(10)));
-    let logs = [LogId::Control, LogId::Shard(ShardId(1)), LogId::Shard(ShardId(u16::MAX))];
+    let logs = [
+        LogId::Control,
+        LogId::Shard(ShardId(1)),
+        LogId::Shard(ShardId(u16::MAX)),
+    ];
     for term in 1..=1500 {
         let log = logs[rng.random_range(..logs.len())];
         let (model, covered) = expected.entry(log).or_default();
         let last = model.entries.last().map_or(*covered, |entry| entry.index);
         let (discard, first) = match rng.random_range(0..30) {
             0 => (Some(Discard::All), last + rng.random_range(1..10)),
-            1..3 => (Some(Discard::Through(rng.random_range(*covered..=last))), last + 1),
+            1..3 => (
+                Some(Discard::Through(rng.random_range(*covered..=last))),
+                last + 1,
+            ),
             3..6 => (None, rng.random_range(*covered..=last) + 1),
             _ => (None, last + 1),
         };
         if let Some(discard) = discard {
-            *covered = if let Discard::Through(index) = discard { index } else { first - 1 };
+            *covered = if let Discard::Through(index) = discard {
+                index
+            } else {
+                first - 1
+            };
             disk.begin_write(Vec::new());
             disk.wait_for_sync();
             save_checkpoint(&disk, log, *covered);
@@ -83,20 +116,41 @@ fn any_mix_of_changes_reads_back_as_replication_expects_and_the_log_stays_small(
         disk.begin_write(vec![(log, LogChange::Write(write))]);
         if term % 500 == 0 {
             let saved = disk.restart().replicas;
-            expected.iter().for_each(|(log, (model, _))| assert_eq!(&saved[log].log, model));
+            expected
+                .iter()
+                .for_each(|(log, (model, _))| assert_eq!(&saved[log].log, model));
             assert_eq!(saved[&SHARD].log.entries.len(), 99);
-            assert!(saved[&SHARD].log.hard_state.joined, "purging was taken for damage");
+            assert!(
+                saved[&SHARD].log.hard_state.joined,
+                "purging was taken for damage"
+            );
         }
     }
-    let bytes: u64 = fs::read_dir(disk.path("log")).unwrap().map(|file| length(&file.unwrap().path())).sum();
-    assert!(bytes < 400 * MIB as u64, "{bytes} bytes are left of 600 MiB");
+    let bytes: u64 = fs::read_dir(disk.path("log"))
+        .unwrap()
+        .map(|file| length(&file.unwrap().path()))
+        .sum();
+    assert!(
+        bytes < 400 * MIB as u64,
+        "{bytes} bytes are left of 600 MiB"
+    );
 
     // The entries that were carried forward are older than all the rest, which would follow a hole.
     disk.stop();
-    let files = fs::read_dir(disk.path("log")).unwrap().map(|file| file.unwrap().path());
-    let carried = files.filter(|path| path.extension().is_some_and(|kind| kind == "rewrite")).max().unwrap();
+    let files = fs::read_dir(disk.path("log"))
+        .unwrap()
+        .map(|file| file.unwrap().path());
+    let carried = files
+        .filter(|path| path.extension().is_some_and(|kind| kind == "rewrite"))
+        .max()
+        .unwrap();
     flip(&carried, length(&carried) - 1);
-    assert!(disk.restart().replicas.values().all(|replica| !replica.log.hard_state.joined));
+    assert!(
+        disk.restart()
+            .replicas
+            .values()
+            .all(|replica| !replica.log.hard_state.joined)
+    );
 }
 
 #[test]
@@ -116,7 +170,12 @@ fn a_log_torn_or_flipped_at_any_byte_keeps_what_came_before() {
         flip(&path, offset);
         assert!(surviving(&mut disk, 8, 3) >= before, "flipped at {offset}");
         restore(&mut disk);
-        fs::File::options().write(true).open(&path).unwrap().set_len(offset).unwrap();
+        fs::File::options()
+            .write(true)
+            .open(&path)
+            .unwrap()
+            .set_len(offset)
+            .unwrap();
         assert_eq!(surviving(&mut disk, 8, 3), before, "torn at {offset}");
     }
 }
@@ -124,7 +183,10 @@ fn a_log_torn_or_flipped_at_any_byte_keeps_what_came_before() {
 const RECORDS: [&str; 2] = ["log/synced.0", "log/synced.1"];
 
 fn counts(disk: &mut Disk) -> bool {
-    disk.restart().replicas.get(&SHARD).is_some_and(|replica| replica.log.hard_state.joined)
+    disk.restart()
+        .replicas
+        .get(&SHARD)
+        .is_some_and(|replica| replica.log.hard_state.joined)
 }
 
 #[test]
@@ -133,18 +195,29 @@ fn a_write_torn_at_any_byte_before_it_was_synced_leaves_the_replica_counting() {
     let path = disk.path("log/0000000000000001.raftlog");
     disk.write(SHARD, append(1, 1..2, filled(8)));
     disk.stop();
-    let (synced, records) = (length(&path), RECORDS.map(|name| fs::read(disk.path(name)).unwrap()));
+    let (synced, records) = (
+        length(&path),
+        RECORDS.map(|name| fs::read(disk.path(name)).unwrap()),
+    );
     disk.restart();
     disk.write(SHARD, append(1, 2..3, filled(8)));
     disk.stop();
-    RECORDS.iter().zip(records).for_each(|(name, bytes)| fs::write(disk.path(name), bytes).unwrap());
+    RECORDS
+        .iter()
+        .zip(records)
+        .for_each(|(name, bytes)| fs::write(disk.path(name), bytes).unwrap());
     let (end, restore) = (length(&path), backup(&mut disk));
     for offset in synced..end {
         restore(&mut disk);
         flip(&path, offset);
         assert!(counts(&mut disk), "garbled at {offset}");
         restore(&mut disk);
-        fs::File::options().write(true).open(&path).unwrap().set_len(offset).unwrap();
+        fs::File::options()
+            .write(true)
+            .open(&path)
+            .unwrap()
+            .set_len(offset)
+            .unwrap();
         assert!(counts(&mut disk), "torn at {offset}");
     }
 }
@@ -168,8 +241,13 @@ fn losing_either_record_of_synced_lengths_costs_nothing_and_hides_no_lost_move()
         assert!(!counts(&mut disk));
     }
     restore(&mut disk);
-    RECORDS.iter().for_each(|record| fs::remove_file(disk.path(record)).unwrap());
-    assert!(!counts(&mut disk), "with no record, anything may be missing");
+    RECORDS
+        .iter()
+        .for_each(|record| fs::remove_file(disk.path(record)).unwrap());
+    assert!(
+        !counts(&mut disk),
+        "with no record, anything may be missing"
+    );
 }
 
 #[test]
@@ -188,7 +266,12 @@ fn a_flip_in_the_header_of_a_log_that_was_never_closed_loses_nothing() {
     disk.write(SHARD, append(1, 1..4, filled(8)));
     disk.stop();
     // A crash leaves the zeros that the file was grown with.
-    fs::File::options().write(true).open(&path).unwrap().set_len(MIB as u64).unwrap();
+    fs::File::options()
+        .write(true)
+        .open(&path)
+        .unwrap()
+        .set_len(MIB as u64)
+        .unwrap();
     let alignments_highest_byte = 61;
     flip(&path, alignments_highest_byte);
 
@@ -220,7 +303,12 @@ fn damage_to_an_older_log_file_keeps_what_came_before() {
     fs::remove_file(&second).unwrap();
     assert_eq!(surviving(&mut disk, 4 * MIB, 10), 4, "a missing file");
     restore(&mut disk);
-    fs::File::options().write(true).open(&second).unwrap().set_len(0).unwrap();
+    fs::File::options()
+        .write(true)
+        .open(&second)
+        .unwrap()
+        .set_len(0)
+        .unwrap();
     assert_eq!(surviving(&mut disk, 4 * MIB, 10), 4, "an emptied file");
 }
 
@@ -235,7 +323,12 @@ fn an_older_log_file_cut_between_two_batches_keeps_what_came_before() {
     (3..=6).for_each(|index| disk.write(SHARD, append(1, index..index + 1, filled(4 * MIB))));
     disk.stop();
 
-    fs::File::options().write(true).open(&first).unwrap().set_len(between_batches).unwrap();
+    fs::File::options()
+        .write(true)
+        .open(&first)
+        .unwrap()
+        .set_len(between_batches)
+        .unwrap();
 
     assert_eq!(surviving(&mut disk, 4 * MIB, 6), 2);
 }
@@ -261,7 +354,10 @@ fn a_damaged_entry_costs_other_replicas_nothing() {
     disk.stop();
     flip(&disk.path("log/0000000000000001.raftlog"), 15_000);
     assert_eq!(surviving(&mut disk, 10_000, 3), 1);
-    assert_eq!(disk.restart().replicas[&LogId::Control].log.entries.len(), 3);
+    assert_eq!(
+        disk.restart().replicas[&LogId::Control].log.entries.len(),
+        3
+    );
 }
 
 #[test]
@@ -277,7 +373,10 @@ fn a_replica_whose_checkpoint_is_damaged_starts_empty_but_keeps_its_term_and_seg
 
     let saved = disk.restart().replicas.remove(&SHARD).unwrap();
     assert!(saved.checkpoint.is_none() && saved.log.entries.is_empty());
-    assert_eq!((saved.log.hard_state.term, saved.log.hard_state.commit), (9, 0));
+    assert_eq!(
+        (saved.log.hard_state.term, saved.log.hard_state.commit),
+        (9, 0)
+    );
     assert!(!saved.log.hard_state.joined);
     disk.show(&crate::group::manifest(2));
     assert!(disk.path("shards/0/checkpoint.damaged").exists() && disk.can_read(2));
@@ -297,9 +396,20 @@ fn damage_to_the_log_of_a_running_server_is_found_without_a_restart() {
     const FIRST: &str = "log/0000000000000001.raftlog";
     let harms: [fn(&Disk); 4] = [
         |disk| flip(&disk.path(FIRST), 1000),
-        |disk| fs::File::options().write(true).open(disk.path(FIRST)).unwrap().set_len(1000).unwrap(),
+        |disk| {
+            fs::File::options()
+                .write(true)
+                .open(disk.path(FIRST))
+                .unwrap()
+                .set_len(1000)
+                .unwrap()
+        },
         |disk| fs::remove_file(disk.path(FIRST)).unwrap(),
-        |disk| RECORDS.iter().for_each(|name| fs::remove_file(disk.path(name)).unwrap()),
+        |disk| {
+            RECORDS
+                .iter()
+                .for_each(|name| fs::remove_file(disk.path(name)).unwrap())
+        },
     ];
     for harm in harms {
         let mut disk = Disk::alone();

@@ -2,8 +2,8 @@
 
 use std::{fs, sync::atomic::Ordering};
 
-use keys::GroupTime;
 use directory::{ManifestChange, Piece};
+use keys::GroupTime;
 use server::Found;
 
 use crate::group::{Disk, REPORTS_IN_A_CUT, flip, group, part, sealed, time_of};
@@ -32,7 +32,10 @@ fn a_query_is_answered_from_a_peer_at_the_first_try_when_the_segment_here_is_dam
     fs::remove_file(damaged.segment(3, 3)).unwrap();
 
     assert!(damaged.can_read(5));
-    assert!(!damaged.has(part(2, 2)) && !damaged.has(part(3, 3)), "the leader would not know to repair them");
+    assert!(
+        !damaged.has(part(2, 2)) && !damaged.has(part(3, 3)),
+        "the leader would not know to repair them"
+    );
 }
 
 #[test]
@@ -43,7 +46,10 @@ fn a_server_with_no_history_has_a_holder_do_the_lookup() {
     network.bytes_delivered.store(0, Ordering::SeqCst);
 
     assert_eq!(empty.read(520..523, usize::MAX), Some(3));
-    assert!(network.bytes_delivered.load(Ordering::SeqCst) < 4000, "it was sent whole pages");
+    assert!(
+        network.bytes_delivered.load(Ordering::SeqCst) < 4000,
+        "it was sent whole pages"
+    );
 }
 
 #[test]
@@ -54,14 +60,26 @@ fn a_segment_that_nobody_has_fails_only_the_queries_that_need_it_and_never_leave
     let reads = || [0..150, 50..150, 100..150].map(|seqs| disk.read(seqs, usize::MAX));
     assert_eq!(reads(), [Some(50), None, Some(50)]);
 
-    manifest.apply(ManifestChange::Lose(part(1, 1).segment, Piece::PARTS[0].into()));
+    manifest.apply(ManifestChange::Lose(
+        part(1, 1).segment,
+        Piece::PARTS[0].into(),
+    ));
     disk.show(&manifest);
-    assert!(matches!(disk.look_up(50..150, 0..3, GroupTime(0), 1), Some(Found::Lost { .. })));
+    assert!(matches!(
+        disk.look_up(50..150, 0..3, GroupTime(0), 1),
+        Some(Found::Lost { .. })
+    ));
 }
 
 /// The first report that a read from `seq` gives or points to, or `None` if the read fails.
 fn first_kept(disk: &Disk, seq: u64, expired: u64) -> Option<u64> {
-    disk.look_up(seq..seq + 1, expired..disk.status().flushes, time_of(expired), 1).map(|found| match found {
+    disk.look_up(
+        seq..seq + 1,
+        expired..disk.status().flushes,
+        time_of(expired),
+        1,
+    )
+    .map(|found| match found {
         Found::Reports(reports) => reports[0].seq,
         Found::Expired { first_kept } => first_kept.unwrap(),
         _ => panic!("nothing is lost"),
@@ -73,7 +91,10 @@ fn a_compacted_segment_hides_its_expired_reports_until_all_of_it_can_go() {
     let disk = Disk::alone();
     let mut manifest = sealed(&[&disk], 18);
     disk.compact(&mut manifest, 0..16);
-    assert_eq!([0, 249, 250, 251].map(|seq| first_kept(&disk, seq, 5)), [250, 250, 250, 251].map(Some));
+    assert_eq!(
+        [0, 249, 250, 251].map(|seq| first_kept(&disk, seq, 5)),
+        [250, 250, 250, 251].map(Some)
+    );
 
     manifest.expire(16);
     disk.show(&manifest);
@@ -86,5 +107,8 @@ fn damage_is_never_taken_for_expiry() {
     sealed(&[&disk], 4);
     flip(&disk.segment(1, 1), 5000);
 
-    assert_eq!([0, REPORTS_IN_A_CUT].map(|seq| first_kept(&disk, seq, 1)), [None, None]);
+    assert_eq!(
+        [0, REPORTS_IN_A_CUT].map(|seq| first_kept(&disk, seq, 1)),
+        [None, None]
+    );
 }

@@ -20,7 +20,19 @@ pub struct Age {
 
 impl Age {
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { out, reports, hours, archive } = self;
-        drill::Age { reports, hours, archive, out, program: env::current_exe()? }.run()
+        let Self {
+            out,
+            reports,
+            hours,
+            archive,
+        } = self;
+        drill::Age {
+            reports,
+            hours,
+            archive,
+            out,
+            program: env::current_exe()?,
+        }
+        .run()
     }
 }

@@ -56,19 +56,29 @@ enum Verb {
 impl Archive {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let target = match &self.verb {
-            Some(Verb::Set { target, .. } | Verb::Pause { target } | Verb::Off { target }) => target,
+            Some(Verb::Set { target, .. } | Verb::Pause { target } | Verb::Off { target }) => {
+                target
+            }
             None => &self.target,
         };
         let group = &mut target.connect(paths)?;
         match &self.verb {
             None => {}
-            Some(Verb::Set { url, after, consent, .. }) => set(group, paths, url, *after, consent)?,
+            Some(Verb::Set {
+                url,
+                after,
+                consent,
+                ..
+            }) => set(group, paths, url, *after, consent)?,
             Some(Verb::Pause { .. }) => drop(archiving::pause(group)?),
             Some(Verb::Off { .. }) => archiving::turn_off(group)?,
         }
         match Overview::gather(group, paths)?.archive_line() {
             Some(line) => println!("{line}"),
-            None => println!("{}", archiving::without_an_archive(&group.ask(api::Client::status)?)),
+            None => println!(
+                "{}",
+                archiving::without_an_archive(&group.ask(api::Client::status)?)
+            ),
         }
         Ok(())
     }
@@ -85,12 +95,15 @@ pub fn set(
     let (location, is_local) = (Location::from_operator(url)?, Pids::read(paths).is_some());
     let credentials = match &location {
         Location::Folder(folder) if is_local => {
-            fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+            fs::create_dir_all(folder)
+                .with_context(|| format!("cannot create {}", folder.display()))?;
             None
         }
         _ => archive::credentials_in_environment().filter(|_| is_local),
     };
-    let Some(credentials) = credentials else { return archiving::set(group, &location, after, consent) };
+    let Some(credentials) = credentials else {
+        return archiving::set(group, &location, after, consent);
+    };
     let before = paths.archive_credentials()?;
     paths.set_archive_credentials(Some(&credentials))?;
     // Wrong ones must not take the place of those that the present store accepts.

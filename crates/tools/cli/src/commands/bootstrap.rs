@@ -58,9 +58,13 @@ pub(super) fn advance(authority: &Authority, group: &Group) -> anyhow::Result<Op
     let layout = &authority.directory().layout;
     let mut servers = authority.plan().members_in_service()?;
     servers.retain(|id, _| layout.members.contains_key(id));
-    let servers =
-        Vec::from_iter(servers.iter().map(|(&id, it)| (id, group.at(it).with_timeout(PROBE_TIMEOUT))));
-    let waiting_for = |ids: Vec<ServerId>| Ok(Some(format!("waiting for servers {}", text::list(ids))));
+    let servers = Vec::from_iter(
+        servers
+            .iter()
+            .map(|(&id, it)| (id, group.at(it).with_timeout(PROBE_TIMEOUT))),
+    );
+    let waiting_for =
+        |ids: Vec<ServerId>| Ok(Some(format!("waiting for servers {}", text::list(ids))));
 
     let mut record = authority.bootstrap()?;
     if record == Record::NotBegun {
@@ -77,13 +81,17 @@ pub(super) fn advance(authority: &Authority, group: &Group) -> anyhow::Result<Op
         }
         record = authority.begin_bootstrap(founders)?;
     }
-    let Record::Begun(founders) = record else { return Err(Refusal::HasRun.into()) };
+    let Record::Begun(founders) = record else {
+        return Err(Refusal::HasRun.into());
+    };
 
-    let nobody = Founders { incarnations: Vec::new() };
+    let nobody = Founders {
+        incarnations: Vec::new(),
+    };
     let (mut unfinished, mut taking_part) = (Vec::new(), BTreeSet::new());
-    for (id, answer) in
-        ask_each(&servers, |id, server| server.bootstrap(founders.get(&id).unwrap_or(&nobody)))
-    {
+    for (id, answer) in ask_each(&servers, |id, server| {
+        server.bootstrap(founders.get(&id).unwrap_or(&nobody))
+    }) {
         match answer {
             Ok(progress) if progress.is_done() => drop(taking_part.insert(id)),
             Ok(_) => unfinished.push(id),
@@ -114,10 +122,20 @@ fn ask_each<T: Send>(
 ) -> Vec<(ServerId, T)> {
     let ask_at_once = |servers: &[(ServerId, Client)]| {
         thread::scope(|scope| {
-            let calls =
-                Vec::from_iter(servers.iter().map(|(id, server)| scope.spawn(|| (*id, call(*id, server)))));
-            Vec::from_iter(calls.into_iter().map(|call| call.join().expect("a call does not panic")))
+            let calls = Vec::from_iter(
+                servers
+                    .iter()
+                    .map(|(id, server)| scope.spawn(|| (*id, call(*id, server)))),
+            );
+            Vec::from_iter(
+                calls
+                    .into_iter()
+                    .map(|call| call.join().expect("a call does not panic")),
+            )
         })
     };
-    servers.chunks(CALLS_AT_ONCE).flat_map(ask_at_once).collect()
+    servers
+        .chunks(CALLS_AT_ONCE)
+        .flat_map(ask_at_once)
+        .collect()
 }

@@ -17,7 +17,9 @@ pub struct Compact {
 impl Compact {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let id = rand::random();
-        self.target.connect(paths)?.finish(|server| server.compact(id))?;
+        self.target
+            .connect(paths)?
+            .finish(|server| server.compact(id))?;
         println!("every report saved so far has been flushed and compacted");
         Ok(())
     }

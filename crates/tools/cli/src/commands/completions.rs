@@ -16,7 +16,12 @@ impl Completions {
     pub fn run(self) -> anyhow::Result<()> {
         // Not straight to the output, since the generator panics if its reader has gone.
         let mut script = Vec::new();
-        clap_complete::generate(self.shell, &mut crate::Arguments::command(), "wrenfield", &mut script);
+        clap_complete::generate(
+            self.shell,
+            &mut crate::Arguments::command(),
+            "wrenfield",
+            &mut script,
+        );
         Ok(io::stdout().write_all(&script)?)
     }
 }

@@ -114,8 +114,13 @@ impl Credential {
             Action::Issue(issue) => issue.run(paths),
             Action::List(list) => list.run(paths),
             Action::Revoke(revoke) => revoke.run(paths),
-            Action::Publish(Publish { file, consent, target }) => {
-                let list = read_credential_list(&file.unwrap_or_else(|| paths.credential_list()))?.into();
+            Action::Publish(Publish {
+                file,
+                consent,
+                target,
+            }) => {
+                let list =
+                    read_credential_list(&file.unwrap_or_else(|| paths.credential_list()))?.into();
                 let mut audience = Audience::find(&target, paths)?;
                 audience.ask_before_publishing(&list, &consent)?;
                 audience.publish(&list)
@@ -128,7 +133,11 @@ impl Issue {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::open(paths.dir())?;
         let mut audience = Audience::find(&self.target, paths);
-        if let Ok(Audience { directory: Some(seen), .. }) = &audience {
+        if let Ok(Audience {
+            directory: Some(seen),
+            ..
+        }) = &audience
+        {
             authority.note_credentials(&authority.verified(&seen.signed).credentials)?;
             if matches!(self.role, Role::Server) {
                 authority.servers().catch_up(&seen.layout)?;
@@ -160,14 +169,18 @@ impl Issue {
         let record = authority.issue(holder.clone(), &folder)?;
         println!("issued {holder} in {}", folder.display());
         if is_server {
-            println!("its old key ends now: put key.pem and cert.pem in its credentials_dir, and restart it");
+            println!(
+                "its old key ends now: put key.pem and cert.pem in its credentials_dir, and restart it"
+            );
         }
         if let Err(error) = audience.and_then(|audience| audience.publish(&record)) {
             ensure!(
                 !is_server && earlier.is_none(),
                 "the old key works and the new one may not, until you run `wrenfield credential publish`: {error:#}"
             );
-            println!("it works already; `wrenfield credential publish` adds it to the group's list");
+            println!(
+                "it works already; `wrenfield credential publish` adds it to the group's list"
+            );
         }
         Ok(())
     }
@@ -187,10 +200,13 @@ impl Issue {
             Role::Provisioner => Identity::Provisioner,
         };
         // It becomes one label of a DNS name.
-        let is_allowed = |each: char| each.is_ascii_lowercase() || each.is_ascii_digit() || each == '-';
+        let is_allowed =
+            |each: char| each.is_ascii_lowercase() || each.is_ascii_digit() || each == '-';
         let name = &self.name;
         ensure!(
-            (1..=63).contains(&name.len()) && name.chars().all(is_allowed) && name.trim_matches('-') == name,
+            (1..=63).contains(&name.len())
+                && name.chars().all(is_allowed)
+                && name.trim_matches('-') == name,
             "a name is 1 to 63 lower-case letters and digits, with '-' allowed between them"
         );
         Ok(role(name.clone()))
@@ -200,7 +216,11 @@ impl Issue {
 fn check_is_free(folder: &Path, holder: &Identity) -> anyhow::Result<()> {
     match api::Credentials::load(folder) {
         Ok(there) if there.identity() != holder => {
-            bail!("{} holds the key of {}; choose another --out", folder.display(), there.identity())
+            bail!(
+                "{} holds the key of {}; choose another --out",
+                folder.display(),
+                there.identity()
+            )
         }
         _ => Ok(()),
     }
@@ -208,30 +228,52 @@ fn check_is_free(folder: &Path, holder: &Identity) -> anyhow::Result<()> {
 
 impl List {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let in_group = self.target.connect(paths).and_then(|mut group| group.ask(Client::directory));
+        let in_group = self
+            .target
+            .connect(paths)
+            .and_then(|mut group| group.ask(Client::directory));
         let in_group = in_group.map(|directory| directory.signed.credentials);
-        let (mut all, published) = match (read_credential_list(&paths.credential_list()), in_group) {
+        let (mut all, published) = match (read_credential_list(&paths.credential_list()), in_group)
+        {
             (Ok(here), Err(error)) => {
-                eprintln!("warning: these are only the records here, which may lack revocations: {error:#}");
+                eprintln!(
+                    "warning: these are only the records here, which may lack revocations: {error:#}"
+                );
                 (here.into(), None)
             }
-            (here, in_group) => (CredentialList::from(here.unwrap_or_default()), Some(in_group?)),
+            (here, in_group) => (
+                CredentialList::from(here.unwrap_or_default()),
+                Some(in_group?),
+            ),
         };
         published.iter().for_each(|list| all.merge(list));
         if self.json {
-            println!("{}", serde_json::to_string_pretty(&Vec::from_iter(all.iter()))?);
+            println!(
+                "{}",
+                serde_json::to_string_pretty(&Vec::from_iter(all.iter()))?
+            );
             return Ok(());
         }
         let row = |it: &directory::Credential| {
             let (role, name) = it.holder.role_and_name();
-            let is_unpublished = published.as_ref().is_some_and(|list| list.get(&it.holder) != Some(it));
+            let is_unpublished = published
+                .as_ref()
+                .is_some_and(|list| list.get(&it.holder) != Some(it));
             let state = if it.revoked { "revoked" } else { "valid" };
-            let state = if is_unpublished { format!("{state}, not published") } else { state.into() };
+            let state = if is_unpublished {
+                format!("{state}, not published")
+            } else {
+                state.into()
+            };
             [name, role.into(), hex::encode(&it.key.0[..8]), state]
         };
         println!(
             "{}",
-            text::table(["NAME", "ROLE", "KEY", "STATE"], &Vec::from_iter(all.iter().map(row))).trim_end()
+            text::table(
+                ["NAME", "ROLE", "KEY", "STATE"],
+                &Vec::from_iter(all.iter().map(row))
+            )
+            .trim_end()
         );
         Ok(())
     }
@@ -240,8 +282,8 @@ impl List {
 impl Revoke {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (file, name) = (paths.revocations(), &self.name);
-        let mut records =
-            read_credential_list(&file).context("copy revocations.json from beside the root key")?;
+        let mut records = read_credential_list(&file)
+            .context("copy revocations.json from beside the root key")?;
         records.retain(|it| format!("{}.", it.value.holder).starts_with(&format!("{name}.")));
         let directory::Credential { holder, serial, .. } = match &records[..] {
             [record] => record.value.clone(),
@@ -249,10 +291,16 @@ impl Revoke {
                 "{} has no credential called {name}; see `wrenfield credential list`, and for a server `wrenfield remove`",
                 file.display()
             ),
-            several => bail!("say which: {}", text::list(several.iter().map(|it| &it.value.holder))),
+            several => bail!(
+                "say which: {}",
+                text::list(several.iter().map(|it| &it.value.holder))
+            ),
         };
         let mut audience = Audience::find(&self.target, paths)?;
-        let latest = audience.directory.as_ref().and_then(|seen| seen.signed.credentials.get(&holder));
+        let latest = audience
+            .directory
+            .as_ref()
+            .and_then(|seen| seen.signed.credentials.get(&holder));
         ensure!(
             latest.is_none_or(|it| it.serial <= serial),
             "{holder} has had a new key since {} was written; copy it again from beside the root key",
@@ -260,14 +308,19 @@ impl Revoke {
         );
         let records = records.into();
         audience.ask_before_publishing(&records, &self.consent)?;
-        audience.publish(&records).with_context(|| format!("{holder} is not revoked"))?;
+        audience
+            .publish(&records)
+            .with_context(|| format!("{holder} is not revoked"))?;
         println!("revoked {holder}");
 
         if matches!(holder, Identity::Provisioner(_)) {
             paths.distrust_provisioner(&holder)?;
-            println!("if it was stolen, the thief has had the group secret: run `wrenfield rekey --fresh`");
+            println!(
+                "if it was stolen, the thief has had the group secret: run `wrenfield rekey --fresh`"
+            );
         }
-        Ok(Authority::open(paths.dir()).map_or(Ok(()), |authority| authority.note_credentials(&records))?)
+        Ok(Authority::open(paths.dir())
+            .map_or(Ok(()), |authority| authority.note_credentials(&records))?)
     }
 }
 
@@ -284,26 +337,45 @@ impl Audience {
         let mut group = target.connect(paths)?;
         let (directory, servers) = match (group.ask(Client::directory), local_members(paths)) {
             (Ok(seen), _) => {
-                let servers = seen.layout.servers().map(|(id, member)| (id, member.clone())).collect();
+                let servers = seen
+                    .layout
+                    .servers()
+                    .map(|(id, member)| (id, member.clone()))
+                    .collect();
                 (Some(seen), servers)
             }
             (Err(error), listed) => (None, listed.map_err(|_| error)?),
         };
-        Ok(Self { group, directory, servers })
+        Ok(Self {
+            group,
+            directory,
+            servers,
+        })
     }
 
     fn harms_of_a_new_key(&mut self, id: ServerId) -> Vec<String> {
-        let Some(seen) = &self.directory else { return vec![UNCHECKED.into()] };
-        let (series, accepted) = (seen.signed.series(), self.group.refusing_also(&seen.signed.credentials));
-        let running =
-            accepted.at_each(&self.servers, |server| server.with_timeout(PROBE_TIMEOUT).server_status());
+        let Some(seen) = &self.directory else {
+            return vec![UNCHECKED.into()];
+        };
+        let (series, accepted) = (
+            seen.signed.series(),
+            self.group.refusing_also(&seen.signed.credentials),
+        );
+        let running = accepted.at_each(&self.servers, |server| {
+            server.with_timeout(PROBE_TIMEOUT).server_status()
+        });
         // One that is down, or cut off already, loses nothing more.
         let is_running = running.get(&id).is_some_and(Result::is_ok);
-        let mut harms =
-            harm::of_cutting_off(&mut self.group, &is_running.then_some(id).into_iter().collect());
+        let mut harms = harm::of_cutting_off(
+            &mut self.group,
+            &is_running.then_some(id).into_iter().collect(),
+        );
 
         // Its copy of the secret is encrypted under its old key, so it will need a peer's.
-        let mut others = running.iter().filter(|(other, _)| **other != id).flat_map(|(_, status)| status);
+        let mut others = running
+            .iter()
+            .filter(|(other, _)| **other != id)
+            .flat_map(|(_, status)| status);
         if !others.any(|other| other.saved_series == series && other.health != Health::NoKeys) {
             harms.push(
                 "* No other server is seen to have the group secret. If none has, nothing is acknowledged until \
@@ -314,21 +386,30 @@ impl Audience {
         harms
     }
 
-    fn ask_before_publishing(&mut self, records: &CredentialList, consent: &Consent) -> anyhow::Result<()> {
+    fn ask_before_publishing(
+        &mut self,
+        records: &CredentialList,
+        consent: &Consent,
+    ) -> anyhow::Result<()> {
         let bars_servers = |it: &directory::Credential| match it.holder {
             Identity::Server(_) => true,
             Identity::Provisioner(_) => it.revoked,
             _ => false,
         };
         // With no directory, these records are most likely what lets an admin back in.
-        let Some(seen) = self.directory.as_ref().filter(|_| records.iter().any(bars_servers)) else {
+        let Some(seen) = self
+            .directory
+            .as_ref()
+            .filter(|_| records.iter().any(bars_servers))
+        else {
             return Ok(());
         };
         let cut_off = harm::servers_cut_off_by(records, &self.group, seen);
         let harms = harm::of_cutting_off(&mut self.group, &cut_off);
         let servers = text::servers(&Vec::from_iter(cut_off.iter().copied()));
-        let what =
-            format!("This cuts off {servers}, until each restarts with a new certificate from the root.");
+        let what = format!(
+            "This cuts off {servers}, until each restarts with a new certificate from the root."
+        );
         if harms.is_empty() {
             if !cut_off.is_empty() {
                 eprintln!("{what}");
@@ -344,14 +425,21 @@ impl Audience {
 
     /// Servers also tell each other, but only an answer shows that one has heard.
     fn publish(&self, records: &CredentialList) -> anyhow::Result<()> {
-        let answers =
-            self.group.at_each(&self.servers, |server| server.with_timeout(PUBLISH_TIMEOUT).publish(records));
-        let missed: Vec<_> =
-            answers.iter().filter_map(|(id, answer)| Some((id, answer.as_ref().err()?))).collect();
+        let answers = self.group.at_each(&self.servers, |server| {
+            server.with_timeout(PUBLISH_TIMEOUT).publish(records)
+        });
+        let missed: Vec<_> = answers
+            .iter()
+            .filter_map(|(id, answer)| Some((id, answer.as_ref().err()?)))
+            .collect();
         if let Some((_, error)) = missed.first().filter(|_| missed.len() == answers.len()) {
             bail!("no server was reached: {error}");
         }
-        println!("reached {} of {}", answers.len() - missed.len(), text::count(answers.len(), "server"));
+        println!(
+            "reached {} of {}",
+            answers.len() - missed.len(),
+            text::count(answers.len(), "server")
+        );
         for (id, error) in &missed {
             println!(
                 "not reached: server {id} ({}), which will hear from its peers: {error}",
@@ -360,15 +448,24 @@ impl Audience {
         }
         // The first answers come before the control group has had time to commit it.
         let reached = answers.iter().filter(|(_, answer)| answer.is_ok()).take(1);
-        let reached = reached.map(|(id, _)| (*id, self.servers[id].clone())).collect();
+        let reached = reached
+            .map(|(id, _)| (*id, self.servers[id].clone()))
+            .collect();
         let deadline = Instant::now() + PUBLISH_TIMEOUT;
         let is_recorded = || {
             thread::sleep(Duration::from_millis(100));
-            let answers =
-                self.group.at_each(&reached, |server| server.with_timeout(PUBLISH_TIMEOUT).publish(records));
-            answers.values().flatten().any(|progress| progress.is_done())
+            let answers = self.group.at_each(&reached, |server| {
+                server.with_timeout(PUBLISH_TIMEOUT).publish(records)
+            });
+            answers
+                .values()
+                .flatten()
+                .any(|progress| progress.is_done())
         };
-        if !iter::repeat_with(is_recorded).take_while(|_| Instant::now() < deadline).any(|is_done| is_done) {
+        if !iter::repeat_with(is_recorded)
+            .take_while(|_| Instant::now() < deadline)
+            .any(|is_done| is_done)
+        {
             println!("the control group has yet to record it, and `wrenfield status` may say why");
         }
         Ok(())

@@ -57,9 +57,18 @@ pub struct Check {
 
 impl Drill {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Self { file, out, drop_record } = self;
+        let Self {
+            file,
+            out,
+            drop_record,
+        } = self;
         let (workload, program) = (Workload::read(&file)?, env::current_exe()?);
-        let drill = drill::Drill { workload, out, keep_record: !drop_record, program };
+        let drill = drill::Drill {
+            workload,
+            out,
+            keep_record: !drop_record,
+            program,
+        };
         let code = announce(&drill.run()?);
         println!("plots are in {}", drill.out.join("report.html").display());
         Ok(code)
@@ -72,11 +81,16 @@ impl Load {
             workload: Workload::read(&self.file)?,
             slice: self.slice.unwrap_or(Slice::WHOLE),
             group: paths.dir().to_owned(),
-            start_at: self.start_at.map(|since_1970| SystemTime::UNIX_EPOCH + since_1970),
+            start_at: self
+                .start_at
+                .map(|since_1970| SystemTime::UNIX_EPOCH + since_1970),
             record: self.out,
         };
         load.run()?;
-        println!("recorded; judge it, with any other slices, by `wrenfield check {}`", load.record.display());
+        println!(
+            "recorded; judge it, with any other slices, by `wrenfield check {}`",
+            load.record.display()
+        );
         Ok(ExitCode::SUCCESS)
     }
 }
@@ -99,5 +113,9 @@ pub fn or_cannot_run(outcome: anyhow::Result<ExitCode>) -> ExitCode {
 
 fn announce(verdict: &Verdict) -> ExitCode {
     print!("{verdict}");
-    if verdict.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if verdict.passed() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
 }

@@ -65,7 +65,9 @@ struct Row {
 }
 
 fn public_key(hex: &str) -> anyhow::Result<PublicKey> {
-    Ok(PublicKey(FromHex::from_hex(hex).context("a public key is 64 hex digits")?))
+    Ok(PublicKey(
+        FromHex::from_hex(hex).context("a public key is 64 hex digits")?,
+    ))
 }
 
 impl Enroll {
@@ -79,7 +81,11 @@ impl Enroll {
             delegate.check(&directory)?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
             self.check_name_is_free(&mut group)?;
-            let enrolled = self.enroll(paths, delegate.begin_batch(&directory)?, &directory.layout.sites)?;
+            let enrolled = self.enroll(
+                paths,
+                delegate.begin_batch(&directory)?,
+                &directory.layout.sites,
+            )?;
             return register(&mut group, enrolled)
                 .context("they cannot report until they are registered; run `wrenfield register`");
         }
@@ -91,7 +97,11 @@ impl Enroll {
         {
             self.check_name_is_free(&mut group)?;
         }
-        let sites = authority.plan().numbered_sites().map(|(id, site)| (id, site.clone())).collect();
+        let sites = authority
+            .plan()
+            .numbered_sites()
+            .map(|(id, site)| (id, site.clone()))
+            .collect();
         let enrolled = self.enroll(paths, authority.begin_batch()?, &sites)?;
         register_if_reachable(&self.target, paths, enrolled)
     }
@@ -99,17 +109,23 @@ impl Enroll {
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
         let name = self.name.as_ref().expect("it is required without --csv");
         let (authority, mut group) = (Authority::open(paths.dir())?, self.target.connect(paths)?);
-        let session =
-            group.ask(|server| server.look_up(name.as_str()))?.with_context(|| unknown_vehicle(name))?;
-        authority.begin_batch()?.replace_key(paths, (name, session), self.public_key, |public| {
-            let progress = group.ask(|server| server.replace_key(session, public))?;
-            let silent = text::logs(&progress.waiting_for);
-            ensure!(
-                progress.is_done(),
-                "{silent} did not answer, so the old key may still work; run this again"
-            );
-            Ok(())
-        })?;
+        let session = group
+            .ask(|server| server.look_up(name.as_str()))?
+            .with_context(|| unknown_vehicle(name))?;
+        authority.begin_batch()?.replace_key(
+            paths,
+            (name, session),
+            self.public_key,
+            |public| {
+                let progress = group.ask(|server| server.replace_key(session, public))?;
+                let silent = text::logs(&progress.waiting_for);
+                ensure!(
+                    progress.is_done(),
+                    "{silent} did not answer, so the old key may still work; run this again"
+                );
+                Ok(())
+            },
+        )?;
         println!(
             "replaced the key of {name}; session {session} and its history stay, and the old key has stopped"
         );
@@ -118,27 +134,58 @@ impl Enroll {
     }
 
     fn say_where_credentials_are(&self, paths: &Paths, name: &Name) {
-        let lacking =
-            if self.public_key.is_some() { ", to which the vehicle adds its `private_key`" } else { "" };
-        println!("its credentials are {}{lacking}", paths.vehicle_credentials(name).display());
+        let lacking = if self.public_key.is_some() {
+            ", to which the vehicle adds its `private_key`"
+        } else {
+            ""
+        };
+        println!(
+            "its credentials are {}{lacking}",
+            paths.vehicle_credentials(name).display()
+        );
     }
 
     fn check_name_is_free(&self, group: &mut Group) -> anyhow::Result<()> {
-        let Some(name) = &self.name else { return Ok(()) };
+        let Some(name) = &self.name else {
+            return Ok(());
+        };
         let taken = group.ask(|server| server.look_up(name.as_str()))?;
-        taken.map_or(Ok(()), |_| Err(authority::Error::NameTaken(name.clone()).into()))
+        taken.map_or(Ok(()), |_| {
+            Err(authority::Error::NameTaken(name.clone()).into())
+        })
     }
 
-    fn enroll(&self, paths: &Paths, batch: Batch, sites: &Sites) -> anyhow::Result<Vec<Registration>> {
-        let home = self.home.as_ref().map_or(Ok(SiteId(1)), |home| site_id(sites, home))?;
+    fn enroll(
+        &self,
+        paths: &Paths,
+        batch: Batch,
+        sites: &Sites,
+    ) -> anyhow::Result<Vec<Registration>> {
+        let home = self
+            .home
+            .as_ref()
+            .map_or(Ok(SiteId(1)), |home| site_id(sites, home))?;
         if let (Some(csv), Some(out)) = (&self.csv, &self.out) {
             return enroll_fleet(batch, sites, csv, home, out).context("nobody was enrolled");
         }
-        let (name, public_key) = (self.name.as_ref().expect("it is required without --csv"), self.public_key);
-        let enrolled = batch.enroll_one(paths, Applicant { name: name.clone(), home, public_key })?;
+        let (name, public_key) = (
+            self.name.as_ref().expect("it is required without --csv"),
+            self.public_key,
+        );
+        let enrolled = batch.enroll_one(
+            paths,
+            Applicant {
+                name: name.clone(),
+                home,
+                public_key,
+            },
+        )?;
         let session = enrolled.session;
 
-        println!("enrolled {name} as session {session}, in shard {}", session.shard());
+        println!(
+            "enrolled {name} as session {session}, in shard {}",
+            session.shard()
+        );
         self.say_where_credentials_are(paths, name);
         Ok(vec![enrolled])
     }
@@ -148,7 +195,8 @@ type Sites = BTreeMap<SiteId, Site>;
 
 fn site_id(sites: &Sites, name: &str) -> Result<SiteId, PlanError> {
     let site = sites.iter().find(|(_, site)| site.name == name);
-    site.map(|(&id, _)| id).ok_or_else(|| PlanError::UnknownSite(name.into()))
+    site.map(|(&id, _)| id)
+        .ok_or_else(|| PlanError::UnknownSite(name.into()))
 }
 
 fn enroll_fleet(
@@ -166,7 +214,8 @@ fn enroll_fleet(
     let applicants = read_csv(sites, csv, usual_home).with_context(|| csv.display().to_string())?;
     let mut draft = Draft::of(out)?;
 
-    let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} vehicles, {eta} left")?;
+    let style =
+        ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} vehicles, {eta} left")?;
     let progress = ProgressBar::new(applicants.len() as u64).with_style(style);
     let mut registrations = Vec::new();
     for some in applicants.chunks(VEHICLES_AT_A_TIME) {
@@ -181,7 +230,11 @@ fn enroll_fleet(
     batch.commit()?;
     draft.commit()?;
     progress.finish_and_clear();
-    println!("enrolled {}; their credentials are in {}", count(applicants.len(), "vehicle"), out.display());
+    println!(
+        "enrolled {}; their credentials are in {}",
+        count(applicants.len(), "vehicle"),
+        out.display()
+    );
     Ok(registrations)
 }
 
@@ -189,11 +242,18 @@ fn read_csv(sites: &Sites, csv: &Path, usual_home: SiteId) -> anyhow::Result<Vec
     let applicant = |row: Row| {
         anyhow::Ok(Applicant {
             name: row.name.parse()?,
-            home: row.home.map_or(Ok(usual_home), |home| site_id(sites, &home))?,
+            home: row
+                .home
+                .map_or(Ok(usual_home), |home| site_id(sites, &home))?,
             public_key: row.public_key.as_deref().map(public_key).transpose()?,
         })
     };
-    let rows =
-        csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(File::open(csv)?).into_deserialize();
-    (2..).zip(rows).map(|(number, row)| applicant(row?).with_context(|| format!("row {number}"))).collect()
+    let rows = csv::ReaderBuilder::new()
+        .trim(csv::Trim::All)
+        .from_reader(File::open(csv)?)
+        .into_deserialize();
+    (2..)
+        .zip(rows)
+        .map(|(number, row)| applicant(row?).with_context(|| format!("row {number}")))
+        .collect()
 }

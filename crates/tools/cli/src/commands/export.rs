@@ -34,15 +34,29 @@ impl Export {
         for page in readers::read(&mut group, &cursors, Until::Now, self.selection.skip_lost)? {
             let reports = page?.reports;
             // Where dates have stepped back, older ones can follow the first that was asked for.
-            let wanted = || reports.iter().filter(|report| Some(report.received) >= self.selection.since);
-            for api::BatchedReport { session, seq, received, payload } in wanted() {
+            let wanted = || {
+                reports
+                    .iter()
+                    .filter(|report| Some(report.received) >= self.selection.since)
+            };
+            for api::BatchedReport {
+                session,
+                seq,
+                received,
+                payload,
+            } in wanted()
+            {
                 export.push(session, seq, received.0, reports.0.slice_ref(payload))?;
             }
             progress.inc(wanted().count() as u64);
         }
         export.finish()?.commit()?;
         progress.finish_and_clear();
-        println!("exported {} to {}", count(progress.position(), "report"), self.file.display());
+        println!(
+            "exported {} to {}",
+            count(progress.position(), "report"),
+            self.file.display()
+        );
         Ok(())
     }
 }

@@ -53,8 +53,10 @@ pub struct Feed {
 
 impl Feed {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let mut delivery =
-            self.exec.clone().map_or_else(Delivery::to_stdout, |line| Ok(Delivery::to_command(line)))?;
+        let mut delivery = self
+            .exec
+            .clone()
+            .map_or_else(Delivery::to_stdout, |line| Ok(Delivery::to_command(line)))?;
         if self.cursors.is_some() && !delivery.can_confirm() {
             eprintln!(
                 "warning: a pipe or a terminal cannot confirm that reports have arrived, so the cursors will not \
@@ -79,7 +81,11 @@ impl Feed {
         let pages = readers::read(
             &mut group,
             &starts,
-            if self.follow { Until::Stopped } else { Until::Now },
+            if self.follow {
+                Until::Stopped
+            } else {
+                Until::Now
+            },
             self.selection.skip_lost,
         )?;
         let stop = stop_on_signals()?;
@@ -134,12 +140,18 @@ struct Progress {
 
 impl Progress {
     fn load(file: Option<&Path>) -> anyhow::Result<Self> {
-        let Some(file) = file else { return Ok(Self::default()) };
+        let Some(file) = file else {
+            return Ok(Self::default());
+        };
         // The file itself is replaced at each save, so it cannot carry the lock.
         let lock = File::create(file.with_added_extension("lock"));
-        let lock = lock.with_context(|| format!("cannot create a lock beside {}", file.display()))?;
+        let lock =
+            lock.with_context(|| format!("cannot create a lock beside {}", file.display()))?;
         if lock.try_lock().is_err() {
-            bail!("another `feed` is using {}; give each process a file of its own", file.display());
+            bail!(
+                "another `feed` is using {}; give each process a file of its own",
+                file.display()
+            );
         }
         let parse = |line: &str| Ok(line.parse().map(|cursor: Cursor| (cursor.shard, cursor))?);
         let confirmed: anyhow::Result<_> = match fs::read_to_string(file) {
@@ -148,7 +160,11 @@ impl Progress {
             Ok(text) => text.lines().map(parse).collect(),
         };
         let confirmed = confirmed.with_context(|| format!("cannot read {}", file.display()))?;
-        Ok(Self { file: Some((file.to_owned(), lock)), confirmed, unconfirmed: BTreeMap::new() })
+        Ok(Self {
+            file: Some((file.to_owned(), lock)),
+            confirmed,
+            unconfirmed: BTreeMap::new(),
+        })
     }
 
     /// For a page that is about to be written.
@@ -164,14 +180,23 @@ impl Progress {
 
     fn end_batch(&mut self, delivery: &mut Delivery) -> anyhow::Result<()> {
         let batch = std::mem::take(&mut self.unconfirmed);
-        if !batch.is_empty() && delivery.confirm()? { self.save(batch.into_values()) } else { Ok(()) }
+        if !batch.is_empty() && delivery.confirm()? {
+            self.save(batch.into_values())
+        } else {
+            Ok(())
+        }
     }
 
     fn save(&mut self, cursors: impl IntoIterator<Item = Cursor>) -> anyhow::Result<()> {
-        self.confirmed.extend(cursors.into_iter().map(|cursor| (cursor.shard, cursor)));
-        let Some((file, _)) = &self.file else { return Ok(()) };
+        self.confirmed
+            .extend(cursors.into_iter().map(|cursor| (cursor.shard, cursor)));
+        let Some((file, _)) = &self.file else {
+            return Ok(());
+        };
         let mut draft = Draft::of(file)?;
-        self.confirmed.values().try_for_each(|cursor| writeln!(draft, "{cursor}"))?;
+        self.confirmed
+            .values()
+            .try_for_each(|cursor| writeln!(draft, "{cursor}"))?;
         draft.commit()
     }
 }

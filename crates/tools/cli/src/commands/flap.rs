@@ -36,7 +36,15 @@ pub struct Flap {
 
 impl Flap {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let Self { share, to, over, hold, per_packet, restore, router } = self;
+        let Self {
+            share,
+            to,
+            over,
+            hold,
+            per_packet,
+            restore,
+            router,
+        } = self;
         let control = router.map_or_else(|| router_control(paths), Ok)?;
         let mut router = router::Client::connect(control)?;
         if restore {
@@ -45,15 +53,39 @@ impl Flap {
             return Ok(());
         }
 
-        let number =
-            |site: &String| site.parse().or_else(|_| anyhow::Ok(paths.read_plan()?.site_id(site)?.0));
-        let sites = to.iter().map(|site| number(site).map(Site)).collect::<Result<_, _>>()?;
-        router.shift(Shift { share, to: sites, over, hold, per_packet })?;
+        let number = |site: &String| {
+            site.parse()
+                .or_else(|_| anyhow::Ok(paths.read_plan()?.site_id(site)?.0))
+        };
+        let sites = to
+            .iter()
+            .map(|site| number(site).map(Site))
+            .collect::<Result<_, _>>()?;
+        router.shift(Shift {
+            share,
+            to: sites,
+            over,
+            hold,
+            per_packet,
+        })?;
 
-        let how = if per_packet { "are being sprayed packet by packet across" } else { "are moving to" };
-        let to = if to.is_empty() { "other sites".into() } else { format!("site {}", to.join(", ")) };
-        let until = hold.map_or("until `wrenfield flap --restore`".into(), |hold| format!("for {hold:?}"));
-        println!("{:.0}% of vehicles {how} {to}, over {over:?}, {until}", share * 100.0);
+        let how = if per_packet {
+            "are being sprayed packet by packet across"
+        } else {
+            "are moving to"
+        };
+        let to = if to.is_empty() {
+            "other sites".into()
+        } else {
+            format!("site {}", to.join(", "))
+        };
+        let until = hold.map_or("until `wrenfield flap --restore`".into(), |hold| {
+            format!("for {hold:?}")
+        });
+        println!(
+            "{:.0}% of vehicles {how} {to}, over {over:?}, {until}",
+            share * 100.0
+        );
         Ok(())
     }
 }

@@ -23,7 +23,10 @@ pub struct Health {
 impl Health {
     pub fn run(self) -> anyhow::Result<()> {
         let config @ daemon::Config { id, .. } = daemon::Config::load(&self.config)?;
-        let client = Client::new(&Credentials::load(&config.credentials_dir)?, own_api_address(&config));
+        let client = Client::new(
+            &Credentials::load(&config.credentials_dir)?,
+            own_api_address(&config),
+        );
         if let Some(ailment) = ailment(client.with_timeout(PROBE_TIMEOUT).health()?) {
             bail!("server {id} {ailment}");
         }

@@ -35,7 +35,10 @@ impl Init {
         println!("On each server's machine, given a copy of {dir}/servers/ID:");
         println!("  wrenfield server --config ID/server.toml --data-dir /var/lib/wrenfield");
         if plan.router.is_some() {
-            println!("On the router's, given a copy of {}:", paths.router_config().display());
+            println!(
+                "On the router's, given a copy of {}:",
+                paths.router_config().display()
+            );
             println!("  wrenfield router --config router.toml");
         }
         println!("Here, once every server is running:");

@@ -42,15 +42,25 @@ struct Evidence {
 impl Inspect {
     pub fn run(self) -> anyhow::Result<()> {
         let mut disk = storage::inspect(&self.data_dir)?;
-        for (shard, _) in disk.shards.iter().filter(|(_, on_disk)| !on_disk.has_a_share()) {
+        for (shard, _) in disk
+            .shards
+            .iter()
+            .filter(|(_, on_disk)| !on_disk.has_a_share())
+        {
             eprintln!(
                 "warning: some of this disk's share of shard {shard}'s history is missing, so only its log counts"
             );
         }
         let first_held = |session: SessionId| disk.shards[&session.shard()].first_held(session);
-        if let Some(Evidence { record, workload, server }) = self.evidence {
+        if let Some(Evidence {
+            record,
+            workload,
+            server,
+        }) = self.evidence
+        {
             // A record says that a disk holds a session from its first report.
-            disk.sessions.retain(|(session, _)| first_held(*session) == 0);
+            disk.sessions
+                .retain(|(session, _)| first_held(*session) == 0);
             return drill::record_disk(&record, &Workload::read(&workload)?, server, disk.sessions);
         }
         let mut out = BufWriter::new(io::stdout().lock());
@@ -67,8 +77,15 @@ impl Inspect {
                 )?;
             } else {
                 let held = count(next - first, "report");
-                let from = if first > 0 { format!(", from report {first} on") } else { String::new() };
-                writeln!(out, "{session}  shard {shard:<3}  running hash {hash}  {held}{from}")?;
+                let from = if first > 0 {
+                    format!(", from report {first} on")
+                } else {
+                    String::new()
+                };
+                writeln!(
+                    out,
+                    "{session}  shard {shard:<3}  running hash {hash}  {held}{from}"
+                )?;
             }
         }
         if !self.json {

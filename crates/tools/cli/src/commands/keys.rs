@@ -34,7 +34,11 @@ impl Rekey {
             return Ok(());
         }
 
-        let series = rekey_fresh(&mut Authority::open(paths.dir())?, &mut group, Statements::default())?;
+        let series = rekey_fresh(
+            &mut Authority::open(paths.dir())?,
+            &mut group,
+            Statements::default(),
+        )?;
         println!(
             "rekeyed: the group secret and every seed are new (series {series}), and vehicles are handshaking again"
         );
@@ -43,10 +47,20 @@ impl Rekey {
 }
 
 /// Begins a series, and with it whatever else is `signed`. Returns its number.
-pub fn rekey_fresh(authority: &mut Authority, group: &mut Group, signed: Statements) -> anyhow::Result<u16> {
-    let in_use = authority.verified(&group.ask(api::Client::directory)?.signed).key_id();
+pub fn rekey_fresh(
+    authority: &mut Authority,
+    group: &mut Group,
+    signed: Statements,
+) -> anyhow::Result<u16> {
+    let in_use = authority
+        .verified(&group.ask(api::Client::directory)?.signed)
+        .key_id();
     let removed = keep_from_the_removed(authority, group)?;
-    let rekey = FreshRekey { secret: authority.fresh_series(in_use)?, removed, signed };
+    let rekey = FreshRekey {
+        secret: authority.fresh_series(in_use)?,
+        removed,
+        signed,
+    };
     group.finish(|server| server.rekey_fresh(&rekey))?;
     authority.adopt_handshake_key(*rekey.secret.handshake_key())?;
     Ok(rekey.secret.series())
@@ -54,10 +68,19 @@ pub fn rekey_fresh(authority: &mut Authority, group: &mut Group, signed: Stateme
 
 /// Returns the servers that are on record here as removed. One may have been removed from another machine, so
 /// `group` is also kept away from any that most servers say is.
-fn keep_from_the_removed(authority: &Authority, group: &mut Group) -> anyhow::Result<BTreeSet<ServerId>> {
+fn keep_from_the_removed(
+    authority: &Authority,
+    group: &mut Group,
+) -> anyhow::Result<BTreeSet<ServerId>> {
     let members = authority.plan().members_in_service()?;
-    let seen = group.at_each(&members, |server| server.with_timeout(PROBE_TIMEOUT).directory());
-    let layouts: Vec<_> = seen.into_values().flatten().map(|directory| directory.layout).collect();
+    let seen = group.at_each(&members, |server| {
+        server.with_timeout(PROBE_TIMEOUT).directory()
+    });
+    let layouts: Vec<_> = seen
+        .into_values()
+        .flatten()
+        .map(|directory| directory.layout)
+        .collect();
     for (id, member) in &members {
         let most_say = |claim: &dyn Fn(&Layout) -> bool| {
             2 * layouts.iter().filter(|it| claim(it)).count() > layouts.len()
@@ -68,7 +91,10 @@ fn keep_from_the_removed(authority: &Authority, group: &mut Group) -> anyhow::Re
             );
             group.avoid(member);
         } else if most_say(&|layout| {
-            layout.members.get(id).is_some_and(|it| it.addresses != member.addresses)
+            layout
+                .members
+                .get(id)
+                .is_some_and(|it| it.addresses != member.addresses)
         }) {
             eprintln!(
                 "the group has a false address for server {id}; if this does not finish, run `wrenfield recover`"
@@ -109,9 +135,13 @@ impl Revoke {
         );
         // A name gives all of a session's id but its shard.
         for shard in group.ask(api::Client::directory)?.layout.shard_ids() {
-            group.finish(|server| server.revoke_unregistered(SessionId::of_name(shard, name.as_str())))?;
+            group.finish(|server| {
+                server.revoke_unregistered(SessionId::of_name(shard, name.as_str()))
+            })?;
         }
-        println!("blocked the name {name}: the group knows no such vehicle, and will save no report of one");
+        println!(
+            "blocked the name {name}: the group knows no such vehicle, and will save no report of one"
+        );
         Ok(())
     }
 }
@@ -122,8 +152,15 @@ fn revoke_namesakes(group: &mut Group, session: SessionId) -> anyhow::Result<()>
     if directory.signed.credentials.enrollers().next().is_none() {
         return Ok(());
     }
-    for other in directory.layout.shard_ids().map(|shard| SessionId::new(shard, session.0)) {
-        if group.ask(|server| server.summary(other))?.is_some_and(|it| !it.revoked) {
+    for other in directory
+        .layout
+        .shard_ids()
+        .map(|shard| SessionId::new(shard, session.0))
+    {
+        if group
+            .ask(|server| server.summary(other))?
+            .is_some_and(|it| !it.revoked)
+        {
             group.finish(|server| server.revoke_unregistered(other))?;
             println!("revoked session {other} too, which was enrolled under the same name");
         }

@@ -58,8 +58,15 @@ impl Add {
         let directory = group.ask(api::Client::directory)?;
         if let Some(folder) = &self.provisioner {
             let name = api::Credentials::load(folder)?.identity().clone();
-            let is_revoked = directory.signed.credentials.get(&name).is_some_and(|it| it.revoked);
-            ensure!(!is_revoked, "{name} has been revoked, so no server would believe what it certifies");
+            let is_revoked = directory
+                .signed
+                .credentials
+                .get(&name)
+                .is_some_and(|it| it.revoked);
+            ensure!(
+                !is_revoked,
+                "{name} has been revoked, so no server would believe what it certifies"
+            );
         }
         authority.catch_up(&directory.layout)?;
 
@@ -71,37 +78,66 @@ impl Add {
             }
         };
         if Pids::read(paths).is_none() {
-            println!("start it with: wrenfield server --config {}", paths.server_config(id).display());
+            println!(
+                "start it with: wrenfield server --config {}",
+                paths.server_config(id).display()
+            );
         }
 
         let member = &authority.plan().members()?[&id];
-        let site = authority.plan().numbered_sites().find(|(site, _)| *site == member.site);
+        let site = authority
+            .plan()
+            .numbered_sites()
+            .find(|(site, _)| *site == member.site);
         group
             .finish(|server| server.add(id, member.clone(), site.map(|(_, site)| site.clone())))
             .with_context(|| {
                 format!("server {id} is not added yet (`wrenfield add --resume {id}` tries again)")
             })?;
-        tell_router(paths, |router| Ok(router.add_server(authority::routed(member)?)?));
+        tell_router(paths, |router| {
+            Ok(router.add_server(authority::routed(member)?)?)
+        });
         println!("added server {id} ({})", member.name);
         Ok(())
     }
 
     fn describe(&self, plan: &Plan) -> anyhow::Result<(ServerPlan, Option<Site>)> {
-        let site = self.site.clone().expect("the flag is required without --resume");
+        let site = self
+            .site
+            .clone()
+            .expect("the flag is required without --resume");
         let listen = match self.listen {
-            Some([vehicles, peers, api]) => Listen { vehicles, peers, api },
-            None => {
-                local::addresses::for_next_server(plan).context("say where it listens, with --listen")??
-            }
+            Some([vehicles, peers, api]) => Listen {
+                vehicles,
+                peers,
+                api,
+            },
+            None => local::addresses::for_next_server(plan)
+                .context("say where it listens, with --listen")??,
         };
         ensure!(
             self.location.is_some() || plan.site_id(&site).is_ok(),
             "there is no site named {site:?} yet; if it is a new one, say where it is with --location X,Y"
         );
-        let advertise =
-            self.advertise.clone().map(|[vehicles, peers, api]| Addresses { vehicles, peers, api });
-        let new_site = self.location.map(|location| Site { name: site.clone(), location });
-        Ok((ServerPlan { advertise, ..ServerPlan::new(site, listen) }, new_site))
+        let advertise = self
+            .advertise
+            .clone()
+            .map(|[vehicles, peers, api]| Addresses {
+                vehicles,
+                peers,
+                api,
+            });
+        let new_site = self.location.map(|location| Site {
+            name: site.clone(),
+            location,
+        });
+        Ok((
+            ServerPlan {
+                advertise,
+                ..ServerPlan::new(site, listen)
+            },
+            new_site,
+        ))
     }
 }
 
@@ -130,7 +166,10 @@ impl Drain {
             return Ok(());
         }
         drain(&mut group, id)?;
-        println!("server {id} ({}) holds no replicas now; `wrenfield remove {id}` retires it", member.name);
+        println!(
+            "server {id} ({}) holds no replicas now; `wrenfield remove {id}` retires it",
+            member.name
+        );
         Ok(())
     }
 }
@@ -140,8 +179,13 @@ fn drain(group: &mut Group, id: ServerId) -> anyhow::Result<()> {
     let (mut begun_by, mut is_cancelled) = (None, false);
     group.finish(|server| {
         let asked = begun_by.is_none().then(|| server.drain(id)).transpose()?;
-        let PublicDirectory { version, layout, .. } = server.directory()?;
-        let is_draining = layout.members.get(&id).is_some_and(|member| member.draining);
+        let PublicDirectory {
+            version, layout, ..
+        } = server.directory()?;
+        let is_draining = layout
+            .members
+            .get(&id)
+            .is_some_and(|member| member.draining);
         is_cancelled = !is_draining && begun_by.is_some_and(|begun_by| version > begun_by);
         begun_by = begun_by.or(is_draining.then_some(version));
         let waiting_for = match asked {
@@ -153,7 +197,10 @@ fn drain(group: &mut Group, id: ServerId) -> anyhow::Result<()> {
         };
         Ok(Progress { waiting_for })
     })?;
-    ensure!(!is_cancelled, "the drain of server {id} has been cancelled, so it stays in service");
+    ensure!(
+        !is_cancelled,
+        "the drain of server {id} has been cancelled, so it stays in service"
+    );
     Ok(())
 }
 
@@ -199,7 +246,9 @@ impl Remove {
         // The removal holds from the first answer on. What is left after that is repair.
         let removal = group.ask(|server| server.remove(id));
         if self.now && removal.is_err() {
-            eprintln!("if a thief has written to the directory, run `wrenfield recover {id}` instead");
+            eprintln!(
+                "if a thief has written to the directory, run `wrenfield recover {id}` instead"
+            );
         }
         let _repair = removal?;
         if retires {
@@ -214,7 +263,9 @@ impl Remove {
         );
         // Repair needs the room that a drain would, so try one on a copy of the layout.
         if let Err(LayoutError::TooSmall { usable }) = layout.drain(id) {
-            println!("only {usable} usable servers are left, too few for repair: run `wrenfield add`");
+            println!(
+                "only {usable} usable servers are left, too few for repair: run `wrenfield add`"
+            );
         }
         println!("waiting for repair, which goes on if you Ctrl-C");
         group.finish(|server| server.remove(id))?;
@@ -242,7 +293,10 @@ impl Remove {
 
 /// Tells the router, the files beside the root key and the operator that a server has gone.
 pub fn note_removal(paths: &Paths, id: ServerId, layout: &Layout) -> anyhow::Result<()> {
-    let member = layout.members.get(&id).ok_or(LayoutError::UnknownServer(id))?;
+    let member = layout
+        .members
+        .get(&id)
+        .ok_or(LayoutError::UnknownServer(id))?;
     tell_router(paths, |router| Ok(router.remove_server(&member.name)?));
     match Authority::open(paths.dir()) {
         Ok(mut authority) => {
@@ -280,5 +334,7 @@ where
     T: std::str::FromStr<Err: std::error::Error + Send + Sync + 'static>,
 {
     let values: Vec<T> = text.split(',').map(str::parse).collect::<Result<_, _>>()?;
-    values.try_into().map_err(|_| anyhow!("give {N} values, with commas between them"))
+    values
+        .try_into()
+        .map_err(|_| anyhow!("give {N} values, with commas between them"))
 }

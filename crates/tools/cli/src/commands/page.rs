@@ -20,7 +20,11 @@ pub struct Page {
 
 impl Page {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let page = page::Page { group: self.target.connect(paths)?, paths: paths.clone(), stage: None };
+        let page = page::Page {
+            group: self.target.connect(paths)?,
+            paths: paths.clone(),
+            stage: None,
+        };
         println!("status page: {}", page.serve(self.listen)?);
         loop {
             thread::park();

@@ -88,12 +88,21 @@ impl<W: Write> Printer<W> {
     fn print(&mut self, report: &Report) -> io::Result<()> {
         let is_first = !std::mem::replace(&mut self.printed, true);
         match self.format {
-            Format::Text if self.is_terminal => writeln!(self.out, "{}", escape::text(&report.payload)),
-            Format::Text => self.out.write_all(&report.payload).and_then(|()| writeln!(self.out)),
+            Format::Text if self.is_terminal => {
+                writeln!(self.out, "{}", escape::text(&report.payload))
+            }
+            Format::Text => self
+                .out
+                .write_all(&report.payload)
+                .and_then(|()| writeln!(self.out)),
             Format::Json => {
                 write!(self.out, "{}\n  ", if is_first { '[' } else { ',' })?;
                 let text = str::from_utf8(&report.payload).ok();
-                write!(self.out, "{}", escape::json(&serde_json::to_string(&JsonReport { report, text })?))
+                write!(
+                    self.out,
+                    "{}",
+                    escape::json(&serde_json::to_string(&JsonReport { report, text })?)
+                )
             }
         }
     }

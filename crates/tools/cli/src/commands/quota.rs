@@ -35,7 +35,10 @@ impl Quota {
             backlog: self.backlog.unwrap_or(present.backlog),
         };
         // Probes are under no quota, so `status` would go on saying that reports are taken.
-        if let Some(rate) = self.bytes_per_s.filter(|rate| (rate.get() as usize) < MAX_REPORT_BYTES) {
+        if let Some(rate) = self
+            .bytes_per_s
+            .filter(|rate| (rate.get() as usize) < MAX_REPORT_BYTES)
+        {
             self.consent.ask(&format!(
                 "That could hold back every vehicle: at {} a second, one report of the longest size takes {} s.",
                 text::count(rate.get(), "byte"),

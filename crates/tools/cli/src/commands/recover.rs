@@ -36,7 +36,11 @@ impl Recover {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::open(paths.dir())?;
         let members = authority.plan().members()?;
-        let stolen = self.stolen.iter().map(|it| find_server(&members, it)).collect::<Result<_, _>>()?;
+        let stolen = self
+            .stolen
+            .iter()
+            .map(|it| find_server(&members, it))
+            .collect::<Result<_, _>>()?;
         self.ask_if_needed(&stolen, &authority, paths)?;
         // First, so that nothing below listens to a thief.
         for id in stolen {
@@ -44,12 +48,17 @@ impl Recover {
         }
         let mut group = self.target.connect(paths)?;
         let recorded = authority.plan().members_in_service()?;
-        let seen = group.at_each(&recorded, |server| server.with_timeout(PROBE_TIMEOUT).directory());
+        let seen = group.at_each(&recorded, |server| {
+            server.with_timeout(PROBE_TIMEOUT).directory()
+        });
         let seen: Vec<_> = seen.into_values().flatten().collect();
-        let latest =
-            seen.iter().max_by_key(|it| it.version).context("no server answers; start them first")?;
+        let latest = seen
+            .iter()
+            .max_by_key(|it| it.version)
+            .context("no server answers; start them first")?;
         let mut signed = Statements::default();
-        seen.iter().for_each(|it| signed.merge(&authority.verified(&it.signed)));
+        seen.iter()
+            .for_each(|it| signed.merge(&authority.verified(&it.signed)));
 
         let mut layout = list_servers(&authority, &group, &seen)?;
         layout.removed.extend(signed.write_offs().servers);
@@ -63,14 +72,24 @@ impl Recover {
             text::list(&unexplained)
         );
         let reinstated = self.reinstate.unwrap_or_default();
-        layout.removed.extend(unexplained.into_iter().filter(|id| !reinstated.contains(&id.0)));
+        layout.removed.extend(
+            unexplained
+                .into_iter()
+                .filter(|id| !reinstated.contains(&id.0)),
+        );
 
-        let servers: BTreeMap<_, _> = layout.servers().map(|(id, member)| (id, member.clone())).collect();
+        let servers: BTreeMap<_, _> = layout
+            .servers()
+            .map(|(id, member)| (id, member.clone()))
+            .collect();
         let mut replicas = BTreeMap::new();
-        for (id, answer) in group.at_each(&servers, |server| server.with_timeout(PROBE_TIMEOUT).replicas()) {
+        for (id, answer) in group.at_each(&servers, |server| {
+            server.with_timeout(PROBE_TIMEOUT).replicas()
+        }) {
             // A silent one could be all that knows where some log has got to.
-            let answer =
-                answer.with_context(|| format!("server {id} must answer: start it, or name it as stolen"))?;
+            let answer = answer.with_context(|| {
+                format!("server {id} must answer: start it, or name it as stolen")
+            })?;
             replicas.insert(id, answer.replicas);
         }
         let secret = authority.fresh_series(signed.key_id())?;
@@ -82,11 +101,19 @@ impl Recover {
             .filter(|(id, _)| layout.removed.contains(id))
             .for_each(|(_, it)| group.avoid(it));
 
-        let recover = api::Recover { secret, recovery: authority.sign(Recovery { series }), layout };
+        let recover = api::Recover {
+            secret,
+            recovery: authority.sign(Recovery { series }),
+            layout,
+        };
         for (id, answer) in group.at_each(&servers, |server| server.recover(&recover)) {
-            let _begun = answer.with_context(|| format!("server {id} has not recovered; run this again"))?;
+            let _begun =
+                answer.with_context(|| format!("server {id} has not recovered; run this again"))?;
         }
-        println!("rebuilt the directory at servers {}", text::list(servers.keys()));
+        println!(
+            "rebuilt the directory at servers {}",
+            text::list(servers.keys())
+        );
         group.finish(|server| server.recover(&recover))?;
         authority.adopt_handshake_key(*recover.secret.handshake_key())?;
         println!(
@@ -101,7 +128,9 @@ impl Recover {
                 archive.url.escape_debug()
             );
         }
-        println!("repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair");
+        println!(
+            "repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair"
+        );
         Ok(())
     }
 
@@ -112,16 +141,26 @@ impl Recover {
         authority: &Authority,
         paths: &Paths,
     ) -> anyhow::Result<()> {
-        let (named, others): (BTreeMap<_, _>, _) =
-            authority.plan().members_in_service()?.into_iter().partition(|(id, _)| stolen.contains(id));
+        let (named, others): (BTreeMap<_, _>, _) = authority
+            .plan()
+            .members_in_service()?
+            .into_iter()
+            .partition(|(id, _)| stolen.contains(id));
         if named.is_empty() {
             return Ok(());
         }
         let group = self.target.connect(paths)?;
-        let seen = group.at_each(&others, |server| server.with_timeout(PROBE_TIMEOUT).directory());
+        let seen = group.at_each(&others, |server| {
+            server.with_timeout(PROBE_TIMEOUT).directory()
+        });
         let latest = seen.into_values().flatten().max_by_key(|it| it.version);
-        let mut layout = latest.map_or_else(|| authority.directory().layout.clone(), |it| it.layout);
-        layout.removed = authority.plan().retired().chain(named.keys().copied()).collect();
+        let mut layout =
+            latest.map_or_else(|| authority.directory().layout.clone(), |it| it.layout);
+        layout.removed = authority
+            .plan()
+            .retired()
+            .chain(named.keys().copied())
+            .collect();
         let logs = layout.placements().map(|(log, _)| log);
         let stopped = Vec::from_iter(logs.filter(|log| layout.lost_holders(*log).is_some()));
         if stopped.is_empty() {
@@ -138,26 +177,55 @@ impl Recover {
 
 /// The founding layout, with the servers on record here, and any other that can prove that it is one: a
 /// provisioner may have added it.
-fn list_servers(authority: &Authority, group: &Group, seen: &[PublicDirectory]) -> anyhow::Result<Layout> {
+fn list_servers(
+    authority: &Authority,
+    group: &Group,
+    seen: &[PublicDirectory],
+) -> anyhow::Result<Layout> {
     let plan = authority.plan();
     let mut layout = Layout {
-        sites: plan.numbered_sites().map(|(id, site)| (id, site.clone())).collect(),
+        sites: plan
+            .numbered_sites()
+            .map(|(id, site)| (id, site.clone()))
+            .collect(),
         members: plan.members()?,
         removed: plan.retired().collect(),
         ..authority.directory().layout.clone()
     };
     let mut others = BTreeMap::<ServerId, Member>::new();
     for theirs in seen.iter().map(|it| &it.layout) {
-        let unknown = theirs.members.iter().filter(|(id, _)| !layout.members.contains_key(id));
-        others.extend(unknown.map(|(&id, member)| (id, Member { draining: false, ..member.clone() })));
+        let unknown = theirs
+            .members
+            .iter()
+            .filter(|(id, _)| !layout.members.contains_key(id));
+        others.extend(unknown.map(|(&id, member)| {
+            (
+                id,
+                Member {
+                    draining: false,
+                    ..member.clone()
+                },
+            )
+        }));
     }
     // A thief may have listed thousands.
-    for some in Vec::from_iter(others).chunks(256).map(|some| BTreeMap::from_iter(some.iter().cloned())) {
-        for (id, answer) in group.at_each(&some, |server| server.with_timeout(PROBE_TIMEOUT).replicas()) {
-            let site = seen.iter().find_map(|it| it.layout.sites.get(&some[&id].site));
+    for some in Vec::from_iter(others)
+        .chunks(256)
+        .map(|some| BTreeMap::from_iter(some.iter().cloned()))
+    {
+        for (id, answer) in group.at_each(&some, |server| {
+            server.with_timeout(PROBE_TIMEOUT).replicas()
+        }) {
+            let site = seen
+                .iter()
+                .find_map(|it| it.layout.sites.get(&some[&id].site));
             match answer {
-                Ok(answer) if answer.server == id => layout.add(id, some[&id].clone(), site.cloned())?,
-                _ => println!("leaving out server {id}, which is not on record here and does not answer"),
+                Ok(answer) if answer.server == id => {
+                    layout.add(id, some[&id].clone(), site.cloned())?
+                }
+                _ => println!(
+                    "leaving out server {id}, which is not on record here and does not answer"
+                ),
             }
         }
     }

@@ -25,17 +25,26 @@ pub struct Redundancy {
 }
 
 fn named(wanted: String) -> directory::Redundancy {
-    NAMES.into_iter().find(|(name, _)| *name == wanted).expect("the parser allows no other").1
+    NAMES
+        .into_iter()
+        .find(|(name, _)| *name == wanted)
+        .expect("the parser allows no other")
+        .1
 }
 
 impl Redundancy {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let scheme = match self.scheme {
-            Some(scheme) => group.finish(|server| server.set_redundancy(scheme)).map(|()| scheme)?,
+            Some(scheme) => group
+                .finish(|server| server.set_redundancy(scheme))
+                .map(|()| scheme)?,
             None => group.ask(api::Client::directory)?.redundancy,
         };
-        let (name, _) = NAMES.into_iter().find(|(_, named)| *named == scheme).expect("each has a name");
+        let (name, _) = NAMES
+            .into_iter()
+            .find(|(_, named)| *named == scheme)
+            .expect("each has a name");
         println!("history is kept as: {name}");
         Ok(())
     }

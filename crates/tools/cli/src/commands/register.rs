@@ -26,7 +26,10 @@ impl Register {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let delegate = Delegate::open(&self.target.credentials(paths))?;
-        let ledger = self.file.or(delegate.map(|it| it.ledger())).unwrap_or_else(|| paths.ledger());
+        let ledger = self
+            .file
+            .or(delegate.map(|it| it.ledger()))
+            .unwrap_or_else(|| paths.ledger());
         let vehicles = authority::read_ledger(&ledger)?;
         let registered = count(vehicles.len(), "vehicle");
         register(&mut group, vehicles)?;
@@ -41,11 +44,19 @@ pub fn register_if_reachable(
     paths: &Paths,
     vehicles: Vec<Registration>,
 ) -> anyhow::Result<()> {
-    match target.connect(paths).and_then(|mut group| register(&mut group, vehicles)) {
+    match target
+        .connect(paths)
+        .and_then(|mut group| register(&mut group, vehicles))
+    {
         Err(error)
-            if !matches!(error.downcast_ref(), Some(api::Error::Refused(api::Refusal::SessionTaken(_)))) =>
+            if !matches!(
+                error.downcast_ref(),
+                Some(api::Error::Refused(api::Refusal::SessionTaken(_)))
+            ) =>
         {
-            eprintln!("note: the group has not been told, so run `wrenfield register` later: {error:#}");
+            eprintln!(
+                "note: the group has not been told, so run `wrenfield register` later: {error:#}"
+            );
             Ok(())
         }
         done => done,
@@ -57,7 +68,11 @@ pub fn register(group: &mut Group, mut vehicles: Vec<Registration>) -> anyhow::R
     vehicles.sort_unstable_by_key(|vehicle| vehicle.session);
     for some in vehicles.chunks(Registration::MAX_IN_A_CALL) {
         let progress = group.ask(|server| server.register(some))?;
-        ensure!(progress.is_done(), "{} did not answer", text::logs(&progress.waiting_for));
+        ensure!(
+            progress.is_done(),
+            "{} did not answer",
+            text::logs(&progress.waiting_for)
+        );
     }
     Ok(())
 }

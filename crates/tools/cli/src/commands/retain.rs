@@ -30,7 +30,9 @@ fn age(text: &str) -> anyhow::Result<Age> {
         return Ok(Age(None));
     }
     let seconds = NonZeroU64::new(humantime::parse_duration(text)?.as_secs());
-    Ok(Age(Some(seconds.context("give a second or more, or `forever`")?)))
+    Ok(Age(Some(
+        seconds.context("give a second or more, or `forever`")?,
+    )))
 }
 
 /// `humantime` alone would give 90 days back as "2months 29days 2h 52m 48s".
@@ -46,10 +48,15 @@ impl Retain {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let age_s = match self.age {
-            None => group.ask(api::Client::directory)?.retention.map(|retention| retention.age_s),
+            None => group
+                .ask(api::Client::directory)?
+                .retention
+                .map(|retention| retention.age_s),
             Some(Age(age_s)) => {
-                let present_s =
-                    group.latest_directory()?.retention.map_or(u64::MAX, |retention| retention.age_s);
+                let present_s = group
+                    .latest_directory()?
+                    .retention
+                    .map_or(u64::MAX, |retention| retention.age_s);
                 if let Some(shorter_s) = age_s.map(u64::from).filter(|age_s| *age_s < present_s) {
                     // `3m` is three minutes, not three months, so it is spelt out.
                     self.consent.ask(&format!(
@@ -58,7 +65,9 @@ impl Retain {
                         span(shorter_s)
                     ))?;
                 }
-                group.finish(|server| server.retain(age_s)).map(|()| age_s.map(u64::from))?
+                group
+                    .finish(|server| server.retain(age_s))
+                    .map(|()| age_s.map(u64::from))?
             }
         };
         match age_s {

@@ -68,19 +68,37 @@ impl Roll {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::roll(paths.dir(), &self.key, self.next.as_deref())?;
         let number = authority.root_number();
-        let next = self.next.clone().unwrap_or_else(|| paths.successor_key(number + 1));
-        println!("root {number} is now the root here. Back up the authority's folder, which has its key");
-        println!("move {} offline, to another place: it is the next successor", next.display());
+        let next = self
+            .next
+            .clone()
+            .unwrap_or_else(|| paths.successor_key(number + 1));
+        println!(
+            "root {number} is now the root here. Back up the authority's folder, which has its key"
+        );
+        println!(
+            "move {} offline, to another place: it is the next successor",
+            next.display()
+        );
 
-        let series =
-            self.tell_group(&mut authority, paths).context("the group has yet to follow; run this again")?;
-        println!("the group is under root {number} (series {series}), and vehicles are handshaking again");
+        let series = self
+            .tell_group(&mut authority, paths)
+            .context("the group has yet to follow; run this again")?;
+        println!(
+            "the group is under root {number} (series {series}), and vehicles are handshaking again"
+        );
         println!("The old root's certificates still work. To end them:");
-        println!("  wrenfield credential issue server ID, and restart it, for one server at a time");
-        println!("  wrenfield credential issue ROLE NAME --replace, for each admin, reader and scraper");
+        println!(
+            "  wrenfield credential issue server ID, and restart it, for one server at a time"
+        );
+        println!(
+            "  wrenfield credential issue ROLE NAME --replace, for each admin, reader and scraper"
+        );
         println!("  issue enrollers and provisioners under new names, and revoke the old ones");
         println!("  wrenfield root retire");
-        println!("Any copy of {} must be made again.", paths.revocations().display());
+        println!(
+            "Any copy of {} must be made again.",
+            paths.revocations().display()
+        );
         Ok(())
     }
 
@@ -89,11 +107,21 @@ impl Roll {
         // Every server is asked, since a revocation may not have reached them all.
         let first = group.ask(Client::directory)?;
         let members = authority.plan().members_in_service()?;
-        let rest = group.at_each(&members, |server| server.with_timeout(PROBE_TIMEOUT).directory());
-        let seen = Vec::from_iter(rest.into_values().flatten().chain([first]).map(|it| it.signed));
+        let rest = group.at_each(&members, |server| {
+            server.with_timeout(PROBE_TIMEOUT).directory()
+        });
+        let seen = Vec::from_iter(
+            rest.into_values()
+                .flatten()
+                .chain([first])
+                .map(|it| it.signed),
+        );
         let (signed, left_out) = authority.sign_again(&seen)?;
         for record in left_out {
-            println!("leaving out the group's record of {}, which was not made here", record.holder);
+            println!(
+                "leaving out the group's record of {}, which was not made here",
+                record.holder
+            );
         }
         rekey_fresh(authority, &mut group, signed)
     }
@@ -104,7 +132,8 @@ impl Retire {
         let mut authority = Authority::open(paths.dir())?;
         let (old, retirement) = (authority.predecessor().zip(authority.retirement()))
             .context("this is the group's first root; `wrenfield root roll` comes first")?;
-        let credentials = Credentials::load(&self.target.credentials(paths))?.distrusting(old.clone());
+        let credentials =
+            Credentials::load(&self.target.credentials(paths))?.distrusting(old.clone());
         ensure!(
             !credentials.revoked().refuses(credentials.holder()),
             "{} is from the old root; replace it first, with `wrenfield credential issue`",
@@ -119,16 +148,27 @@ impl Retire {
 
         authority.note_credentials(&authority.verified(&directory.signed).credentials)?;
         let records = authority.credentials()?;
-        let not_replaced = records.iter().filter(|it| !it.revoked && it.root < authority.root_number());
-        let holders =
-            not_replaced.map(|it| it.holder.clone()).filter(|it| !matches!(it, Identity::Server(_)));
+        let not_replaced = records
+            .iter()
+            .filter(|it| !it.revoked && it.root < authority.root_number());
+        let holders = not_replaced
+            .map(|it| it.holder.clone())
+            .filter(|it| !matches!(it, Identity::Server(_)));
         // Only a connection shows which certificate a server is really running with.
-        let servers = directory.layout.servers().map(|(id, member)| (id, member.clone())).collect();
+        let servers = directory
+            .layout
+            .servers()
+            .map(|(id, member)| (id, member.clone()))
+            .collect();
         let answers = group.at_each(&servers, |server| {
-            Client::new(&credentials, server.address()).with_timeout(PROBE_TIMEOUT).health()
+            Client::new(&credentials, server.address())
+                .with_timeout(PROBE_TIMEOUT)
+                .health()
         });
-        let silent =
-            answers.iter().filter(|(_, answer)| answer.is_err()).map(|(id, _)| Identity::Server(*id));
+        let silent = answers
+            .iter()
+            .filter(|(_, answer)| answer.is_err())
+            .map(|(id, _)| Identity::Server(*id));
         let cut_off = Vec::from_iter(silent.chain(holders));
         if !cut_off.is_empty() {
             self.consent.ask(&format!(
@@ -148,7 +188,9 @@ impl Retire {
         println!(
             "vehicles that it certified and that are registered still work; after a theft, revoke any that are not yours"
         );
-        println!("copy root.pem and revoked.txt from any folder here to those that are kept elsewhere");
+        println!(
+            "copy root.pem and revoked.txt from any folder here to those that are kept elsewhere"
+        );
         Ok(())
     }
 }
@@ -156,18 +198,28 @@ impl Retire {
 /// A session that has another key is passed over, or whoever took it could keep the old root in service.
 fn pin_keys(group: &mut Group, mut vehicles: Vec<Registration>) -> anyhow::Result<()> {
     vehicles.sort_unstable_by_key(|vehicle| vehicle.session);
-    for mut some in vehicles.chunks(Registration::MAX_IN_A_CALL).map(<[_]>::to_vec) {
+    for mut some in vehicles
+        .chunks(Registration::MAX_IN_A_CALL)
+        .map(<[_]>::to_vec)
+    {
         while let Err(error) = register(group, some.clone()) {
-            let Some(&api::Error::Refused(Refusal::SessionTaken(session))) = error.downcast_ref() else {
+            let Some(&api::Error::Refused(Refusal::SessionTaken(session))) = error.downcast_ref()
+            else {
                 return Err(error);
             };
-            let taken = some.iter().position(|it| it.session == session).ok_or(error)?;
+            let taken = some
+                .iter()
+                .position(|it| it.session == session)
+                .ok_or(error)?;
             let name = some.remove(taken).name;
             println!(
                 "{name} is registered with a key that is not on record here; `wrenfield enroll --replace` ends that"
             );
         }
     }
-    println!("registered the keys of {}", text::count(vehicles.len(), "vehicle"));
+    println!(
+        "registered the keys of {}",
+        text::count(vehicles.len(), "vehicle")
+    );
     Ok(())
 }

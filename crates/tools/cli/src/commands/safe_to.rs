@@ -44,19 +44,39 @@ impl SafeTo {
     pub fn run(self, paths: &Paths) -> anyhow::Result<ExitCode> {
         let mut group = self.target.connect(paths)?;
         let servers: BTreeSet<_> = if self.servers.is_empty() {
-            [group.as_server.context("name a server, or give its configuration with --config")?].into()
+            [group
+                .as_server
+                .context("name a server, or give its configuration with --config")?]
+            .into()
         } else {
             let members = group.ask(api::Client::status)?.layout.members;
-            self.servers.iter().map(|server| find_server(&members, server)).collect::<Result<_, _>>()?
+            self.servers
+                .iter()
+                .map(|server| find_server(&members, server))
+                .collect::<Result<_, _>>()?
         };
         let (removal, verb) = match self.action {
             Action::Stop => (Removal::Stop, "stop"),
             Action::Wipe => (Removal::Wipe, "wipe"),
         };
-        let objections = safety::objections(&mut group, &servers, removal, self.spare, &self.waiting)?;
-        let answer = if objections.is_empty() { "safe" } else { "not safe" };
-        println!("{answer} to {verb} {}", text::servers(&Vec::from_iter(servers)));
-        objections.iter().for_each(|objection| println!("* {objection}"));
-        Ok(if objections.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(3) })
+        let objections =
+            safety::objections(&mut group, &servers, removal, self.spare, &self.waiting)?;
+        let answer = if objections.is_empty() {
+            "safe"
+        } else {
+            "not safe"
+        };
+        println!(
+            "{answer} to {verb} {}",
+            text::servers(&Vec::from_iter(servers))
+        );
+        objections
+            .iter()
+            .for_each(|objection| println!("* {objection}"));
+        Ok(if objections.is_empty() {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::from(3)
+        })
     }
 }

@@ -47,14 +47,22 @@ impl Send {
         let to = self.address(paths)?;
         let file = match (self.credentials, &self.name) {
             (Some(file), _) => file,
-            (None, name) => {
-                paths.find_vehicle_credentials(name.as_ref().expect("one of the two is required"))?
-            }
+            (None, name) => paths
+                .find_vehicle_credentials(name.as_ref().expect("one of the two is required"))?,
         };
         let credentials: Credentials = fs::read(&file)
             .and_then(|json| Ok(serde_json::from_slice(&json)?))
-            .with_context(|| format!("cannot read a vehicle's credentials from {}", file.display()))?;
-        let outbox = DiskOutbox::open(file.with_extension("outbox"), &credentials.certificate, BATCH_LINES)?;
+            .with_context(|| {
+                format!(
+                    "cannot read a vehicle's credentials from {}",
+                    file.display()
+                )
+            })?;
+        let outbox = DiskOutbox::open(
+            file.with_extension("outbox"),
+            &credentials.certificate,
+            BATCH_LINES,
+        )?;
         if !outbox.is_empty() {
             eprintln!(
                 "first sending {} that an earlier run left in the outbox",
@@ -62,17 +70,32 @@ impl Send {
             );
         }
 
-        let mut sender =
-            Sender { client: Client::new(to, credentials, outbox)?, patience: self.patience, taken: 0 };
+        let mut sender = Sender {
+            client: Client::new(to, credentials, outbox)?,
+            patience: self.patience,
+            taken: 0,
+        };
         sender.flush()?;
         sender.send_all(&read_lines())?;
         let damage = sender.client.vehicle().outbox().damage();
         if damage.corrected_reads > 0 || damage.failed_writes > 0 {
-            eprintln!("warning: the outbox worked around faults in its file; check this vehicle's storage");
+            eprintln!(
+                "warning: the outbox worked around faults in its file; check this vehicle's storage"
+            );
         }
-        let newest = sender.client.vehicle().outbox().position().and_then(|at| at.next.checked_sub(1));
-        let newest = newest.map(|seq| format!("; the newest is number {seq}")).unwrap_or_default();
-        eprintln!("{} saved and acknowledged{newest}", count(sender.taken, "report"));
+        let newest = sender
+            .client
+            .vehicle()
+            .outbox()
+            .position()
+            .and_then(|at| at.next.checked_sub(1));
+        let newest = newest
+            .map(|seq| format!("; the newest is number {seq}"))
+            .unwrap_or_default();
+        eprintln!(
+            "{} saved and acknowledged{newest}",
+            count(sender.taken, "report")
+        );
         Ok(())
     }
 
@@ -92,8 +115,13 @@ impl Send {
                     .vehicles
             }
         };
-        let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());
-        found.with_context(|| format!("cannot resolve {address}; give the group's address as --to HOST:PORT"))
+        let found = address
+            .to_socket_addrs()
+            .ok()
+            .and_then(|mut found| found.next());
+        found.with_context(|| {
+            format!("cannot resolve {address}; give the group's address as --to HOST:PORT")
+        })
     }
 }
 
@@ -115,7 +143,10 @@ impl Sender {
                     continue;
                 }
             };
-            let mut batch = [first].into_iter().chain(lines.try_iter()).take(BATCH_LINES);
+            let mut batch = [first]
+                .into_iter()
+                .chain(lines.try_iter())
+                .take(BATCH_LINES);
             let pushed = batch.try_for_each(|line| {
                 self.client.push(&line?)?;
                 self.taken += 1;
@@ -123,8 +154,12 @@ impl Sender {
             });
             // The lines before a bad one are good reports.
             self.flush()?;
-            pushed
-                .with_context(|| format!("stopped at line {}, with all before it saved", self.taken + 1))?;
+            pushed.with_context(|| {
+                format!(
+                    "stopped at line {}, with all before it saved",
+                    self.taken + 1
+                )
+            })?;
         }
     }
 
@@ -160,7 +195,8 @@ fn read_lines() -> Receiver<anyhow::Result<Vec<u8>>> {
     let (lines, receiver) = mpsc::sync_channel(BATCH_LINES);
     thread::spawn(move || {
         let mut input = io::stdin().lock();
-        std::iter::from_fn(|| read_line(&mut input).transpose()).try_for_each(|line| lines.send(line))
+        std::iter::from_fn(|| read_line(&mut input).transpose())
+            .try_for_each(|line| lines.send(line))
     });
     receiver
 }
@@ -168,11 +204,21 @@ fn read_lines() -> Receiver<anyhow::Result<Vec<u8>>> {
 /// Reads no more of a long line than it takes to refuse it.
 fn read_line(input: impl BufRead) -> anyhow::Result<Option<Vec<u8>>> {
     let mut line = Vec::new();
-    if input.take(MAX_REPORT_BYTES as u64 + 1).read_until(b'\n', &mut line)? == 0 {
+    if input
+        .take(MAX_REPORT_BYTES as u64 + 1)
+        .read_until(b'\n', &mut line)?
+        == 0
+    {
         return Ok(None);
     }
     line.pop_if(|last| *last == b'\n');
-    ensure!(!line.is_empty(), "it is empty, and a report is 1 to {MAX_REPORT_BYTES} bytes");
-    ensure!(line.len() <= MAX_REPORT_BYTES, "it is too long, as a report is 1 to {MAX_REPORT_BYTES} bytes");
+    ensure!(
+        !line.is_empty(),
+        "it is empty, and a report is 1 to {MAX_REPORT_BYTES} bytes"
+    );
+    ensure!(
+        line.len() <= MAX_REPORT_BYTES,
+        "it is too long, as a report is 1 to {MAX_REPORT_BYTES} bytes"
+    );
     Ok(Some(line))
 }

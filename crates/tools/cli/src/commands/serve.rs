@@ -32,7 +32,11 @@ impl Server {
         config.runtime_dir = self.runtime_dir.or(config.runtime_dir);
         if self.check {
             daemon::check(&config)?;
-            println!("{} is a valid configuration for server {}", self.config.display(), config.id);
+            println!(
+                "{} is a valid configuration for server {}",
+                self.config.display(),
+                config.id
+            );
             return Ok(());
         }
         self.logging.start()?;

@@ -40,8 +40,11 @@ impl Status {
     pub fn run(self, paths: &Paths) -> anyhow::Result<ExitCode> {
         let mut group = self.target.connect(paths)?;
         let mut gather = || Overview::gather(&mut group, paths);
-        let overview =
-            if self.waiting.wait { self.waiting.until_clear(|| gather().map(look)) } else { gather() }?;
+        let overview = if self.waiting.wait {
+            self.waiting.until_clear(|| gather().map(look))
+        } else {
+            gather()
+        }?;
         let page = if self.json {
             serde_json::to_string_pretty(&overview)? + "\n"
         } else {
@@ -63,5 +66,9 @@ impl Status {
 fn look(overview: Overview) -> Look<Overview> {
     let first_advice = || overview.advice.first().cloned().unwrap_or_default();
     let obstacle = (overview.condition != Condition::Healthy).then(first_advice);
-    Look { obstacle, age_of_evidence: overview.age_of_evidence, seen: overview }
+    Look {
+        obstacle,
+        age_of_evidence: overview.age_of_evidence,
+        seen: overview,
+    }
 }

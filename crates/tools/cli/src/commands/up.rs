@@ -93,7 +93,12 @@ impl Up {
         let fleet = self.enroll_fleet(&authority)?;
         let (stage, kills) = Stage::new();
         let group = Target::default().connect(paths)?;
-        let page = Page { group, paths: paths.clone(), stage: Some(stage.clone()) }.serve(self.page)?;
+        let page = Page {
+            group,
+            paths: paths.clone(),
+            stage: Some(stage.clone()),
+        }
+        .serve(self.page)?;
 
         running.processes.start(Role::Router)?;
         running.follow_plan()?;
@@ -111,12 +116,17 @@ impl Up {
             running.watch(&router, fleet, &stage, &kills)?;
         }
         drop(running);
-        say(&format!("stopped; `up` resumes this group from {}", paths.dir().display()));
+        say(&format!(
+            "stopped; `up` resumes this group from {}",
+            paths.dir().display()
+        ));
         Ok(())
     }
 
     fn set_archive(&self, paths: &Paths) -> anyhow::Result<()> {
-        let Some(url) = &self.archive else { return Ok(()) };
+        let Some(url) = &self.archive else {
+            return Ok(());
+        };
         let mut group = Target::default().connect(paths)?;
         let is_new = group.ask(api::Client::directory)?.archive.is_none();
         let after = self.archive_after.or(is_new.then_some(DEMO_ARCHIVE_AFTER));
@@ -142,7 +152,9 @@ impl Up {
         let per_site = founded.members.len() / sites;
         ensure!(
             self.sites.is_none_or(|asked| usize::from(asked) == sites)
-                && self.servers_per_site.is_none_or(|asked| usize::from(asked) == per_site)
+                && self
+                    .servers_per_site
+                    .is_none_or(|asked| usize::from(asked) == per_site)
                 && self.rekey_period.is_none_or(|asked| asked == period_s),
             "{dir} holds a group founded with --sites {sites} --servers-per-site {per_site} \
              --rekey-period {period_s}; leave those flags out to resume it, or choose another --dir"
@@ -151,10 +163,17 @@ impl Up {
     }
 
     fn enroll_fleet(&self, authority: &Authority) -> anyhow::Result<Vec<Credentials>> {
-        let homes: Vec<_> = authority.plan().numbered_sites().map(|(id, _)| id).collect();
-        let names = (1..=self.vehicles).map(|number| format!("demo-{number}").parse().expect("a valid name"));
+        let homes: Vec<_> = authority
+            .plan()
+            .numbered_sites()
+            .map(|(id, _)| id)
+            .collect();
+        let names = (1..=self.vehicles)
+            .map(|number| format!("demo-{number}").parse().expect("a valid name"));
         let fleet: Vec<_> = names.zip(homes.into_iter().cycle()).collect();
-        authority.enroll_simulated(&fleet).context("cannot enrol the demo vehicles; use fewer --vehicles")
+        authority
+            .enroll_simulated(&fleet)
+            .context("cannot enrol the demo vehicles; use fewer --vehicles")
     }
 }
 
@@ -172,7 +191,9 @@ impl Running<'_> {
     /// Starts the servers that `add` has provisioned, and stops those that `remove` has retired.
     fn follow_plan(&mut self) -> anyhow::Result<()> {
         // The authority's folder may have been taken offline, as the guide advises.
-        let Ok(plan) = self.paths.read_plan() else { return Ok(()) };
+        let Ok(plan) = self.paths.read_plan() else {
+            return Ok(());
+        };
         let in_service: BTreeSet<_> = plan.in_service().map(|(id, _)| id).collect();
         for &id in in_service.difference(&self.started) {
             self.processes.start(Role::Server(id))?;
@@ -191,7 +212,8 @@ impl Running<'_> {
         while self.rest() {
             if let Some(&(role, status)) = self.processes.reap()?.first() {
                 let log = self.processes.log_file(role);
-                let why = last_error(&log).unwrap_or_else(|| format!("{status}; see {}", log.display()));
+                let why =
+                    last_error(&log).unwrap_or_else(|| format!("{status}; see {}", log.display()));
                 bail!("{role} could not start: {why}");
             }
             let awaited = match authority.bootstrap()? {
@@ -201,7 +223,10 @@ impl Running<'_> {
             let advice = match awaited {
                 Some(awaited) => awaited,
                 None => match Overview::gather(&mut group, self.paths) {
-                    Ok(Overview { condition: Condition::Healthy, .. }) => return Ok(true),
+                    Ok(Overview {
+                        condition: Condition::Healthy,
+                        ..
+                    }) => return Ok(true),
                     Ok(Overview { condition, .. })
                         if condition < Condition::Stalled && began.elapsed() > SETTLE =>
                     {
@@ -226,12 +251,16 @@ impl Running<'_> {
         stage: &Stage,
         kills: &Receiver<Kill>,
     ) -> anyhow::Result<()> {
-        let tallies = demo::start(router.listen, fleet).context("cannot start the demo vehicles")?;
+        let tallies =
+            demo::start(router.listen, fleet).context("cannot start the demo vehicles")?;
         let mut ticker = Ticker::new();
         while self.rest() {
             for (role, status) in self.processes.reap()? {
                 let (verb, config) = self.processes.invocation(role);
-                let again = format!("start it again with: wrenfield {verb} --config {}", config.display());
+                let again = format!(
+                    "start it again with: wrenfield {verb} --config {}",
+                    config.display()
+                );
                 match role {
                     Role::Server(id) if !self.started.contains(&id) => {
                         say(&format!("{role} has been retired"))
@@ -247,7 +276,8 @@ impl Running<'_> {
                 let tally = tally.context("the demo vehicles' socket failed")?;
                 stage.record(&tally);
                 self.follow_plan()?;
-                let routes = router::Client::connect(router.control).and_then(|mut router| router.status());
+                let routes =
+                    router::Client::connect(router.control).and_then(|mut router| router.status());
                 ticker.tick(&tally, routes.ok());
             }
         }
@@ -256,7 +286,11 @@ impl Running<'_> {
 
     fn obey(&mut self, kills: &Receiver<Kill>) -> anyhow::Result<()> {
         let now = Instant::now();
-        for Kill { server, restart_after } in kills.try_iter() {
+        for Kill {
+            server,
+            restart_after,
+        } in kills.try_iter()
+        {
             self.processes.signal(Role::Server(server), Signal::KILL);
             self.restarts.insert(server, now + restart_after);
         }

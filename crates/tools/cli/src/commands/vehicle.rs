@@ -24,9 +24,15 @@ impl Vehicle {
         if self.json {
             println!("{}", serde_json::to_string_pretty(&known)?);
         } else {
-            known.lines().iter().for_each(|(heading, text)| println!("{heading:13}{text}"));
+            known
+                .lines()
+                .iter()
+                .for_each(|(heading, text)| println!("{heading:13}{text}"));
         }
-        anyhow::ensure!(known.unreadable.is_none(), "its last report cannot be read; see `wrenfield status`");
+        anyhow::ensure!(
+            known.unreadable.is_none(),
+            "its last report cannot be read; see `wrenfield status`"
+        );
         Ok(())
     }
 }

@@ -83,18 +83,26 @@ impl WriteOff {
         }
         let mut group = self.target.connect(paths)?;
         let secret = authority.fresh_series(authority.verified(&directory.signed).key_id())?;
-        let write_off = api::WriteOff { write_offs: authority.sign(layout.write_offs.clone()), secret };
+        let write_off = api::WriteOff {
+            write_offs: authority.sign(layout.write_offs.clone()),
+            secret,
+        };
         // As with a removal, it holds from the first answer on.
         let _repair = group.ask(|server| server.write_off(&write_off))?;
         authority.adopt_handshake_key(*write_off.secret.handshake_key())?;
-        println!("wrote off servers {}, and every vehicle must handshake again", text::list(&lost));
+        println!(
+            "wrote off servers {}, and every vehicle must handshake again",
+            text::list(&lost)
+        );
         println!("once repair is done, repeat any recent `revoke`");
         if at_stake.contains(&LogId::Control) {
             println!(
                 "and any recent `add`, `drain` or `remove`; retention is off until you run `retain` again"
             );
         }
-        println!("waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`)");
+        println!(
+            "waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`)"
+        );
         group.finish(|server| server.write_off(&write_off))?;
         println!("every replica that they held has been rebuilt elsewhere");
         list_lost_history(&mut group)
@@ -103,7 +111,10 @@ impl WriteOff {
     fn give_up_history(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let unreadable = history_where(&mut group, |history| &history.unreadable)?;
-        ensure!(!unreadable.is_empty(), "no history is known to be unreadable; see `wrenfield status`");
+        ensure!(
+            !unreadable.is_empty(),
+            "no history is known to be unreadable; see `wrenfield status`"
+        );
         self.consent.ask(&format!(
             "No server has these:\n{}\nWriting them off is for good, so go on only if their files cannot be put back.",
             unreadable.join("\n")
@@ -121,21 +132,30 @@ impl WriteOff {
 fn list_lost_history(group: &mut Group) -> anyhow::Result<()> {
     match &history_where(group, |history| &history.lost)?[..] {
         [] => println!("all the history that the remaining servers knew of can be read"),
-        lost => println!("this history is gone, and queries that need it are refused:\n{}", lost.join("\n")),
+        lost => println!(
+            "this history is gone, and queries that need it are refused:\n{}",
+            lost.join("\n")
+        ),
     }
     Ok(())
 }
 
 /// A line for each gap. It waits for every shard to answer, so that none is left out.
-fn history_where(group: &mut Group, gaps: fn(&HistoryStatus) -> &Vec<Gap>) -> anyhow::Result<Vec<String>> {
+fn history_where(
+    group: &mut Group,
+    gaps: fn(&HistoryStatus) -> &Vec<Gap>,
+) -> anyhow::Result<Vec<String>> {
     let mut lines = Vec::new();
     group.finish(|server| {
         let (logs, mut waiting_for) = (server.status()?.logs, Vec::new());
         lines.clear();
         for (log, seen) in logs.into_iter().filter(|(log, _)| *log != LogId::Control) {
             match seen.filter(|seen| seen.replica.leader == Some(seen.seen_by)) {
-                Some(seen) => lines
-                    .extend(gaps(&seen.history).iter().map(|gap| format!("  {log}: {}", reports_in(gap)))),
+                Some(seen) => lines.extend(
+                    gaps(&seen.history)
+                        .iter()
+                        .map(|gap| format!("  {log}: {}", reports_in(gap))),
+                ),
                 None => waiting_for.push(log),
             }
         }
@@ -146,9 +166,22 @@ fn history_where(group: &mut Group, gaps: fn(&HistoryStatus) -> &Vec<Gap>) -> an
 
 /// A lost server that still ran could go on as a second copy of its shards. One that is kept but silent
 /// could know of moves, keys or write-offs that the rest do not, and would contradict them on its return.
-fn check_who_answers(group: &Group, seen: &PublicDirectory, afterwards: &Layout) -> anyhow::Result<()> {
-    let ask = |id: ServerId| group.at(&afterwards.members[&id]).with_timeout(PROBE_TIMEOUT).directory();
-    for &id in afterwards.write_offs.servers.difference(&seen.layout.write_offs.servers) {
+fn check_who_answers(
+    group: &Group,
+    seen: &PublicDirectory,
+    afterwards: &Layout,
+) -> anyhow::Result<()> {
+    let ask = |id: ServerId| {
+        group
+            .at(&afterwards.members[&id])
+            .with_timeout(PROBE_TIMEOUT)
+            .directory()
+    };
+    for &id in afterwards
+        .write_offs
+        .servers
+        .difference(&seen.layout.write_offs.servers)
+    {
         ensure!(
             ask(id).is_err(),
             "server {id} is still running; if it really is to be written off, stop it first"
@@ -157,8 +190,9 @@ fn check_who_answers(group: &Group, seen: &PublicDirectory, afterwards: &Layout)
     // A control group that still works goes on making directories, and none of those can be lost.
     let control_is_lost = afterwards.lost_holders(LogId::Control).is_some();
     for (id, _) in afterwards.servers() {
-        let theirs =
-            ask(id).with_context(|| format!("server {id} must answer: start it, or name it as lost too"))?;
+        let theirs = ask(id).with_context(|| {
+            format!("server {id} must answer: start it, or name it as lost too")
+        })?;
         ensure!(
             seen.layout.knows_removals_of(&theirs.layout)
                 && (theirs.version == seen.version || !control_is_lost),
@@ -172,7 +206,10 @@ fn check_who_answers(group: &Group, seen: &PublicDirectory, afterwards: &Layout)
 fn check_for_fetches(group: &Group, layout: &Layout, at_stake: &[LogId]) -> anyhow::Result<()> {
     for (id, member) in layout.servers() {
         let replicas = group.at(member).counters()?.storage.replicas;
-        for replica in replicas.iter().filter(|replica| at_stake.contains(&replica.log)) {
+        for replica in replicas
+            .iter()
+            .filter(|replica| at_stake.contains(&replica.log))
+        {
             ensure!(
                 !replica.is_fetching,
                 "server {id} is still copying {}; try again when it has finished or given up",

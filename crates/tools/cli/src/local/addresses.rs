@@ -18,23 +18,53 @@ const FIRST_PORT: u16 = 17_000;
 pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: f64) -> anyhow::Result<Plan> {
     // The upper half of 127.0.0.0/8 is left for simulated vehicles.
     let own = Ipv4Addr::from_bits(rand::rng().random_range(0x7f02_0000..0x7f40_0000));
-    let mut ports = Ports { ip: own.into(), next: FIRST_PORT };
-    let router = RouterPlan { listen: ports.take()?, control: ports.take()?, also_from: vec![] };
-    let sites: Vec<_> =
-        (1..=sites).map(|number| Site { name: number.to_string(), location: [number.into(), 0.0] }).collect();
+    let mut ports = Ports {
+        ip: own.into(),
+        next: FIRST_PORT,
+    };
+    let router = RouterPlan {
+        listen: ports.take()?,
+        control: ports.take()?,
+        also_from: vec![],
+    };
+    let sites: Vec<_> = (1..=sites)
+        .map(|number| Site {
+            name: number.to_string(),
+            location: [number.into(), 0.0],
+        })
+        .collect();
     let servers = sites
         .iter()
         .flat_map(|site| (0..servers_per_site).map(move |_| site))
         .map(|site| Ok(ServerPlan::new(&site.name, ports.take_for_server()?)))
         .collect::<anyhow::Result<_>>()?;
-    Ok(Plan { rekey_period_s, router: Some(router), sites, servers })
+    Ok(Plan {
+        rekey_period_s,
+        router: Some(router),
+        sites,
+        servers,
+    })
 }
 
 /// Addresses for one more server beside the plan's last, if that one is on this machine.
 pub fn for_next_server(plan: &Plan) -> Option<anyhow::Result<Listen>> {
-    let Listen { vehicles, peers, api } = plan.servers.last()?.listen;
-    let next = vehicles.port().max(peers.port()).max(api.port()).checked_add(1)?;
-    peers.ip().is_loopback().then(|| Ports { ip: peers.ip(), next }.take_for_server())
+    let Listen {
+        vehicles,
+        peers,
+        api,
+    } = plan.servers.last()?.listen;
+    let next = vehicles
+        .port()
+        .max(peers.port())
+        .max(api.port())
+        .checked_add(1)?;
+    peers.ip().is_loopback().then(|| {
+        Ports {
+            ip: peers.ip(),
+            next,
+        }
+        .take_for_server()
+    })
 }
 
 struct Ports {
@@ -44,7 +74,11 @@ struct Ports {
 
 impl Ports {
     fn take_for_server(&mut self) -> anyhow::Result<Listen> {
-        Ok(Listen { vehicles: self.take()?, peers: self.take()?, api: self.take()? })
+        Ok(Listen {
+            vehicles: self.take()?,
+            peers: self.take()?,
+            api: self.take()?,
+        })
     }
 
     /// Skips ports on which some other program listens on every address.
@@ -52,7 +86,12 @@ impl Ports {
         let free = (self.next..u16::MAX)
             .map(|port| SocketAddr::new(self.ip, port))
             .find(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
-            .with_context(|| format!("no port is free on {}; is the loopback interface up?", self.ip))?;
+            .with_context(|| {
+                format!(
+                    "no port is free on {}; is the loopback interface up?",
+                    self.ip
+                )
+            })?;
         self.next = free.port() + 1;
         Ok(free)
     }

@@ -45,12 +45,26 @@ impl Tally {
 }
 
 /// The vehicles run until the receiver is dropped, or their socket fails.
-pub fn start(router: SocketAddr, fleet: Vec<Credentials>) -> io::Result<Receiver<io::Result<Tally>>> {
-    let options = Options { packet_info: true, loopback_only: true, ..Options::default() };
+pub fn start(
+    router: SocketAddr,
+    fleet: Vec<Credentials>,
+) -> io::Result<Receiver<io::Result<Tally>>> {
+    let options = Options {
+        packet_info: true,
+        loopback_only: true,
+        ..Options::default()
+    };
     let socket = Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), options)?;
     let vans = fleet.into_iter().map(Van::new).collect();
     let (outgoing, tally) = Default::default();
-    let mut demo = Demo { vans, socket, router, outgoing, tally, started: Instant::now() };
+    let mut demo = Demo {
+        vans,
+        socket,
+        router,
+        outgoing,
+        tally,
+        started: Instant::now(),
+    };
     let (tallies, receiver) = mpsc::sync_channel(1);
     thread::Builder::new().name("demo".into()).spawn(move || {
         if let Err(error) = demo.run(&tallies) {
@@ -73,11 +87,17 @@ impl Demo {
     fn run(&mut self, tallies: &SyncSender<io::Result<Tally>>) -> io::Result<()> {
         let mut incoming = Incoming::new(MAX_DATAGRAM_BYTES);
         // The vans take turns, evenly spaced. With none, the first turn never comes.
-        let spacing = REPORT_EVERY.checked_div(self.vans.len() as u32).unwrap_or(Duration::MAX);
+        let spacing = REPORT_EVERY
+            .checked_div(self.vans.len() as u32)
+            .unwrap_or(Duration::MAX);
         let mut turns = (0..self.vans.len()).cycle();
         let (mut report_at, mut sweep_at, mut tally_at) = (spacing, SWEEP_EVERY, TALLY_EVERY);
         loop {
-            self.socket.wait(report_at.min(sweep_at).saturating_sub(self.started.elapsed()))?;
+            self.socket.wait(
+                report_at
+                    .min(sweep_at)
+                    .saturating_sub(self.started.elapsed()),
+            )?;
             self.socket.receive(&mut incoming)?;
             let now = self.started.elapsed();
             for datagram in incoming.iter() {
@@ -112,13 +132,24 @@ impl Demo {
     }
 
     fn deliver(&mut self, to: Option<IpAddr>, datagram: &[u8], now: Duration) -> io::Result<()> {
-        let Some(IpAddr::V4(to)) = to else { return Ok(()) };
+        let Some(IpAddr::V4(to)) = to else {
+            return Ok(());
+        };
         let index = to.to_bits().wrapping_sub(FIRST_SOURCE.to_bits()) as usize;
-        let Some(van) = self.vans.get_mut(index) else { return Ok(()) };
-        match van.vehicle.handle_datagram(now, &mut rand::rng(), datagram)? {
+        let Some(van) = self.vans.get_mut(index) else {
+            return Ok(());
+        };
+        match van
+            .vehicle
+            .handle_datagram(now, &mut rand::rng(), datagram)?
+        {
             Event::Welcomed { .. } => self.tally.handshakes += 1,
             Event::Acked(acked) => {
-                self.tally.waits.extend(van.due_at.drain(..acked.released.count()).map(|due| now - due));
+                self.tally.waits.extend(
+                    van.due_at
+                        .drain(..acked.released.count())
+                        .map(|due| now - due),
+                );
             }
             _ => {}
         }
@@ -128,11 +159,15 @@ impl Demo {
 
     fn transmit(&mut self, van: usize, now: Duration) {
         let vehicle = &mut self.vans[van].vehicle;
-        if vehicle.next_deadline().is_some_and(|deadline| deadline <= now) {
+        if vehicle
+            .next_deadline()
+            .is_some_and(|deadline| deadline <= now)
+        {
             let source = Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + van as u32).into();
             let mut buffer = [0; MAX_DATAGRAM_BYTES];
             while let Some(transmit) = vehicle.poll_transmit(now, &mut rand::rng(), &mut buffer) {
-                self.outgoing.push(self.router, Some(source), &[&buffer[..transmit.len]]);
+                self.outgoing
+                    .push(self.router, Some(source), &[&buffer[..transmit.len]]);
             }
         }
     }
@@ -171,8 +206,14 @@ impl Van {
         self.latitude += degrees * self.heading.cos();
         self.longitude += degrees * self.heading.sin() / self.latitude.to_radians().cos();
 
-        let Self { latitude, longitude, speed_kmh, .. } = self;
-        let report = format!(r#"{{"lat":{latitude:.5},"lon":{longitude:.5},"kmh":{speed_kmh:.0}}}"#);
+        let Self {
+            latitude,
+            longitude,
+            speed_kmh,
+            ..
+        } = self;
+        let report =
+            format!(r#"{{"lat":{latitude:.5},"lon":{longitude:.5},"kmh":{speed_kmh:.0}}}"#);
         if self.vehicle.push(report.as_bytes()).is_ok() {
             self.due_at.push_back(due);
         }

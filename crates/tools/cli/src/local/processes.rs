@@ -51,34 +51,63 @@ impl Processes {
     pub fn claim(paths: &Paths) -> anyhow::Result<Self> {
         let dir = paths.dir().display();
         let lock = fs::create_dir_all(paths.dir().join("logs"))
-            .and_then(|()| File::options().read(true).append(true).create(true).open(lock_file(paths)))
-            .with_context(|| format!("cannot write in {dir}; choose another directory with --dir"))?;
+            .and_then(|()| {
+                File::options()
+                    .read(true)
+                    .append(true)
+                    .create(true)
+                    .open(lock_file(paths))
+            })
+            .with_context(|| {
+                format!("cannot write in {dir}; choose another directory with --dir")
+            })?;
         let deadline = Instant::now() + LOCK_TIMEOUT;
         while let Err(problem) = lock.try_lock() {
             match problem {
-                TryLockError::Error(cause) => return Err(cause).context(format!("cannot lock {dir}")),
+                TryLockError::Error(cause) => {
+                    return Err(cause).context(format!("cannot lock {dir}"));
+                }
                 TryLockError::WouldBlock if Instant::now() < deadline => thread::sleep(POLL),
                 TryLockError::WouldBlock => {
-                    let pid = Pids::read(paths).map(|pids| format!(" (pid {})", pids.up)).unwrap_or_default();
-                    bail!("{dir} is in use by another `wrenfield up`{pid}; stop it, or choose another --dir")
+                    let pid = Pids::read(paths)
+                        .map(|pids| format!(" (pid {})", pids.up))
+                        .unwrap_or_default();
+                    bail!(
+                        "{dir} is in use by another `wrenfield up`{pid}; stop it, or choose another --dir"
+                    )
                 }
             }
         }
-        let processes = Self { paths: paths.clone(), lock, running: BTreeMap::new() };
+        let processes = Self {
+            paths: paths.clone(),
+            lock,
+            running: BTreeMap::new(),
+        };
         processes.record()?;
         Ok(processes)
     }
 
     /// Call this from the main thread: the kernel kills a child when the *thread* that started it ends.
     pub fn start(&mut self, role: Role) -> anyhow::Result<()> {
-        let log = File::options().create(true).append(true).open(self.log_file(role))?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.log_file(role))?;
         let (verb, config) = self.invocation(role);
         let mut command = Command::new(std::env::current_exe()?);
         command.arg(verb).arg("--config").arg(config);
-        command.stdin(self.lock.try_clone()?).stdout(Stdio::null()).stderr(log);
+        command
+            .stdin(self.lock.try_clone()?)
+            .stdout(Stdio::null())
+            .stderr(log);
         // In a group of its own, a child does not hear the terminal's Ctrl-C, and ends only when told.
         die_with_this_process(command.process_group(0));
-        self.running.insert(role, command.spawn().with_context(|| format!("cannot start {role}"))?);
+        self.running.insert(
+            role,
+            command
+                .spawn()
+                .with_context(|| format!("cannot start {role}"))?,
+        );
         self.record()
     }
 
@@ -96,7 +125,8 @@ impl Processes {
             ended.extend(child.try_wait()?.map(|status| (role, status)));
         }
         if !ended.is_empty() {
-            self.running.retain(|role, _| ended.iter().all(|(gone, _)| gone != role));
+            self.running
+                .retain(|role, _| ended.iter().all(|(gone, _)| gone != role));
             self.record()?;
         }
         Ok(ended)
@@ -111,12 +141,18 @@ impl Processes {
     }
 
     pub fn log_file(&self, role: Role) -> PathBuf {
-        self.paths.dir().join("logs").join(format!("{}.log", role.to_string().replace(' ', "-")))
+        self.paths
+            .dir()
+            .join("logs")
+            .join(format!("{}.log", role.to_string().replace(' ', "-")))
     }
 
     /// Replaces the file whole, so that a reader never sees half of it.
     fn record(&self) -> anyhow::Result<()> {
-        let mut pids = Pids { up: process::id(), ..Pids::default() };
+        let mut pids = Pids {
+            up: process::id(),
+            ..Pids::default()
+        };
         for (role, child) in &self.running {
             match *role {
                 Role::Router => pids.router = Some(child.id()),
@@ -133,7 +169,9 @@ impl Processes {
 
 impl Drop for Processes {
     fn drop(&mut self) {
-        self.running.keys().for_each(|&role| self.signal(role, Signal::TERM));
+        self.running
+            .keys()
+            .for_each(|&role| self.signal(role, Signal::TERM));
         let deadline = Instant::now() + STOP_TIMEOUT;
         while Instant::now() < deadline && self.reap().is_ok() && !self.running.is_empty() {
             thread::sleep(POLL);
@@ -148,7 +186,10 @@ impl Drop for Processes {
 impl Pids {
     /// `None` unless `up` is running here: the pids that a killed one left may be anyone's by now.
     pub fn read(paths: &Paths) -> Option<Self> {
-        let held = File::open(lock_file(paths)).ok()?.try_lock_shared().is_err();
+        let held = File::open(lock_file(paths))
+            .ok()?
+            .try_lock_shared()
+            .is_err();
         held.then(|| serde_json::from_slice(&fs::read(pids_file(paths)).ok()?).ok())?
     }
 }
@@ -165,7 +206,9 @@ impl fmt::Display for Role {
 /// What a process that has ended last complained of.
 pub fn last_error(log: &Path) -> Option<String> {
     let text = fs::read_to_string(log).ok()?;
-    let (_, message) = text.rsplit_once("\nerror: ").or_else(|| text.split_once("error: "))?;
+    let (_, message) = text
+        .rsplit_once("\nerror: ")
+        .or_else(|| text.split_once("error: "))?;
     Some(message.trim_end().into())
 }
 
@@ -184,7 +227,11 @@ fn die_with_this_process(command: &mut Command) {
     let arm = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         // A parent that died before that call will never be noticed by it.
-        if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+        if getppid() == Some(parent) {
+            Ok(())
+        } else {
+            Err(io::ErrorKind::NotFound.into())
+        }
     };
     // SAFETY: `arm` makes two system calls and neither allocates nor locks, so it is safe after a fork.
     unsafe { command.pre_exec(arm) };

@@ -27,27 +27,37 @@ pub struct Answers {
 }
 
 pub fn run(router: SocketAddr, victim: Credentials) -> anyhow::Result<Answers> {
-    let sources =
-        (0..COPIES).map(|copy| UdpSocket::bind((Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + copy), 0)));
+    let sources = (0..COPIES)
+        .map(|copy| UdpSocket::bind((Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + copy), 0)));
     let sockets = sources.collect::<Result<Vec<_>, _>>()?;
     let (packet, key, expected) = capture(&sockets[0], router, victim)?;
     for socket in &sockets {
         socket.send_to(&packet, router)?;
     }
 
-    let (began, mut answers, mut buffer) = (Instant::now(), Answers::default(), [0; MAX_DATAGRAM_BYTES]);
+    let (began, mut answers, mut buffer) =
+        (Instant::now(), Answers::default(), [0; MAX_DATAGRAM_BYTES]);
     for socket in &sockets {
         // A timeout of zero is an error to the socket.
-        socket
-            .set_read_timeout(Some(TIMEOUT.saturating_sub(began.elapsed()).max(Duration::from_millis(1))))?;
+        socket.set_read_timeout(Some(
+            TIMEOUT
+                .saturating_sub(began.elapsed())
+                .max(Duration::from_millis(1)),
+        ))?;
         while let Ok(len) = socket.recv(&mut buffer) {
             // The first socket may also hear a late reply to the handshake.
             if let Ok(Datagram::Ack(sealed)) = Datagram::parse(&buffer[..len])
                 && let Ok(ack) = sealed.open(&key, &expected)
                 && let Outcome::Saved { saved_now, .. } = ack.outcome
             {
-                *(if saved_now > 0 { &mut answers.saved_now } else { &mut answers.already_saved }) += 1;
-                answers.servers.insert((sealed.nonce.shard, sealed.nonce.grant));
+                *(if saved_now > 0 {
+                    &mut answers.saved_now
+                } else {
+                    &mut answers.already_saved
+                }) += 1;
+                answers
+                    .servers
+                    .insert((sealed.nonce.shard, sealed.nonce.grant));
                 break;
             }
         }
@@ -71,7 +81,11 @@ fn capture(
             if let Sent::Packet { header, expected } = transmit.sent
                 && expected.reports > 0
             {
-                return Ok((datagram.into(), vehicle.ack_key(&header).context("it has no key")?, expected));
+                return Ok((
+                    datagram.into(),
+                    vehicle.ack_key(&header).context("it has no key")?,
+                    expected,
+                ));
             }
             socket.send_to(datagram, router)?;
         }

@@ -16,7 +16,8 @@ use crate::text;
 impl Overview {
     pub(super) fn advise(&self) -> Vec<String> {
         let reasons = BTreeSet::from_iter(self.doubts.iter().map(|doubt| doubt.reason));
-        let mut advice = Vec::from_iter(reasons.into_iter().flat_map(|reason| self.explain(reason)));
+        let mut advice =
+            Vec::from_iter(reasons.into_iter().flat_map(|reason| self.explain(reason)));
         advice.extend(self.about_forecasts());
         let mut said = BTreeSet::new();
         advice.retain(|line| said.insert(line.clone()));
@@ -25,8 +26,10 @@ impl Overview {
 
     /// Reasons that have one cause may give the same lines.
     fn explain(&self, reason: Reason) -> Vec<String> {
-        let (logs, servers) =
-            (text::logs(&self.logs_with(reason)), text::servers(&self.servers_with(reason)));
+        let (logs, servers) = (
+            text::logs(&self.logs_with(reason)),
+            text::servers(&self.servers_with(reason)),
+        );
         let line = match reason {
             Reason::NoLeader => {
                 let catching_up = self.servers.iter().filter_map(|server| self.about_catching_up(server));
@@ -131,7 +134,11 @@ impl Overview {
     }
 
     fn subjects_with(&self, reason: Reason) -> BTreeSet<Subject> {
-        self.doubts.iter().filter(|doubt| doubt.reason == reason).map(|doubt| doubt.subject).collect()
+        self.doubts
+            .iter()
+            .filter(|doubt| doubt.reason == reason)
+            .map(|doubt| doubt.subject)
+            .collect()
     }
 
     fn logs_with(&self, reason: Reason) -> Vec<LogId> {
@@ -150,19 +157,32 @@ impl Overview {
 
     fn leaders_with(&self, reason: Reason) -> Vec<ServerId> {
         let logs = self.logs_with(reason);
-        let leaders = self.logs().filter(|log| logs.contains(&log.id)).filter_map(|log| log.leader);
+        let leaders = self
+            .logs()
+            .filter(|log| logs.contains(&log.id))
+            .filter_map(|log| log.leader);
         Vec::from_iter(BTreeSet::from_iter(leaders))
     }
 
     fn about_servers(&self) -> Vec<String> {
         let repairing = self.logs_where(|log| log.history.segments_to_repair > 0);
         let unknown = self.servers_with(Reason::NoCheckIns);
-        let known = self.servers.iter().filter(|server| !unknown.contains(&server.id));
-        known.filter_map(|server| server.advice(&repairing)).collect()
+        let known = self
+            .servers
+            .iter()
+            .filter(|server| !unknown.contains(&server.id));
+        known
+            .filter_map(|server| server.advice(&repairing))
+            .collect()
     }
 
     fn about_scrub(&self, id: ServerId, logs: &str) -> String {
-        let why = match self.servers.iter().find(|server| server.id == id).and_then(|server| server.scrub) {
+        let why = match self
+            .servers
+            .iter()
+            .find(|server| server.id == id)
+            .and_then(|server| server.scrub)
+        {
             Some(Scrub::Reading { seconds_left }) => format!(
                 "is reading its history back, as it does after a start, and needs about {} more",
                 text::span(Duration::from_secs(seconds_left.max(2)))
@@ -175,10 +195,17 @@ impl Overview {
 
     /// A stolen server can make a sound replica believe that it has forked, and that one may be the best that is left.
     fn about_a_fork(&self, server: &Server) -> Option<String> {
-        let (id, logs) = (server.id, text::logs(Some(&server.forked).filter(|logs| !logs.is_empty())?));
+        let (id, logs) = (
+            server.id,
+            text::logs(Some(&server.forked).filter(|logs| !logs.is_empty())?),
+        );
         let leaderless = self.logs_with(Reason::NoLeader);
         let is_led_by_another = |log: &Log| !leaderless.contains(&log.id) && log.leader != Some(id);
-        let remedy = if self.logs().filter(|log| server.forked.contains(&log.id)).all(is_led_by_another) {
+        let remedy = if self
+            .logs()
+            .filter(|log| server.forked.contains(&log.id))
+            .all(is_led_by_another)
+        {
             format!(
                 "The others work without it: once `wrenfield safe-to wipe {id}` agrees, start it on an empty disk."
             )
@@ -198,10 +225,14 @@ impl Overview {
              see `wrenfield write-off --help`.";
         let leaderless = self.logs_with(Reason::NoLeader);
         let about = |(loss, what, remedy): (Loss, &str, &str)| {
-            let logs = self.logs_where(|log| leaderless.contains(&log.id) && log.loss == Some(loss));
+            let logs =
+                self.logs_where(|log| leaderless.contains(&log.id) && log.loss == Some(loss));
             (!logs.is_empty()).then(|| format!("{what}: {}. {remedy}", text::logs(&logs)))
         };
-        let emptied = self.logs().filter(|log| log.loss == Some(Loss::Emptied)).flat_map(|log| &log.blank);
+        let emptied = self
+            .logs()
+            .filter(|log| log.loss == Some(Loss::Emptied))
+            .flat_map(|log| &log.blank);
         let emptied = text::list(BTreeSet::from_iter(emptied));
         let losses = [
             (
@@ -211,11 +242,17 @@ impl Overview {
             ),
             (
                 Loss::Emptied,
-                &format!("Three or more replicas are lost, counting the empty or damaged disks of {emptied}"),
+                &format!(
+                    "Three or more replicas are lost, counting the empty or damaged disks of {emptied}"
+                ),
                 WRITE_OFF,
             ),
             (Loss::Unaccepted, REMOVED, WRITE_OFF),
-            (Loss::WrittenOff, REMOVED, "They are written off, and acks resume once others replace them."),
+            (
+                Loss::WrittenOff,
+                REMOVED,
+                "They are written off, and acks resume once others replace them.",
+            ),
         ];
         losses.into_iter().filter_map(about).collect()
     }
@@ -225,8 +262,15 @@ impl Overview {
         let mut by_cause = BTreeMap::<Vec<ServerId>, Vec<LogId>>::new();
         let leaderless = self.logs_with(Reason::NoLeader);
         // A forked replica would have sound servers removed, since it is waiting for them.
-        let has_forked = |log: &Log| self.servers.iter().any(|server| server.forked.contains(&log.id));
-        for log in self.logs().filter(|log| leaderless.contains(&log.id) && !has_forked(log)) {
+        let has_forked = |log: &Log| {
+            self.servers
+                .iter()
+                .any(|server| server.forked.contains(&log.id))
+        };
+        for log in self
+            .logs()
+            .filter(|log| leaderless.contains(&log.id) && !has_forked(log))
+        {
             let mut awaited = self.holding_up(log);
             awaited.retain(|server| !log.catching_up.contains(server));
             if awaited.is_empty() && !log.catching_up.is_empty() {
@@ -244,7 +288,11 @@ impl Overview {
                 [only] => (format!("server {only}"), "it"),
                 _ => (format!("servers {}", text::list(&awaited)), "them"),
             };
-            if self.servers.iter().any(|server| server.revoked && awaited.contains(&server.id)) {
+            if self
+                .servers
+                .iter()
+                .any(|server| server.revoked && awaited.contains(&server.id))
+            {
                 return format!(
                     "Waiting for {servers}: {logs}. Remove none that only needs a new certificate."
                 );
@@ -259,22 +307,36 @@ impl Overview {
 
     /// A server that is up needs no starting, so this says what else would end the wait for it.
     fn about_catching_up(&self, server: &Server) -> Option<String> {
-        let (id, logs) = (server.id, self.logs_where(|log| log.catching_up.contains(&server.id)));
+        let (id, logs) = (
+            server.id,
+            self.logs_where(|log| log.catching_up.contains(&server.id)),
+        );
         let remedy = if logs.iter().any(|log| server.fetching.contains(log)) {
             "Acks resume when it has fetched their checkpoints. If that lasts, look at the network to it."
         } else {
             "It answers, but has not saved the next entries. Look at its disk, and the network to it."
         };
-        (!logs.is_empty())
-            .then(|| format!("Waiting for server {id} to catch up: {}. {remedy}", text::logs(&logs)))
+        (!logs.is_empty()).then(|| {
+            format!(
+                "Waiting for server {id} to catch up: {}. {remedy}",
+                text::logs(&logs)
+            )
+        })
     }
 
     /// A log none of whose replicas answered cannot say itself, but its silent voters tell.
     fn holding_up(&self, log: &Log) -> Vec<ServerId> {
-        let silent = self.servers.iter().filter(|it| it.health.is_none() && log.voters.contains(&it.id));
+        let silent = self
+            .servers
+            .iter()
+            .filter(|it| it.health.is_none() && log.voters.contains(&it.id));
         let silent: Vec<_> = silent.map(|server| server.id).collect();
         let has_majority = 2 * silent.len() < log.voters.len();
-        if log.waiting_for.is_empty() && !has_majority { silent } else { log.waiting_for.clone() }
+        if log.waiting_for.is_empty() && !has_majority {
+            silent
+        } else {
+            log.waiting_for.clone()
+        }
     }
 
     fn about_the_router(&self) -> Option<String> {
@@ -283,10 +345,15 @@ impl Overview {
             return Some("The router does not answer. Start it with `wrenfield router`.".into());
         }
         let announced = router.announced();
-        let unrouted =
-            |it: &&Server| it.health == Some(Health::Healthy) && !announced.contains(it.name.as_str());
+        let unrouted = |it: &&Server| {
+            it.health == Some(Health::Healthy) && !announced.contains(it.name.as_str())
+        };
         let unrouted: Vec<_> = self.servers.iter().filter(unrouted).collect();
-        let refuses_it = |it: &&Server| it.counters.as_ref().is_some_and(|it| it.socket.not_from_router > 0);
+        let refuses_it = |it: &&Server| {
+            it.counters
+                .as_ref()
+                .is_some_and(|it| it.socket.not_from_router > 0)
+        };
         let remedy = if unrouted.iter().any(refuses_it) {
             "Datagrams are being dropped for their source: list the router's in `behind_router.addresses`."
         } else {
@@ -297,7 +364,10 @@ impl Overview {
     }
 
     pub(super) fn logs_where(&self, wanted: impl Fn(&Log) -> bool) -> Vec<LogId> {
-        self.logs().filter(|log| wanted(log)).map(|log| log.id).collect()
+        self.logs()
+            .filter(|log| wanted(log))
+            .map(|log| log.id)
+            .collect()
     }
 }
 
@@ -305,10 +375,18 @@ impl Server {
     /// Its work on history matters only for the logs that are `repairing`. The rest is compaction.
     fn advice(&self, repairing: &[LogId]) -> Option<String> {
         let id = self.id;
-        let replicas = self.counters.iter().flat_map(|counters| &counters.storage.replicas);
-        let repairs: Vec<_> =
-            replicas.filter(|it| repairing.contains(&it.log)).filter_map(repair_of).collect();
-        let slowness = self.slow.and_then(|cause| ailment(cause.into())).filter(|_| !self.draining);
+        let replicas = self
+            .counters
+            .iter()
+            .flat_map(|counters| &counters.storage.replicas);
+        let repairs: Vec<_> = replicas
+            .filter(|it| repairing.contains(&it.log))
+            .filter_map(repair_of)
+            .collect();
+        let slowness = self
+            .slow
+            .and_then(|cause| ailment(cause.into()))
+            .filter(|_| !self.draining);
         let trouble = match (self.health.map(ailment), &self.complaint) {
             (_, Some(complaint)) => format!("says: {complaint}"),
             _ if self.revoked => format!(
@@ -316,16 +394,25 @@ impl Server {
                  from `wrenfield credential issue server {id}`. If you have, copy the latest revoked.txt here"
             ),
             (None, _) => {
-                format!("does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`")
+                format!(
+                    "does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`"
+                )
             }
             (Some(Some(ailment)), _) if self.health != Some(Health::Draining) => ailment.into(),
-            _ if slowness.is_some() => format!("{}. It stays in the routes, as too many are out", slowness?),
+            _ if slowness.is_some() => {
+                format!("{}. It stays in the routes, as too many are out", slowness?)
+            }
             _ if !repairs.is_empty() => text::list(repairs),
             _ if !self.fetching.is_empty() => {
                 format!("is copying {} from its peers", text::logs(&self.fetching))
             }
-            _ if self.draining && self.holds == 0 => format!("is drained. Run `wrenfield remove {id}`"),
-            _ if self.draining => format!("is draining, with {} to go", text::count(self.holds, "replica")),
+            _ if self.draining && self.holds == 0 => {
+                format!("is drained. Run `wrenfield remove {id}`")
+            }
+            _ if self.draining => format!(
+                "is draining, with {} to go",
+                text::count(self.holds, "replica")
+            ),
             (Some(_), _) => return None,
         };
         Some(format!("Server {id} ({}) {trouble}.", self.name))
@@ -343,7 +430,9 @@ pub fn ailment(health: Health) -> Option<&'static str> {
         Health::NoNonces => "has yet to be granted nonces by any shard",
         Health::CutOff => "cannot reach other sites, or most of the shards around it",
         Health::CatchingUp => "is catching up on what it missed",
-        Health::SlowNetwork => "is slow: its network is late, narrow or lossy, compared with its peers'",
+        Health::SlowNetwork => {
+            "is slow: its network is late, narrow or lossy, compared with its peers'"
+        }
         Health::SlowDisk => "is slow: its disk takes far longer to write than its peers' disks",
         Health::SlowCpu => "is slow: it is starved of CPU, or keeps being frozen",
         Health::Stopping => "is stopping",
@@ -354,7 +443,10 @@ pub fn ailment(health: Health) -> Option<&'static str> {
 
 /// How far a copy has got, if one is under way.
 fn repair_of(&ReplicaStatus { log, copy, .. }: &ReplicaStatus) -> Option<String> {
-    let CopyProgress { bytes, bytes_received } = copy?;
+    let CopyProgress {
+        bytes,
+        bytes_received,
+    } = copy?;
     Some(format!(
         "is rebuilding its history of {log} (has {}% of the next piece)",
         100 * bytes_received / bytes.max(1)

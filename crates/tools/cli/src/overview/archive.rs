@@ -34,10 +34,24 @@ pub struct Archive {
 
 impl Archive {
     pub(super) fn new(status: &GroupStatus, servers: &[Server]) -> Option<Self> {
-        let directory::Archive { url, after_s, paused, epoch } = status.archive.clone()?;
-        let shards = || status.logs.iter().filter_map(|(log, seen)| Some((*log, &seen.as_ref()?.archive)));
-        let failure =
-            |server: &Server| Some((server.id, server.counters.as_ref()?.storage.archive.failure.clone()?));
+        let directory::Archive {
+            url,
+            after_s,
+            paused,
+            epoch,
+        } = status.archive.clone()?;
+        let shards = || {
+            status
+                .logs
+                .iter()
+                .filter_map(|(log, seen)| Some((*log, &seen.as_ref()?.archive)))
+        };
+        let failure = |server: &Server| {
+            Some((
+                server.id,
+                server.counters.as_ref()?.storage.archive.failure.clone()?,
+            ))
+        };
         Some(Self {
             url,
             after_s,
@@ -45,10 +59,16 @@ impl Archive {
             is_outdated: shards().any(|(_, shard)| shard.epoch > epoch),
             bytes: shards().map(|(_, shard)| shard.bytes).sum(),
             behind_s: shards().map(|(_, shard)| shard.behind_s).max().unwrap_or(0),
-            damaged: shards().flat_map(|(_, shard)| shard.damaged.clone()).collect(),
-            refused: shards().filter_map(|(_, shard)| shard.refused.clone()).collect(),
+            damaged: shards()
+                .flat_map(|(_, shard)| shard.damaged.clone())
+                .collect(),
+            refused: shards()
+                .filter_map(|(_, shard)| shard.refused.clone())
+                .collect(),
             failures: servers.iter().filter_map(failure).collect(),
-            obstacles: shards().filter_map(|(log, shard)| Some((log, shard.obstacle.clone()?))).collect(),
+            obstacles: shards()
+                .filter_map(|(log, shard)| Some((log, shard.obstacle.clone()?)))
+                .collect(),
         })
     }
 
@@ -62,7 +82,13 @@ impl Archive {
 
 impl Overview {
     pub fn archive_line(&self) -> Option<String> {
-        let archive @ Archive { url, after_s, paused, bytes, .. } = self.archive.as_ref()?;
+        let archive @ Archive {
+            url,
+            after_s,
+            paused,
+            bytes,
+            ..
+        } = self.archive.as_ref()?;
         let (after, paused) = (
             humantime::format_duration(Duration::from_secs(*after_s)),
             if *paused { "paused and " } else { "" },
@@ -90,7 +116,10 @@ impl Overview {
                 "History is in an archive that the group has forgotten: {logs}. Run `wrenfield archive set` with its URL."
             );
         };
-        let example = refused.first().map(|object| format!(", such as {object}")).unwrap_or_default();
+        let example = refused
+            .first()
+            .map(|object| format!(", such as {object}"))
+            .unwrap_or_default();
         format!(
             "The store does not give the archived history of {logs}{example}. Queries that need it fail. If the store \
              is up, look for a rule that moves objects to cold storage, or for a key or a permission that has gone."
@@ -100,7 +129,11 @@ impl Overview {
     pub(super) fn about_archiving(&self) -> Option<String> {
         let archive = self.archive.as_ref()?;
         let cause = if let Some(why) = archive.failures.values().next() {
-            let servers = if archive.failures.len() == 1 { "Server" } else { "Servers" };
+            let servers = if archive.failures.len() == 1 {
+                "Server"
+            } else {
+                "Servers"
+            };
             let ids = text::list(archive.failures.keys());
             format!("{servers} {ids} cannot use the archive, so reads that need it may fail: {why}")
         } else if let Some((log, why)) = archive.obstacles.first() {

@@ -17,22 +17,37 @@ pub struct Summary {
 
 impl Summary {
     pub fn of(claim: Claim, verdict: &Verdict) -> Self {
-        let waits =
-            verdict.doubts.iter().filter(|doubt| doubt.claim == claim).map(|doubt| doubt.known_within_s);
-        Self { standing: verdict.standing(claim), known_within_s: longest(waits) }
+        let waits = verdict
+            .doubts
+            .iter()
+            .filter(|doubt| doubt.claim == claim)
+            .map(|doubt| doubt.known_within_s);
+        Self {
+            standing: verdict.standing(claim),
+            known_within_s: longest(waits),
+        }
     }
 }
 
 impl Overview {
     /// Each with its heading, worst first.
     pub(super) fn claim_lines(&self) -> impl Iterator<Item = (String, String)> {
-        let headings =
-            [(Standing::Fails, "failing"), (Standing::Unproven, "unproven"), (Standing::Holds, "proven")];
+        let headings = [
+            (Standing::Fails, "failing"),
+            (Standing::Unproven, "unproven"),
+            (Standing::Holds, "proven"),
+        ];
         headings.into_iter().filter_map(|(standing, heading)| {
-            let claims = self.claims.iter().filter(|(_, summary)| summary.standing == standing);
+            let claims = self
+                .claims
+                .iter()
+                .filter(|(_, summary)| summary.standing == standing);
             let wait = match longest(claims.clone().map(|(_, summary)| summary.known_within_s)) {
                 _ if standing != Standing::Unproven => String::new(),
-                Some(s) => format!(" (known in about {})", text::span(Duration::from_secs(s.max(2)))),
+                Some(s) => format!(
+                    " (known in about {})",
+                    text::span(Duration::from_secs(s.max(2)))
+                ),
                 None => " (known once the trouble below is mended)".into(),
             };
             let claims = Vec::from_iter(claims.map(|(claim, _)| describe(*claim, standing)));
@@ -54,5 +69,9 @@ fn describe(claim: Claim, standing: Standing) -> &'static str {
         Claim::Room => ("disks have room", "disks are filling up"),
         Claim::Service => ("all are in service", "not all are in full service"),
     };
-    if standing == Standing::Fails { denial } else { claim }
+    if standing == Standing::Fails {
+        denial
+    } else {
+        claim
+    }
 }

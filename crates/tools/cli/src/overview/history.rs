@@ -31,10 +31,16 @@ impl Overview {
     /// Least protected first.
     pub(super) fn about_repairs(&self) -> Vec<String> {
         let mut advice = Vec::new();
-        for (spare, risk) in ["no further disk", "only one more disk", "two disks"].into_iter().enumerate() {
+        for (spare, risk) in ["no further disk", "only one more disk", "two disks"]
+            .into_iter()
+            .enumerate()
+        {
             let logs = self.logs_where(|log| log.history.spare_disks == Some(spare as u8));
-            let segments =
-                self.shards.iter().filter(|it| logs.contains(&it.id)).map(|it| it.history.segments_to_repair);
+            let segments = self
+                .shards
+                .iter()
+                .filter(|it| logs.contains(&it.id))
+                .map(|it| it.history.segments_to_repair);
             advice.extend((!logs.is_empty()).then(|| {
                 let segments = text::count(segments.sum::<u64>(), "segment");
                 format!(
@@ -48,9 +54,20 @@ impl Overview {
 }
 
 /// Says exactly which reports a gap stands for.
-pub fn reports_in(Gap { first_session, last_session, from, until }: &Gap) -> String {
+pub fn reports_in(
+    Gap {
+        first_session,
+        last_session,
+        from,
+        until,
+    }: &Gap,
+) -> String {
     let date = |ms| humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(ms));
-    let from = if from.0 == 0 { String::new() } else { format!("from {} and ", date(from.0)) };
+    let from = if from.0 == 0 {
+        String::new()
+    } else {
+        format!("from {} and ", date(from.0))
+    };
     format!(
         "the reports of sessions {first_session} to {last_session} received {from}before {}",
         date(until.0)

@@ -149,37 +149,73 @@ impl Overview {
 
         // A server's own word is fresher than its check-in, and needs no control group.
         let has_asked_each_server = group.as_server.is_none();
-        let mut probed =
-            if has_asked_each_server { Probed::each_server(group, &status) } else { BTreeMap::new() };
+        let mut probed = if has_asked_each_server {
+            Probed::each_server(group, &status)
+        } else {
+            BTreeMap::new()
+        };
         for (id, probed) in &mut probed {
             status.servers.remove(id);
-            status.servers.extend(probed.status.take().map(|own| (*id, own)));
+            status
+                .servers
+                .extend(probed.status.take().map(|own| (*id, own)));
         }
         let servers = Vec::from_iter(status.layout.servers().map(|(id, member)| {
-            Server::new(id, member, probed.remove(&id).unwrap_or_default(), &status, &pids)
+            Server::new(
+                id,
+                member,
+                probed.remove(&id).unwrap_or_default(),
+                &status,
+                &pids,
+            )
         }));
 
-        let ask = |control| router::Client::connect(control).and_then(|mut router| router.status()).ok();
-        let router =
-            router_control(paths).ok().map(|control| Router { pid: pids.router, status: ask(control) });
-        let routed = router.as_ref().map(Router::announced).map(|announced| {
-            servers.iter().filter(|it| announced.contains(it.name.as_str())).map(|it| it.id).collect()
+        let ask = |control| {
+            router::Client::connect(control)
+                .and_then(|mut router| router.status())
+                .ok()
+        };
+        let router = router_control(paths).ok().map(|control| Router {
+            pid: pids.router,
+            status: ask(control),
         });
-        let verdict = Verdict::of(&status, &Outside { has_asked_each_server, date_skew_ms, routed });
+        let routed = router.as_ref().map(Router::announced).map(|announced| {
+            servers
+                .iter()
+                .filter(|it| announced.contains(it.name.as_str()))
+                .map(|it| it.id)
+                .collect()
+        });
+        let verdict = Verdict::of(
+            &status,
+            &Outside {
+                has_asked_each_server,
+                date_skew_ms,
+                routed,
+            },
+        );
 
         let log = |id, seen| Log::new(id, seen, &status, verdict.condition_of(id));
         let logs = status.logs.iter().map(|(id, seen)| log(*id, seen.as_ref()));
         let (control, shards): (Vec<_>, _) = logs.partition(|log| log.id == LogId::Control);
         let mut overview = Self {
             condition: verdict.condition(),
-            claims: Claim::ALL.map(|claim| (claim, claims::Summary::of(claim, &verdict))).into(),
+            claims: Claim::ALL
+                .map(|claim| (claim, claims::Summary::of(claim, &verdict)))
+                .into(),
             age_of_evidence: health::age_of_verdict(&status),
             advice: Vec::new(),
-            keys_last_s: status.keys_until.zip(status.time).map(|(until, now)| until.since(now).as_secs()),
+            keys_last_s: status
+                .keys_until
+                .zip(status.time)
+                .map(|(until, now)| until.since(now).as_secs()),
             date_skew_ms,
             archive: archive::Archive::new(&status, &servers),
             servers,
-            control: control.into_iter().next().unwrap_or_else(|| log(LogId::Control, None)),
+            control: control
+                .into_iter()
+                .next()
+                .unwrap_or_else(|| log(LogId::Control, None)),
             shards,
             router,
             doubts: verdict.doubts,
@@ -196,13 +232,23 @@ impl Overview {
 impl Probed {
     fn each_server(group: &Group, status: &GroupStatus) -> BTreeMap<ServerId, Self> {
         // A server that the group refuses must not look well just because the files here have not heard of that.
-        let listed = group.last_to_answer().directory().map(|directory| directory.signed.credentials);
-        let (group, mut all) = (&group.refusing_also(&listed.unwrap_or_default()), BTreeMap::new());
+        let listed = group
+            .last_to_answer()
+            .directory()
+            .map(|directory| directory.signed.credentials);
+        let (group, mut all) = (
+            &group.refusing_also(&listed.unwrap_or_default()),
+            BTreeMap::new(),
+        );
         for members in Vec::from_iter(status.layout.servers()).chunks(PROBES_AT_ONCE) {
             thread::scope(|scope| {
                 let probe = |&(id, member)| scope.spawn(move || (id, Self::at(member, group)));
                 let probes: Vec<_> = members.iter().map(probe).collect();
-                all.extend(probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")));
+                all.extend(
+                    probes
+                        .into_iter()
+                        .map(|probe| probe.join().expect("a probe does not panic")),
+                );
             });
         }
         all
@@ -211,17 +257,44 @@ impl Probed {
     fn at(member: &Member, group: &Group) -> Self {
         let client = group.at(member).with_timeout(PROBE_TIMEOUT);
         match client.server_status() {
-            Ok(status) => Self { status: Some(status), counters: client.counters().ok(), ..Self::default() },
-            Err(api::Error::Rejected { message, .. }) => Self { complaint: Some(message), ..Self::default() },
-            Err(error) => Self { revoked: matches!(error, api::Error::Distrusted { .. }), ..Self::default() },
+            Ok(status) => Self {
+                status: Some(status),
+                counters: client.counters().ok(),
+                ..Self::default()
+            },
+            Err(api::Error::Rejected { message, .. }) => Self {
+                complaint: Some(message),
+                ..Self::default()
+            },
+            Err(error) => Self {
+                revoked: matches!(error, api::Error::Distrusted { .. }),
+                ..Self::default()
+            },
         }
     }
 }
 
 impl Server {
-    fn new(id: ServerId, member: &Member, probed: Probed, status: &GroupStatus, pids: &Pids) -> Self {
-        let (Probed { complaint, revoked, counters, .. }, own) = (probed, status.servers.get(&id));
-        let leaders = status.logs.iter().filter_map(|(_, seen)| seen.as_ref()?.replica.leader);
+    fn new(
+        id: ServerId,
+        member: &Member,
+        probed: Probed,
+        status: &GroupStatus,
+        pids: &Pids,
+    ) -> Self {
+        let (
+            Probed {
+                complaint,
+                revoked,
+                counters,
+                ..
+            },
+            own,
+        ) = (probed, status.servers.get(&id));
+        let leaders = status
+            .logs
+            .iter()
+            .filter_map(|(_, seen)| seen.as_ref()?.replica.leader);
         Self {
             id,
             name: member.name.clone(),
@@ -238,28 +311,44 @@ impl Server {
             pid: pids.servers.get(&id).copied(),
             leads: leaders.filter(|leader| *leader == id).count(),
             holds: status.layout.logs_held_by(id).count(),
-            fetching: own.map(|server| server.fetching.clone()).unwrap_or_default(),
+            fetching: own
+                .map(|server| server.fetching.clone())
+                .unwrap_or_default(),
             forked: own.map(|server| server.forked.clone()).unwrap_or_default(),
-            disk: own.and_then(|server| Some(disks::Disk::new(server.disk.as_ref()?, counters.as_ref()))),
+            disk: own.and_then(|server| {
+                Some(disks::Disk::new(server.disk.as_ref()?, counters.as_ref()))
+            }),
             counters,
         }
     }
 }
 
 impl Log {
-    fn new(id: LogId, seen: Option<&LogStatus>, status: &GroupStatus, condition: Condition) -> Self {
+    fn new(
+        id: LogId,
+        seen: Option<&LogStatus>,
+        status: &GroupStatus,
+        condition: Condition,
+    ) -> Self {
         let placement = status.layout.placement(id);
         let is_written_off = |lost: BTreeSet<_>| lost.is_subset(&status.layout.write_offs.servers);
         let mut log = Self {
             id,
-            loss: status
-                .layout
-                .lost_holders(id)
-                .map(|lost| if is_written_off(lost) { Loss::WrittenOff } else { Loss::Unaccepted }),
-            home: placement.map(|placement| site_name(status, placement.home)).unwrap_or_default(),
+            loss: status.layout.lost_holders(id).map(|lost| {
+                if is_written_off(lost) {
+                    Loss::WrittenOff
+                } else {
+                    Loss::Unaccepted
+                }
+            }),
+            home: placement
+                .map(|placement| site_name(status, placement.home))
+                .unwrap_or_default(),
             condition,
             leader: None,
-            voters: placement.map(|placement| placement.target.into()).unwrap_or_default(),
+            voters: placement
+                .map(|placement| placement.target.into())
+                .unwrap_or_default(),
             lagging: Vec::new(),
             learners: Vec::new(),
             waiting_for: Vec::new(),
@@ -273,31 +362,55 @@ impl Log {
             history: seen.map(|seen| seen.history.clone()).unwrap_or_default(),
         };
         let Some(seen) = seen else { return log };
-        let LogStatus { replica, epoch, sessions, reports, .. } = seen.clone();
+        let LogStatus {
+            replica,
+            epoch,
+            sessions,
+            reports,
+            ..
+        } = seen.clone();
         let leader = replica.leader;
         // An empty replica knows only the log's founders, which may have retired long ago.
-        let has_left = |id: &ServerId| placement.is_some_and(|placement| !placement.holders.contains(id));
+        let has_left =
+            |id: &ServerId| placement.is_some_and(|placement| !placement.holders.contains(id));
         if replica.applied == 0 && replica.voters.iter().any(has_left) {
             log.blank = replica.blank;
             log.waiting_for = log.voters.clone();
             log.blank.retain(|id| log.voters.contains(id));
-            log.waiting_for
-                .retain(|id| !status.servers.contains_key(id) && !status.layout.removed.contains(id));
+            log.waiting_for.retain(|id| {
+                !status.servers.contains_key(id) && !status.layout.removed.contains(id)
+            });
             let is_emptied = Loss::count(&log.voters, &log.blank, status) > SPARE_REPLICAS;
-            return Self { loss: log.loss.or(is_emptied.then_some(Loss::Emptied)), ..log };
+            return Self {
+                loss: log.loss.or(is_emptied.then_some(Loss::Emptied)),
+                ..log
+            };
         }
         log.lagging = seen.lagging().collect();
         log.catching_up = seen.awaited_but_live().collect();
         log.blank = replica.blank.clone();
         log.loss = log.loss.or_else(|| Loss::by_empty_disks(seen, status));
-        let (voters, learners, waiting_for) = (replica.voters, replica.learners, replica.waiting_for);
-        Self { leader, voters, learners, waiting_for, epoch, sessions, reports, ..log }
+        let (voters, learners, waiting_for) =
+            (replica.voters, replica.learners, replica.waiting_for);
+        Self {
+            leader,
+            voters,
+            learners,
+            waiting_for,
+            epoch,
+            sessions,
+            reports,
+            ..log
+        }
     }
 }
 
 impl Loss {
     fn count(voters: &[ServerId], blank: &[ServerId], status: &GroupStatus) -> usize {
-        voters.iter().filter(|id| blank.contains(id) || status.layout.removed.contains(id)).count()
+        voters
+            .iter()
+            .filter(|id| blank.contains(id) || status.layout.removed.contains(id))
+            .count()
     }
 
     fn by_empty_disks(LogStatus { replica, .. }: &LogStatus, status: &GroupStatus) -> Option<Self> {
@@ -315,10 +428,17 @@ impl Router {
     /// The names of the servers that routes lead to.
     fn announced(&self) -> BTreeSet<&str> {
         let servers = self.status.iter().flat_map(|status| &status.servers);
-        servers.filter(|it| it.announced).map(|it| it.server.name.as_str()).collect()
+        servers
+            .filter(|it| it.announced)
+            .map(|it| it.server.name.as_str())
+            .collect()
     }
 }
 
 fn site_name(status: &GroupStatus, site: directory::SiteId) -> String {
-    status.layout.sites.get(&site).map_or_else(|| site.to_string(), |site| site.name.clone())
+    status
+        .layout
+        .sites
+        .get(&site)
+        .map_or_else(|| site.to_string(), |site| site.name.clone())
 }

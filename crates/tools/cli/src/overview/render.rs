@@ -15,7 +15,10 @@ const LONGEST_TABLE: usize = 32;
 
 impl Overview {
     pub fn render(&self, all_rows: bool) -> String {
-        let servers = self.servers.iter().map(|it| (it.health != Some(Health::Healthy), it.row()));
+        let servers = self
+            .servers
+            .iter()
+            .map(|it| (it.health != Some(Health::Healthy), it.row()));
         let server_headings = [
             ">SERVER",
             "NAME",
@@ -30,22 +33,51 @@ impl Overview {
             ">HANDSHAKES",
             "REFUSED",
         ];
-        let logs = self.logs().map(|it| (it.condition != Condition::Healthy, it.row()));
-        let log_headings = [">SHARD", "HOME", "STATE", ">LEADER", "COPIES", "EPOCH", ">SESSIONS", ">REPORTS"];
+        let logs = self
+            .logs()
+            .map(|it| (it.condition != Condition::Healthy, it.row()));
+        let log_headings = [
+            ">SHARD",
+            "HOME",
+            "STATE",
+            ">LEADER",
+            "COPIES",
+            "EPOCH",
+            ">SESSIONS",
+            ">REPORTS",
+        ];
         let parts = [
-            self.headlines().iter().map(|(heading, text)| format!("{heading:8} {text}\n")).collect(),
+            self.headlines()
+                .iter()
+                .map(|(heading, text)| format!("{heading:8} {text}\n"))
+                .collect(),
             abridged("servers", server_headings, servers.collect(), all_rows),
             abridged("logs", log_headings, logs.collect(), all_rows),
-            self.advice.iter().map(|advice| format!("* {advice}\n")).collect(),
+            self.advice
+                .iter()
+                .map(|advice| format!("* {advice}\n"))
+                .collect(),
         ];
-        parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n")
+        parts
+            .into_iter()
+            .filter(|part| !part.is_empty())
+            .collect::<Vec<_>>()
+            .join("\n")
     }
 
     /// Each with its heading. The first's is the group's condition.
     pub fn headlines(&self) -> Vec<(String, String)> {
-        let up = self.servers.iter().filter(|server| server.health.is_some()).count();
+        let up = self
+            .servers
+            .iter()
+            .filter(|server| server.health.is_some())
+            .count();
         let sites: BTreeSet<_> = self.servers.iter().map(|server| &server.site).collect();
-        let working = self.shards.iter().filter(|shard| shard.condition != Condition::Stalled).count();
+        let working = self
+            .shards
+            .iter()
+            .filter(|shard| shard.condition != Condition::Stalled)
+            .count();
         let total = |field: fn(&Log) -> u64| self.shards.iter().map(field).sum::<u64>();
         let epochs: BTreeSet<_> = self.shards.iter().filter_map(|shard| shard.epoch).collect();
         let epochs = match epochs.first().zip(epochs.last()) {
@@ -53,11 +85,18 @@ impl Overview {
             Some((oldest, newest)) if oldest == newest => oldest.to_string(),
             Some((oldest, newest)) => format!("{oldest} to {newest}"),
         };
-        let keys_last = self.keys_last_s.map(|left| text::span(Duration::from_secs(left)));
-        let keys_last = keys_last.map(|left| format!("; enough in hand for {left}")).unwrap_or_default();
-        let [servers, sites, shards] =
-            [(self.servers.len(), "server"), (sites.len(), "site"), (self.shards.len(), "shard")]
-                .map(|(how_many, noun)| count(how_many, noun));
+        let keys_last = self
+            .keys_last_s
+            .map(|left| text::span(Duration::from_secs(left)));
+        let keys_last = keys_last
+            .map(|left| format!("; enough in hand for {left}"))
+            .unwrap_or_default();
+        let [servers, sites, shards] = [
+            (self.servers.len(), "server"),
+            (sites.len(), "site"),
+            (self.shards.len(), "shard"),
+        ]
+        .map(|(how_many, noun)| count(how_many, noun));
         let reports = count(total(|shard| shard.reports), "report");
         let sessions = count(total(|shard| shard.sessions), "session");
         let mut lines = vec![(
@@ -70,7 +109,11 @@ impl Overview {
         lines.extend(self.versions_line().map(|line| ("versions".into(), line)));
         lines.extend(self.disks_line().map(|line| ("disks".into(), line)));
         lines.extend(self.archive_line().map(|line| ("archive".into(), line)));
-        lines.extend(self.router.as_ref().map(|router| ("router".into(), router.line())));
+        lines.extend(
+            self.router
+                .as_ref()
+                .map(|router| ("router".into(), router.line())),
+        );
         lines
     }
 
@@ -78,8 +121,14 @@ impl Overview {
     fn versions_line(&self) -> Option<String> {
         let versions = BTreeSet::from_iter(self.servers.iter().flat_map(|server| &server.version));
         let describe = |version: &&String| {
-            let running = self.servers.iter().filter(|server| server.version.as_ref() == Some(version));
-            format!("{version} on {}", text::servers(&Vec::from_iter(running.map(|server| server.id))))
+            let running = self
+                .servers
+                .iter()
+                .filter(|server| server.version.as_ref() == Some(version));
+            format!(
+                "{version} on {}",
+                text::servers(&Vec::from_iter(running.map(|server| server.id)))
+            )
         };
         (versions.len() > 1).then(|| Vec::from_iter(versions.iter().map(describe)).join("; "))
     }
@@ -87,9 +136,15 @@ impl Overview {
 
 impl Router {
     fn line(&self) -> String {
-        let Some(status) = &self.status else { return "down".into() };
+        let Some(status) = &self.status else {
+            return "down".into();
+        };
         let flaps = count(status.shifts.len(), "flap");
-        format!("{} leads to {}; {flaps} in force", status.address, count(self.announced().len(), "server"))
+        format!(
+            "{} leads to {}; {flaps} in force",
+            status.address,
+            count(self.announced().len(), "server")
+        )
     }
 }
 
@@ -103,8 +158,9 @@ impl Server {
         };
         let counters = self.counters.as_ref().map(|counters| &counters.server);
         let dropped = counters.iter().flat_map(|counters| &counters.dropped);
-        let dropped: Vec<_> =
-            dropped.map(|(reason, &times)| format!("{} {}", number(times), word(reason))).collect();
+        let dropped: Vec<_> = dropped
+            .map(|(reason, &times)| format!("{} {}", number(times), word(reason)))
+            .collect();
         [
             self.id.to_string(),
             self.name.clone(),
@@ -125,13 +181,22 @@ impl Server {
 impl Log {
     fn row(&self) -> [String; 8] {
         let is_missed = |voter| self.lagging.contains(voter) || self.waiting_for.contains(voter);
-        let voters =
-            self.voters.iter().map(|it| if is_missed(it) { format!("({it})") } else { it.to_string() });
-        let copies: Vec<_> =
-            voters.chain(self.learners.iter().map(|learner| format!("+{learner}"))).collect();
+        let voters = self.voters.iter().map(|it| {
+            if is_missed(it) {
+                format!("({it})")
+            } else {
+                it.to_string()
+            }
+        });
+        let copies: Vec<_> = voters
+            .chain(self.learners.iter().map(|learner| format!("+{learner}")))
+            .collect();
         let (name, totals) = match self.id {
             LogId::Control => ("control".into(), None),
-            LogId::Shard(shard) => (shard.to_string(), self.leader.map(|_| (self.sessions, self.reports))),
+            LogId::Shard(shard) => (
+                shard.to_string(),
+                self.leader.map(|_| (self.sessions, self.reports)),
+            ),
         };
         [
             name,
@@ -154,12 +219,17 @@ fn abridged<const N: usize>(
     all: bool,
 ) -> String {
     let (total, keep_all) = (rows.len(), all || rows.len() <= LONGEST_TABLE);
-    let kept: Vec<_> =
-        rows.into_iter().filter(|(troubled, _)| keep_all || *troubled).map(|(_, row)| row).collect();
+    let kept: Vec<_> = rows
+        .into_iter()
+        .filter(|(troubled, _)| keep_all || *troubled)
+        .map(|(_, row)| row)
+        .collect();
     match total - kept.len() {
         0 => text::table(headings, &kept),
         _ if kept.is_empty() => format!("all {total} {plural} are healthy; --all lists them\n"),
-        healthy => text::table(headings, &kept) + &format!("({healthy} healthy ones; --all lists them)\n"),
+        healthy => {
+            text::table(headings, &kept) + &format!("({healthy} healthy ones; --all lists them)\n")
+        }
     }
 }
 

@@ -53,32 +53,55 @@ impl Page {
             "the page asks for no credentials, so it listens only on loopback; \
              to see it from elsewhere, forward its port with `ssh -L`"
         );
-        let listener = TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+        let listener =
+            TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let base = format!("/{}/", hex::encode(rand::random::<[u8; 12]>()));
         let address = format!("http://{}{base}", listener.local_addr()?);
 
-        let runtime =
-            runtime::Builder::new_current_thread().enable_all().max_blocking_threads(MAX_AT_ONCE).build()?;
+        let runtime = runtime::Builder::new_current_thread()
+            .enable_all()
+            .max_blocking_threads(MAX_AT_ONCE)
+            .build()?;
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
         let serving = axum::serve(listener, self.routes(&base));
-        thread::Builder::new().name("page".into()).spawn(move || runtime.block_on(serving.into_future()))?;
+        thread::Builder::new()
+            .name("page".into())
+            .spawn(move || runtime.block_on(serving.into_future()))?;
         Ok(address)
     }
 
     fn routes(self, base: &str) -> Router {
         let file = |kind: &'static str, text: &'static str| {
             get(async move || {
-                ([(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, POLICY)], text)
+                (
+                    [
+                        (header::CONTENT_TYPE, kind),
+                        (header::CONTENT_SECURITY_POLICY, POLICY),
+                    ],
+                    text,
+                )
             })
         };
         let at = |path| format!("{base}{path}");
         Router::new()
-            .route(base, file("text/html; charset=utf-8", include_str!("page.html")))
+            .route(
+                base,
+                file("text/html; charset=utf-8", include_str!("page.html")),
+            )
             .route(&at("page.css"), file("text/css", include_str!("page.css")))
-            .route(&at("page.js"), file("text/javascript", include_str!("page.js")))
-            .route(&at("overview"), get(async |page| answer(page, Self::overview).await))
-            .route(&at("seconds"), get(async |page| answer(page, Self::seconds).await))
+            .route(
+                &at("page.js"),
+                file("text/javascript", include_str!("page.js")),
+            )
+            .route(
+                &at("overview"),
+                get(async |page| answer(page, Self::overview).await),
+            )
+            .route(
+                &at("seconds"),
+                get(async |page| answer(page, Self::seconds).await),
+            )
             .route(
                 &at("vehicles/{name}"),
                 get(async |page, Path(name): Path<String>| {
@@ -104,13 +127,22 @@ impl Page {
 
     fn vehicle(&self, name: &Name) -> anyhow::Result<Value> {
         let dossier = Dossier::gather(&mut self.group.clone(), &self.paths, name, REPORTS_SHOWN)?;
-        let reports = dossier.reports.iter().rev().map(|it| (it.seq, it.received, excerpt(it)));
+        let reports = dossier
+            .reports
+            .iter()
+            .rev()
+            .map(|it| (it.seq, it.received, excerpt(it)));
         Ok(json!({ "lines": dossier.lines(), "reports": Vec::from_iter(reports) }))
     }
 
     fn press(&self, button: Button) -> anyhow::Result<Value> {
-        let stage = self.stage.as_ref().context("only the page of `wrenfield up` has buttons")?;
-        Ok(stage.press(button, &mut self.group.clone(), &self.paths)?.into())
+        let stage = self
+            .stage
+            .as_ref()
+            .context("only the page of `wrenfield up` has buttons")?;
+        Ok(stage
+            .press(button, &mut self.group.clone(), &self.paths)?
+            .into())
     }
 }
 
@@ -119,7 +151,10 @@ async fn answer(
     State(page): State<Arc<Page>>,
     work: impl FnOnce(&Page) -> anyhow::Result<Value> + Send + 'static,
 ) -> Response {
-    match task::spawn_blocking(move || work(&page)).await.unwrap_or_else(|panic| Err(panic.into())) {
+    match task::spawn_blocking(move || work(&page))
+        .await
+        .unwrap_or_else(|panic| Err(panic.into()))
+    {
         Ok(value) => Json(value).into_response(),
         Err(error) => (StatusCode::CONFLICT, format!("{error:#}")).into_response(),
     }

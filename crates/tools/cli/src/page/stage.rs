@@ -58,11 +58,18 @@ pub struct Second {
 impl Stage {
     pub fn new() -> (Arc<Self>, Receiver<Kill>) {
         let (kills, receiver) = mpsc::sync_channel(1);
-        (Arc::new(Self { seconds: Mutex::default(), kills }), receiver)
+        (
+            Arc::new(Self {
+                seconds: Mutex::default(),
+                kills,
+            }),
+            receiver,
+        )
     }
 
     pub fn record(&self, tally: &Tally) {
-        let [p50_ms, p99_ms] = [50, 99].map(|percent| tally.wait(percent).map(|wait| wait.as_millis()));
+        let [p50_ms, p99_ms] =
+            [50, 99].map(|percent| tally.wait(percent).map(|wait| wait.as_millis()));
         let mut seconds = self.lock();
         if seconds.len() == SECONDS_KEPT {
             seconds.pop_front();
@@ -81,7 +88,12 @@ impl Stage {
     }
 
     /// Says what came of it.
-    pub(super) fn press(&self, button: Button, group: &mut Group, paths: &Paths) -> anyhow::Result<String> {
+    pub(super) fn press(
+        &self,
+        button: Button,
+        group: &mut Group,
+        paths: &Paths,
+    ) -> anyhow::Result<String> {
         if let Some(second) = self.lock().back_mut() {
             second.pressed = Some(button);
         }
@@ -101,13 +113,26 @@ impl Stage {
     fn kill(&self, group: &mut Group, paths: &Paths) -> anyhow::Result<String> {
         let ours = Pids::read(paths).unwrap_or_default().servers;
         let logs = group.ask(Client::status)?.logs;
-        let mut leaders =
-            logs.into_iter().filter(|(log, _)| *log != LogId::Control).filter_map(|(log, seen)| {
-                Some((log, seen?.replica.leader.filter(|leader| ours.contains_key(leader))?))
+        let mut leaders = logs
+            .into_iter()
+            .filter(|(log, _)| *log != LogId::Control)
+            .filter_map(|(log, seen)| {
+                Some((
+                    log,
+                    seen?
+                        .replica
+                        .leader
+                        .filter(|leader| ours.contains_key(leader))?,
+                ))
             });
-        let (log, server) = leaders.next().context("no shard has a leader to kill just now")?;
+        let (log, server) = leaders
+            .next()
+            .context("no shard has a leader to kill just now")?;
         self.kills
-            .try_send(Kill { server, restart_after: UNDONE_AFTER })
+            .try_send(Kill {
+                server,
+                restart_after: UNDONE_AFTER,
+            })
             .map_err(|_| anyhow!("one at a time"))?;
         Ok(format!(
             "Killed server {server}, the leader of {log}. Some vehicles wait for an election, and lose nothing. \
@@ -117,15 +142,26 @@ impl Stage {
     }
 
     fn lock(&self) -> MutexGuard<'_, VecDeque<Second>> {
-        self.seconds.lock().expect("nothing panics while holding it")
+        self.seconds
+            .lock()
+            .expect("nothing panics while holding it")
     }
 }
 
 fn flap(paths: &Paths) -> anyhow::Result<String> {
     let plan = paths.read_plan()?;
-    let (id, site) = plan.numbered_sites().last().context("the group has no sites")?;
+    let (id, site) = plan
+        .numbered_sites()
+        .last()
+        .context("the group has no sites")?;
     let (to, over) = (vec![router::Site(id.0)], Duration::from_secs(1));
-    let shift = Shift { share: 0.5, to, over, hold: Some(UNDONE_AFTER), per_packet: false };
+    let shift = Shift {
+        share: 0.5,
+        to,
+        over,
+        hold: Some(UNDONE_AFTER),
+        per_packet: false,
+    };
     router::Client::connect(router_control(paths)?)?.shift(shift)?;
     Ok(format!(
         "Half the vehicles now reach site {} for {}. Its servers have never met them, and need no handshake.",
@@ -136,8 +172,14 @@ fn flap(paths: &Paths) -> anyhow::Result<String> {
 
 fn spray(paths: &Paths) -> anyhow::Result<String> {
     let authority = Authority::open(paths.dir())?;
-    let (home, _) = authority.plan().numbered_sites().next().context("the group has no sites")?;
-    let victim = authority.enroll_simulated(&[(spray::VICTIM.parse()?, home)])?.remove(0);
+    let (home, _) = authority
+        .plan()
+        .numbered_sites()
+        .next()
+        .context("the group has no sites")?;
+    let victim = authority
+        .enroll_simulated(&[(spray::VICTIM.parse()?, home)])?
+        .remove(0);
     let outcome = spray::run(router::Config::load(&paths.router_config())?.listen, victim)?;
     Ok(format!(
         "Sent {} copies of one packet of {} at once, and {} answered: {} \"saved now\", {} \"already saved\".",

@@ -33,12 +33,18 @@ fn acks_keep_coming_from_the_anycast_address_as_a_kernel_route_moves_from_server
     );
     network.within(1, || shell.run("bootstrap"));
     for id in 1..=5 {
-        let health = || shell.start(&format!("health {}", config(id)), "").wait().success();
+        let health = || {
+            shell
+                .start(&format!("health {}", config(id)), "")
+                .wait()
+                .success()
+        };
         network.within(id, || wait_until("a healthy server", health));
     }
 
     network.within(Network::VEHICLE, || {
-        let credentials = fs::read(shell.path("wrenfield-group/vehicles/van/credentials.json")).unwrap();
+        let credentials =
+            fs::read(shell.path("wrenfield-group/vehicles/van/credentials.json")).unwrap();
         let anycast: SocketAddr = format!("{ANYCAST}:7100").parse().unwrap();
         // Connected, so the kernel gives it no reply that comes from any other address.
         let socket = UdpSocket::bind("10.0.0.100:0").unwrap();
@@ -49,7 +55,10 @@ fn acks_keep_coming_from_the_anycast_address_as_a_kernel_route_moves_from_server
         for id in 1..=5 {
             network.route_to(id);
             (0..10).for_each(|_| van.report(Route::Address(anycast)));
-            assert_mentions(&shell.run("vehicle van"), &[&format!("through server {id}")]);
+            assert_mentions(
+                &shell.run("vehicle van"),
+                &[&format!("through server {id}")],
+            );
         }
         assert_eq!(van.hellos_answered, 1);
         assert_eq!(Vec::from_iter(shell.run("query van").lines()), van.reports);
@@ -81,25 +90,42 @@ impl Network {
     const VEHICLE: u8 = 0;
 
     fn new() -> Self {
-        let network = Self { prefix: format!("wrenfield-{}", std::process::id()) };
+        let network = Self {
+            prefix: format!("wrenfield-{}", std::process::id()),
+        };
         for number in 0..=5 {
             ip(&format!("netns add {}", network.name(number)));
             network.set_up(number, &["link set lo up"]);
         }
-        let bridge = ["link add road type bridge", "address add 10.0.0.100/24 dev road", "link set road up"];
+        let bridge = [
+            "link add road type bridge",
+            "address add 10.0.0.100/24 dev road",
+            "link set road up",
+        ];
         network.set_up(Self::VEHICLE, &bridge);
         for id in 1..=5 {
-            let cable = format!("link add to{id} type veth peer name wire netns {}", network.name(id));
-            network.set_up(Self::VEHICLE, &[&cable, &format!("link set to{id} master road up")]);
-            let addresses =
-                [format!("address add 10.0.0.{id}/24 dev wire"), format!("address add {ANYCAST}/32 dev lo")];
+            let cable = format!(
+                "link add to{id} type veth peer name wire netns {}",
+                network.name(id)
+            );
+            network.set_up(
+                Self::VEHICLE,
+                &[&cable, &format!("link set to{id} master road up")],
+            );
+            let addresses = [
+                format!("address add 10.0.0.{id}/24 dev wire"),
+                format!("address add {ANYCAST}/32 dev lo"),
+            ];
             network.set_up(id, &[&addresses[0], &addresses[1], "link set wire up"]);
         }
         network
     }
 
     fn route_to(&self, id: u8) {
-        self.set_up(Self::VEHICLE, &[&format!("route replace {ANYCAST}/32 via 10.0.0.{id}")]);
+        self.set_up(
+            Self::VEHICLE,
+            &[&format!("route replace {ANYCAST}/32 via 10.0.0.{id}")],
+        );
     }
 
     /// On a thread of its own, whose sockets and child processes are in that namespace.
@@ -113,7 +139,9 @@ impl Network {
     }
 
     fn set_up(&self, number: u8, commands: &[&str]) {
-        commands.iter().for_each(|command| ip(&format!("-netns {} {command}", self.name(number))));
+        commands
+            .iter()
+            .for_each(|command| ip(&format!("-netns {} {command}", self.name(number))));
     }
 
     fn name(&self, number: u8) -> String {
@@ -124,12 +152,17 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         for number in 0..=5 {
-            let _ = Command::new("ip").args(["netns", "delete", &self.name(number)]).status();
+            let _ = Command::new("ip")
+                .args(["netns", "delete", &self.name(number)])
+                .status();
         }
     }
 }
 
 fn ip(line: &str) {
-    let status = Command::new("ip").args(line.split(' ')).status().expect("iproute2 is installed");
+    let status = Command::new("ip")
+        .args(line.split(' '))
+        .status()
+        .expect("iproute2 is installed");
     assert!(status.success(), "`ip {line}` failed");
 }

@@ -26,8 +26,14 @@ struct StandIn {
 
 fn stand_in(group: &Group) -> StandIn {
     let folder = TempDir::new().unwrap();
-    group.paths.set_archive_credentials(Some(S3Server::CREDENTIALS)).unwrap();
-    StandIn { server: S3Server::start(folder.path(), Ipv4Addr::LOCALHOST.into()).unwrap(), _folder: folder }
+    group
+        .paths
+        .set_archive_credentials(Some(S3Server::CREDENTIALS))
+        .unwrap();
+    StandIn {
+        server: S3Server::start(folder.path(), Ipv4Addr::LOCALHOST.into()).unwrap(),
+        _folder: folder,
+    }
 }
 
 /// Adds to what "lorry" has saved.
@@ -35,8 +41,11 @@ fn send(group: &Group, saved: &mut Vec<String>, count: usize) {
     if saved.is_empty() {
         group.run("enroll lorry");
     }
-    let reports = Vec::from_iter((0..count).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 1000)));
-    group.start("send lorry", &(reports.join("\n") + "\n")).succeeds();
+    let reports =
+        Vec::from_iter((0..count).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 1000)));
+    group
+        .start("send lorry", &(reports.join("\n") + "\n"))
+        .succeeds();
     saved.extend(reports);
 }
 
@@ -46,7 +55,13 @@ fn archive(group: &Group) -> Value {
 
 fn local_pieces(group: &Group) -> usize {
     let shards = || (0..6).map(wire::ShardId);
-    (1..=6).map(|server| shards().map(|shard| group.segments(server, shard).len()).sum::<usize>()).sum()
+    (1..=6)
+        .map(|server| {
+            shards()
+                .map(|shard| group.segments(server, shard).len())
+                .sum::<usize>()
+        })
+        .sum()
 }
 
 /// Until the archive has all of `saved`, and no server has any of it.
@@ -58,9 +73,17 @@ fn wait_until_archived(group: &Group, saved: &[String]) {
 
 /// The Parquet files under `folder`, largest first.
 pub fn objects_in(folder: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
-    let mut files =
-        Vec::from_iter(entries.flat_map(|path| if path.is_dir() { objects_in(&path) } else { vec![path] }));
+    let entries = fs::read_dir(folder)
+        .into_iter()
+        .flatten()
+        .map(|entry| entry.unwrap().path());
+    let mut files = Vec::from_iter(entries.flat_map(|path| {
+        if path.is_dir() {
+            objects_in(&path)
+        } else {
+            vec![path]
+        }
+    }));
     files.retain(|file| file.extension().is_some_and(|kind| kind == "parquet"));
     files.sort_by_cached_key(|file| std::cmp::Reverse(fs::metadata(file).map_or(0, |it| it.len())));
     files
@@ -70,7 +93,10 @@ pub fn objects_in(folder: &Path) -> Vec<PathBuf> {
 fn history_moves_to(group: &Group, url: &str) {
     let mut saved = Vec::new();
     send(group, &mut saved, MANY);
-    assert_mentions(&group.run(&format!("archive set {url} --after 1s")), &["takes history after"]);
+    assert_mentions(
+        &group.run(&format!("archive set {url} --after 1s")),
+        &["takes history after"],
+    );
     wait_until_archived(group, &saved);
 
     let _rebuilt = [1, 4].map(|server| {
@@ -94,11 +120,19 @@ fn history_moves_to(group: &Group, url: &str) {
     group.run("retain 1s --delete-older");
     let store = archive::Store::new(
         url,
-        &group.paths.server_folder(directory::ServerId(1)).join(archive::CREDENTIALS_FILE),
+        &group
+            .paths
+            .server_folder(directory::ServerId(1))
+            .join(archive::CREDENTIALS_FILE),
     )
     .unwrap();
     let group_folder = format!("group-{:016x}", group.api(2).directory().unwrap().group);
-    let is_empty = |shard| store.list(&format!("{group_folder}/shard-{shard}")).unwrap().is_empty();
+    let is_empty = |shard| {
+        store
+            .list(&format!("{group_folder}/shard-{shard}"))
+            .unwrap()
+            .is_empty()
+    };
     wait_until("the archive to be empty", || (0..6).all(is_empty));
     group.wait_until_healthy();
 }
@@ -106,22 +140,35 @@ fn history_moves_to(group: &Group, url: &str) {
 #[test]
 fn history_moves_to_a_folder_and_is_read_and_expired_there() {
     let group = Group::with("--vehicles 0 --archive lake");
-    history_moves_to(&group, &format!("file://{}", group.path("lake").canonicalize().unwrap().display()));
+    history_moves_to(
+        &group,
+        &format!(
+            "file://{}",
+            group.path("lake").canonicalize().unwrap().display()
+        ),
+    );
 }
 
 #[test]
 fn history_moves_to_a_real_s3_server_and_is_read_and_expired_there() {
-    let (Ok(url), Some(credentials)) = (env::var("WRENFIELD_TEST_S3"), archive::credentials_in_environment())
-    else {
+    let (Ok(url), Some(credentials)) = (
+        env::var("WRENFIELD_TEST_S3"),
+        archive::credentials_in_environment(),
+    ) else {
         return skip("it needs an S3 server, which tests/s3/check starts");
     };
     let group = Group::new();
     let set_with = |secret: &str| {
         let mut command = Command::new("env");
-        command.args(credentials.lines()).args([&format!("AWS_SECRET_ACCESS_KEY={secret}"), BINARY]);
+        command
+            .args(credentials.lines())
+            .args([&format!("AWS_SECRET_ACCESS_KEY={secret}"), BINARY]);
         group.start_with(command, &format!("archive set {url}"), "")
     };
-    assert_mentions(&set_with("wrong").fails(), &["refuses this server's credentials"]);
+    assert_mentions(
+        &set_with("wrong").fails(),
+        &["refuses this server's credentials"],
+    );
     set_with(&env::var("AWS_SECRET_ACCESS_KEY").unwrap()).succeeds();
     history_moves_to(&group, &url);
 }
@@ -132,27 +179,48 @@ fn while_the_store_is_silent_or_refuses_us_history_stays_local_and_old_reads_fai
     let StandIn { server: store, .. } = &stand_in(&group);
     group.run(&format!("archive set {} --after 1s", store.url()));
     let refuse = || {
-        group.paths.set_archive_credentials(Some("AWS_ACCESS_KEY_ID=x\nAWS_SECRET_ACCESS_KEY=y\n")).unwrap()
+        group
+            .paths
+            .set_archive_credentials(Some("AWS_ACCESS_KEY_ID=x\nAWS_SECRET_ACCESS_KEY=y\n"))
+            .unwrap()
     };
 
     send(&group, &mut saved, 1000);
     wait_until_archived(&group, &saved);
     store.begin_outage();
-    assert_mentions(&group.refuse("query lorry"), &["in the archive, which cannot be read"]);
-    assert_mentions(&group.refuse("export all.parquet"), &["in the archive, which cannot be read"]);
+    assert_mentions(
+        &group.refuse("query lorry"),
+        &["in the archive, which cannot be read"],
+    );
+    assert_mentions(
+        &group.refuse("export all.parquet"),
+        &["in the archive, which cannot be read"],
+    );
     send(&group, &mut saved, 100);
     group.run("compact");
     assert!(group.query("lorry --last 100") == saved[1000..]);
-    wait_until("it to fall behind", || archive(&group)["behind_s"].as_u64() > Some(2));
-    assert_mentions(&group.run("status"), &["degraded", "cannot use the archive", "s behind, and "]);
+    wait_until("it to fall behind", || {
+        archive(&group)["behind_s"].as_u64() > Some(2)
+    });
+    assert_mentions(
+        &group.run("status"),
+        &["degraded", "cannot use the archive", "s behind, and "],
+    );
 
     refuse();
     store.end_outage();
-    wait_until("a refusal", || group.run("status").contains("refuses this server's credentials"));
+    wait_until("a refusal", || {
+        group
+            .run("status")
+            .contains("refuses this server's credentials")
+    });
     assert!(local_pieces(&group) > 0);
 
     // No server is restarted.
-    group.paths.set_archive_credentials(Some(S3Server::CREDENTIALS)).unwrap();
+    group
+        .paths
+        .set_archive_credentials(Some(S3Server::CREDENTIALS))
+        .unwrap();
     wait_until_archived(&group, &saved);
     assert!(group.query("lorry") == saved);
     group.wait_until_healthy();
@@ -169,7 +237,11 @@ fn a_group_that_is_killed_in_the_middle_of_an_upload_loses_nothing_and_finishes_
 
     (1..=6).for_each(|server| group.kill(server));
     group.stop();
-    assert!(objects_in(&store.objects()).iter().all(|it| fs::metadata(it).unwrap().len() < 1 << 20));
+    assert!(
+        objects_in(&store.objects())
+            .iter()
+            .all(|it| fs::metadata(it).unwrap().len() < 1 << 20)
+    );
     group.resume("--vehicles 0");
     assert!(group.query("lorry") == saved);
 
@@ -180,11 +252,17 @@ fn a_group_that_is_killed_in_the_middle_of_an_upload_loses_nothing_and_finishes_
 
 #[test]
 fn a_damaged_or_missing_object_is_named_and_never_gives_a_short_answer() {
-    let (group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    let (group, mut saved) = (
+        Group::with("--vehicles 0 --archive lake --archive-after 1s"),
+        Vec::new(),
+    );
     send(&group, &mut saved, 1000);
     wait_until_archived(&group, &saved);
     let object = objects_in(&group.path("lake")).remove(0);
-    let (name, intact) = (object.file_name().unwrap().to_str().unwrap(), fs::read(&object).unwrap());
+    let (name, intact) = (
+        object.file_name().unwrap().to_str().unwrap(),
+        fs::read(&object).unwrap(),
+    );
     let mut flipped = intact.clone();
     flipped[intact.len() / 2] ^= 1;
     let is_named = || archive(&group)["damaged"].to_string().contains(name);
@@ -213,27 +291,47 @@ fn a_damaged_or_missing_object_is_named_and_never_gives_a_short_answer() {
 /// Makes a file beside `object`, unless there is one, and gives it an age.
 fn plant(object: &Path, name: &str, age_s: u64) -> PathBuf {
     let path = object.with_file_name(name);
-    let file = File::options().create(true).append(true).open(&path).unwrap();
-    file.set_modified(SystemTime::now() - Duration::from_secs(age_s)).unwrap();
+    let file = File::options()
+        .create(true)
+        .append(true)
+        .open(&path)
+        .unwrap();
+    file.set_modified(SystemTime::now() - Duration::from_secs(age_s))
+        .unwrap();
     path
 }
 
 #[test]
 fn only_old_orphans_are_deleted_from_the_store() {
-    let (group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    let (group, mut saved) = (
+        Group::with("--vehicles 0 --archive lake --archive-after 1s"),
+        Vec::new(),
+    );
     send(&group, &mut saved, 100);
     wait_until_archived(&group, &saved);
     let object = objects_in(&group.path("lake")).remove(0);
-    let (stem, _fingerprint) = object.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap();
+    let (stem, _fingerprint) = object
+        .file_name()
+        .unwrap()
+        .to_str()
+        .unwrap()
+        .rsplit_once('-')
+        .unwrap();
     let plant = |name: &str, age_s| plant(&object, name, age_s);
     let kept = [
         plant(object.file_name().unwrap().to_str().unwrap(), 7200),
         plant(&format!("{stem}-{:016x}.parquet", 1), 60),
-        plant(&format!("0000000900-0000000900-1-0-{:016x}.parquet", 1), 7200),
+        plant(
+            &format!("0000000900-0000000900-1-0-{:016x}.parquet", 1),
+            7200,
+        ),
         plant("notes.parquet", 7200),
     ];
-    let orphans =
-        [format!("{stem}-{:016x}.parquet", 2), format!("{stem}.parquet#1")].map(|name| plant(&name, 7200));
+    let orphans = [
+        format!("{stem}-{:016x}.parquet", 2),
+        format!("{stem}.parquet#1"),
+    ]
+    .map(|name| plant(&name, 7200));
 
     wait_until("a sweep", || orphans.iter().all(|orphan| !orphan.exists()));
     assert!(kept.iter().all(|file| file.exists()));
@@ -242,7 +340,10 @@ fn only_old_orphans_are_deleted_from_the_store() {
 /// Survivors that were behind the archive use its flushes' numbers again, for other reports.
 #[test]
 fn no_orphan_is_deleted_after_a_write_off_since_it_may_be_the_only_copy_of_its_reports() {
-    let (group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    let (group, mut saved) = (
+        Group::with("--vehicles 0 --archive lake --archive-after 1s"),
+        Vec::new(),
+    );
     send(&group, &mut saved, 100);
     wait_until_archived(&group, &saved);
     let lost: [_; 3] = *group.voters("/control").first_chunk().unwrap();
@@ -256,7 +357,13 @@ fn no_orphan_is_deleted_after_a_write_off_since_it_may_be_the_only_copy_of_its_r
     write_off.succeeds();
 
     let object = objects_in(&group.path("lake")).remove(0);
-    let (stem, _fingerprint) = object.file_name().unwrap().to_str().unwrap().rsplit_once('-').unwrap();
+    let (stem, _fingerprint) = object
+        .file_name()
+        .unwrap()
+        .to_str()
+        .unwrap()
+        .rsplit_once('-')
+        .unwrap();
     let orphan = plant(&object, &format!("{stem}-{:016x}.parquet", 2), 7200);
     let receipt = plant(&object, "0.receipt", 7200);
     wait_until("a sweep", || !receipt.exists());
@@ -274,10 +381,17 @@ fn a_store_that_is_not_shared_or_lacks_history_is_refused_and_a_copy_is_accepted
     fs::create_dir_all(group.path("elsewhere/lake")).unwrap();
     let mut elsewhere = Command::new("env");
     elsewhere.args(["--chdir=elsewhere", BINARY]);
-    let _server = group.start_with(elsewhere, "server --config ../wrenfield-group/servers/3/server.toml", "");
+    let _server = group.start_with(
+        elsewhere,
+        "server --config ../wrenfield-group/servers/3/server.toml",
+        "",
+    );
     group.wait_until_healthy();
     // To each server, this is a folder in its own working directory.
-    assert_mentions(&group.refuse("archive set /proc/self/cwd/lake"), &["do not share that store"]);
+    assert_mentions(
+        &group.refuse("archive set /proc/self/cwd/lake"),
+        &["do not share that store"],
+    );
     assert_eq!(archive(&group), Value::Null);
 
     group.run("archive set first --after 1s");
@@ -285,7 +399,10 @@ fn a_store_that_is_not_shared_or_lacks_history_is_refused_and_a_copy_is_accepted
     group.run("archive set first --after 1s");
     send(&group, &mut saved, 100);
     wait_until_archived(&group, &saved);
-    assert_mentions(&group.refuse("archive set second"), &["would strand history"]);
+    assert_mentions(
+        &group.refuse("archive set second"),
+        &["would strand history"],
+    );
     assert_mentions(&group.refuse("archive off"), &["would strand"]);
     assert_eq!(archive(&group)["paused"], false);
 
@@ -311,7 +428,10 @@ fn a_store_that_is_not_shared_or_lacks_history_is_refused_and_a_copy_is_accepted
 
 #[test]
 fn nothing_is_archived_to_a_mount_point_whose_folder_has_gone() {
-    let (group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    let (group, mut saved) = (
+        Group::with("--vehicles 0 --archive lake --archive-after 1s"),
+        Vec::new(),
+    );
     send(&group, &mut saved, 100);
     wait_until_archived(&group, &saved);
 
@@ -330,13 +450,21 @@ fn nothing_is_archived_to_a_mount_point_whose_folder_has_gone() {
 
 #[test]
 fn inspect_lists_a_shard_whose_history_was_archived_after_its_last_checkpoint() {
-    let (mut group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    let (mut group, mut saved) = (
+        Group::with("--vehicles 0 --archive lake --archive-after 1s"),
+        Vec::new(),
+    );
     send(&group, &mut saved, 100);
     wait_until_archived(&group, &saved);
     group.stop();
 
     let inspect = |server| group.run(&format!("inspect wrenfield-group/servers/{server}/data"));
-    assert_eq!((1..=6).filter(|server| inspect(*server).contains("100 reports of 1 session")).count(), 5);
+    assert_eq!(
+        (1..=6)
+            .filter(|server| inspect(*server).contains("100 reports of 1 session"))
+            .count(),
+        5
+    );
 }
 
 #[test]
@@ -347,7 +475,10 @@ fn a_bucket_that_shows_nothing_is_unavailable_and_none_of_its_objects_can_be_wri
     send(&group, &mut saved, 100);
     wait_until_archived(&group, &saved);
 
-    let ours = store.objects().join(format!("group-{:016x}", group.api(2).directory().unwrap().group));
+    let ours = store.objects().join(format!(
+        "group-{:016x}",
+        group.api(2).directory().unwrap().group
+    ));
     let hidden = store.objects().join("hidden");
     fs::rename(&ours, &hidden).unwrap();
     wait_until("a sweep", || {
@@ -355,11 +486,17 @@ fn a_bucket_that_shows_nothing_is_unavailable_and_none_of_its_objects_can_be_wri
         assert_eq!(seen["damaged"], serde_json::json!([]));
         seen["failures"] != serde_json::json!({})
     });
-    assert_mentions(&group.refuse("query lorry"), &["in the archive, which cannot be read"]);
+    assert_mentions(
+        &group.refuse("query lorry"),
+        &["in the archive, which cannot be read"],
+    );
     let page = group.run("status");
     assert_mentions(&page, &["is it mounted, and the right one?"]);
     assert!(!page.contains("write-off"), "{page}");
-    assert_mentions(&group.refuse("write-off --history --accept-data-loss"), &["no history is known"]);
+    assert_mentions(
+        &group.refuse("write-off --history --accept-data-loss"),
+        &["no history is known"],
+    );
 
     fs::rename(&hidden, &ours).unwrap();
     group.wait_until_healthy();
@@ -368,18 +505,33 @@ fn a_bucket_that_shows_nothing_is_unavailable_and_none_of_its_objects_can_be_wri
 
 #[test]
 fn after_a_recovery_commands_say_that_history_is_in_the_forgotten_store() {
-    let (group, mut saved) = (Group::with("--vehicles 0 --archive lake --archive-after 1s"), Vec::new());
+    let (group, mut saved) = (
+        Group::with("--vehicles 0 --archive lake --archive-after 1s"),
+        Vec::new(),
+    );
     send(&group, &mut saved, 100);
     wait_until_archived(&group, &saved);
     group.run("recover");
 
-    assert_mentions(&group.run("archive"), &["KiB of history is only in the store"]);
+    assert_mentions(
+        &group.run("archive"),
+        &["KiB of history is only in the store"],
+    );
     let mut vehicle = group.start("vehicle lorry", "");
     vehicle.fails();
-    assert_mentions(&vehicle.stdout(), &["100 reports saved", "last heard", "last report  cannot be read"]);
+    assert_mentions(
+        &vehicle.stdout(),
+        &[
+            "100 reports saved",
+            "last heard",
+            "last report  cannot be read",
+        ],
+    );
 
     group.run("archive set lake");
-    wait_until("its last report", || group.start("vehicle lorry", "").wait().success());
+    wait_until("its last report", || {
+        group.start("vehicle lorry", "").wait().success()
+    });
 }
 
 #[test]
@@ -387,9 +539,15 @@ fn a_server_with_no_credentials_is_told_from_a_store_that_is_down() {
     let group = Group::new();
     let set = "archive set s3://lake?endpoint=http://127.0.0.1:1";
     // As on a machine that is in no cloud, but without asking the network for a role.
-    group.paths.set_archive_credentials(Some("AWS_METADATA_ENDPOINT=http://127.0.0.1:1")).unwrap();
+    group
+        .paths
+        .set_archive_credentials(Some("AWS_METADATA_ENDPOINT=http://127.0.0.1:1"))
+        .unwrap();
     assert_mentions(&group.refuse(set), &["no credentials", "archive.env"]);
 
-    group.paths.set_archive_credentials(Some(S3Server::CREDENTIALS)).unwrap();
+    group
+        .paths
+        .set_archive_credentials(Some(S3Server::CREDENTIALS))
+        .unwrap();
     assert_mentions(&group.refuse(set), &["the store is unavailable"]);
 }

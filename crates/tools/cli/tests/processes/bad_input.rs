@@ -47,18 +47,29 @@ fn bad_datagrams_are_counted_by_reason_and_change_nothing() {
         stranger.send(group.server(2), &datagram);
         *expected.entry(reason).or_default() += 1;
         let dropped = || server.counters().unwrap().server.dropped;
-        wait_until("it to be counted", || dropped().values().sum::<u64>() >= expected.values().sum());
+        wait_until("it to be counted", || {
+            dropped().values().sum::<u64>() >= expected.values().sum()
+        });
         assert_eq!(dropped(), expected);
     }
 
     // A forgery looks like a ticket from before a fresh rekey, so each draws the hint, and nothing else does.
     for _ in 0..3 {
-        assert_eq!(Kind::of(&wait_for("a hint", || stranger.receive())), Ok(Kind::Expired));
+        assert_eq!(
+            Kind::of(&wait_for("a hint", || stranger.receive())),
+            Ok(Kind::Expired)
+        );
     }
     assert_eq!(stranger.receive(), None);
-    assert_eq!(group.of_each_server("/counters/server/entries_proposed"), entries);
+    assert_eq!(
+        group.of_each_server("/counters/server/entries_proposed"),
+        entries
+    );
     assert_eq!(group.query("van"), van.acknowledged());
-    assert_mentions(&group.run("status"), &["3 malformed, 1 oversized, 3 forged, 1 stranger"]);
+    assert_mentions(
+        &group.run("status"),
+        &["3 malformed, 1 oversized, 3 forged, 1 stranger"],
+    );
     van.flush(group.server(2));
     assert_eq!(group.query("van"), van.reports);
 }
@@ -70,15 +81,34 @@ fn the_api_opens_only_to_the_right_credential() {
     van.report(group.router());
     // The stranger trusts our servers, so it is they who must do the refusing.
     let stranger = found_a_stranger(&group).paths().admin();
-    fs::copy(group.paths.admin().join("root.pem"), stranger.join("root.pem")).unwrap();
+    fs::copy(
+        group.paths.admin().join("root.pem"),
+        stranger.join("root.pem"),
+    )
+    .unwrap();
 
-    assert_eq!(group.query("van --credentials wrenfield-group/reader"), van.reports);
+    assert_eq!(
+        group.query("van --credentials wrenfield-group/reader"),
+        van.reports
+    );
     for command in ["rekey", "revoke van", "drain 1"] {
-        assert_mentions(&group.refuse(&format!("{command} --credentials wrenfield-group/reader")), &["403"]);
+        assert_mentions(
+            &group.refuse(&format!("{command} --credentials wrenfield-group/reader")),
+            &["403"],
+        );
     }
-    assert_mentions(&group.refuse("query van --credentials wrenfield-group/servers/2"), &["403"]);
-    assert_mentions(&group.refuse("query van --credentials stranger/admin"), &["credentials"]);
-    assert_mentions(&group.refuse("query van --credentials wrenfield-group/vehicles/van"), &["credentials"]);
+    assert_mentions(
+        &group.refuse("query van --credentials wrenfield-group/servers/2"),
+        &["403"],
+    );
+    assert_mentions(
+        &group.refuse("query van --credentials stranger/admin"),
+        &["credentials"],
+    );
+    assert_mentions(
+        &group.refuse("query van --credentials wrenfield-group/vehicles/van"),
+        &["credentials"],
+    );
 
     van.report(group.router());
     assert_eq!(van.epoch(), van.acks[0].answers.epoch);

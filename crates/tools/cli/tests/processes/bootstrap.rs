@@ -18,8 +18,12 @@ fn moved() -> ManualGroup {
 
 /// What the first half of `bootstrap` does.
 fn begin_bootstrap(group: &ManualGroup) -> BTreeMap<ServerId, api::Founders> {
-    let founders = BTreeMap::from(FOUNDERS.map(|id| (ServerId(id), group.api(id).founders().unwrap())));
-    Authority::open(group.paths.dir()).unwrap().begin_bootstrap(founders.clone()).unwrap();
+    let founders =
+        BTreeMap::from(FOUNDERS.map(|id| (ServerId(id), group.api(id).founders().unwrap())));
+    Authority::open(group.paths.dir())
+        .unwrap()
+        .begin_bootstrap(founders.clone())
+        .unwrap();
     founders
 }
 
@@ -32,7 +36,10 @@ fn a_new_group_waits_for_bootstrap_which_works_only_once() {
     let old_record = fs::read(&record).unwrap();
 
     group.kill(&[5]);
-    assert_mentions(&group.shell.refuse("bootstrap --timeout 0.2"), &["waiting for servers 5"]);
+    assert_mentions(
+        &group.shell.refuse("bootstrap --timeout 0.2"),
+        &["waiting for servers 5"],
+    );
     group.start(&[5]);
     group.shell.run("bootstrap");
     group.send("second", 1, 100).succeeds();
@@ -83,7 +90,10 @@ fn founders_that_return_empty_and_out_of_touch_do_not_found_a_second_group() {
 
     group.start(&holders);
     group.send("after", 6, 100).succeeds();
-    assert_eq!(group.shell.run("query van --server 6"), "before\nmeanwhile\nafter\n");
+    assert_eq!(
+        group.shell.run("query van --server 6"),
+        "before\nmeanwhile\nafter\n"
+    );
 }
 
 #[test]
@@ -105,20 +115,31 @@ fn an_empty_replica_does_not_make_status_count_founders_that_have_retired_as_los
     let mut group = ManualGroup::init();
     group.shell.run("bootstrap");
     for (id, retiring) in [(6, 2), (7, 3), (8, 5)] {
-        group.shell.run(&format!("add --site s{retiring} --listen {}", group.addresses(id).join(",")));
+        group.shell.run(&format!(
+            "add --site s{retiring} --listen {}",
+            group.addresses(id).join(",")
+        ));
         group.start(&[id]);
         group.shell.run(&format!("remove {retiring}"));
     }
     group.shell.run("status --wait");
     group.kill(&[2, 3, 5, 6, 7]);
     group.restart_empty(&[1, 4]);
-    let has_heard = |id| group.api(id).directory().is_ok_and(|it| it.layout.removed.len() == 3);
+    let has_heard = |id| {
+        group
+            .api(id)
+            .directory()
+            .is_ok_and(|it| it.layout.removed.len() == 3)
+    };
     wait_until("the directory to spread", || has_heard(1) && has_heard(4));
     group.wait_for_advice("Waiting for servers 6 and 7");
 
     // Any replica may answer for a log.
     for asked in [1, 4, 8].repeat(3) {
         let page = group.shell.run(&format!("status --server {asked}"));
-        assert!(!page.contains("write-off") && !page.contains("bootstrap"), "{page}");
+        assert!(
+            !page.contains("write-off") && !page.contains("bootstrap"),
+            "{page}"
+        );
     }
 }

@@ -12,9 +12,14 @@ const DAY_MS: f64 = 86_400_000.0;
 /// Each report's sequence number, and how many days ahead it is dated.
 fn days_ahead(feed: &str) -> Vec<(u64, i64)> {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as f64;
-    let days = |line: &Value| ((line["received_ms"].as_f64().unwrap() - now_ms) / DAY_MS).round() as i64;
-    let lines = feed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    lines.map(|line| (line["seq"].as_u64().unwrap(), days(&line))).collect()
+    let days =
+        |line: &Value| ((line["received_ms"].as_f64().unwrap() - now_ms) / DAY_MS).round() as i64;
+    let lines = feed
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap());
+    lines
+        .map(|line| (line["seq"].as_u64().unwrap(), days(&line)))
+        .collect()
 }
 
 #[test]
@@ -25,14 +30,23 @@ fn a_cold_start_with_fast_clocks_is_shown_and_misdates_reports_only_until_they_a
     van.report(router);
     assert_eq!(days_ahead(&group.run("feed --cursors cursors")), [(0, 0)]);
 
-    let (clocks, mut fast) = (drill::Dials::create(&group.path(".")).unwrap(), Command::new(BINARY));
+    let (clocks, mut fast) = (
+        drill::Dials::create(&group.path(".")).unwrap(),
+        Command::new(BINARY),
+    );
     clocks.step_clock(30.0 * DAY_MS / 1e3);
     clocks.attach(&mut fast);
     signal(group.up.pid(), Signal::INT);
     group.resume_with(fast, "--vehicles 0");
     van.report(router);
     assert_eq!(group.status()["condition"], "degraded");
-    assert_mentions(&group.run("status"), &["Reports are being dated", "days ahead of this machine's clock"]);
+    assert_mentions(
+        &group.run("status"),
+        &[
+            "Reports are being dated",
+            "days ahead of this machine's clock",
+        ],
+    );
     assert_eq!(days_ahead(&group.run("feed --cursors cursors")), [(1, 30)]);
 
     clocks.step_clock(0.0);

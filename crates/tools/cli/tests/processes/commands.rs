@@ -12,16 +12,24 @@ fn what_send_was_given_over_several_runs_is_what_query_prints() {
     group.run("enroll van --home 2");
     assert_eq!(group.run("query van --format json"), "[]\n");
 
-    group.start("send van", &(lines[..1990].join("\n") + "\n")).succeeds();
-    group.start("send van", &lines[1990..].join("\n")).succeeds();
+    group
+        .start("send van", &(lines[..1990].join("\n") + "\n"))
+        .succeeds();
+    group
+        .start("send van", &lines[1990..].join("\n"))
+        .succeeds();
 
     assert_eq!(group.query("van"), lines);
     assert_eq!(group.query("van --from 1995"), lines[1995..]);
     assert_eq!(group.query("van --last 2"), lines[1998..]);
     assert_eq!(group.query("van --from 1999 --last 5"), lines[1999..]);
     assert!(group.query("van --from 2000").is_empty());
-    let reports: Value = serde_json::from_str(&group.run("query van --last 2 --format json")).unwrap();
-    assert_eq!([&reports[1]["seq"], &reports[1]["text"]], [&json!(1999), &json!(lines[1999])]);
+    let reports: Value =
+        serde_json::from_str(&group.run("query van --last 2 --format json")).unwrap();
+    assert_eq!(
+        [&reports[1]["seq"], &reports[1]["text"]],
+        [&json!(1999), &json!(lines[1999])]
+    );
 }
 
 #[test]
@@ -32,14 +40,25 @@ fn a_terminal_is_never_sent_a_vehicles_control_characters_but_a_pipe_gets_every_
     group.run("enroll van");
     group.start("send van", report).succeeds();
 
-    for line in ["query van", "query van --format json", "vehicle van", "vehicle van --json", "feed"] {
-        let shown = String::from_utf8(group.run_on_terminal(line)).unwrap().replace("\r\n", " ");
+    for line in [
+        "query van",
+        "query van --format json",
+        "vehicle van",
+        "vehicle van --json",
+        "feed",
+    ] {
+        let shown = String::from_utf8(group.run_on_terminal(line))
+            .unwrap()
+            .replace("\r\n", " ");
         assert!(
             !shown.is_empty() && !shown.contains(|it: char| it.is_control() || it == '\u{202e}'),
             "{line}"
         );
     }
-    assert_mentions(&String::from_utf8_lossy(&group.run_on_terminal("query van")), &["\\u{1b}]0;", "\"½\""]);
+    assert_mentions(
+        &String::from_utf8_lossy(&group.run_on_terminal("query van")),
+        &["\\u{1b}]0;", "\"½\""],
+    );
     assert_eq!(group.query("van"), [report]);
     let reports: Value = serde_json::from_str(&group.run("query van --format json")).unwrap();
     assert_eq!(reports[0]["text"], report);
@@ -51,9 +70,15 @@ fn send_stops_at_a_line_that_cannot_be_a_report() {
     let longest = "x".repeat(1024);
     group.run("enroll van");
 
-    assert_mentions(&group.start("send van", "one\n\nthree\n").fails(), &["line 2", "empty"]);
+    assert_mentions(
+        &group.start("send van", "one\n\nthree\n").fails(),
+        &["line 2", "empty"],
+    );
     let input = format!("{longest}\n{longest}y\nthree\n");
-    assert_mentions(&group.start("send van", &input).fails(), &["line 2", "too long", "1024"]);
+    assert_mentions(
+        &group.start("send van", &input).fails(),
+        &["line 2", "too long", "1024"],
+    );
 
     assert_eq!(group.query("van"), ["one", &longest]);
 }
@@ -72,7 +97,10 @@ fn send_warns_a_vehicle_whose_credentials_another_device_has_used() {
     std::fs::copy(credentials, group.path("clone.json")).unwrap();
     send("send --credentials clone.json", "two\n");
 
-    assert_mentions(&send("send van", "three\n"), &["warning", "renumbered", "another device"]);
+    assert_mentions(
+        &send("send van", "three\n"),
+        &["warning", "renumbered", "another device"],
+    );
 
     assert_eq!(group.query("van"), ["one", "two", "three"]);
 }
@@ -84,7 +112,10 @@ fn lines_sent_while_the_group_is_down_are_delivered_by_the_next_send() {
     signal(group.up.pid(), Signal::INT);
     group.up.succeeds();
 
-    assert_mentions(&group.start("send van --patience 0.5", "early\n").fails(), &["group is running"]);
+    assert_mentions(
+        &group.start("send van --patience 0.5", "early\n").fails(),
+        &["group is running"],
+    );
     assert_mentions(&group.refuse("query van"), &["wrenfield up"]);
     group.resume("--vehicles 0");
     group.start("send van", "late\n").succeeds();
@@ -98,7 +129,9 @@ fn demo_vehicles_keep_reporting_when_a_server_is_killed_and_it_is_not_restarted(
     wait_until("a live line", || group.up.stdout().contains("10 acked/s"));
 
     group.kill(2);
-    wait_until("`up` to say so", || group.up.stdout().contains("server 2 has ended"));
+    wait_until("`up` to say so", || {
+        group.up.stdout().contains("server 2 has ended")
+    });
     let before = group.query("demo-2").len();
     wait_until("more reports", || group.query("demo-2").len() > before + 2);
 
@@ -112,17 +145,25 @@ fn however_up_ends_it_leaves_no_process_behind() {
     for ending in [Signal::INT, Signal::TERM] {
         let pids = group.all_pids();
         let processes = Vec::from_iter(pids.iter().copied().map(watch));
-        assert_eq!(processes.iter().filter(|is_running| is_running()).count(), 7);
+        assert_eq!(
+            processes.iter().filter(|is_running| is_running()).count(),
+            7
+        );
         // Even one that cannot hear a polite request.
         signal(pids[0], Signal::STOP);
 
         signal(group.up.pid(), ending);
         group.up.succeeds();
-        assert!(!processes.iter().any(|is_running| is_running()), "{ending:?}");
+        assert!(
+            !processes.iter().any(|is_running| is_running()),
+            "{ending:?}"
+        );
         group.resume("--vehicles 0");
     }
 
     let processes = Vec::from_iter(group.all_pids().into_iter().map(watch));
     signal(group.up.pid(), Signal::KILL);
-    wait_until("the kernel to end them", || !processes.iter().any(|is_running| is_running()));
+    wait_until("the kernel to end them", || {
+        !processes.iter().any(|is_running| is_running())
+    });
 }

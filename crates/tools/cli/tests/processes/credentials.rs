@@ -18,7 +18,10 @@ use crate::{
 };
 
 fn is_revoked(client: &Client) -> bool {
-    matches!(client.directory(), Err(api::Error::Rejected { status: 403, .. }))
+    matches!(
+        client.directory(),
+        Err(api::Error::Rejected { status: 403, .. })
+    )
 }
 
 /// Runs `work` on a networked machine, as it should be: with no root key on it.
@@ -30,11 +33,16 @@ fn without_the_root(group: &Group, work: impl FnOnce()) {
 }
 
 /// Makes one call, and returns the status and the connection, which is still open if it may be.
-fn get(group: &Group, tls: &Arc<rustls::ClientConfig>, path: &str) -> Option<(u16, impl Sized + use<>)> {
+fn get(
+    group: &Group,
+    tls: &Arc<rustls::ClientConfig>,
+    path: &str,
+) -> Option<(u16, impl Sized + use<>)> {
     let socket = TcpStream::connect(group.api_address(1)).ok()?;
     socket.set_read_timeout(Some(DEADLINE)).unwrap();
     socket.set_nodelay(true).unwrap();
-    let connection = ClientConnection::new(tls.clone(), "server.wrenfield".try_into().unwrap()).unwrap();
+    let connection =
+        ClientConnection::new(tls.clone(), "server.wrenfield".try_into().unwrap()).unwrap();
     let (mut stream, mut head) = (StreamOwned::new(connection, socket), [0; 12]);
     write!(stream, "GET {path} HTTP/1.1\r\nHost: a\r\n\r\n").ok()?;
     stream.read_exact(&mut head).ok()?;
@@ -42,7 +50,10 @@ fn get(group: &Group, tls: &Arc<rustls::ClientConfig>, path: &str) -> Option<(u1
 }
 
 fn tls_of(group: &Group, folder: &str) -> Arc<rustls::ClientConfig> {
-    Credentials::load(&group.paths.dir().join(folder)).unwrap().dialling().into()
+    Credentials::load(&group.paths.dir().join(folder))
+        .unwrap()
+        .dialling()
+        .into()
 }
 
 #[test]
@@ -64,9 +75,18 @@ fn a_revocation_reaches_open_connections_names_who_missed_it_and_is_known_to_an_
         );
     });
     assert!((1..=5).all(|id| is_revoked(&analyst_at(id))));
-    assert_eq!(read(&group.api_as("credentials/billing.reader", 2)).unwrap().len(), 1);
+    assert_eq!(
+        read(&group.api_as("credentials/billing.reader", 2))
+            .unwrap()
+            .len(),
+        1
+    );
     let list = group.run("credential list");
-    assert!(list.lines().any(|line| line.starts_with("analyst") && line.ends_with("revoked")), "{list}");
+    assert!(
+        list.lines()
+            .any(|line| line.starts_with("analyst") && line.ends_with("revoked")),
+        "{list}"
+    );
 
     fs::remove_dir_all(group.paths.data_dir(ServerId(6))).unwrap();
     let _empty = group.start_server(6);
@@ -85,8 +105,14 @@ fn an_empty_server_that_has_met_nobody_takes_no_command_and_gives_no_report() {
     let (_empty, admin) = (group.start_server(1), group.api(1));
     wait_until("it to start", || admin.health().is_ok());
 
-    for error in [admin.remove(ServerId(2)).unwrap_err(), admin.summary(session).unwrap_err()] {
-        assert!(error.is_transient() && error.to_string().contains("who has been revoked"), "{error}");
+    for error in [
+        admin.remove(ServerId(2)).unwrap_err(),
+        admin.summary(session).unwrap_err(),
+    ] {
+        assert!(
+            error.is_transient() && error.to_string().contains("who has been revoked"),
+            "{error}"
+        );
     }
     assert!(admin.directory().unwrap().layout.removed.is_empty());
 }
@@ -97,10 +123,16 @@ fn the_only_admin_can_be_revoked_and_replaced_and_a_scraper_sees_only_metrics() 
     group.run("credential issue scraper prometheus");
     let scraper = tls_of(&group, "credentials/prometheus.scraper");
     let status = |path| get(&group, &scraper, path).unwrap().0;
-    assert_eq!(["/metrics", "/v1/feed", "/v1/status", "/v1/vehicles/van"].map(status), [200, 403, 403, 403]);
+    assert_eq!(
+        ["/metrics", "/v1/feed", "/v1/status", "/v1/vehicles/van"].map(status),
+        [200, 403, 403, 403]
+    );
 
     let old = group.api(1);
-    assert_mentions(&group.refuse("credential issue admin operator"), &["in use", "--replace"]);
+    assert_mentions(
+        &group.refuse("credential issue admin operator"),
+        &["in use", "--replace"],
+    );
     group.run("credential revoke operator");
     assert_mentions(&group.refuse("rekey"), &["revoked"]);
 
@@ -123,7 +155,9 @@ fn a_servers_certificate_can_be_replaced_and_the_old_one_then_opens_nothing() {
 
     group.run("credential issue server 6");
 
-    wait_until("the old key to be cut off", || with_the_old.counters().unwrap().peers.connected == 0);
+    wait_until("the old key to be cut off", || {
+        with_the_old.counters().unwrap().peers.connected == 0
+    });
     assert_peer_port_refuses(&group, 1, &old);
     assert_mentions(&group.refuse("status --server 6"), &["revoked or replaced"]);
     group.kill(6);
@@ -145,7 +179,11 @@ fn a_copy_of_the_revoked_list_keeps_earlier_keys_out_of_an_empty_server_and_lets
         group.path(name)
     });
     for id in 1..=6 {
-        fs::copy(group.paths.admin().join("revoked.txt"), folder(id).join("revoked.txt")).unwrap();
+        fs::copy(
+            group.paths.admin().join("revoked.txt"),
+            folder(id).join("revoked.txt"),
+        )
+        .unwrap();
     }
     group.run("credential issue server 6 --yes");
     (1..=6).for_each(|id| group.kill(id));
@@ -153,11 +191,16 @@ fn a_copy_of_the_revoked_list_keeps_earlier_keys_out_of_an_empty_server_and_lets
     fs::remove_dir_all(group.paths.data_dir(ServerId(1))).unwrap();
     let _empty = group.start_server(1);
     wait_until("it to start", || group.api(1).health().is_ok());
-    stolen.iter().for_each(|old| assert_peer_port_refuses(&group, 1, old));
+    stolen
+        .iter()
+        .for_each(|old| assert_peer_port_refuses(&group, 1, old));
 
     let _renewed = group.start_server(6);
     wait_until("the latest key to be let in", || {
-        group.api(1).counters().is_ok_and(|it| it.peers.messages_received > 0)
+        group
+            .api(1)
+            .counters()
+            .is_ok_and(|it| it.peers.messages_received > 0)
     });
     let _others = [2, 3, 4, 5].map(|id| group.start_server(id));
     group.wait_until_healthy();
@@ -170,28 +213,53 @@ fn an_enroller_needs_no_root_key_and_can_be_revoked_without_harm_to_its_vehicles
     theirs.report(group.router());
     group.run("credential issue enroller factory");
     let factory = "--credentials wrenfield-group/credentials/factory.enroller";
-    let stolen = Delegate::open(&group.paths.dir().join("credentials/factory.enroller")).unwrap().unwrap();
+    let stolen = Delegate::open(&group.paths.dir().join("credentials/factory.enroller"))
+        .unwrap()
+        .unwrap();
 
     without_the_root(&group, || {
         group.run(&format!("enroll van --home 2 {factory}"));
-        assert_mentions(&group.refuse(&format!("enroll by-root --home 2 {factory}")), &["already enrolled"]);
-        assert_mentions(&group.refuse(&format!("query by-root {factory}")), &["may not"]);
+        assert_mentions(
+            &group.refuse(&format!("enroll by-root --home 2 {factory}")),
+            &["already enrolled"],
+        );
+        assert_mentions(
+            &group.refuse(&format!("query by-root {factory}")),
+            &["may not"],
+        );
         group.run("credential revoke factory");
-        assert_mentions(&group.refuse(&format!("enroll late {factory}")), &["revoked"]);
+        assert_mentions(
+            &group.refuse(&format!("enroll late {factory}")),
+            &["revoked"],
+        );
     });
     group.van("van").report(group.router());
 
     // The thief can still sign, for a new session or for one that exists.
-    for (name, why) in [("forged", api::Dropped::Superseded), ("by-root", api::Dropped::Revoked)] {
-        let applicant =
-            authority::Applicant { name: name.parse().unwrap(), home: SiteId(1), public_key: None };
-        let batch = stolen.begin_batch(&group.api(1).directory().unwrap()).unwrap();
+    for (name, why) in [
+        ("forged", api::Dropped::Superseded),
+        ("by-root", api::Dropped::Revoked),
+    ] {
+        let applicant = authority::Applicant {
+            name: name.parse().unwrap(),
+            home: SiteId(1),
+            public_key: None,
+        };
+        let batch = stolen
+            .begin_batch(&group.api(1).directory().unwrap())
+            .unwrap();
         batch.enroll_one(&group.paths, applicant).unwrap();
         let mut forger = group.van(name);
         forger.queue();
         wait_until("the forger to be turned away", || {
             forger.step(group.server(1));
-            group.api(1).counters().unwrap().server.dropped.contains_key(&why)
+            group
+                .api(1)
+                .counters()
+                .unwrap()
+                .server
+                .dropped
+                .contains_key(&why)
         });
         assert_eq!(forger.hellos_answered, 0);
     }
@@ -213,13 +281,18 @@ fn a_provisioner_adds_a_server_without_the_root_key_and_its_revocation_cuts_that
     let certified = group.api(7);
 
     group.run("credential revoke ops");
-    wait_until("it to be cut off", || certified.counters().unwrap().peers.connected == 0);
+    wait_until("it to be cut off", || {
+        certified.counters().unwrap().peers.connected == 0
+    });
     assert_peer_port_refuses(&group, 1, &group.paths.server_folder(ServerId(7)));
 
     group.run("credential issue server 7 --out renewed");
     for file in ["cert.pem", "key.pem"] {
-        fs::copy(group.path("renewed").join(file), group.paths.server_folder(ServerId(7)).join(file))
-            .unwrap();
+        fs::copy(
+            group.path("renewed").join(file),
+            group.paths.server_folder(ServerId(7)).join(file),
+        )
+        .unwrap();
     }
     // Not sooner: `up` has just learnt of this server, and could start it on the revoked certificate.
     drop(added);
@@ -253,10 +326,17 @@ fn two_restarted_servers_that_have_met_only_each_other_give_no_report() {
     let session = group.enroll("van").vehicle.session();
     (1..=6).for_each(|id| group.kill(id));
     let (_restarted, admin) = ([1, 2].map(|id| group.start_server(id)), group.api(1));
-    wait_until("them to talk", || admin.counters().is_ok_and(|it| it.peers.messages_received > 10));
+    wait_until("them to talk", || {
+        admin
+            .counters()
+            .is_ok_and(|it| it.peers.messages_received > 10)
+    });
 
     let error = admin.summary(session).unwrap_err();
-    assert!(error.to_string().contains("who has been revoked"), "{error}");
+    assert!(
+        error.to_string().contains("who has been revoked"),
+        "{error}"
+    );
 }
 
 #[test]
@@ -266,5 +346,8 @@ fn a_client_that_sends_the_root_after_its_certificate_as_openssl_does_is_served(
     let chain = ["cert.pem", "root.pem"].map(|file| fs::read(folder.join(file)).unwrap());
     fs::write(folder.join("cert.pem"), chain.concat()).unwrap();
 
-    assert_eq!(get(&group, &tls_of(&group, "reader"), "/v1/health").map(|(status, _)| status), Some(200));
+    assert_eq!(
+        get(&group, &tls_of(&group, "reader"), "/v1/health").map(|(status, _)| status),
+        Some(200)
+    );
 }

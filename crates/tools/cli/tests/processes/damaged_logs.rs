@@ -13,12 +13,19 @@ use crate::rig::{FOUNDERS, ManualGroup, wait_until};
 const NEWCOMERS: [u16; 5] = [6, 7, 8, 9, 10];
 
 fn log_file(group: &ManualGroup, server: u16) -> PathBuf {
-    group.paths.data_dir(ServerId(server)).join("log/0000000000000001.raftlog")
+    group
+        .paths
+        .data_dir(ServerId(server))
+        .join("log/0000000000000001.raftlog")
 }
 
 /// Where the next batch will begin.
 fn end_of_log(group: &ManualGroup, server: u16) -> usize {
-    1 + fs::read(log_file(group, server)).unwrap().iter().rposition(|byte| *byte != 0).unwrap()
+    1 + fs::read(log_file(group, server))
+        .unwrap()
+        .iter()
+        .rposition(|byte| *byte != 0)
+        .unwrap()
 }
 
 fn flip(group: &ManualGroup, server: u16, offset: usize) {
@@ -30,11 +37,20 @@ fn flip(group: &ManualGroup, server: u16, offset: usize) {
 /// Kills them, and takes away their proofs as a reboot would.
 fn power_off(group: &mut ManualGroup, servers: &[u16]) {
     group.kill(servers);
-    servers.iter().for_each(|&server| fs::remove_file(group.shell.proof_file(server)).unwrap());
+    servers
+        .iter()
+        .for_each(|&server| fs::remove_file(group.shell.proof_file(server)).unwrap());
 }
 
 fn copy(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args([from, to])
+            .status()
+            .unwrap()
+            .success()
+    );
 }
 
 /// Servers 1 and 2 miss the move of every log to the newcomers, and 4 and 5 are wiped after it. Of the first
@@ -50,7 +66,11 @@ fn moved_unknown_to_most<T>(before: impl FnOnce(&ManualGroup) -> T) -> (ManualGr
     group.wait_for_advice("[]");
     power_off(&mut group, &[1, 2]);
     for id in NEWCOMERS {
-        group.shell.run(&format!("add --site s{} --listen {}", id - 5, group.addresses(id).join(",")));
+        group.shell.run(&format!(
+            "add --site s{} --listen {}",
+            id - 5,
+            group.addresses(id).join(",")
+        ));
         group.start(&[id]);
     }
     // One drain after another would let server 3 delete its log.
@@ -58,7 +78,9 @@ fn moved_unknown_to_most<T>(before: impl FnOnce(&ManualGroup) -> T) -> (ManualGr
     drains.iter_mut().for_each(|drain| drop(drain.succeeds()));
     group.send("after", 6, 100).succeeds();
     power_off(&mut group, &[3, 4, 5, 6, 7, 8, 9, 10]);
-    [4, 5].into_iter().for_each(|id| fs::remove_dir_all(group.paths.data_dir(ServerId(id))).unwrap());
+    [4, 5]
+        .into_iter()
+        .for_each(|id| fs::remove_dir_all(group.paths.data_dir(ServerId(id))).unwrap());
     (group, noted)
 }
 
@@ -72,28 +94,44 @@ fn one_flipped_bit_does_not_revive_the_first_five() {
     }
     group.start(&FOUNDERS);
     assert!(!group.send("meanwhile", 1, 15).wait().success());
-    assert!(!group.shell.start("query van --server 1", "").wait().success());
+    assert!(
+        !group
+            .shell
+            .start("query van --server 1", "")
+            .wait()
+            .success()
+    );
 
     group.start(&NEWCOMERS);
     group.send("last", 6, 100).succeeds();
-    assert_eq!(group.shell.run("query van --server 6"), "before\nafter\nmeanwhile\nlast\n");
+    assert_eq!(
+        group.shell.run("query van --server 6"),
+        "before\nafter\nmeanwhile\nlast\n"
+    );
 }
 
 /// The guides forbid this restore, since nothing can tell until the others are back.
 #[test]
 fn first_five_that_an_old_copy_has_revived_stop_answering_once_they_meet_the_rest() {
     let (mut group, backup) = moved_unknown_to_most(|group| {
-        copy(&group.paths.data_dir(ServerId(3)), &group.shell.path("backup"));
+        copy(
+            &group.paths.data_dir(ServerId(3)),
+            &group.shell.path("backup"),
+        );
         group.shell.path("backup")
     });
     fs::remove_dir_all(group.paths.data_dir(ServerId(3))).unwrap();
     copy(&backup, &group.paths.data_dir(ServerId(3)));
     group.start(&FOUNDERS);
     let query = |group: &ManualGroup, server: u16| {
-        let mut query = group.shell.start(&format!("query van --server {server}"), "");
+        let mut query = group
+            .shell
+            .start(&format!("query van --server {server}"), "");
         query.wait().success().then(|| query.stdout())
     };
-    wait_until("the first five to answer", || query(&group, 1).is_some_and(|found| found == "before\n"));
+    wait_until("the first five to answer", || {
+        query(&group, 1).is_some_and(|found| found == "before\n")
+    });
 
     group.start(&NEWCOMERS);
     for server in FOUNDERS {
@@ -103,12 +141,22 @@ fn first_five_that_an_old_copy_has_revived_stop_answering_once_they_meet_the_res
     }
     // It is one of the present voters too, and has committed what they have not.
     group.wait_for_advice("The log of server 3 has forked");
-    let status: serde_json::Value = serde_json::from_str(&group.shell.run("status --json")).unwrap();
-    let (advice, forked) = (status["advice"].to_string(), status["servers"][2]["forked"].as_array().unwrap());
+    let status: serde_json::Value =
+        serde_json::from_str(&group.shell.run("status --json")).unwrap();
+    let (advice, forked) = (
+        status["advice"].to_string(),
+        status["servers"][2]["forked"].as_array().unwrap(),
+    );
     let mut shards = status["shards"].as_array().unwrap().iter();
     let is_awaited = shards.any(|shard| forked.contains(&shard["id"]) && shard["leader"].is_null());
-    assert!(!is_awaited || advice.contains("so do not wipe it"), "{advice}");
-    assert!(!advice.contains("wrenfield remove ID"), "a sound server might be removed: {advice}");
+    assert!(
+        !is_awaited || advice.contains("so do not wipe it"),
+        "{advice}"
+    );
+    assert!(
+        !advice.contains("wrenfield remove ID"),
+        "a sound server might be removed: {advice}"
+    );
     group.restart_empty(&[3]);
     for server in 1..=10 {
         let mut found = None;
@@ -134,7 +182,8 @@ fn three_damaged_logs_stop_a_shard_with_or_without_a_reboot_and_status_says_why(
         } else {
             group.kill(&[3, 4, 5])
         }
-        ends.into_iter().for_each(|(server, end)| flip(&group, server, end + 2));
+        ends.into_iter()
+            .for_each(|(server, end)| flip(&group, server, end + 2));
         group.start(&FOUNDERS);
 
         group.wait_for_advice("disks of 3, 4 and 5");

@@ -12,10 +12,17 @@ use crate::rig::{Group, Van, assert_mentions, signal, wait_until};
 /// Each session's payloads in the order that they were printed, having checked their numbers.
 fn by_session(feed: &str) -> BTreeMap<String, Vec<String>> {
     let mut sessions = BTreeMap::<_, Vec<_>>::new();
-    for line in feed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
-        let reports = sessions.entry(line["session"].as_str().unwrap().to_owned()).or_default();
+    for line in feed
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap())
+    {
+        let reports = sessions
+            .entry(line["session"].as_str().unwrap().to_owned())
+            .or_default();
         assert_eq!(line["seq"], reports.len(), "{line}");
-        reports.push(String::from_utf8(STANDARD.decode(line["payload"].as_str().unwrap()).unwrap()).unwrap());
+        reports.push(
+            String::from_utf8(STANDARD.decode(line["payload"].as_str().unwrap()).unwrap()).unwrap(),
+        );
     }
     sessions
 }
@@ -24,13 +31,21 @@ fn has_segment(group: &Group, server: u16, van: &Van, name: &str) -> bool {
     group
         .segments(server, van.vehicle.session().shard())
         .iter()
-        .any(|file| file.file_name().unwrap().to_str().unwrap().starts_with(name))
+        .any(|file| {
+            file.file_name()
+                .unwrap()
+                .to_str()
+                .unwrap()
+                .starts_with(name)
+        })
 }
 
 /// The preferred leader comes first.
 fn holders(group: &Group, van: &Van) -> [u16; 5] {
     let shard = usize::from(van.vehicle.session().shard().0);
-    group.api(1).directory().unwrap().layout.shards[shard].target.map(|server| server.0)
+    group.api(1).directory().unwrap().layout.shards[shard]
+        .target
+        .map(|server| server.0)
 }
 
 fn as_reader(group: &Group) -> String {
@@ -51,23 +66,34 @@ fn a_reader_finds_a_vehicle_by_name_without_the_authoritys_files() {
 
     assert_eq!(group.query(&format!("van {reader}")), van.reports);
     for server in 1..=6 {
-        assert_eq!(group.api(server).find("van").unwrap(), Some(van.vehicle.session()));
+        assert_eq!(
+            group.api(server).find("van").unwrap(),
+            Some(van.vehicle.session())
+        );
     }
 }
 
 #[test]
 fn the_feed_gives_every_report_once_across_its_own_restart_cuts_and_a_failover() {
     let group = Group::new();
-    let (mut vans, router) = (["a", "b", "c", "d"].map(|name| group.enroll(name)), group.router());
+    let (mut vans, router) = (
+        ["a", "b", "c", "d"].map(|name| group.enroll(name)),
+        group.router(),
+    );
     let [leader, survivor, ..] = holders(&group, &vans[0]);
-    let mut report = || vans.iter_mut().for_each(|van| (0..5).for_each(|_| van.report(router)));
+    let mut report = || {
+        vans.iter_mut()
+            .for_each(|van| (0..5).for_each(|_| van.report(router)))
+    };
 
     let mut follower = group.start("feed --follow --cursors cursors", "");
     report();
     group.cut(survivor);
     group.kill(leader);
     report();
-    wait_until("the feed to catch up", || follower.stdout().lines().count() >= 40);
+    wait_until("the feed to catch up", || {
+        follower.stdout().lines().count() >= 40
+    });
     signal(follower.pid(), Signal::INT);
     let before = follower.succeeds();
     report();
@@ -75,7 +101,10 @@ fn the_feed_gives_every_report_once_across_its_own_restart_cuts_and_a_failover()
     report();
     let after = group.run("feed --cursors cursors");
 
-    let sent = vans.iter().map(|van| (van.vehicle.session().to_string(), van.reports.clone())).collect();
+    let sent = vans
+        .iter()
+        .map(|van| (van.vehicle.session().to_string(), van.reports.clone()))
+        .collect();
     assert_eq!(by_session(&(before + &after)), sent);
     assert_eq!(by_session(&group.run("feed")), sent);
     assert_eq!(group.run("feed --cursors cursors"), "");
@@ -104,7 +133,9 @@ fn a_cursor_from_the_log_still_holds_once_its_reports_are_merged() {
         van.report(router);
         group.cut(leader);
     }
-    wait_until("a compaction", || has_segment(&group, leader, &van, "0000000000-0000000031-"));
+    wait_until("a compaction", || {
+        has_segment(&group, leader, &van, "0000000000-0000000031-")
+    });
 
     assert_eq!(read(&mut cursor), Vec::from_iter(1..34));
 }
@@ -121,7 +152,12 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     assert_mentions(&group.refuse("retain 3m"), &["180 seconds", "--yes"]);
     group.cut(1);
     let oldest = "0000000000-0000000000-";
-    let holding = || holders.iter().filter(|server| has_segment(&group, **server, &van, oldest)).count();
+    let holding = || {
+        holders
+            .iter()
+            .filter(|server| has_segment(&group, **server, &van, oldest))
+            .count()
+    };
     wait_until("every replica to cut", || holding() == 5);
 
     group.run("retain 1s --delete-older");
@@ -132,7 +168,10 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     let mut query = group.start("query van", "");
     assert_eq!(query.succeeds(), "report 2\n");
     assert_mentions(&query.stderr(), &["starts at report 2"]);
-    assert_mentions(&group.refuse("feed --cursors cursors"), &["expired unread", "now starts at"]);
+    assert_mentions(
+        &group.refuse("feed --cursors cursors"),
+        &["expired unread", "now starts at"],
+    );
     assert_eq!(group.run("feed").lines().count(), 1);
 
     // An empty replica is rebuilt without the expired cuts, and still knows where the session has got to.
@@ -143,11 +182,17 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     group.cut(holders[0]);
     let mut server = group.start_server(emptied);
     group.wait_until_healthy();
-    let folder = group.path(format!("{data}/shards/{}/checkpoint", van.vehicle.session().shard()));
+    let folder = group.path(format!(
+        "{data}/shards/{}/checkpoint",
+        van.vehicle.session().shard()
+    ));
     wait_until("the fetch", || folder.exists());
     signal(server.pid(), Signal::TERM);
     server.wait();
-    assert_mentions(&group.run(&format!("inspect {data}")), &["3 reports of 1 session"]);
+    assert_mentions(
+        &group.run(&format!("inspect {data}")),
+        &["3 reports of 1 session"],
+    );
 }
 
 /// So it is with a new voter, until its share of history has been copied to it.
@@ -164,10 +209,19 @@ fn inspect_lists_what_is_in_the_log_of_a_shard_that_has_no_history_here() {
     group.stop();
 
     let holding_only_the_last = holders.iter().filter(|server| {
-        group.segments(**server, session.shard()).iter().for_each(|piece| fs::remove_file(piece).unwrap());
-        let listing = group.run(&format!("inspect --json wrenfield-group/servers/{server}/data"));
-        let mut rows = listing.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-        rows.any(|row| row["session"] == session.to_string() && row["first"] == 2 && row["next"] == 3)
+        group
+            .segments(**server, session.shard())
+            .iter()
+            .for_each(|piece| fs::remove_file(piece).unwrap());
+        let listing = group.run(&format!(
+            "inspect --json wrenfield-group/servers/{server}/data"
+        ));
+        let mut rows = listing
+            .lines()
+            .map(|line| serde_json::from_str::<Value>(line).unwrap());
+        rows.any(|row| {
+            row["session"] == session.to_string() && row["first"] == 2 && row["next"] == 3
+        })
     });
     assert!(holding_only_the_last.count() >= 3);
 }
@@ -178,9 +232,11 @@ fn a_fleet_is_enrolled_from_a_file_whole_or_not_at_all() {
     let own_key = wire::Secret::new([7; 32]);
     let public = hex::encode(wire::PublicKey::of(&own_key).0);
     let fleet = format!("name,home,public_key\nmade-here,,\nown-key,2,{public}\n");
-    for (last_row, complaint) in
-        [("bad name,,", "row 4"), ("van,atlantis,", "atlantis"), ("own-key,,", "already enrolled")]
-    {
+    for (last_row, complaint) in [
+        ("bad name,,", "row 4"),
+        ("van,atlantis,", "atlantis"),
+        ("own-key,,", "already enrolled"),
+    ] {
         fs::write(group.path("fleet.csv"), format!("{fleet}{last_row}\n")).unwrap();
         assert_mentions(
             &group.refuse("enroll --csv fleet.csv --out fleet.jsonl"),
@@ -191,7 +247,10 @@ fn a_fleet_is_enrolled_from_a_file_whole_or_not_at_all() {
     group.run("enroll --csv fleet.csv --out fleet.jsonl");
 
     let lines = fs::read_to_string(group.path("fleet.jsonl")).unwrap();
-    let lines: Vec<Value> = lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let lines: Vec<Value> = lines
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect();
     let [made_here, mut own] = <[Value; 2]>::try_from(lines).unwrap();
     assert!(own["credentials"].get("private_key").is_none());
     own["credentials"]["private_key"] = hex::encode(own_key.expose()).into();

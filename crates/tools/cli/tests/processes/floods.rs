@@ -45,10 +45,25 @@ fn vehicles_are_served_through_junk_and_hellos_from_forged_addresses() {
         let mut forged = packet.clone();
         forged[rand::random_range(0..packet.len())] ^= 1;
         for datagram in [&junk, &forged, &stranger] {
-            gun.fire((Ipv4Addr::from_bits(0x7f01_0000 | rand::random_range(0..1 << 16)), 9).into(), datagram);
+            gun.fire(
+                (
+                    Ipv4Addr::from_bits(0x7f01_0000 | rand::random_range(0..1 << 16)),
+                    9,
+                )
+                    .into(),
+                datagram,
+            );
         }
     });
-    assert!(group.api(VICTIM).counters().unwrap().server.dropped.contains_key(&Dropped::Stranger));
+    assert!(
+        group
+            .api(VICTIM)
+            .counters()
+            .unwrap()
+            .server
+            .dropped
+            .contains_key(&Dropped::Stranger)
+    );
 }
 
 #[test]
@@ -56,8 +71,14 @@ fn vehicles_are_served_through_strangers_and_replayed_hellos_with_valid_cookies(
     let group = Group::new();
     // Many different ones, because a server drops a copy of a hello that it is working on for nothing.
     let enroller = Authority::open(group.paths.dir()).unwrap().enroller();
-    let overheard = |nth| hello_of(Van::new(enroller.derive(&format!("overheard-{nth}"), SiteId(1))));
-    let mut hellos: Vec<_> = (0..256).flat_map(|nth| [strangers_hello(&group), overheard(nth)]).collect();
+    let overheard = |nth| {
+        hello_of(Van::new(
+            enroller.derive(&format!("overheard-{nth}"), SiteId(1)),
+        ))
+    };
+    let mut hellos: Vec<_> = (0..256)
+        .flat_map(|nth| [strangers_hello(&group), overheard(nth)])
+        .collect();
     let (mut gun, source) = (Gun::new(&group), ([127, 1, 0, 1], 9).into());
 
     survives(&group, DATAGRAMS, datagrams_taken, || {
@@ -66,18 +87,35 @@ fn vehicles_are_served_through_strangers_and_replayed_hellos_with_valid_cookies(
             gun.fire(source, &written(hello));
         }
     });
-    assert_ne!(gun.cookie, wire::Cookie::default(), "the flood was too weak to be asked for a cookie");
+    assert_ne!(
+        gun.cookie,
+        wire::Cookie::default(),
+        "the flood was too weak to be asked for a cookie"
+    );
 }
 
 #[test]
 fn junk_hellos_from_a_carriers_address_do_not_shut_out_the_vehicles_behind_it() {
     const VEHICLES: usize = 63;
     let group = Group::new();
-    let (route, enroller) = (group.server(VICTIM), Authority::open(group.paths.dir()).unwrap().enroller());
+    let (route, enroller) = (
+        group.server(VICTIM),
+        Authority::open(group.paths.dir()).unwrap().enroller(),
+    );
     let mut junk = Vec::from_iter((0..512).map(|_| strangers_hello(&group)));
     // Vans have this address too, and ports that the system chooses, which are higher.
-    let mut guns = Vec::from_iter((1..=16).map(|port| (Gun::new(&group), ([127, 0, 0, 1], port).into())));
-    let turned_away = || group.api(VICTIM).counters().unwrap().server.dropped.get(&Dropped::Busy).copied();
+    let mut guns =
+        Vec::from_iter((1..=16).map(|port| (Gun::new(&group), ([127, 0, 0, 1], port).into())));
+    let turned_away = || {
+        group
+            .api(VICTIM)
+            .counters()
+            .unwrap()
+            .server
+            .dropped
+            .get(&Dropped::Busy)
+            .copied()
+    };
 
     let mut hellos = thread::scope(|scope| {
         let (_flooding, ended) = mpsc::channel::<()>();
@@ -91,7 +129,9 @@ fn junk_hellos_from_a_carriers_address_do_not_shut_out_the_vehicles_behind_it() 
                 }
             }
         });
-        wait_until("the address to use up its share", || turned_away() > Some(DATAGRAMS));
+        wait_until("the address to use up its share", || {
+            turned_away() > Some(DATAGRAMS)
+        });
         Vec::from_iter((0..VEHICLES).map(|nth| {
             let mut van = Van::new(enroller.derive(&format!("van-{nth}"), SiteId(1)));
             van.queue();
@@ -105,13 +145,21 @@ fn junk_hellos_from_a_carriers_address_do_not_shut_out_the_vehicles_behind_it() 
                 van.hear();
             }
             (0..50).take_while(|_| van.hear() == 0).for_each(drop);
-            if van.hellos_answered == 0 { usize::MAX } else { hellos }
+            if van.hellos_answered == 0 {
+                usize::MAX
+            } else {
+                hellos
+            }
         }))
     });
 
     hellos.sort_unstable();
     let within = |most| hellos.partition_point(|&count| count <= most);
-    println!("of {VEHICLES}, {} were welcomed within 2 hellos, and {} within 4", within(2), within(4));
+    println!(
+        "of {VEHICLES}, {} were welcomed within 2 hellos, and {} within 4",
+        within(2),
+        within(4)
+    );
     assert_eq!(within(4), VEHICLES);
 }
 
@@ -119,8 +167,11 @@ fn junk_hellos_from_a_carriers_address_do_not_shut_out_the_vehicles_behind_it() 
 fn vehicles_are_served_through_a_flood_of_connections_to_the_peer_and_api_ports() {
     let group = Group::new();
     let ports = [group.listens(VICTIM).peers, group.listens(VICTIM).api];
-    let config = api::Credentials::load(&group.paths.reader()).unwrap().dialling();
-    let mut tls = rustls::ClientConnection::new(config.into(), "stranger".try_into().unwrap()).unwrap();
+    let config = api::Credentials::load(&group.paths.reader())
+        .unwrap()
+        .dialling();
+    let mut tls =
+        rustls::ClientConnection::new(config.into(), "stranger".try_into().unwrap()).unwrap();
     let mut client_hello = Vec::new();
     tls.write_tls(&mut client_hello).unwrap();
     let (mut held, made) = (VecDeque::new(), AtomicU64::new(0));
@@ -131,8 +182,9 @@ fn vehicles_are_served_through_a_flood_of_connections_to_the_peer_and_api_ports(
         CONNECTIONS,
         |_| made.load(Ordering::Relaxed),
         || {
-            for mut socket in
-                ports.iter().flat_map(|port| TcpStream::connect_timeout(port, Duration::from_secs(1)))
+            for mut socket in ports
+                .iter()
+                .flat_map(|port| TcpStream::connect_timeout(port, Duration::from_secs(1)))
             {
                 socket.write_all(&client_hello).ok();
                 held.push_back(socket);
@@ -147,15 +199,30 @@ fn vehicles_are_served_through_a_flood_of_connections_to_the_peer_and_api_ports(
 
 /// Repeats `attack` until `progress` has grown by `amount` twice: once to fill the server's bounded
 /// queues, and once to show that nothing grows after that.
-fn survives(group: &Group, amount: u64, progress: impl Fn(&Group) -> u64, mut attack: impl FnMut() + Send) {
-    let (route, enroller) = (group.server(VICTIM), Authority::open(group.paths.dir()).unwrap().enroller());
+fn survives(
+    group: &Group,
+    amount: u64,
+    progress: impl Fn(&Group) -> u64,
+    mut attack: impl FnMut() + Send,
+) {
+    let (route, enroller) = (
+        group.server(VICTIM),
+        Authority::open(group.paths.dir()).unwrap().enroller(),
+    );
     let mut established = group.enroll("established");
     established.report(route);
-    let status = format!("/proc/{}/status", group.pids()["servers"][VICTIM.to_string()]);
+    let status = format!(
+        "/proc/{}/status",
+        group.pids()["servers"][VICTIM.to_string()]
+    );
     let memory_kib = || {
         let status = fs::read_to_string(&status).unwrap();
         let (_, rest) = status.split_once("RssAnon:").unwrap();
-        rest.split_whitespace().next().unwrap().parse::<u64>().unwrap()
+        rest.split_whitespace()
+            .next()
+            .unwrap()
+            .parse::<u64>()
+            .unwrap()
     };
 
     let (calm_kib, began, mut newcomers) = (memory_kib(), Instant::now(), Vec::new());
@@ -171,7 +238,8 @@ fn survives(group: &Group, amount: u64, progress: impl Fn(&Group) -> u64, mut at
             let goal = progress(group) + amount;
             wait_until("the flood to run its course", || {
                 established.report(route);
-                let mut newcomer = Van::new(enroller.derive(&format!("new-{}", newcomers.len()), SiteId(1)));
+                let mut newcomer =
+                    Van::new(enroller.derive(&format!("new-{}", newcomers.len()), SiteId(1)));
                 let arrived = Instant::now();
                 newcomer.report(route);
                 newcomers.push(arrived.elapsed());
@@ -190,7 +258,10 @@ fn survives(group: &Group, amount: u64, progress: impl Fn(&Group) -> u64, mut at
         newcomers[newcomers.len() / 2],
         newcomers[newcomers.len() - 1],
     );
-    assert!(last_kib < filled_kib + MAX_GROWTH_KIB, "memory grew from {filled_kib} to {last_kib} KiB");
+    assert!(
+        last_kib < filled_kib + MAX_GROWTH_KIB,
+        "memory grew from {filled_kib} to {last_kib} KiB"
+    );
     assert_eq!(established.hellos_answered, 1);
     assert_eq!(group.query("established"), established.reports);
 }
@@ -224,8 +295,14 @@ impl Gun {
 
     /// At most 64,000 a second, which is several times the hellos that a server can work through.
     fn fire(&mut self, source: SocketAddr, datagram: &[u8]) {
-        let header = proxy::Header { source, destination: self.victim }.encode();
-        self.socket.send_to(&[&header, datagram].concat(), self.victim).ok();
+        let header = proxy::Header {
+            source,
+            destination: self.victim,
+        }
+        .encode();
+        self.socket
+            .send_to(&[&header, datagram].concat(), self.victim)
+            .ok();
         (self.fired, self.credit) = (self.fired + 1, self.credit + datagram.len());
         if !self.fired.is_multiple_of(64) {
             return;
@@ -233,8 +310,13 @@ impl Gun {
         thread::sleep(Duration::from_millis(1));
         let mut buffer = [0; 1500];
         while let Ok(len) = self.socket.recv(&mut buffer) {
-            let Ok(proxy::Message::Relayed { payload, .. }) = proxy::parse(&buffer[..len]) else { continue };
-            self.credit = self.credit.checked_sub(payload.len()).expect("it got back more than it sent");
+            let Ok(proxy::Message::Relayed { payload, .. }) = proxy::parse(&buffer[..len]) else {
+                continue;
+            };
+            self.credit = self
+                .credit
+                .checked_sub(payload.len())
+                .expect("it got back more than it sent");
             if let Ok(Datagram::Cookie { cookie, .. }) = Datagram::parse(payload) {
                 self.cookie = cookie;
             }
@@ -244,7 +326,10 @@ impl Gun {
 
 /// Sealed to the group's public handshake key, so it costs a server curve work to find it out.
 fn strangers_hello(group: &Group) -> Hello {
-    let mut credentials = Authority::open(group.paths.dir()).unwrap().enroller().derive("nobody", SiteId(1));
+    let mut credentials = Authority::open(group.paths.dir())
+        .unwrap()
+        .enroller()
+        .derive("nobody", SiteId(1));
     credentials.certificate.signature[0] ^= 1;
     hello_of(Van::new(credentials))
 }

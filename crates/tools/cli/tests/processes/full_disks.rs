@@ -28,7 +28,11 @@ fn group() -> Group {
 }
 
 fn is_refusing(status: &Value) -> bool {
-    status["shards"].as_array().unwrap().iter().any(|shard| shard["out_of_space"] == true)
+    status["shards"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .any(|shard| shard["out_of_space"] == true)
 }
 
 fn is_still_refusing(group: &Group) -> bool {
@@ -40,31 +44,56 @@ fn is_still_refusing(group: &Group) -> bool {
 fn fill(group: &Group) -> (Process, Vec<String>) {
     let mut reports = Vec::new();
     let (sender, status) = loop {
-        assert!(reports.len() < 5 * 1024 * DISK_MIB as usize, "more was saved than all the disks hold");
-        let batch =
-            Vec::from_iter((0..BATCH_REPORTS).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 1000)));
+        assert!(
+            reports.len() < 5 * 1024 * DISK_MIB as usize,
+            "more was saved than all the disks hold"
+        );
+        let batch = Vec::from_iter(
+            (0..BATCH_REPORTS).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 1000)),
+        );
         let mut sender = group.start("send lorry", &(batch.join("\n") + "\n"));
         reports.extend(batch);
         let outcome = || {
-            if sender.has_ended() { Some(None) } else { Some(group.status()).filter(is_refusing).map(Some) }
+            if sender.has_ended() {
+                Some(None)
+            } else {
+                Some(group.status()).filter(is_refusing).map(Some)
+            }
         };
         match wait_for("acks or refusals", outcome) {
             // Refusals may stop by themselves, when a flush turns out smaller than was allowed for.
-            Some(status) if is_still_refusing(group) && !sender.has_ended() => break (sender, status),
+            Some(status) if is_still_refusing(group) && !sender.has_ended() => {
+                break (sender, status);
+            }
             _ => drop(sender.succeeds()),
         }
     };
     assert_eq!(status["condition"], "stalled");
     let forecast = || group.status()["servers"][0]["disk"]["days_left"].as_f64();
     assert!(wait_for("a forecast", forecast) < 1.0);
-    assert_mentions(&group.run("status"), &["for want of disk space", "wrenfield retain", "free on each"]);
-    wait_until("the vehicle to be named", || group.run("vehicle lorry").contains("disks are nearly full"));
+    assert_mentions(
+        &group.run("status"),
+        &["for want of disk space", "wrenfield retain", "free on each"],
+    );
+    wait_until("the vehicle to be named", || {
+        group.run("vehicle lorry").contains("disks are nearly full")
+    });
 
     let saved = group.query("lorry");
-    assert!(saved.len() > 10_000 && saved[..] == reports[..saved.len()], "{} were read", saved.len());
+    assert!(
+        saved.len() > 10_000 && saved[..] == reports[..saved.len()],
+        "{} were read",
+        saved.len()
+    );
     group.run("export saved.parquet");
     assert!(fs::metadata(group.path("saved.parquet")).unwrap().len() > 5_000_000);
-    assert!(group.status()["servers"].as_array().unwrap().iter().all(|it| it["health"] == "healthy"));
+    assert!(
+        group.status()["servers"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|it| it["health"] == "healthy")
+    );
     (sender, reports)
 }
 
@@ -93,17 +122,28 @@ fn a_server_that_has_used_its_last_reserve_deletes_what_expires_and_comes_back()
     group.restart_with(|tuning| tuning.capacity_mib = Some(2 * DISK_MIB));
     let shard = group.van("lorry").vehicle.session().shard();
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
-    group.start("send lorry", &(0..22_000).map(noise).collect::<String>()).succeeds();
+    group
+        .start("send lorry", &(0..22_000).map(noise).collect::<String>())
+        .succeeds();
     group.cut(1);
     // The last voter holds parity, which is as long as the part that has the lorry's reports.
     let server = group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)].target[4].0;
-    let history_bytes =
-        || group.segments(server, shard).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+    let history_bytes = || {
+        group
+            .segments(server, shard)
+            .iter()
+            .flat_map(fs::metadata)
+            .map(|it| it.len())
+            .sum::<u64>()
+    };
     wait_until("its piece", || history_bytes() > 15 << 20);
     group.wait_until_healthy();
 
     let (api, data_dir) = (group.api(server), group.paths.data_dir(ServerId(server)));
-    let is_out = || api.health().is_err_and(|why| why.to_string().contains("full"));
+    let is_out = || {
+        api.health()
+            .is_err_and(|why| why.to_string().contains("full"))
+    };
     let mut filler = File::create(data_dir.join("filler")).unwrap();
     while bytes_in(&data_dir) < (2 * DISK_MIB - 1) << 20 {
         filler.write_all(&[1; 1 << 19]).unwrap();
@@ -113,15 +153,31 @@ fn a_server_that_has_used_its_last_reserve_deletes_what_expires_and_comes_back()
     let _restarted = group.start_server(server);
     wait_until("it to stay out", is_out);
     thread::sleep(Duration::from_secs(4));
-    assert!(is_out() && history_bytes() > 15 << 20, "it deleted history that has not expired");
+    assert!(
+        is_out() && history_bytes() > 15 << 20,
+        "it deleted history that has not expired"
+    );
 
     group.run("retain 1s --delete-older");
-    wait_until("it to come back", || api.health().is_ok_and(|health| health == Health::Healthy));
+    wait_until("it to come back", || {
+        api.health().is_ok_and(|health| health == Health::Healthy)
+    });
 }
 
 fn bytes_in(folder: &Path) -> u64 {
-    let du = Command::new("du").arg("-sB1").arg(folder).output().unwrap().stdout;
-    String::from_utf8(du).unwrap().split_whitespace().next().unwrap().parse().unwrap()
+    let du = Command::new("du")
+        .arg("-sB1")
+        .arg(folder)
+        .output()
+        .unwrap()
+        .stdout;
+    String::from_utf8(du)
+        .unwrap()
+        .split_whitespace()
+        .next()
+        .unwrap()
+        .parse()
+        .unwrap()
 }
 
 #[test]
@@ -141,7 +197,11 @@ fn a_group_on_small_filesystems_refuses_reports_answers_queries_and_resumes_afte
 
     impl Drop for Mounted {
         fn drop(&mut self) {
-            Command::new("umount").arg("--lazy").arg(&self.0).status().ok();
+            Command::new("umount")
+                .arg("--lazy")
+                .arg(&self.0)
+                .status()
+                .ok();
         }
     }
 
@@ -152,7 +212,11 @@ fn a_group_on_small_filesystems_refuses_reports_answers_queries_and_resumes_afte
     group.stop();
     for folder in (1..=5).map(|id| group.paths.data_dir(ServerId(id))) {
         let script = r#"mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o size=$1m small "$0" && cp -a "$0.old/." "$0""#;
-        let mounted = Command::new("sh").args(["-c", script]).arg(&folder).arg(DISK_MIB.to_string()).status();
+        let mounted = Command::new("sh")
+            .args(["-c", script])
+            .arg(&folder)
+            .arg(DISK_MIB.to_string())
+            .status();
         disks.push(Mounted(folder));
         if !mounted.is_ok_and(|status| status.success()) {
             return skip("it cannot mount a tmpfs");

@@ -22,14 +22,20 @@ const STALLED: i32 = 5;
 /// Returns the exit code and the output.
 fn ask(shell: &Shell, line: &str) -> (i32, String) {
     let mut process = shell.start(line, "");
-    (process.wait().code().unwrap(), process.stdout() + &process.stderr())
+    (
+        process.wait().code().unwrap(),
+        process.stdout() + &process.stderr(),
+    )
 }
 
 /// Has "lorry" save enough that the pieces which hold its reports are the largest by far.
 fn fill(group: &Group) -> (ShardId, Vec<String>) {
     let shard = group.enroll("lorry").vehicle.session().shard();
-    let reports = Vec::from_iter((0..1000).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 1000)));
-    group.start("send lorry", &(reports.join("\n") + "\n")).succeeds();
+    let reports =
+        Vec::from_iter((0..1000).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 1000)));
+    group
+        .start("send lorry", &(reports.join("\n") + "\n"))
+        .succeeds();
     group.run("compact");
     (shard, reports)
 }
@@ -40,11 +46,16 @@ fn is_large(file: &PathBuf) -> bool {
 
 /// The three servers that have the lorry's part or parity for it, once they have dropped their logs.
 fn holders(group: &Group, shard: ShardId) -> [u16; 3] {
-    let has_checkpoint =
-        |id| group.paths.data_dir(ServerId(id)).join(format!("shards/{shard}/checkpoint")).exists();
+    let has_checkpoint = |id| {
+        group
+            .paths
+            .data_dir(ServerId(id))
+            .join(format!("shards/{shard}/checkpoint"))
+            .exists()
+    };
     let holders = wait_for("the lorry's pieces", || {
-        let holders =
-            (1..=6).filter(|id| has_checkpoint(*id) && group.segments(*id, shard).iter().any(is_large));
+        let holders = (1..=6)
+            .filter(|id| has_checkpoint(*id) && group.segments(*id, shard).iter().any(is_large));
         Vec::from_iter(holders).try_into().ok()
     });
     group.run("status --wait");
@@ -72,7 +83,10 @@ fn files_that_vanish_from_two_servers_are_rebuilt_before_a_third_is_safe_to_wipe
         .iter()
         .flat_map(|id| group.segments(*id, shard))
         .for_each(|it| fs::remove_file(it).unwrap());
-    assert_mentions(&group.run(&format!("safe-to wipe {third} --wait")), &["safe to wipe"]);
+    assert_mentions(
+        &group.run(&format!("safe-to wipe {third} --wait")),
+        &["safe to wipe"],
+    );
     empty(&group, third);
     let _restarted = group.start_server(third);
 
@@ -85,15 +99,25 @@ fn files_that_vanish_from_two_servers_are_rebuilt_before_a_third_is_safe_to_wipe
 fn parity_that_is_cut_short_on_two_servers_is_rebuilt_before_a_third_is_safe_to_wipe() {
     let group = Group::new();
     let (shard, reports) = fill(&group);
-    let large = holders(&group, shard).map(|id| (id, group.segments(id, shard).into_iter().find(is_large)));
-    let (parity, part): (Vec<_>, Vec<_>) =
-        large.into_iter().partition(|(_, file)| file.as_ref().unwrap().extension().unwrap() == "parity");
+    let large =
+        holders(&group, shard).map(|id| (id, group.segments(id, shard).into_iter().find(is_large)));
+    let (parity, part): (Vec<_>, Vec<_>) = large
+        .into_iter()
+        .partition(|(_, file)| file.as_ref().unwrap().extension().unwrap() == "parity");
     let third = part[0].0;
 
     for (_, file) in parity {
-        fs::File::options().write(true).open(file.unwrap()).unwrap().set_len(1000).unwrap();
+        fs::File::options()
+            .write(true)
+            .open(file.unwrap())
+            .unwrap()
+            .set_len(1000)
+            .unwrap();
     }
-    assert_mentions(&group.run(&format!("safe-to wipe {third} --wait")), &["safe to wipe"]);
+    assert_mentions(
+        &group.run(&format!("safe-to wipe {third} --wait")),
+        &["safe to wipe"],
+    );
     empty(&group, third);
     let _restarted = group.start_server(third);
 
@@ -109,7 +133,13 @@ fn servers_that_start_on_damaged_history_are_not_healthy_until_it_is_repaired() 
 
     let _restarted = [first, second].map(|id| {
         group.kill(id);
-        flip_a_bit(&group.segments(id, shard).into_iter().find(is_large).unwrap());
+        flip_a_bit(
+            &group
+                .segments(id, shard)
+                .into_iter()
+                .find(is_large)
+                .unwrap(),
+        );
         group.start_server(id)
     });
     assert_eq!(ask(&group, "status --wait").0, 0);
@@ -126,15 +156,30 @@ fn a_servers_own_machine_can_ask_whether_it_may_go_even_while_it_is_down() {
     group.shell.run("bootstrap");
     let own = |id: u16| format!("--dir nowhere --config wrenfield-group/servers/{id}/server.toml");
     let page = group.shell.run(&format!("status --wait {}", own(1)));
-    assert_mentions(&page, &["healthy", "any two disks may be lost", env!("CARGO_PKG_VERSION")]);
-    assert_eq!(ask(&group.shell, &format!("safe-to wipe {}", own(1))), (0, "safe to wipe server 1\n".into()));
+    assert_mentions(
+        &page,
+        &[
+            "healthy",
+            "any two disks may be lost",
+            env!("CARGO_PKG_VERSION"),
+        ],
+    );
+    assert_eq!(
+        ask(&group.shell, &format!("safe-to wipe {}", own(1))),
+        (0, "safe to wipe server 1\n".into())
+    );
     assert_eq!(ask(&group.shell, "safe-to stop 1 2").0, NOT_SAFE);
 
     // It is asked at once, while the leaders may still believe in server 5.
     group.kill(&[5]);
     let (code, why) = ask(&group.shell, &format!("safe-to stop {}", own(1)));
-    assert!(code == NOT_SAFE && why.starts_with("not safe to stop server 1\n* "), "{code}: {why}");
-    group.shell.run(&format!("safe-to stop --spare 0 --wait {}", own(1)));
+    assert!(
+        code == NOT_SAFE && why.starts_with("not safe to stop server 1\n* "),
+        "{code}: {why}"
+    );
+    group
+        .shell
+        .run(&format!("safe-to stop --spare 0 --wait {}", own(1)));
     group.shell.run(&format!("safe-to wipe --wait {}", own(5)));
     assert_eq!(ask(&group.shell, "status --wait --timeout 1s").0, DEGRADED);
 
@@ -158,28 +203,58 @@ fn no_shard_counts_as_acknowledging_while_no_server_has_keys() {
 
     let page = wait_for("every shard to have a leader, and no server keys", || {
         let status = group.api(1).status().ok()?;
-        let is_led = status.logs.iter().all(|(_, seen)| seen.as_ref().is_some_and(|it| it.is_leading()));
-        let lacks_keys = |id| group.api(id).health().is_ok_and(|it| it == api::Health::NoKeys);
+        let is_led = status
+            .logs
+            .iter()
+            .all(|(_, seen)| seen.as_ref().is_some_and(|it| it.is_leading()));
+        let lacks_keys = |id| {
+            group
+                .api(id)
+                .health()
+                .is_ok_and(|it| it == api::Health::NoKeys)
+        };
         (is_led && FOUNDERS.into_iter().all(lacks_keys)).then(|| group.shell.run("status"))
     });
-    assert_mentions(&page, &["stalled", "0 of 5 shards acknowledging", "has no current keys"]);
+    assert_mentions(
+        &page,
+        &[
+            "stalled",
+            "0 of 5 shards acknowledging",
+            "has no current keys",
+        ],
+    );
     group.assert_acknowledges_nothing("report");
 }
 
 #[test]
 fn a_store_that_lists_objects_but_will_not_give_them_is_noticed_and_nothing_is_written_off() {
     let (group, folder) = (Group::new(), TempDir::new().unwrap());
-    group.paths.set_archive_credentials(Some(S3Server::CREDENTIALS)).unwrap();
+    group
+        .paths
+        .set_archive_credentials(Some(S3Server::CREDENTIALS))
+        .unwrap();
     let store = S3Server::start(folder.path(), Ipv4Addr::LOCALHOST.into()).unwrap();
     group.run(&format!("archive set {} --after 1s", store.url()));
     let (shard, reports) = fill(&group);
-    wait_until("the upload", || group.status()["archive"]["bytes"].as_u64() > Some(500_000));
-    wait_until("local disks to be empty", || (1..=6).all(|id| group.segments(id, shard).is_empty()));
+    wait_until("the upload", || {
+        group.status()["archive"]["bytes"].as_u64() > Some(500_000)
+    });
+    wait_until("local disks to be empty", || {
+        (1..=6).all(|id| group.segments(id, shard).is_empty())
+    });
     group.run("status --wait");
 
     store.refuse_objects(true);
-    assert_eq!(ask(&group, "status --wait --timeout 1s").0, DEGRADED, "it went by a sample from before");
-    wait_until("the cause", || group.run("status").contains("does not give the archived history"));
+    assert_eq!(
+        ask(&group, "status --wait --timeout 1s").0,
+        DEGRADED,
+        "it went by a sample from before"
+    );
+    wait_until("the cause", || {
+        group
+            .run("status")
+            .contains("does not give the archived history")
+    });
     ask(&group, "write-off --history --accept-data-loss");
     group.run("safe-to wipe 1 --wait");
 
@@ -192,11 +267,18 @@ fn a_store_that_lists_objects_but_will_not_give_them_is_noticed_and_nothing_is_w
 fn a_damaged_object_is_not_forgotten_when_its_shard_changes_leader() {
     let group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
     let (shard, _) = fill(&group);
-    wait_until("the upload", || group.status()["archive"]["bytes"].as_u64() > Some(500_000));
-    wait_until("local disks to be empty", || (1..=6).all(|id| group.segments(id, shard).is_empty()));
+    wait_until("the upload", || {
+        group.status()["archive"]["bytes"].as_u64() > Some(500_000)
+    });
+    wait_until("local disks to be empty", || {
+        (1..=6).all(|id| group.segments(id, shard).is_empty())
+    });
     // So that no sweep comes upon it by chance.
     let lake = group.path("lake").canonicalize().unwrap();
-    group.run(&format!("archive set file://{} --after 1day", lake.display()));
+    group.run(&format!(
+        "archive set file://{} --after 1day",
+        lake.display()
+    ));
     group.run("status --wait");
     let object = objects_in(&lake).remove(0);
     flip_a_bit(&object);
@@ -210,7 +292,11 @@ fn a_damaged_object_is_not_forgotten_when_its_shard_changes_leader() {
     wait_until("another leader", || leader().is_some_and(|it| it != first));
 
     let name = object.file_name().unwrap().to_str().unwrap();
-    wait_until("it to be named", || group.status()["archive"]["damaged"].to_string().contains(name));
+    wait_until("it to be named", || {
+        group.status()["archive"]["damaged"]
+            .to_string()
+            .contains(name)
+    });
 }
 
 #[test]
@@ -220,10 +306,20 @@ fn a_disk_that_is_about_to_fill_is_named_while_it_still_has_room() {
     group.restart_with(|tuning| tuning.capacity_mib = Some(256));
     group.run("enroll lorry");
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
-    group.start("send lorry", &(0..30_000).map(noise).collect::<String>()).succeeds();
+    group
+        .start("send lorry", &(0..30_000).map(noise).collect::<String>())
+        .succeeds();
 
-    let page =
-        wait_for("advice", || Some(group.run("status")).filter(|it| it.contains("* Disks are filling up")));
-    assert_mentions(&page, &["has room for", "wrenfield retain", "5 of 5 shards acknowledging"]);
+    let page = wait_for("advice", || {
+        Some(group.run("status")).filter(|it| it.contains("* Disks are filling up"))
+    });
+    assert_mentions(
+        &page,
+        &[
+            "has room for",
+            "wrenfield retain",
+            "5 of 5 shards acknowledging",
+        ],
+    );
     assert!(!page.contains("nearly full"), "{page}");
 }

@@ -10,23 +10,37 @@ use crate::rig::{Group, assert_mentions, wait_for, wait_until};
 
 /// The preferred leader comes first.
 fn voters(group: &Group, shard: ShardId) -> [u16; 5] {
-    group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)].target.map(|server| server.0)
+    group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)]
+        .target
+        .map(|server| server.0)
 }
 
 /// Flushes, and waits until every voter has dropped its log.
 fn flush(group: &Group, shard: ShardId) {
-    let checkpoint =
-        |server| fs::read(group.paths.data_dir(ServerId(server)).join(format!("shards/{shard}/checkpoint")));
+    let checkpoint = |server| {
+        fs::read(
+            group
+                .paths
+                .data_dir(ServerId(server))
+                .join(format!("shards/{shard}/checkpoint")),
+        )
+    };
     let before = voters(group, shard).map(|server| (server, checkpoint(server).ok()));
     group.cut(1);
-    wait_until("every checkpoint", || before.iter().all(|(server, old)| checkpoint(*server).ok() != *old));
+    wait_until("every checkpoint", || {
+        before
+            .iter()
+            .all(|(server, old)| checkpoint(*server).ok() != *old)
+    });
 }
 
 /// Enrolls "lorry", and has it send this many kilobytes.
 fn fill(group: &Group, kilobytes: usize) -> ShardId {
     let shard = group.enroll("lorry").vehicle.session().shard();
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
-    group.start("send lorry", &(0..kilobytes).map(noise).collect::<String>()).succeeds();
+    group
+        .start("send lorry", &(0..kilobytes).map(noise).collect::<String>())
+        .succeeds();
     flush(group, shard);
     shard
 }
@@ -37,10 +51,20 @@ fn wipe(group: &Group, server: u16) {
 }
 
 fn is_caught_up(group: &Group, shard: ShardId, server: u16) -> bool {
-    let logs = group.api(server).status().map(|status| status.logs).unwrap_or_default();
-    let seen = logs.into_iter().find(|(log, _)| *log == LogId::Shard(shard)).and_then(|(_, seen)| seen);
+    let logs = group
+        .api(server)
+        .status()
+        .map(|status| status.logs)
+        .unwrap_or_default();
+    let seen = logs
+        .into_iter()
+        .find(|(log, _)| *log == LogId::Shard(shard))
+        .and_then(|(_, seen)| seen);
     seen.is_some_and(|seen| {
-        seen.replica.followers.iter().any(|it| it.server.0 == server && it.live && it.trusted && it.caught_up)
+        seen.replica
+            .followers
+            .iter()
+            .any(|it| it.server.0 == server && it.live && it.trusted && it.caught_up)
     })
 }
 
@@ -49,22 +73,44 @@ fn a_segment_that_every_holder_has_lost_stops_no_follower_and_can_be_written_off
     let group = Group::new();
     let shard = fill(&group, 3);
     let voters = voters(&group, shard);
-    let oldest = Vec::from_iter(voters.iter().flat_map(|server| group.segments(*server, shard)));
+    let oldest = Vec::from_iter(
+        voters
+            .iter()
+            .flat_map(|server| group.segments(*server, shard)),
+    );
     group.start("send lorry", "later\n").succeeds();
     flush(&group, shard);
-    oldest.iter().for_each(|file| fs::remove_file(file).unwrap());
+    oldest
+        .iter()
+        .for_each(|file| fs::remove_file(file).unwrap());
 
     wipe(&group, voters[4]);
     let _restarted = group.start_server(voters[4]);
 
-    let checkpoint = group.paths.data_dir(ServerId(voters[4])).join(format!("shards/{shard}/checkpoint"));
-    wait_until("the follower to catch up", || checkpoint.exists() && is_caught_up(&group, shard, voters[4]));
+    let checkpoint = group
+        .paths
+        .data_dir(ServerId(voters[4]))
+        .join(format!("shards/{shard}/checkpoint"));
+    wait_until("the follower to catch up", || {
+        checkpoint.exists() && is_caught_up(&group, shard, voters[4])
+    });
     assert_eq!(group.query("lorry --last 1"), ["later"]);
-    let page = wait_for("the loss", || Some(group.run("status")).filter(|it| it.contains("No server has")));
+    let page = wait_for("the loss", || {
+        Some(group.run("status")).filter(|it| it.contains("No server has"))
+    });
     assert_mentions(&page, &[&format!("shard {shard}"), "write-off --history"]);
-    assert_mentions(&group.refuse("write-off --history"), &["the reports of sessions", "--yes"]);
+    assert_mentions(
+        &group.refuse("write-off --history"),
+        &["the reports of sessions", "--yes"],
+    );
     let said = group.run("write-off --history --accept-data-loss");
-    assert_mentions(&said, &["is gone", &format!("shard {shard}: the reports of sessions")]);
+    assert_mentions(
+        &said,
+        &[
+            "is gone",
+            &format!("shard {shard}: the reports of sessions"),
+        ],
+    );
     group.wait_until_healthy();
     assert_mentions(&group.refuse("query lorry"), &["written off"]);
     assert_eq!(group.query("lorry --from 3"), ["later"]);
@@ -80,15 +126,21 @@ fn a_leader_whose_history_is_damaged_answers_long_before_it_is_repaired() {
     let shard = fill(&group, 16_000);
     let leader = voters(&group, shard)[0];
     group.restart_with(|tuning| tuning.repair_mib_per_s = 1);
-    wait_until("the preferred leader", || group.status()["shards"][usize::from(shard.0)]["leader"] == leader);
+    wait_until("the preferred leader", || {
+        group.status()["shards"][usize::from(shard.0)]["leader"] == leader
+    });
     let files = group.segments(leader, shard);
-    files.iter().for_each(|file| fs::write(file, "damaged").unwrap());
+    files
+        .iter()
+        .for_each(|file| fs::write(file, "damaged").unwrap());
 
     let mut query = group.start("query lorry --last 2 --format text", "");
 
     assert_eq!(query.succeeds().lines().count(), 2);
     assert!(
-        files.iter().all(|file| fs::metadata(file).map_or(0, |it| it.len()) < 1 << 20),
+        files
+            .iter()
+            .all(|file| fs::metadata(file).map_or(0, |it| it.len()) < 1 << 20),
         "it waited for repair"
     );
 }
@@ -104,10 +156,16 @@ fn a_replica_that_moves_away_while_it_is_being_rebuilt_gives_up_at_once() {
     fs::write(config_file, config.to_toml().unwrap()).unwrap();
     wipe(&group, leaving);
     let _restarted = group.start_server(leaving);
-    let folder = group.paths.data_dir(ServerId(leaving)).join(format!("shards/{shard}"));
+    let folder = group
+        .paths
+        .data_dir(ServerId(leaving))
+        .join(format!("shards/{shard}"));
     let held_bytes = || -> u64 {
         let files = fs::read_dir(&folder).into_iter().flatten().flatten();
-        files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+        files
+            .filter_map(|file| file.metadata().ok())
+            .map(|file| file.len())
+            .sum()
     };
     wait_until("the copy to begin", || held_bytes() > 200_000);
 
@@ -137,9 +195,18 @@ fn coded_history_is_compacted_read_with_two_servers_gone_and_converted_to_five_c
     let part = directory::Piece::of(group.van("lorry").vehicle.session()).index();
     let gone = [voters[part], voters[3]];
     gone.into_iter().for_each(|server| wipe(&group, server));
-    wait_until("`status` to show the risk", || group.run("status").contains("can lose no further disk"));
+    wait_until("`status` to show the risk", || {
+        group.run("status").contains("can lose no further disk")
+    });
     assert_eq!(group.query("lorry"), reports);
-    assert_eq!(group.run("feed").lines().filter(|line| line.contains("\"seq\":300,")).count(), 1);
+    assert_eq!(
+        group
+            .run("feed")
+            .lines()
+            .filter(|line| line.contains("\"seq\":300,"))
+            .count(),
+        1
+    );
 
     let _restarted = gone.map(|server| group.start_server(server));
     group.wait_until_healthy();

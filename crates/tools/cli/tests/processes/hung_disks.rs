@@ -10,7 +10,10 @@ fn van_shard(group: &ManualGroup, pointer: &str) -> Option<u16> {
     let mut command = group.shell.start("status --json", "");
     command.wait();
     let status: Value = serde_json::from_str(&command.stdout()).ok()?;
-    let shard = status["shards"].as_array()?.iter().find(|shard| shard["reports"].as_u64() > Some(0))?;
+    let shard = status["shards"]
+        .as_array()?
+        .iter()
+        .find(|shard| shard["reports"].as_u64() > Some(0))?;
     Some(shard.pointer(pointer)?.as_u64()? as u16)
 }
 
@@ -22,11 +25,14 @@ fn a_leader_whose_flushes_hang_hands_over_and_is_named() {
     group.send("first", 1, 100).succeeds();
     group.wait_for_advice("[]");
     let shards = group.api(1).directory().unwrap().layout.shards.clone();
-    let hung = shards[wait_for("the van's shard", || van_shard(&group, "/id/shard")) as usize].target[0].0;
+    let hung =
+        shards[wait_for("the van's shard", || van_shard(&group, "/id/shard")) as usize].target[0].0;
     let [away, sound] = [1, 2].map(|after| (hung + after - 1) % 5 + 1);
     let disk = group.restart_with_dials(hung);
     group.wait_for_advice("[]");
-    wait_until("it to lead again", || van_shard(&group, "/leader") == Some(hung));
+    wait_until("it to lead again", || {
+        van_shard(&group, "/leader") == Some(hung)
+    });
     group.kill(&[away]);
 
     disk.set_syncs(Syncs::Hang, "/shards/");
@@ -37,13 +43,20 @@ fn a_leader_whose_flushes_hang_hands_over_and_is_named() {
     }
     let backlog = ["backlog"; 100].join("\n");
     group.send(&backlog, sound, 100).succeeds();
-    wait_for("another leader", || van_shard(&group, "/leader").filter(|&leader| leader != hung));
+    wait_for("another leader", || {
+        van_shard(&group, "/leader").filter(|&leader| leader != hung)
+    });
     group.wait_for_advice("is slow: its disk");
 
     disk.set_syncs(Syncs::Work, "");
     group.start(&[away]);
-    wait_until("it to be given its shard back", || van_shard(&group, "/leader") == Some(hung));
-    assert_eq!(group.shell.run("query van"), format!("first\nsecond\nthird\n{backlog}\n"));
+    wait_until("it to be given its shard back", || {
+        van_shard(&group, "/leader") == Some(hung)
+    });
+    assert_eq!(
+        group.shell.run("query van"),
+        format!("first\nsecond\nthird\n{backlog}\n")
+    );
 }
 
 /// Its log keeps up until its memory is full of flushes, and from then on it is no voter at all.
@@ -54,7 +67,8 @@ fn a_follower_whose_flushes_hang_is_not_counted_on_while_another_server_is_stopp
     group.send("first", 1, 100).succeeds();
     group.wait_for_advice("[]");
     let shards = group.api(1).directory().unwrap().layout.shards.clone();
-    let voters = shards[wait_for("the van's shard", || van_shard(&group, "/id/shard")) as usize].target;
+    let voters =
+        shards[wait_for("the van's shard", || van_shard(&group, "/id/shard")) as usize].target;
     let [hung, sound] = [voters[3].0, voters[4].0];
     let disk = group.restart_with_dials(hung);
     group.shell.run("status --wait");

@@ -2,9 +2,9 @@
 
 use std::{fs, thread, time::Duration};
 
-use keys::{GroupSecret, Keyring};
 use directory::ServerId;
 use hex::FromHex;
+use keys::{GroupSecret, Keyring};
 use wire::{Datagram, Outcome, Secret};
 
 use crate::rig::{Group, assert_mentions, wait_until};
@@ -55,7 +55,10 @@ fn a_forced_rekey_needs_no_handshake_and_ends_the_old_key_within_ten_seconds() {
     assert_eq!(group.query("parked"), parked.acknowledged());
     parked.flush(group.router());
     assert_eq!(group.query("parked"), parked.reports);
-    assert_eq!(parked.hellos_answered, 1, "missing the grace costs no handshake");
+    assert_eq!(
+        parked.hellos_answered, 1,
+        "missing the grace costs no handshake"
+    );
 }
 
 #[test]
@@ -67,7 +70,13 @@ fn a_revoked_vehicle_saves_nothing_more_with_its_key_or_a_new_one() {
     group.run("revoke van");
 
     let packet = van.capture();
-    assert_eq!(packet.open(&van.exchange(group.server(4), &packet.bytes)).unwrap().outcome, Outcome::Revoked);
+    assert_eq!(
+        packet
+            .open(&van.exchange(group.server(4), &packet.bytes))
+            .unwrap()
+            .outcome,
+        Outcome::Revoked
+    );
     assert_mentions(&group.start("send van", "one more\n").fails(), &["revoked"]);
     assert_eq!(group.query("van"), van.acknowledged());
 }
@@ -90,7 +99,12 @@ fn a_replaced_key_stops_at_once_and_the_new_tracker_carries_on_the_session() {
 
     // Were this accepted, it would commit its generation and revive the old device.
     assert!(offered.exchange(group.server(2), &unused).len() < wire::LONG_ACK_BYTES);
-    assert_eq!(live.open(&old.exchange(group.server(3), &live.bytes)).unwrap().outcome, Outcome::Superseded);
+    assert_eq!(
+        live.open(&old.exchange(group.server(3), &live.bytes))
+            .unwrap()
+            .outcome,
+        Outcome::Superseded
+    );
     wait_until("the old device to be turned away", || {
         old.step(group.router());
         old.vehicle.is_revoked()
@@ -102,7 +116,10 @@ fn a_replaced_key_stops_at_once_and_the_new_tracker_carries_on_the_session() {
     group.run("enroll van --replace");
     group.run("register");
     group.start("send van", "from the third\n").succeeds();
-    assert_eq!(group.query("van"), ["report 0", "from the new tracker", "from the third"]);
+    assert_eq!(
+        group.query("van"),
+        ["report 0", "from the new tracker", "from the third"]
+    );
     assert_mentions(&group.refuse("enroll bike --replace"), &["no vehicle"]);
 }
 
@@ -112,9 +129,13 @@ fn stolen_files_open(group: &Group, server: ServerId, packet: &[u8]) -> bool {
     let founding = daemon::read_founding_file(&folder.join("founding.json")).unwrap();
     let secret = fs::read_to_string(folder.join(api::credentials::GROUP_SECRET_FILE)).unwrap();
     let secret = GroupSecret(Secret::new(FromHex::from_hex(secret.trim()).unwrap()));
-    let Ok(Datagram::Packet(packet)) = Datagram::parse(packet) else { panic!("not a packet") };
+    let Ok(Datagram::Packet(packet)) = Datagram::parse(packet) else {
+        panic!("not a packet")
+    };
     let mut keyring = Keyring::new(&secret, &founding.seeds, founding.schedule);
-    keyring.open(&packet, founding.schedule.founded, &mut [0; _]).is_ok()
+    keyring
+        .open(&packet, founding.schedule.founded, &mut [0; _])
+        .is_ok()
 }
 
 #[test]
@@ -135,14 +156,22 @@ fn a_fresh_rekey_locks_out_a_removed_server_that_kept_all_it_knew() {
         van.epoch().series == 1
     });
 
-    assert!(!stolen_files_open(&group, ServerId(6), &van.capture().bytes));
+    assert!(!stolen_files_open(
+        &group,
+        ServerId(6),
+        &van.capture().bytes
+    ));
     assert_eq!(stolen.directory().unwrap().series, 0);
     van.flush(group.router());
     assert_eq!(group.query("van"), van.reports);
 
     let mut newcomer = group.enroll("newcomer");
     newcomer.report(group.router());
-    assert_eq!(newcomer.vehicle.into_parts().0.handshake_key.series, 1, "it never trusts the stolen key");
+    assert_eq!(
+        newcomer.vehicle.into_parts().0.handshake_key.series,
+        1,
+        "it never trusts the stolen key"
+    );
 }
 
 #[test]
@@ -154,7 +183,13 @@ fn a_hello_repeated_while_it_is_being_worked_on_is_not_worked_on_again() {
 
     wait_until("a copy to be dropped", || {
         (0..2).for_each(|_| van.send(group.server(1), &hello));
-        group.api(1).counters().unwrap().server.dropped.contains_key(&api::Dropped::Replayed)
+        group
+            .api(1)
+            .counters()
+            .unwrap()
+            .server
+            .dropped
+            .contains_key(&api::Dropped::Replayed)
     });
 
     // The first welcome may have been lost, so a later copy is answered.
@@ -167,7 +202,12 @@ fn what_a_vehicle_declares_is_kept_with_its_session_and_its_extras_are_no_part_o
     let mut group = Group::new();
     let mut van = group.enroll("van");
     van.vehicle.declare(0x8005);
-    van.vehicle.set_extras([vehicle::Extra { kind: 64, value: b"ready" }]).unwrap();
+    van.vehicle
+        .set_extras([vehicle::Extra {
+            kind: 64,
+            value: b"ready",
+        }])
+        .unwrap();
     (1..=6).for_each(|id| van.report(group.server(id)));
     assert_mentions(&group.run("vehicle van"), &["0x8005"]);
 

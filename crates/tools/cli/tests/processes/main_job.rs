@@ -11,7 +11,10 @@ use crate::rig::{Group, is_running, signal, wait_for, wait_until};
 
 fn saved_now(outcome: Outcome) -> Range<u64> {
     match outcome {
-        Outcome::Saved { position, saved_now } => position.next - u64::from(saved_now)..position.next,
+        Outcome::Saved {
+            position,
+            saved_now,
+        } => position.next - u64::from(saved_now)..position.next,
         other => panic!("expected a report to be saved, not {other:?}"),
     }
 }
@@ -42,12 +45,18 @@ fn a_packet_delivered_to_every_server_at_once_is_accepted_once() {
 
     for seq in 1..=20 {
         let packet = van.capture();
-        servers.iter().for_each(|&server| van.send(server, &packet.bytes));
+        servers
+            .iter()
+            .for_each(|&server| van.send(server, &packet.bytes));
 
         let answer = || {
-            packet.open(&van.receive()?).filter(|ack| ack.outcome.position().is_some_and(|at| at.next > seq))
+            packet
+                .open(&van.receive()?)
+                .filter(|ack| ack.outcome.position().is_some_and(|at| at.next > seq))
         };
-        let acks = servers.iter().map(|_| wait_for("an ack from every server", answer));
+        let acks = servers
+            .iter()
+            .map(|_| wait_for("an ack from every server", answer));
         let accepted: Vec<_> = acks.flat_map(|ack| saved_now(ack.outcome)).collect();
         assert_eq!(accepted, [seq]);
         van.flush(group.router());
@@ -62,12 +71,17 @@ fn the_retry_after_a_lost_ack_is_acknowledged_again_and_stored_once() {
     van.report(group.server(1));
 
     let packet = van.capture();
-    let lost = packet.open(&van.exchange(group.server(2), &packet.bytes)).unwrap();
+    let lost = packet
+        .open(&van.exchange(group.server(2), &packet.bytes))
+        .unwrap();
     assert_eq!(saved_now(lost.outcome), 1..2);
     van.flush(group.server(5));
 
     let again = van.acks.last().unwrap();
-    assert_eq!((again.released.clone(), saved_now(again.outcome).count()), (1..2, 0));
+    assert_eq!(
+        (again.released.clone(), saved_now(again.outcome).count()),
+        (1..2, 0)
+    );
     assert_eq!(group.query("van"), van.reports);
 }
 
@@ -78,9 +92,11 @@ fn every_acknowledged_report_reads_back_in_order_after_everything_is_killed() {
     let (router, pids) = (group.router(), group.all_pids());
 
     // Some reports are in history segments, some only in the log, and some still on their way.
-    vans.iter_mut().for_each(|(_, van)| (0..50).for_each(|_| van.report(router)));
+    vans.iter_mut()
+        .for_each(|(_, van)| (0..50).for_each(|_| van.report(router)));
     group.cut(1);
-    vans.iter_mut().for_each(|(_, van)| (0..50).for_each(|_| van.report(router)));
+    vans.iter_mut()
+        .for_each(|(_, van)| (0..50).for_each(|_| van.report(router)));
     thread::scope(|scope| {
         for (_, van) in &mut vans {
             scope.spawn(|| {
@@ -93,7 +109,9 @@ fn every_acknowledged_report_reads_back_in_order_after_everything_is_killed() {
             });
         }
         wait_until("more reports", || group.query("a").len() > 120);
-        pids.iter().chain([&group.up.pid()]).for_each(|&pid| signal(pid, Signal::KILL));
+        pids.iter()
+            .chain([&group.up.pid()])
+            .for_each(|&pid| signal(pid, Signal::KILL));
     });
     group.resume("--vehicles 50");
 
@@ -115,11 +133,18 @@ fn an_acknowledged_report_is_on_three_disks_in_two_sites() {
     van.report(group.router());
     signal(group.up.pid(), Signal::KILL);
     group.up.wait();
-    wait_until("the servers to end", || !pids.iter().any(|&pid| is_running(pid)));
+    wait_until("the servers to end", || {
+        !pids.iter().any(|&pid| is_running(pid))
+    });
 
     let holds_it = |&id: &u16| {
-        let listing = group.run(&format!("inspect {} --json", group.paths.data_dir(ServerId(id)).display()));
-        let mut sessions = listing.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let listing = group.run(&format!(
+            "inspect {} --json",
+            group.paths.data_dir(ServerId(id)).display()
+        ));
+        let mut sessions = listing
+            .lines()
+            .map(|line| serde_json::from_str::<Value>(line).unwrap());
         sessions.any(|it| it["session"] == van.vehicle.session().to_string() && it["next"] == 1)
     };
     let holders: Vec<_> = (1..=6).filter(holds_it).collect();
@@ -137,11 +162,26 @@ fn a_packet_adds_at_most_48_bytes_to_its_report_and_an_ack_is_at_most_48() {
         van.vehicle.push(&vec![b'x'; report_bytes]).unwrap();
         let (packet, _) = van.transmit().unwrap();
         let ack = van.exchange(group.router(), &packet);
-        assert!(packet.len() <= report_bytes + 48, "{} bytes for {report_bytes}", packet.len());
-        assert!(wire::Kind::of(&ack) == Ok(wire::Kind::Ack) && ack.len() <= 48, "{} bytes", ack.len());
+        assert!(
+            packet.len() <= report_bytes + 48,
+            "{} bytes for {report_bytes}",
+            packet.len()
+        );
+        assert!(
+            wire::Kind::of(&ack) == Ok(wire::Kind::Ack) && ack.len() <= 48,
+            "{} bytes",
+            ack.len()
+        );
         van.flush(group.router());
     }
-    assert_eq!(group.query("van --from 1").iter().map(String::len).collect::<Vec<_>>(), [1, 100, 1024]);
+    assert_eq!(
+        group
+            .query("van --from 1")
+            .iter()
+            .map(String::len)
+            .collect::<Vec<_>>(),
+        [1, 100, 1024]
+    );
 }
 
 #[test]
@@ -164,7 +204,13 @@ fn a_flap_moves_a_session_to_other_servers_without_a_handshake() {
 
     for site in 1..=3 {
         group.run(&format!("flap --share 1 --to {site} --over 0"));
-        assert_eq!(served_by(5).iter().map(|id| id.div_ceil(2)).collect::<Vec<_>>(), [site]);
+        assert_eq!(
+            served_by(5)
+                .iter()
+                .map(|id| id.div_ceil(2))
+                .collect::<Vec<_>>(),
+            [site]
+        );
     }
     group.run("flap --share 1 --per-packet --over 0");
     assert_eq!(served_by(200), [1, 2, 3, 4, 5, 6]);

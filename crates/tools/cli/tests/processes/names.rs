@@ -10,12 +10,18 @@ const ADMIN: &str = "wrenfield-group/admin";
 
 #[track_caller]
 fn assert_revoked(group: &Group, name: &str) {
-    assert_mentions(&group.start(&format!("send {name}"), "one more\n").fails(), &["revoked"]);
+    assert_mentions(
+        &group.start(&format!("send {name}"), "one more\n").fails(),
+        &["revoked"],
+    );
 }
 
 /// As on a machine with no network.
 fn enroll_offline(group: &Group, name: &str) {
-    Authority::open(group.paths.dir()).unwrap().enroll(&name.parse().unwrap(), SiteId(2), None).unwrap();
+    Authority::open(group.paths.dir())
+        .unwrap()
+        .enroll(&name.parse().unwrap(), SiteId(2), None)
+        .unwrap();
 }
 
 #[test]
@@ -27,12 +33,18 @@ fn a_name_of_sixteen_hex_digits_is_not_taken_for_a_session_id() {
         let mut van = group.enroll(name);
         van.report(group.router());
         assert_eq!(group.query(&format!("{name} {away}")), van.reports);
-        assert_eq!(group.query(&format!("{} {away}", van.vehicle.session())), van.reports);
+        assert_eq!(
+            group.query(&format!("{} {away}", van.vehicle.session())),
+            van.reports
+        );
 
         group.run(&format!("revoke {name} {away}"));
         assert_revoked(&group, name);
         let id = van.vehicle.session();
-        assert_mentions(&group.refuse(&format!("enroll {id}")), &["another vehicle's session id"]);
+        assert_mentions(
+            &group.refuse(&format!("enroll {id}")),
+            &["another vehicle's session id"],
+        );
     }
 }
 
@@ -45,10 +57,16 @@ fn a_mistyped_session_id_is_an_error() {
 
     for place in [String::new(), group.away(ADMIN, 1)] {
         for command in ["revoke", "query", "vehicle"] {
-            assert_mentions(&group.refuse(&format!("{command} {mistyped} {place}")), &["no vehicle"]);
+            assert_mentions(
+                &group.refuse(&format!("{command} {mistyped} {place}")),
+                &["no vehicle"],
+            );
         }
     }
-    assert_mentions(&group.api(1).revoke(mistyped).unwrap_err().to_string(), &["no vehicle"]);
+    assert_mentions(
+        &group.api(1).revoke(mistyped).unwrap_err().to_string(),
+        &["no vehicle"],
+    );
 }
 
 #[test]
@@ -56,18 +74,30 @@ fn any_admin_can_revoke_a_vehicle_that_has_never_connected() {
     let group = Group::new();
     let away = group.away(ADMIN, 1);
     group.enroll("told");
-    assert_mentions(&group.run(&format!("vehicle told {away}")), &["never connected"]);
+    assert_mentions(
+        &group.run(&format!("vehicle told {away}")),
+        &["never connected"],
+    );
     group.run(&format!("revoke told {away}"));
     assert_revoked(&group, "told");
 
     enroll_offline(&group, "told-later");
-    assert_mentions(&group.refuse(&format!("revoke told-later {away}")), &["register", "--unregistered"]);
-    group.run(&format!("register wrenfield-group/authority/vehicles.csv {away}"));
+    assert_mentions(
+        &group.refuse(&format!("revoke told-later {away}")),
+        &["register", "--unregistered"],
+    );
+    group.run(&format!(
+        "register wrenfield-group/authority/vehicles.csv {away}"
+    ));
     group.run(&format!("revoke told-later {away}"));
     assert_revoked(&group, "told-later");
 
     enroll_offline(&group, "never-told");
     group.run(&format!("revoke never-told --unregistered {away}"));
     assert_revoked(&group, "never-told");
-    assert_eq!(group.api(1).find("never-told").unwrap(), None, "a block does not tell which shard is its");
+    assert_eq!(
+        group.api(1).find("never-told").unwrap(),
+        None,
+        "a block does not tell which shard is its"
+    );
 }

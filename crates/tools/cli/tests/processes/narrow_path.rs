@@ -11,7 +11,9 @@ use crate::rig::{DEADLINE, Group, Route, assert_mentions};
 
 /// Relays between one vehicle at a time and the group's router, until nobody has spoken for a while.
 fn narrow_link(group: &Group, mtu: usize) -> SocketAddr {
-    let Route::Address(router) = group.router() else { panic!("the router has an address") };
+    let Route::Address(router) = group.router() else {
+        panic!("the router has an address")
+    };
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.set_read_timeout(Some(DEADLINE)).unwrap();
     let address = socket.local_addr().unwrap();

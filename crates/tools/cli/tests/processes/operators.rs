@@ -20,7 +20,12 @@ fn vehicle_says_where_it_was_last_heard_and_why_it_was_then_refused() {
     assert_mentions(&group.run("vehicle van"), &["never connected"]);
 
     van.report(group.server(5));
-    let heard = ["in service", "through server 5 in site 3", "0: report 0", "none known"];
+    let heard = [
+        "in service",
+        "through server 5 in site 3",
+        "0: report 0",
+        "none known",
+    ];
     assert_mentions(&group.run("vehicle van"), &heard);
 
     group.run("revoke van");
@@ -37,10 +42,14 @@ fn vehicle_says_where_it_was_last_heard_and_why_it_was_then_refused() {
 fn health_fails_for_a_server_that_is_cut_off_or_dead() {
     let group = Group::new();
     let health = format!("health --config {CONFIG}");
-    wait_until("a healthy server", || group.start(&health, "").wait().success());
+    wait_until("a healthy server", || {
+        group.start(&health, "").wait().success()
+    });
 
     (2..=6).for_each(|id| group.kill(id));
-    wait_until("it to notice", || !group.start(&health, "").wait().success());
+    wait_until("it to notice", || {
+        !group.start(&health, "").wait().success()
+    });
     assert_mentions(&group.refuse(&health), &["server 1 cannot reach"]);
 
     group.kill(1);
@@ -52,7 +61,12 @@ fn a_command_does_not_wait_for_ever_on_a_server_that_its_peers_ignore() {
     let group = Group::new();
     group.kill(1);
     // Not by the command, so that the files here go on naming it as the first to ask.
-    wait_until("the removal", || group.api(2).remove(ServerId(1)).is_ok_and(|progress| progress.is_done()));
+    wait_until("the removal", || {
+        group
+            .api(2)
+            .remove(ServerId(1))
+            .is_ok_and(|progress| progress.is_done())
+    });
     let _ignored = group.start_server(1);
     wait_until("it to start", || group.api(1).health().is_ok());
 
@@ -66,9 +80,10 @@ fn a_configuration_can_be_checked_while_its_server_runs() {
     group.run(&check);
 
     let valid = fs::read_to_string(group.path(CONFIG)).unwrap();
-    for (right, wrong, named) in
-        [("id = 1", "id = 2", "certificate"), ("data_dir", "datadir", "unknown field")]
-    {
+    for (right, wrong, named) in [
+        ("id = 1", "id = 2", "certificate"),
+        ("data_dir", "datadir", "unknown field"),
+    ] {
         fs::write(group.path(CONFIG), valid.replace(right, wrong)).unwrap();
         assert_mentions(&group.refuse(&check), &[named]);
     }
@@ -81,18 +96,27 @@ fn a_server_logs_one_json_object_a_line_if_asked() {
     let server = group.start(&format!("server --config {CONFIG} --log-format json"), "");
     wait_until("it to be healthy", || server.stderr().contains("Healthy"));
 
-    let line = |nth| serde_json::from_str::<Value>(server.stderr().lines().nth(nth).unwrap()).unwrap();
+    let line =
+        |nth| serde_json::from_str::<Value>(server.stderr().lines().nth(nth).unwrap()).unwrap();
     assert_eq!(line(0)["message"], "using the data directory");
-    assert_eq!([&line(1)["level"], &line(1)["message"], &line(1)["server"]], ["INFO", "listening", "1"]);
+    assert_eq!(
+        [&line(1)["level"], &line(1)["message"], &line(1)["server"]],
+        ["INFO", "listening", "1"]
+    );
 }
 
 #[test]
 fn away_from_up_the_page_changes_nothing_and_is_shown_to_no_stranger() {
     let group = Group::new();
-    assert_mentions(&group.refuse("page --listen 0.0.0.0:0"), &["only on loopback"]);
+    assert_mentions(
+        &group.refuse("page --listen 0.0.0.0:0"),
+        &["only on loopback"],
+    );
 
     let page = group.start("page", "");
-    let address = wait_for("its address", || Some(page.stdout().split_once("http://")?.1.trim().to_owned()));
+    let address = wait_for("its address", || {
+        Some(page.stdout().split_once("http://")?.1.trim().to_owned())
+    });
     let (host, secret) = address.split_once('/').unwrap();
     let call = |request: String| {
         let (mut stream, mut answer) = (TcpStream::connect(host).unwrap(), String::new());
@@ -100,9 +124,15 @@ fn away_from_up_the_page_changes_nothing_and_is_shown_to_no_stranger() {
         stream.read_to_string(&mut answer).unwrap();
         answer
     };
-    assert_mentions(&call(format!("GET /{secret}overview")), &["200 OK", "6 servers"]);
+    assert_mentions(
+        &call(format!("GET /{secret}overview")),
+        &["200 OK", "6 servers"],
+    );
     assert_mentions(&call("GET /overview".into()), &["404 Not Found"]);
-    assert_mentions(&call(format!("POST /{secret}press/rekey")), &["only the page of `wrenfield up`"]);
+    assert_mentions(
+        &call(format!("POST /{secret}press/rekey")),
+        &["only the page of `wrenfield up`"],
+    );
 }
 
 #[test]
@@ -118,5 +148,8 @@ fn a_server_logs_its_data_directory_and_warns_if_it_was_empty() {
     assert_mentions(&first_line(), &["INFO", data_dir.to_str().unwrap()]);
 
     fs::remove_dir_all(&data_dir).unwrap();
-    assert_mentions(&first_line(), &["WARN", "is empty", data_dir.to_str().unwrap()]);
+    assert_mentions(
+        &first_line(),
+        &["WARN", "is empty", data_dir.to_str().unwrap()],
+    );
 }

@@ -19,16 +19,34 @@ fn with_one_away() -> ManualGroup {
 
 /// Returns what puts server 4's disk back as it is now.
 fn back_up(group: &ManualGroup) -> impl FnOnce() + use<> {
-    let (data, copy) = (group.paths.data_dir(ServerId(4)), group.shell.path("backup"));
-    assert!(Command::new("cp").arg("-a").arg(&data).arg(&copy).status().unwrap().success());
-    move || fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, &data)).unwrap()
+    let (data, copy) = (
+        group.paths.data_dir(ServerId(4)),
+        group.shell.path("backup"),
+    );
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .arg(&data)
+            .arg(&copy)
+            .status()
+            .unwrap()
+            .success()
+    );
+    move || {
+        fs::remove_dir_all(&data)
+            .and_then(|()| fs::rename(copy, &data))
+            .unwrap()
+    }
 }
 
 /// Only servers 3, 4 and 5 get "second". Afterwards, server 4 is rolled back beside 1 and 2.
 fn lose_an_entry_on_server_4(restores_proof: bool) {
     let mut group = with_one_away();
     group.kill(&[4]);
-    let (restore, old_proof) = (back_up(&group), fs::read(group.shell.proof_file(4)).unwrap());
+    let (restore, old_proof) = (
+        back_up(&group),
+        fs::read(group.shell.proof_file(4)).unwrap(),
+    );
     group.start(&[4, 5]);
     group.wait_for_advice("[]");
     group.kill(&[1, 2]);
@@ -44,7 +62,10 @@ fn lose_an_entry_on_server_4(restores_proof: bool) {
 
     group.start(&[3]);
     group.send("fourth", 1, 100).succeeds();
-    assert_eq!(group.shell.run("query van"), "first\nsecond\nthird\nfourth\n");
+    assert_eq!(
+        group.shell.run("query van"),
+        "first\nsecond\nthird\nfourth\n"
+    );
 }
 
 #[test]
@@ -70,11 +91,17 @@ fn nor_do_two_whose_disks_are_full_for_a_moment() {
     group.kill(&[3, 4]);
     group.start(&[3, 4]);
     let fillers = [3, 4].map(|id| group.paths.data_dir(ServerId(id)).join("filler"));
-    fillers.iter().for_each(|filler| fs::write(filler, vec![1; 64 << 20]).unwrap());
-    [3, 4].into_iter().for_each(|id| group.wait_until_out_of_service(id, "full"));
+    fillers
+        .iter()
+        .for_each(|filler| fs::write(filler, vec![1; 64 << 20]).unwrap());
+    [3, 4]
+        .into_iter()
+        .for_each(|id| group.wait_until_out_of_service(id, "full"));
     // A process that has not ended needs no runtime directory.
     fs::write(group.shell.proof_file(4), []).unwrap();
-    fillers.iter().for_each(|filler| fs::remove_file(filler).unwrap());
+    fillers
+        .iter()
+        .for_each(|filler| fs::remove_file(filler).unwrap());
 
     group.send("second", 1, 100).succeeds();
 }
@@ -83,11 +110,20 @@ fn nor_do_two_whose_disks_are_full_for_a_moment() {
 fn nor_do_two_whose_syncs_fail_for_a_moment() {
     let mut group = with_one_away();
     let disks = [3, 4].map(|id| group.restart_with_dials(id));
-    disks.iter().for_each(|disk| disk.set_syncs(Syncs::Fail, "/log/"));
+    disks
+        .iter()
+        .for_each(|disk| disk.set_syncs(Syncs::Fail, "/log/"));
     let mut sender = group.send("second", 1, 100);
-    [3, 4].into_iter().for_each(|id| group.wait_until_out_of_service(id, "Input/output error"));
-    assert!(!sender.has_ended(), "a report that only two servers could sync was acknowledged");
-    disks.iter().for_each(|disk| disk.set_syncs(Syncs::Work, ""));
+    [3, 4]
+        .into_iter()
+        .for_each(|id| group.wait_until_out_of_service(id, "Input/output error"));
+    assert!(
+        !sender.has_ended(),
+        "a report that only two servers could sync was acknowledged"
+    );
+    disks
+        .iter()
+        .for_each(|disk| disk.set_syncs(Syncs::Work, ""));
 
     sender.succeeds();
     assert_eq!(group.shell.run("query van"), "first\nsecond\n");

@@ -12,12 +12,19 @@ use crate::rig::{Group, Process, Van, assert_mentions, wait_for, wait_until};
 fn copy(group: &Group, from: &str, to: &str) {
     fs::remove_dir_all(group.path(to)).ok();
     assert!(
-        Command::new("cp").arg("-a").args([group.path(from), group.path(to)]).status().unwrap().success()
+        Command::new("cp")
+            .arg("-a")
+            .args([group.path(from), group.path(to)])
+            .status()
+            .unwrap()
+            .success()
     );
 }
 
 fn latest_key(group: &Group, server: u16) -> SignedHandshakeKey {
-    wait_for("a fresh rekey", || group.api(server).directory().ok()?.signed.series)
+    wait_for("a fresh rekey", || {
+        group.api(server).directory().ok()?.signed.series
+    })
 }
 
 fn known_to(van: &Van) -> SignedHandshakeKey {
@@ -28,12 +35,20 @@ fn known_to(van: &Van) -> SignedHandshakeKey {
 fn replace_certificates(group: &Group) -> Vec<Process> {
     group.run("credential issue admin operator --replace --out wrenfield-group/admin");
     group.run("credential issue reader analyst --replace --out wrenfield-group/reader");
-    assert_mentions(&group.refuse("root retire"), &["could cut off 1.server", "--yes"]);
+    assert_mentions(
+        &group.refuse("root retire"),
+        &["could cut off 1.server", "--yes"],
+    );
     let replace = |id| {
         group.run(&format!("credential issue server {id}"));
         group.kill(id);
         let server = group.start_server(id);
-        wait_until("it to be back", || group.api(id).health().is_ok_and(|it| it == api::Health::Healthy));
+        wait_until("it to be back", || {
+            group
+                .api(id)
+                .health()
+                .is_ok_and(|it| it == api::Health::Healthy)
+        });
         group.wait_until_healthy();
         server
     };
@@ -43,14 +58,18 @@ fn replace_certificates(group: &Group) -> Vec<Process> {
 #[test]
 fn a_lost_root_is_replaced_on_a_running_group_and_vehicles_follow_though_they_slept_through_two() {
     let group = Group::new();
-    let (mut van, mut sleeper, router) = (group.enroll("van"), group.enroll("sleeper"), group.router());
+    let (mut van, mut sleeper, router) =
+        (group.enroll("van"), group.enroll("sleeper"), group.router());
     van.report(router);
     let old_admin = Credentials::load(&group.paths.admin()).unwrap();
     let old_admin = Client::new(&old_admin, group.api_address(1));
     copy(&group, "wrenfield-group", "stolen");
     let thief = Authority::open(group.path("stolen")).unwrap();
 
-    assert_mentions(&group.refuse("root roll wrenfield-group/authority/root.key"), &["not the successor"]);
+    assert_mentions(
+        &group.refuse("root roll wrenfield-group/authority/root.key"),
+        &["not the successor"],
+    );
     fs::remove_file(group.path("wrenfield-group/authority/root.key")).unwrap();
     for _once_and_again in 0..2 {
         group.run("root roll wrenfield-group/successor/root-1.key");
@@ -58,22 +77,33 @@ fn a_lost_root_is_replaced_on_a_running_group_and_vehicles_follow_though_they_sl
     }
     assert_eq!(known_to(&van).id().root_number(), 1);
     let secret = thief.fresh_series(thief.handshake_key().id()).unwrap();
-    let rekey = FreshRekey { secret, removed: [].into(), signed: Default::default() };
+    let rekey = FreshRekey {
+        secret,
+        removed: [].into(),
+        signed: Default::default(),
+    };
     assert!(matches!(
         old_admin.rekey_fresh(&rekey),
         Err(api::Error::Refused(Refusal::WrongHandshakeKey { .. }))
     ));
-    assert_mentions(&group.refuse("root roll wrenfield-group/successor/root-2.key"), &["root retire"]);
+    assert_mentions(
+        &group.refuse("root roll wrenfield-group/successor/root-2.key"),
+        &["root retire"],
+    );
     assert_mentions(&group.refuse("root retire"), &["from the old root"]);
 
     let _servers = replace_certificates(&group);
     van.report(router);
     let minted = thief.enroller().derive("minted", directory::SiteId(1));
-    assert_mentions(&group.run("root retire"), &["that it certified and that are registered still work"]);
+    assert_mentions(
+        &group.run("root retire"),
+        &["that it certified and that are registered still work"],
+    );
     van.report(router);
     assert!(old_admin.directory().is_err());
-    let (mut minted, refusals) =
-        (Van::new(minted), || group.of_each_server("/counters/server/dropped/superseded"));
+    let (mut minted, refusals) = (Van::new(minted), || {
+        group.of_each_server("/counters/server/dropped/superseded")
+    });
     minted.queue();
     wait_until("the old root's new vehicle to be refused", || {
         (0..50).for_each(|_| minted.step(router));
@@ -83,7 +113,11 @@ fn a_lost_root_is_replaced_on_a_running_group_and_vehicles_follow_though_they_sl
 
     group.run("root roll wrenfield-group/successor/root-2.key");
     let mut newcomer = group.enroll("newcomer");
-    for (name, van) in [("van", &mut van), ("sleeper", &mut sleeper), ("newcomer", &mut newcomer)] {
+    for (name, van) in [
+        ("van", &mut van),
+        ("sleeper", &mut sleeper),
+        ("newcomer", &mut newcomer),
+    ] {
         van.report(router);
         assert_eq!(group.query(name), van.reports);
     }
@@ -106,7 +140,9 @@ fn lose(group: &mut Group, van: &mut Van, change: impl FnOnce(&Group)) {
 
 /// A series is dated to the second, and a second after the one before at the least.
 fn wait_to_be_after(key: SignedHandshakeKey) {
-    wait_until("a later date", || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() > key.date.into());
+    wait_until("a later date", || {
+        std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() > key.date.into()
+    });
 }
 
 #[test]
@@ -127,7 +163,10 @@ fn a_restored_group_has_none_of_the_lost_ones_keys_and_serves_a_vehicle_that_saw
 
     let key = known_to(&van);
     assert!(key.series == lost[0].series && lost.iter().all(|it| it.public != key.public));
-    assert!(van.acks.iter().any(|ack| ack.renumbered.is_some()), "the vehicle is told of the loss");
+    assert!(
+        van.acks.iter().any(|ack| ack.renumbered.is_some()),
+        "the vehicle is told of the loss"
+    );
     assert_eq!(group.query("van"), ["report 0", "report 2"]);
 }
 
@@ -143,7 +182,10 @@ fn a_group_restored_from_before_a_rollover_rolls_again_to_the_successor_that_veh
     copy(&group, "safe", "wrenfield-group/successor");
 
     wait_to_be_after(known_to(&van));
-    assert_mentions(&group.refuse("root roll safe/root-1.key"), &["root-2.key exists", "--next"]);
+    assert_mentions(
+        &group.refuse("root roll safe/root-1.key"),
+        &["root-2.key exists", "--next"],
+    );
     group.run("root roll safe/root-1.key --next safe/root-2.key");
     van.report(group.router());
     assert_eq!(group.query("van"), ["report 0", "report 2"]);
@@ -162,20 +204,35 @@ fn a_series_that_two_copies_of_the_authority_both_sign_ends_up_with_one_key() {
     (1..=5).for_each(|id| group.kill(id));
     copy(&group, "copy", "wrenfield-group/authority");
     wait_to_be_after(in_use);
-    let secret = Authority::open(group.paths.dir()).unwrap().fresh_series(Default::default()).unwrap();
-    let rival = FreshRekey { secret, removed: [].into(), signed: Default::default() };
+    let secret = Authority::open(group.paths.dir())
+        .unwrap()
+        .fresh_series(Default::default())
+        .unwrap();
+    let rival = FreshRekey {
+        secret,
+        removed: [].into(),
+        signed: Default::default(),
+    };
     let _behind = group.start_server(6);
     wait_until("it to start", || group.api(6).health().is_ok());
     group.api(6).rekey_fresh(&rival).ok();
     assert_eq!(latest_key(&group, 6), *rival.secret.handshake_key());
     let _rest = Vec::from_iter((1..=5).map(|id| group.start_server(id)));
 
-    wait_until("the second to be refused", || match group.api(6).rekey_fresh(&rival) {
-        Ok(progress) => {
-            assert!(!progress.is_done(), "it says that it has rekeyed, and has not");
-            false
+    wait_until("the second to be refused", || {
+        match group.api(6).rekey_fresh(&rival) {
+            Ok(progress) => {
+                assert!(
+                    !progress.is_done(),
+                    "it says that it has rekeyed, and has not"
+                );
+                false
+            }
+            Err(error) => matches!(
+                error,
+                api::Error::Refused(Refusal::WrongHandshakeKey { .. })
+            ),
         }
-        Err(error) => matches!(error, api::Error::Refused(Refusal::WrongHandshakeKey { .. })),
     });
     for id in 1..=6 {
         van.report(group.server(id));

@@ -13,7 +13,10 @@ struct Deployment {
 impl Deployment {
     fn plan(behind_router: bool) -> Self {
         let network = rand::random_range(0x7f40_0000..0x7f80_0000) & !0xff;
-        let deployment = Self { network, operator: Shell::new() };
+        let deployment = Self {
+            network,
+            operator: Shell::new(),
+        };
         let mut plan = String::new();
         if behind_router {
             let ip = deployment.machine(100);
@@ -41,7 +44,11 @@ impl Deployment {
     /// A machine that has been given one file or folder of the operator's, as `given`.
     fn machine_with(&self, part: &str) -> Shell {
         let machine = Shell::new();
-        fs::rename(self.operator.path("wrenfield-group").join(part), machine.path("given")).unwrap();
+        fs::rename(
+            self.operator.path("wrenfield-group").join(part),
+            machine.path("given"),
+        )
+        .unwrap();
         machine
     }
 
@@ -51,8 +58,12 @@ impl Deployment {
     }
 
     fn start_servers(&self) -> Vec<(Process, Shell)> {
-        let start =
-            |id| self.start(&format!("servers/{id}"), "server --config given/server.toml --data-dir disk");
+        let start = |id| {
+            self.start(
+                &format!("servers/{id}"),
+                "server --config given/server.toml --data-dir disk",
+            )
+        };
         let servers = (1..=5).map(start).collect();
         self.operator.run("bootstrap");
         servers
@@ -61,19 +72,31 @@ impl Deployment {
     /// Sends from a vehicle's own machine to each of `hosts`, and reads back from an analyst's.
     fn assert_reports_flow(&self, hosts: &[u32]) {
         let enrolled = self.operator.run("enroll van --home b");
-        let session = enrolled.split([' ', ',']).find(|word| word.len() == 16).unwrap();
-        let (van, analyst) =
-            (self.machine_with("vehicles/van/credentials.json"), self.machine_with("reader"));
+        let session = enrolled
+            .split([' ', ','])
+            .find(|word| word.len() == 16)
+            .unwrap();
+        let (van, analyst) = (
+            self.machine_with("vehicles/van/credentials.json"),
+            self.machine_with("reader"),
+        );
 
         let mut sent = String::new();
         for &host in hosts {
             let (line, to) = (format!("by way of {host}\n"), self.machine(host));
-            van.start(&format!("send --credentials given --to {to}:17100 --patience 100"), &line).succeeds();
+            van.start(
+                &format!("send --credentials given --to {to}:17100 --patience 100"),
+                &line,
+            )
+            .succeeds();
             sent += &line;
         }
         let reach = format!("--credentials given --api {}:17102", self.machine(5));
         assert_eq!(analyst.run(&format!("query {session} {reach}")), sent);
-        assert_mentions(&analyst.run(&format!("status {reach}")), &["5 of 5 servers up in 3 sites"]);
+        assert_mentions(
+            &analyst.run(&format!("status {reach}")),
+            &["5 of 5 servers up in 3 sites"],
+        );
     }
 }
 

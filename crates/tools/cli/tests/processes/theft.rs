@@ -3,8 +3,8 @@
 use std::fs;
 
 use authority::Authority;
-use keys::SeriesSecret;
 use directory::{Directory, ServerId, SiteId};
+use keys::SeriesSecret;
 use serde_json::{Value, json};
 use wire::{RootKey, Secret};
 
@@ -25,9 +25,14 @@ fn steal(group: &Group, edit: impl FnOnce(&mut Value)) -> bool {
     let has_spread = || (1..=5).any(|id| group.api(id).directory().unwrap().version >= 1_000_000);
     let has_refused = |id| {
         let dropped = group.api(id).counters().unwrap().server.dropped;
-        serde_json::to_value(dropped).unwrap().get("invalid_directory").is_some()
+        serde_json::to_value(dropped)
+            .unwrap()
+            .get("invalid_directory")
+            .is_some()
     };
-    wait_until("the thief to be heard", || has_spread() || (1..=5).any(has_refused));
+    wait_until("the thief to be heard", || {
+        has_spread() || (1..=5).any(has_refused)
+    });
     has_spread()
 }
 
@@ -42,7 +47,10 @@ fn a_false_series_does_not_disable_a_fresh_rekey() {
     let mut van = group.enroll("van");
     van.report(group.server(1));
 
-    assert!(!steal(&group, |it| it["seeds"]["handshake"]["handshake_key"]["series"] = 255.into()));
+    assert!(!steal(
+        &group,
+        |it| it["seeds"]["handshake"]["handshake_key"]["series"] = 255.into()
+    ));
     group.run("remove --now 6");
     group.run("rekey --fresh");
 
@@ -53,8 +61,10 @@ fn a_false_series_does_not_disable_a_fresh_rekey() {
 #[test]
 fn a_thiefs_root_is_never_believed_even_after_the_control_group_fails_over() {
     let group = Group::new();
-    let (thiefs_root, authority) =
-        (RootKey::from_seed(&[6; 32]), Authority::open(group.paths.dir()).unwrap());
+    let (thiefs_root, authority) = (
+        RootKey::from_seed(&[6; 32]),
+        Authority::open(group.paths.dir()).unwrap(),
+    );
     let session = authority.enroller().session("victim", SiteId(1));
     let credentials = thiefs_root.enroll(session, Secret::new([7; 32]), *authority.handshake_key());
 
@@ -68,7 +78,10 @@ fn a_thiefs_root_is_never_believed_even_after_the_control_group_fails_over() {
     for id in 1..=5 {
         wait_until("the forger to be turned away", || {
             forger.step(group.server(id));
-            group.api(id).counters().is_ok_and(|it| it.server.dropped.contains_key(&api::Dropped::Stranger))
+            group
+                .api(id)
+                .counters()
+                .is_ok_and(|it| it.server.dropped.contains_key(&api::Dropped::Stranger))
         });
     }
     assert_eq!(forger.hellos_answered, 0);
@@ -85,7 +98,9 @@ fn a_fresh_rekey_outranks_the_highest_version_that_a_thief_can_give() {
 
     // The control group cannot outbid that version to record the removal, so this goes on waiting.
     let mut removal = group.start("remove --now 6", "");
-    wait_until("the removal", || removal.stdout().contains("removed server 6"));
+    wait_until("the removal", || {
+        removal.stdout().contains("removed server 6")
+    });
     group.run("rekey --fresh");
 
     removal.succeeds();
@@ -100,7 +115,9 @@ fn recovery_undoes_false_removals_addresses_and_placements_and_loses_nothing() {
     assert!(steal(&group, |it| {
         let layout = &mut it["layout"];
         layout["removed"] = json!([1, 2, 3]);
-        (1..=5).for_each(|id| layout["members"][id.to_string()]["addresses"]["peers"] = "127.0.0.1:1".into());
+        (1..=5).for_each(|id| {
+            layout["members"][id.to_string()]["addresses"]["peers"] = "127.0.0.1:1".into()
+        });
         layout["members"]["7"] = layout["members"]["1"].clone();
         layout["control"]["settled_at"] =
             json!({ "generation": u32::MAX, "term": u64::MAX, "index": u64::MAX });
@@ -108,22 +125,47 @@ fn recovery_undoes_false_removals_addresses_and_placements_and_loses_nothing() {
     let _restarted = restart(&group, 1..=5);
     (1..=5).for_each(|id| wait_until("a restart", || group.api(id).health().is_ok()));
 
-    assert_mentions(&group.refuse("recover 6"), &["servers 1, 2 and 3 have been removed", "--reinstate"]);
-    assert_mentions(&group.run("recover --reinstate 1,2,3"), &["leaving out server 7", "recovered"]);
+    assert_mentions(
+        &group.refuse("recover 6"),
+        &["servers 1, 2 and 3 have been removed", "--reinstate"],
+    );
+    assert_mentions(
+        &group.run("recover --reinstate 1,2,3"),
+        &["leaving out server 7", "recovered"],
+    );
 
     van.report(group.server(2));
     assert_eq!(group.query("van"), van.reports);
-    assert_eq!(group.wait_until_healthy()["servers"].as_array().unwrap().len(), 5);
+    assert_eq!(
+        group.wait_until_healthy()["servers"]
+            .as_array()
+            .unwrap()
+            .len(),
+        5
+    );
 }
 
 #[test]
 fn a_fresh_rekey_replaces_the_group_secret_and_no_data_disk_shows_the_new_one() {
     let group = Group::new();
     let mut van = group.enroll("van");
-    let stolen = fs::read_to_string(group.paths.server_folder(ServerId(6)).join("group.secret")).unwrap();
-    let secret = Authority::open(group.paths.dir()).unwrap().fresh_series(Default::default()).unwrap();
-    let rekey = api::FreshRekey { secret, removed: [].into(), signed: Default::default() };
-    wait_until("the rekey", || group.api(1).rekey_fresh(&rekey).is_ok_and(|it| it.is_done()));
+    let stolen =
+        fs::read_to_string(group.paths.server_folder(ServerId(6)).join("group.secret")).unwrap();
+    let secret = Authority::open(group.paths.dir())
+        .unwrap()
+        .fresh_series(Default::default())
+        .unwrap();
+    let rekey = api::FreshRekey {
+        secret,
+        removed: [].into(),
+        signed: Default::default(),
+    };
+    wait_until("the rekey", || {
+        group
+            .api(1)
+            .rekey_fresh(&rekey)
+            .is_ok_and(|it| it.is_done())
+    });
     (1..=6).for_each(|id| van.report(group.server(id)));
 
     let root = group.api(1).directory().unwrap().root;
@@ -139,7 +181,10 @@ fn a_fresh_rekey_replaces_the_group_secret_and_no_data_disk_shows_the_new_one() 
     let new = rekey.secret.secret.0.expose();
     for (file, bytes) in crate::attacks::contents(&group.paths.dir().join("servers")) {
         let shows = |form: &[u8]| bytes.windows(form.len()).any(|window| window == form);
-        assert!(!shows(new) && !shows(hex::encode(new).as_bytes()), "{file:?}");
+        assert!(
+            !shows(new) && !shows(hex::encode(new).as_bytes()),
+            "{file:?}"
+        );
     }
     fs::remove_dir_all(group.paths.data_dir(ServerId(6))).unwrap();
     let _restarted = Vec::from_iter((1..=6).map(|id| group.start_server(id)));

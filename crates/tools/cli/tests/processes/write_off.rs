@@ -20,16 +20,33 @@ fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted()
     // The second report is saved on those three alone.
     kept.iter().for_each(|&server| group.kill(server));
     van.report(group.router());
-    assert_mentions(&group.refuse(&format!("write-off {a} {b} {c}")), &["is still running"]);
+    assert_mentions(
+        &group.refuse(&format!("write-off {a} {b} {c}")),
+        &["is still running"],
+    );
     [a, b, c].into_iter().for_each(|&server| group.kill(server));
-    assert_mentions(&group.refuse(&format!("write-off {a} {b} {c}")), &["must answer"]);
-    let _kept: Vec<_> = kept.iter().map(|&server| group.start_server(server)).collect();
+    assert_mentions(
+        &group.refuse(&format!("write-off {a} {b} {c}")),
+        &["must answer"],
+    );
+    let _kept: Vec<_> = kept
+        .iter()
+        .map(|&server| group.start_server(server))
+        .collect();
 
     let api = group.api(kept[0]);
-    [a, b].into_iter().for_each(|&lost| wait_until("a removal", || api.remove(ServerId(lost)).is_ok()));
-    assert_mentions(&group.refuse(&format!("remove {c}")), &["could lose", "write-off"]);
+    [a, b]
+        .into_iter()
+        .for_each(|&lost| wait_until("a removal", || api.remove(ServerId(lost)).is_ok()));
+    assert_mentions(
+        &group.refuse(&format!("remove {c}")),
+        &["could lose", "write-off"],
+    );
     wait_until("the removals to spread", || {
-        group.start(&format!("write-off {c}"), "").fails().contains("--yes")
+        group
+            .start(&format!("write-off {c}"), "")
+            .fails()
+            .contains("--yes")
     });
 
     let mut write_off = group.start(&format!("write-off {c} --accept-data-loss"), "");
@@ -44,7 +61,10 @@ fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted()
     van.report(group.router());
     assert_eq!(group.query("van"), ["report 0", "report 2"]);
     assert!(van.epoch() > before && van.acks.iter().any(|ack| ack.renumbered.is_some()));
-    assert_eq!(BTreeSet::from_iter(van.acks.iter().map(|ack| ack.nonce)).len(), van.acks.len());
+    assert_eq!(
+        BTreeSet::from_iter(van.acks.iter().map(|ack| ack.nonce)).len(),
+        van.acks.len()
+    );
 }
 
 #[test]
@@ -60,7 +80,9 @@ fn a_fresh_rekey_that_only_the_lost_servers_knew_of_is_not_undone_and_locks_no_v
     // Some shard now lacks a quorum, so the command is interrupted before it learns that it took effect.
     kept.iter().for_each(|&server| group.kill(server));
     let rekey = group.start("rekey --fresh", "");
-    wait_until("the new seeds", || group.api(a).directory().unwrap().series == 1);
+    wait_until("the new seeds", || {
+        group.api(a).directory().unwrap().series == 1
+    });
     van.queue();
     wait_until("the van to store the new handshake key", || {
         van.step(group.server(a));
@@ -68,9 +90,15 @@ fn a_fresh_rekey_that_only_the_lost_servers_knew_of_is_not_undone_and_locks_no_v
     });
     drop(rekey);
     [a, b, c].into_iter().for_each(|server| group.kill(server));
-    let _kept: Vec<_> = kept.iter().map(|&server| group.start_server(server)).collect();
+    let _kept: Vec<_> = kept
+        .iter()
+        .map(|&server| group.start_server(server))
+        .collect();
     wait_until("all to answer", || {
-        group.start(&format!("write-off {a} {b} {c}"), "").fails().contains("--yes")
+        group
+            .start(&format!("write-off {a} {b} {c}"), "")
+            .fails()
+            .contains("--yes")
     });
 
     let write_off = group.start(&format!("write-off {a} {b} {c} --accept-data-loss"), "");
@@ -93,19 +121,33 @@ fn a_fresh_rekey_that_only_the_lost_servers_knew_of_is_not_undone_and_locks_no_v
 fn status_says_why_shards_wait_after_removals_through_servers_that_could_not_reach_each_other() {
     let group = Group::new();
     (1..=5).for_each(|server| group.kill(server));
-    [1, 2].into_iter().for_each(|lost| _ = group.api(6).remove(ServerId(lost)).unwrap());
+    [1, 2]
+        .into_iter()
+        .for_each(|lost| _ = group.api(6).remove(ServerId(lost)).unwrap());
     group.kill(6);
     let _fifth = group.start_server(5);
-    wait_until("the third removal", || group.api(5).remove(ServerId(3)).is_ok());
+    wait_until("the third removal", || {
+        group.api(5).remove(ServerId(3)).is_ok()
+    });
 
     let _rest = [4, 6].map(|server| group.start_server(server));
     let page = wait_for("the news to spread", || {
         Some(group.run("status")).filter(|page| page.contains("Three or more"))
     });
-    assert_mentions(&page, &["stalled", "could lose acknowledged reports", "wrenfield write-off"]);
+    assert_mentions(
+        &page,
+        &[
+            "stalled",
+            "could lose acknowledged reports",
+            "wrenfield write-off",
+        ],
+    );
 
     wait_until("all to agree", || {
-        group.start("write-off", "").fails().contains("Servers 1, 2 and 3 may have")
+        group
+            .start("write-off", "")
+            .fails()
+            .contains("Servers 1, 2 and 3 may have")
     });
     let _write_off = group.start("write-off --accept-data-loss", "");
     let mut van = group.enroll("van");

@@ -21,8 +21,13 @@ pub struct Client {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ControlError {
-    #[error("no router answers at {address}: {cause}; start one with `wrenfield up` or `wrenfield router`")]
-    Unreachable { address: SocketAddr, cause: io::Error },
+    #[error(
+        "no router answers at {address}: {cause}; start one with `wrenfield up` or `wrenfield router`"
+    )]
+    Unreachable {
+        address: SocketAddr,
+        cause: io::Error,
+    },
     #[error("{0}")]
     Refused(String),
 }
@@ -34,7 +39,10 @@ impl Client {
             stream.set_write_timeout(Some(TIMEOUT))?;
             Lines::new(stream)
         });
-        Ok(Self { address, lines: lines.map_err(|cause| ControlError::Unreachable { address, cause })? })
+        Ok(Self {
+            address,
+            lines: lines.map_err(|cause| ControlError::Unreachable { address, cause })?,
+        })
     }
 
     pub fn status(&mut self) -> Result<Status, ControlError> {
@@ -72,16 +80,29 @@ impl Client {
     /// Gives exactly these sources `route` in place of their home, or with `None` sends them home.
     pub fn pin(&mut self, sources: &[IpAddr], route: Option<&Route>) -> Result<(), ControlError> {
         for sources in sources.chunks(PINS_PER_COMMAND) {
-            self.ask(Command::Pin { sources: sources.to_vec(), route: route.cloned() })?;
+            self.ask(Command::Pin {
+                sources: sources.to_vec(),
+                route: route.cloned(),
+            })?;
         }
         Ok(())
     }
 
     fn ask(&mut self, command: Command) -> Result<Answer, ControlError> {
-        match self.lines.write(&Request { version: VERSION, command }).and_then(|()| self.lines.read()) {
+        match self
+            .lines
+            .write(&Request {
+                version: VERSION,
+                command,
+            })
+            .and_then(|()| self.lines.read())
+        {
             Ok(Answer::Refused(why)) => Err(ControlError::Refused(why)),
             Ok(answer) => Ok(answer),
-            Err(cause) => Err(ControlError::Unreachable { address: self.address, cause }),
+            Err(cause) => Err(ControlError::Unreachable {
+                address: self.address,
+                cause,
+            }),
         }
     }
 }

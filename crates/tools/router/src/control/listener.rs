@@ -14,10 +14,16 @@ use crate::{router::Shared, table::Refusal};
 const MAX_CONNECTIONS: usize = 64;
 
 pub fn serve(listener: &TcpListener, shared: &Arc<Shared>) -> io::Result<()> {
-    for stream in listener.incoming().take_while(|_| !shared.is_stopping()).flatten() {
+    for stream in listener
+        .incoming()
+        .take_while(|_| !shared.is_stopping())
+        .flatten()
+    {
         if Arc::weak_count(shared) < MAX_CONNECTIONS {
             let shared = Arc::downgrade(shared);
-            thread::Builder::new().name("command".into()).spawn(move || converse(stream, &shared))?;
+            thread::Builder::new()
+                .name("command".into())
+                .spawn(move || converse(stream, &shared))?;
         }
     }
     Ok(())
@@ -27,20 +33,32 @@ fn converse(stream: TcpStream, shared: &Weak<Shared>) -> io::Result<()> {
     let mut lines = Lines::new(stream)?;
     loop {
         let command = match lines.read() {
-            Ok(Request { version: VERSION, command }) => command,
+            Ok(Request {
+                version: VERSION,
+                command,
+            }) => command,
             // Hanging up here also keeps a web page from smuggling commands in the body of a POST.
-            _ => return lines.write(&Answer::Refused(format!("that is not a command of version {VERSION}"))),
+            _ => {
+                return lines.write(&Answer::Refused(format!(
+                    "that is not a command of version {VERSION}"
+                )));
+            }
         };
-        let Some(shared) = shared.upgrade() else { return Ok(()) };
-        lines
-            .write(&obey(command, &shared).unwrap_or_else(|refusal| Answer::Refused(refusal.to_string())))?;
+        let Some(shared) = shared.upgrade() else {
+            return Ok(());
+        };
+        lines.write(
+            &obey(command, &shared).unwrap_or_else(|refusal| Answer::Refused(refusal.to_string())),
+        )?;
     }
 }
 
 fn obey(command: Command, shared: &Shared) -> Result<Answer, Refusal> {
     match command {
         Command::Status => return Ok(Answer::Status(status(shared))),
-        Command::Shift(shift) => shared.table_mut().shift(shift, shared.now(), &mut rand::rng())?,
+        Command::Shift(shift) => shared
+            .table_mut()
+            .shift(shift, shared.now(), &mut rand::rng())?,
         Command::Restore { over } => shared.table_mut().restore(over, shared.now()),
         Command::AddServer(server) => shared.add_server(server)?,
         Command::RemoveServer(name) => shared.table_mut().remove_server(&name)?,
@@ -57,7 +75,9 @@ pub fn obey_offline(lines: &[u8]) {
     let shared = Shared::new(vehicle, true);
     for line in lines.split(|&byte| byte == b'\n') {
         serde_json::from_slice::<Answer>(line).ok();
-        let Ok(Request { command, .. }) = serde_json::from_slice(line) else { continue };
+        let Ok(Request { command, .. }) = serde_json::from_slice(line) else {
+            continue;
+        };
         obey(command, &shared).ok();
         let mut table = shared.table_mut();
         if let Some(newest) = table.servers().last().map(|entry| entry.server.clone()) {
@@ -78,5 +98,10 @@ fn status(shared: &Shared) -> Status {
         forwarded: entry.forwarded.load(Ordering::Relaxed),
     });
     let shifts = table.shifts(shared.now()).cloned().collect();
-    Status { address: shared.address, servers: servers.collect(), shifts, counters }
+    Status {
+        address: shared.address,
+        servers: servers.collect(),
+        shifts,
+        counters,
+    }
 }

@@ -39,11 +39,16 @@ struct Request {
 enum Command {
     Status,
     Shift(Shift),
-    Restore { over: Duration },
+    Restore {
+        over: Duration,
+    },
     AddServer(Server),
     RemoveServer(String),
     SetGeography(Geography),
-    Pin { sources: Vec<IpAddr>, route: Option<Route> },
+    Pin {
+        sources: Vec<IpAddr>,
+        route: Option<Route>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,7 +95,13 @@ impl Lines {
 
     fn read<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let mut line = Vec::new();
-        if self.0.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? == 0 {
+        if self
+            .0
+            .by_ref()
+            .take(MAX_LINE_BYTES)
+            .read_until(b'\n', &mut line)?
+            == 0
+        {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(serde_json::from_slice(&line)?)

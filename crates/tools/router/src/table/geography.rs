@@ -40,19 +40,27 @@ pub struct Map {
 impl From<Geography> for Map {
     fn from(Geography { mut homes, detours }: Geography) -> Self {
         homes.sort_by_key(|home| *home.sources.end());
-        let one_way =
-            detours.iter().map(|detour| ((detour.home, detour.site), detour.round_trip / 2)).collect();
+        let one_way = detours
+            .iter()
+            .map(|detour| ((detour.home, detour.site), detour.round_trip / 2))
+            .collect();
         Self { homes, one_way }
     }
 }
 
 impl Map {
     pub fn home(&self, source: IpAddr) -> Option<Site> {
-        let home = self.homes.get(self.homes.partition_point(|home| *home.sources.end() < source))?;
+        let home = self.homes.get(
+            self.homes
+                .partition_point(|home| *home.sources.end() < source),
+        )?;
         home.sources.contains(&source).then_some(home.site)
     }
 
     pub fn detour(&self, source: IpAddr, site: Site) -> Duration {
-        self.home(source).and_then(|home| self.one_way.get(&(home, site))).copied().unwrap_or_default()
+        self.home(source)
+            .and_then(|home| self.one_way.get(&(home, site)))
+            .copied()
+            .unwrap_or_default()
     }
 }

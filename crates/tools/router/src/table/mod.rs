@@ -81,8 +81,15 @@ impl Table {
     /// The server for one datagram, or none if no server answers at all.
     pub fn route(&self, source: SocketAddr, now: Duration, rng: &mut impl Rng) -> Option<&Entry> {
         let flow = flow_hash(source);
-        let home = self.map.home(source.ip()).or_else(|| self.hashed_home(flow))?;
-        let mut route = self.pins.get(&source.ip()).cloned().unwrap_or(Route::Site(home));
+        let home = self
+            .map
+            .home(source.ip())
+            .or_else(|| self.hashed_home(flow))?;
+        let mut route = self
+            .pins
+            .get(&source.ip())
+            .cloned()
+            .unwrap_or(Route::Site(home));
         for shift in &self.shifts {
             route = shift.apply(route, flow, now);
         }
@@ -94,7 +101,10 @@ impl Table {
             },
         };
         // Rendezvous hashing: a server's coming or going moves only its own vehicles.
-        let candidates = self.closest_announced(site)?.iter().map(|&index| &self.servers[index]);
+        let candidates = self
+            .closest_announced(site)?
+            .iter()
+            .map(|&index| &self.servers[index]);
         candidates.max_by_key(|entry| mix(flow, entry.name_hash))
     }
 
@@ -108,19 +118,33 @@ impl Table {
     }
 
     fn hashed_home(&self, flow: u64) -> Option<Site> {
-        self.sites.iter().copied().max_by_key(|site| mix(flow, site.0.into()))
+        self.sites
+            .iter()
+            .copied()
+            .max_by_key(|site| mix(flow, site.0.into()))
     }
 
     fn draw(&self, sites: &[Site], rng: &mut impl Rng) -> Option<&Entry> {
-        let candidates = || sites.iter().filter_map(|site| self.announced.get(site)).flatten();
+        let candidates = || {
+            sites
+                .iter()
+                .filter_map(|site| self.announced.get(site))
+                .flatten()
+        };
         let drawn = rng.random_range(0..candidates().count().max(1));
         candidates().nth(drawn).map(|&index| &self.servers[index])
     }
 
     /// Ties go to the lower site.
     fn closest_announced(&self, site: Site) -> Option<&[usize]> {
-        let neighbours = [self.announced.range(..=site).next_back(), self.announced.range(site..).next()];
-        let closest = neighbours.into_iter().flatten().min_by_key(|(other, _)| other.0.abs_diff(site.0));
+        let neighbours = [
+            self.announced.range(..=site).next_back(),
+            self.announced.range(site..).next(),
+        ];
+        let closest = neighbours
+            .into_iter()
+            .flatten()
+            .min_by_key(|(other, _)| other.0.abs_diff(site.0));
         closest.map(|(_, servers)| &servers[..])
     }
 
@@ -148,14 +172,22 @@ impl Table {
     }
 
     pub fn remove_server(&mut self, name: &str) -> Result<(), Refusal> {
-        let index = self.servers.iter().position(|entry| entry.server.name == name);
-        self.servers.remove(index.ok_or_else(|| Refusal::UnknownServer(name.into()))?);
+        let index = self
+            .servers
+            .iter()
+            .position(|entry| entry.server.name == name);
+        self.servers
+            .remove(index.ok_or_else(|| Refusal::UnknownServer(name.into()))?);
         self.announce();
         Ok(())
     }
 
     pub fn set_health(&mut self, address: SocketAddr, health: Health) {
-        if let Some(entry) = self.servers.iter_mut().find(|entry| entry.server.address == address) {
+        if let Some(entry) = self
+            .servers
+            .iter_mut()
+            .find(|entry| entry.server.address == address)
+        {
             entry.health = health;
             self.announce();
         }
@@ -164,17 +196,30 @@ impl Table {
     fn announce(&mut self) {
         // A fault of the whole group must not withdraw every site: an unhealthy server can still tell
         // vehicles when to retry, and is in place for the moment that the fault ends.
-        let any_healthy = self.servers.iter().any(|entry| entry.health == Health::Healthy);
-        let wanted = if any_healthy { Health::Healthy } else { Health::Unhealthy };
+        let any_healthy = self
+            .servers
+            .iter()
+            .any(|entry| entry.health == Health::Healthy);
+        let wanted = if any_healthy {
+            Health::Healthy
+        } else {
+            Health::Unhealthy
+        };
         self.announced.clear();
         for (index, entry) in self.servers.iter_mut().enumerate() {
             entry.announced = entry.health == wanted;
             if entry.announced {
-                self.announced.entry(entry.server.site).or_default().push(index);
+                self.announced
+                    .entry(entry.server.site)
+                    .or_default()
+                    .push(index);
             }
         }
-        self.site_of_server =
-            self.servers.iter().map(|entry| (entry.server.address, entry.server.site)).collect();
+        self.site_of_server = self
+            .servers
+            .iter()
+            .map(|entry| (entry.server.address, entry.server.site))
+            .collect();
         self.sites = self.servers.iter().map(|entry| entry.server.site).collect();
         self.sites.sort_unstable();
         self.sites.dedup();
@@ -198,7 +243,12 @@ impl Table {
         Ok(())
     }
 
-    pub fn shift(&mut self, shift: Shift, now: Duration, rng: &mut impl Rng) -> Result<(), Refusal> {
+    pub fn shift(
+        &mut self,
+        shift: Shift,
+        now: Duration,
+        rng: &mut impl Rng,
+    ) -> Result<(), Refusal> {
         if !(0.0..=1.0).contains(&shift.share) {
             return Err(Refusal::Share(shift.share));
         }
@@ -209,17 +259,23 @@ impl Table {
         if self.shifts.len() == MAX_SHIFTS {
             self.shifts.pop_front();
         }
-        self.shifts.push_back(ActiveShift::new(shift, &self.sites, now, rng.random()));
+        self.shifts
+            .push_back(ActiveShift::new(shift, &self.sites, now, rng.random()));
         Ok(())
     }
 
     /// Undoes every shift, moving vehicles back in turn during `over`.
     pub fn restore(&mut self, over: Duration, now: Duration) {
-        self.shifts.iter_mut().for_each(|shift| shift.undo(over, now));
+        self.shifts
+            .iter_mut()
+            .for_each(|shift| shift.undo(over, now));
     }
 
     pub fn shifts(&self, now: Duration) -> impl Iterator<Item = &Shift> {
-        self.shifts.iter().filter(move |shift| !shift.is_over(now)).map(ActiveShift::command)
+        self.shifts
+            .iter()
+            .filter(move |shift| !shift.is_over(now))
+            .map(ActiveShift::command)
     }
 }
 

@@ -46,12 +46,28 @@ impl Wave {
 
 impl ActiveShift {
     pub fn new(command: Shift, all_sites: &[Site], now: Duration, salt: u64) -> Self {
-        let mut to = if command.to.is_empty() { all_sites.to_vec() } else { command.to.clone() };
+        let mut to = if command.to.is_empty() {
+            all_sites.to_vec()
+        } else {
+            command.to.clone()
+        };
         to.sort_unstable();
         to.dedup();
-        let out = Wave { start: now, over: command.over };
-        let back = command.hold.map(|hold| Wave { start: now.saturating_add(hold), ..out });
-        Self { command, to: to.into(), salt, out, back }
+        let out = Wave {
+            start: now,
+            over: command.over,
+        };
+        let back = command.hold.map(|hold| Wave {
+            start: now.saturating_add(hold),
+            ..out
+        });
+        Self {
+            command,
+            to: to.into(),
+            salt,
+            out,
+            back,
+        }
     }
 
     pub fn command(&self) -> &Shift {
@@ -69,7 +85,12 @@ impl ActiveShift {
         if self.command.per_packet {
             return Route::Spray(self.to.clone());
         }
-        let others = || self.to.iter().map(|&site| Route::Site(site)).filter(|route| *route != present);
+        let others = || {
+            self.to
+                .iter()
+                .map(|&site| Route::Site(site))
+                .filter(|route| *route != present)
+        };
         let drawn = draw as u32 as usize % others().count().max(1);
         others().nth(drawn).unwrap_or(present)
     }

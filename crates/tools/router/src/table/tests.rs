@@ -32,19 +32,32 @@ fn shift(share: f64, to: &[u16]) -> Shift {
 
 impl Bench {
     fn new() -> Self {
-        let mut bench = Self { table: Table::default(), rng: SmallRng::seed_from_u64(1) };
+        let mut bench = Self {
+            table: Table::default(),
+            rng: SmallRng::seed_from_u64(1),
+        };
         for site in 1..=5 {
             for number in 1..=3 {
                 let name = format!("{site}.{number}");
                 bench
                     .table
-                    .add_server(Server { name, site: Site(site), address: address(site, number) })
+                    .add_server(Server {
+                        name,
+                        site: Site(site),
+                        address: address(site, number),
+                    })
                     .unwrap();
             }
             bench.set_site(site, Health::Healthy);
         }
-        let homes = vec![Home { sources: vehicle(0).ip()..=vehicle(VEHICLES).ip(), site: Site(3) }];
-        bench.table.set_geography(Geography { homes, detours: Vec::new() });
+        let homes = vec![Home {
+            sources: vehicle(0).ip()..=vehicle(VEHICLES).ip(),
+            site: Site(3),
+        }];
+        bench.table.set_geography(Geography {
+            homes,
+            detours: Vec::new(),
+        });
         bench
     }
 
@@ -53,21 +66,38 @@ impl Bench {
     }
 
     fn shift(&mut self, shift: Shift) {
-        self.table.shift(shift, Duration::ZERO, &mut self.rng).unwrap();
+        self.table
+            .shift(shift, Duration::ZERO, &mut self.rng)
+            .unwrap();
     }
 
     fn routes(&mut self, now_s: u64) -> Vec<Server> {
-        let route = |number| self.table.route(vehicle(number), Duration::from_secs(now_s), &mut self.rng);
-        (0..VEHICLES).filter_map(route).map(|entry| entry.server.clone()).collect()
+        let route = |number| {
+            self.table
+                .route(vehicle(number), Duration::from_secs(now_s), &mut self.rng)
+        };
+        (0..VEHICLES)
+            .filter_map(route)
+            .map(|entry| entry.server.clone())
+            .collect()
     }
 
     fn sites(&mut self) -> Vec<u16> {
-        Vec::from_iter(self.routes(0).iter().map(|server| server.site.0).collect::<BTreeSet<_>>())
+        Vec::from_iter(
+            self.routes(0)
+                .iter()
+                .map(|server| server.site.0)
+                .collect::<BTreeSet<_>>(),
+        )
     }
 
     /// To the nearest 5.
     fn percent_away(&mut self, now_s: u64) -> usize {
-        let away = self.routes(now_s).iter().filter(|server| server.site != Site(3)).count();
+        let away = self
+            .routes(now_s)
+            .iter()
+            .filter(|server| server.site != Site(3))
+            .count();
         (away as f64 / f64::from(VEHICLES) * 20.0).round() as usize * 5
     }
 }
@@ -79,7 +109,11 @@ fn a_dead_server_s_vehicles_spread_over_its_site_and_no_others_move() {
     bench.table.set_health(address(3, 2), Health::Silent);
 
     let mut heirs = BTreeSet::new();
-    for (before, after) in before.iter().zip(bench.routes(0)).filter(|(before, after)| *before != after) {
+    for (before, after) in before
+        .iter()
+        .zip(bench.routes(0))
+        .filter(|(before, after)| *before != after)
+    {
         assert_eq!(before.name, "3.2");
         heirs.insert(after.name);
     }
@@ -123,7 +157,10 @@ fn a_shift_moves_its_share_in_turn_and_back_after_its_hold() {
         ..shift(0.3, &[])
     });
 
-    assert_eq!([0, 1, 2, 5, 6].map(|now_s| bench.percent_away(now_s)), [0, 15, 30, 30, 15]);
+    assert_eq!(
+        [0, 1, 2, 5, 6].map(|now_s| bench.percent_away(now_s)),
+        [0, 15, 30, 30, 15]
+    );
     assert_eq!(bench.routes(7), before);
     assert_eq!(bench.table.shifts(Duration::from_secs(7)).count(), 0);
 }
@@ -142,8 +179,18 @@ fn a_shift_avoids_the_present_site_unless_there_is_no_other() {
 #[test]
 fn per_packet_one_vehicle_reaches_every_server_of_the_sites() {
     let mut bench = Bench::new();
-    bench.shift(Shift { per_packet: true, ..shift(1.0, &[1, 2]) });
-    let route = |_| &bench.table.route(vehicle(0), Duration::ZERO, &mut bench.rng).unwrap().server.name;
+    bench.shift(Shift {
+        per_packet: true,
+        ..shift(1.0, &[1, 2])
+    });
+    let route = |_| {
+        &bench
+            .table
+            .route(vehicle(0), Duration::ZERO, &mut bench.rng)
+            .unwrap()
+            .server
+            .name
+    };
     assert_eq!(
         Vec::from_iter((0..200).map(route).collect::<BTreeSet<_>>()),
         ["1.1", "1.2", "1.3", "2.1", "2.2", "2.3"]
@@ -154,9 +201,19 @@ fn per_packet_one_vehicle_reaches_every_server_of_the_sites() {
 fn a_pin_moves_exactly_its_addresses() {
     let mut bench = Bench::new();
     let pinned = [vehicle(4).ip()];
-    bench.table.pin(&pinned, Some(&Route::Site(Site(5)))).unwrap();
-    let away = bench.routes(0).into_iter().enumerate().filter(|(_, server)| server.site != Site(3));
-    assert_eq!(Vec::from_iter(away.map(|(number, server)| (number, server.site))), [(4, Site(5))]);
+    bench
+        .table
+        .pin(&pinned, Some(&Route::Site(Site(5))))
+        .unwrap();
+    let away = bench
+        .routes(0)
+        .into_iter()
+        .enumerate()
+        .filter(|(_, server)| server.site != Site(3));
+    assert_eq!(
+        Vec::from_iter(away.map(|(number, server)| (number, server.site))),
+        [(4, Site(5))]
+    );
     bench.table.pin(&pinned, None).unwrap();
     assert_eq!(bench.sites(), [3]);
 }

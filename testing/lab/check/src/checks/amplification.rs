@@ -9,12 +9,16 @@ use crate::{
 
 pub(super) fn check_vehicle(scene: &Scene, story: &Story, findings: &mut Findings) {
     for answer in &story.answers {
-        let Some((_, packet)) = answer.packet else { continue };
+        let Some((_, packet)) = answer.packet else {
+            continue;
+        };
         findings.examined(Check::NoAmplification, 1);
         let (sent, got) = (packet.bytes, answer.datagram.bytes);
         if got > sent {
-            let evidence =
-                format!("a packet of {sent} bytes drew an ack of {got} at {}", scene.clock(answer.at));
+            let evidence = format!(
+                "a packet of {sent} bytes drew an ack of {got} at {}",
+                scene.clock(answer.at)
+            );
             findings.fail(Check::NoAmplification, story, evidence);
         }
     }
@@ -34,8 +38,9 @@ pub(super) fn check_attacker(scene: &Scene, attacks: &[Item<Attack>], findings: 
         }
         if got > sent {
             let (address, at) = (item.subject, scene.clock(item.at));
-            let evidence =
-                format!("by {at} the attacker's address {address} had sent {sent} bytes and got {got}");
+            let evidence = format!(
+                "by {at} the attacker's address {address} had sent {sent} bytes and got {got}"
+            );
             return findings.fail(Check::NoAmplification, Victim(None), evidence);
         }
     }

@@ -39,14 +39,22 @@ impl Epochs {
             if let Some((sent, _)) = answer.packet {
                 self.note_taken((shard, answer.ack.key.epoch), [answer.at, sent]);
             }
-            takers
-                .extend(answer.datagram.nonce.as_ref().map(|nonce| (answer.ack.key, &nonce[..RANGE_BYTES])));
+            takers.extend(
+                answer
+                    .datagram
+                    .nonce
+                    .as_ref()
+                    .map(|nonce| (answer.ack.key, &nonce[..RANGE_BYTES])),
+            );
         }
         takers.sort_unstable();
         takers.dedup();
         findings.examined(
             Check::AnyServer,
-            takers.chunk_by(|a, b| a.0 == b.0).filter(|of_key| of_key.len() > 1).count(),
+            takers
+                .chunk_by(|a, b| a.0 == b.0)
+                .filter(|of_key| of_key.len() > 1)
+                .count(),
         );
 
         let mut handshakes = 0;
@@ -54,10 +62,27 @@ impl Epochs {
             match item.what {
                 Seen::Welcomed => handshakes += 1,
                 Seen::Reply(_, Reply::Expired(epoch))
-                | Seen::Reply(_, Reply::Ack(Ack { outcome: Outcome::Stale, key: Key { epoch, .. }, .. })) => {
-                    self.refusals.push(Refusal { at: item.at, epoch: (shard, epoch), victim: story.into() });
+                | Seen::Reply(
+                    _,
+                    Reply::Ack(Ack {
+                        outcome: Outcome::Stale,
+                        key: Key { epoch, .. },
+                        ..
+                    }),
+                ) => {
+                    self.refusals.push(Refusal {
+                        at: item.at,
+                        epoch: (shard, epoch),
+                        victim: story.into(),
+                    });
                 }
-                Seen::Reply(_, Reply::Ack(Ack { outcome: Outcome::Superseded, .. })) if handshakes <= 1 => {
+                Seen::Reply(
+                    _,
+                    Reply::Ack(Ack {
+                        outcome: Outcome::Superseded,
+                        ..
+                    }),
+                ) if handshakes <= 1 => {
                     let at = scene.clock(item.at);
                     let evidence =
                         format!("at {at} a server called the key of its only handshake superseded");
@@ -74,13 +99,22 @@ impl Epochs {
     }
 
     pub(super) fn merge(&mut self, other: Self) {
-        other.taken.into_iter().for_each(|(epoch, taken)| self.note_taken(epoch, taken));
+        other
+            .taken
+            .into_iter()
+            .for_each(|(epoch, taken)| self.note_taken(epoch, taken));
         self.refusals.extend(other.refusals);
     }
 
     pub(super) fn conclude(mut self, scene: &Scene, findings: &mut Findings) {
-        self.refusals.sort_unstable_by_key(|refusal| (refusal.at, refusal.victim.0));
-        for Refusal { at, epoch: key @ (shard, epoch), victim } in self.refusals {
+        self.refusals
+            .sort_unstable_by_key(|refusal| (refusal.at, refusal.victim.0));
+        for Refusal {
+            at,
+            epoch: key @ (shard, epoch),
+            victim,
+        } in self.refusals
+        {
             if let Some(&[first, last]) = self.taken.get(&key)
                 && first < at
                 && at + GRACE < last

@@ -120,9 +120,18 @@ impl Findings {
         let finding = &mut self.0[check as usize];
         finding.failed += 1;
         if finding.failures.len() < FAILURES_KEPT {
-            let (vehicle, session) =
-                victim.into().0.map(|(vehicle, session)| (vehicle, session.to_string())).unzip();
-            finding.failures.push(Failure { promise: finding.promise, check, vehicle, session, evidence });
+            let (vehicle, session) = victim
+                .into()
+                .0
+                .map(|(vehicle, session)| (vehicle, session.to_string()))
+                .unzip();
+            finding.failures.push(Failure {
+                promise: finding.promise,
+                check,
+                vehicle,
+                session,
+                evidence,
+            });
         }
     }
 
@@ -132,7 +141,8 @@ impl Findings {
             ours.failed += theirs.failed;
             ours.failures.extend(theirs.failures);
             // So that the same few are kept, in whatever order the parts were judged.
-            ours.failures.sort_by(|a, b| (a.vehicle, &a.evidence).cmp(&(b.vehicle, &b.evidence)));
+            ours.failures
+                .sort_by(|a, b| (a.vehicle, &a.evidence).cmp(&(b.vehicle, &b.evidence)));
             ours.failures.truncate(FAILURES_KEPT);
         }
     }
@@ -140,8 +150,14 @@ impl Findings {
     pub(super) fn into_list(self) -> Vec<Finding> {
         let with_status = |finding: Finding| match (finding.failed, finding.examined) {
             (0, 0) => finding,
-            (0, _) => Finding { status: Status::Held, ..finding },
-            _ => Finding { status: Status::Failed, ..finding },
+            (0, _) => Finding {
+                status: Status::Held,
+                ..finding
+            },
+            _ => Finding {
+                status: Status::Failed,
+                ..finding
+            },
         };
         self.0.map(with_status).into()
     }

@@ -20,8 +20,9 @@ pub(super) fn check_vehicle(scene: &Scene, story: &Story, findings: &mut Finding
     findings.examined(Check::AllAcknowledged, due.len());
     if let Some(&oldest) = due.get(acked as usize) {
         let (left, oldest) = (due.len() as u64 - acked, scene.clock(oldest));
-        let evidence =
-            format!("it still held {left} of its reports when the drain ended, the oldest due at {oldest}");
+        let evidence = format!(
+            "it still held {left} of its reports when the drain ended, the oldest due at {oldest}"
+        );
         findings.fail(Check::AllAcknowledged, story, evidence);
     }
 }
@@ -36,7 +37,10 @@ pub(super) fn check_run(scene: &Scene, vehicles: u64, findings: &mut Findings) {
         match note {
             Note::Usage(_) => findings.examined(Check::NoSurprises, 1),
             Note::Exited { at, server, how } => {
-                let evidence = format!("server {server} exited unasked at {}: {how}", scene.clock(*at));
+                let evidence = format!(
+                    "server {server} exited unasked at {}: {how}",
+                    scene.clock(*at)
+                );
                 findings.fail(Check::NoSurprises, Victim(None), evidence);
             }
             Note::Unfinished { command } => {

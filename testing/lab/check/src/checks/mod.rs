@@ -58,7 +58,12 @@ impl Evidence {
     }
 
     pub(crate) fn conclude(self, scene: &Scene) -> Vec<Finding> {
-        let Self { mut findings, vehicles, nonces, epochs } = self;
+        let Self {
+            mut findings,
+            vehicles,
+            nonces,
+            epochs,
+        } = self;
         nonces.conclude(scene, &mut findings);
         epochs.conclude(scene, &mut findings);
         finished::check_run(scene, vehicles, &mut findings);

@@ -38,7 +38,10 @@ const ATTACKER: Vehicle = Vehicle::MAX;
 
 impl Default for Sealed {
     fn default() -> Self {
-        Self { piles: vec![Vec::new(); 256], sessions: Vec::new() }
+        Self {
+            piles: vec![Vec::new(); 256],
+            sessions: Vec::new(),
+        }
     }
 }
 
@@ -62,13 +65,21 @@ impl Sealed {
 
     fn add(&mut self, at: Time, vehicle: Vehicle, datagram: &Datagram) {
         if let Some(nonce @ [.., last]) = datagram.nonce {
-            self.piles[usize::from(last)].push(Use { nonce, digest: datagram.digest, at, vehicle });
+            self.piles[usize::from(last)].push(Use {
+                nonce,
+                digest: datagram.digest,
+                at,
+                vehicle,
+            });
         }
     }
 
     pub(super) fn merge(&mut self, other: Self) {
         self.sessions.extend(other.sessions);
-        self.piles.iter_mut().zip(other.piles).for_each(|(ours, theirs)| ours.extend(theirs));
+        self.piles
+            .iter_mut()
+            .zip(other.piles)
+            .for_each(|(ours, theirs)| ours.extend(theirs));
     }
 
     pub(super) fn conclude(mut self, scene: &Scene, findings: &mut Findings) {
@@ -76,7 +87,10 @@ impl Sealed {
         let findings = Mutex::new(findings);
         self.piles.into_par_iter().for_each(|pile| {
             let found = search(scene, &self.sessions, pile);
-            findings.lock().expect("no search has panicked").merge(found);
+            findings
+                .lock()
+                .expect("no search has panicked")
+                .merge(found);
         });
     }
 }
@@ -87,12 +101,15 @@ fn search(scene: &Scene, sessions: &[(Vehicle, SessionId)], mut pile: Vec<Use>) 
     for uses in pile.chunk_by(|a, b| a.nonce == b.nonce) {
         findings.examined(Check::Nonces, 1);
         let first = &uses[0];
-        let Some(second) = uses.iter().find(|other| other.digest != first.digest) else { continue };
+        let Some(second) = uses.iter().find(|other| other.digest != first.digest) else {
+            continue;
+        };
         let describe = |&Use { at, vehicle, .. }: &Use| match vehicle {
             ATTACKER => format!("to an attacker at {}", scene.clock(at)),
             _ => format!("to vehicle {vehicle} at {}", scene.clock(at)),
         };
-        let (nonce, first_use, second_use) = (hex::encode(first.nonce), describe(first), describe(second));
+        let (nonce, first_use, second_use) =
+            (hex::encode(first.nonce), describe(first), describe(second));
         let victim = sessions.binary_search_by_key(&{ second.vehicle }, |&(vehicle, _)| vehicle);
         findings.fail(
             Check::Nonces,

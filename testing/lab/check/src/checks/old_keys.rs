@@ -24,7 +24,10 @@ struct Life {
 pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
     let lives = lives(scene, story);
     let outlived = |key: Key, reached: Time| {
-        lives.iter().find(|life| life.key == key).filter(|life| reached > life.replaced + GRACE)
+        lives
+            .iter()
+            .find(|life| life.key == key)
+            .filter(|life| reached > life.replaced + GRACE)
     };
 
     let mut offline = false;
@@ -42,7 +45,9 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
     }
 
     for answer in story.answers.iter().filter(|answer| answer.took_key()) {
-        if let Some(reached) = answer.replayed.or(answer.packet.map(|(sent, packet)| arrival(sent, packet)))
+        if let Some(reached) = answer
+            .replayed
+            .or(answer.packet.map(|(sent, packet)| arrival(sent, packet)))
             && let Some(life) = outlived(answer.ack.key, reached)
         {
             let evidence = format!(
@@ -50,7 +55,11 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
                 life.key.epoch,
                 scene.clock(life.replaced),
                 life.replaced_by,
-                if answer.replayed.is_some() { "replay" } else { "packet" },
+                if answer.replayed.is_some() {
+                    "replay"
+                } else {
+                    "packet"
+                },
                 reached.since(life.replaced).as_secs_f64(),
             );
             findings.fail(Check::OldKeys, story, evidence);
@@ -70,8 +79,11 @@ fn lives(scene: &Scene, story: &Story) -> Vec<Life> {
         if let Seen::Sent(Packet { key, .. }) = item.what
             && !lives.iter().rev().any(|life| life.key == key)
         {
-            let mut life =
-                Life { key, replaced: item.at + scene.workload.cluster.rekey_period, replaced_by: "age" };
+            let mut life = Life {
+                key,
+                replaced: item.at + scene.workload.cluster.rekey_period,
+                replaced_by: "age",
+            };
             for rekey in scene.rekeys.iter().filter(|rekey| rekey.start > item.at) {
                 life.replace(rekey.end, "a forced rekey");
             }
@@ -79,8 +91,13 @@ fn lives(scene: &Scene, story: &Story) -> Vec<Life> {
         }
     }
     for answer in story.answers.iter().filter(|answer| answer.took_key()) {
-        let older = lives.iter().rposition(|life| life.key == answer.ack.key).unwrap_or(0);
-        lives[..older].iter_mut().for_each(|life| life.replace(answer.at, "an ack under a newer key"));
+        let older = lives
+            .iter()
+            .rposition(|life| life.key == answer.ack.key)
+            .unwrap_or(0);
+        lives[..older]
+            .iter_mut()
+            .for_each(|life| life.replace(answer.at, "an ack under a newer key"));
     }
     lives
 }

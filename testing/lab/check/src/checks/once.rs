@@ -15,7 +15,8 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
     let mut claims = Vec::new();
     for answer in &story.answers {
         if let Outcome::Saved { first_now, now, .. } = answer.ack.outcome {
-            claims.extend((first_now..first_now.saturating_add(now.into())).map(|seq| (seq, answer)));
+            claims
+                .extend((first_now..first_now.saturating_add(now.into())).map(|seq| (seq, answer)));
         }
     }
     claims.sort_by_key(|&(seq, _)| seq);
@@ -23,10 +24,14 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
         findings.examined(Check::SavedOnce, 1);
         let (seq, first) = claims[0];
         // The network may deliver one datagram twice.
-        if let Some((_, second)) = claims.iter().find(|(_, other)| other.datagram != first.datagram) {
+        if let Some((_, second)) = claims
+            .iter()
+            .find(|(_, other)| other.datagram != first.datagram)
+        {
             let (first, second) = (scene.clock(first.at), scene.clock(second.at));
-            let evidence =
-                format!("report {seq} was \"saved now\" at {first}, and by another datagram at {second}");
+            let evidence = format!(
+                "report {seq} was \"saved now\" at {first}, and by another datagram at {second}"
+            );
             findings.fail(Check::SavedOnce, story, evidence);
         }
     }
@@ -35,13 +40,21 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
 fn check_queries(scene: &Scene, story: &Story, findings: &mut Findings) {
     for (began, query) in story.queries() {
         // An earlier run's reports may well have had the same counters.
-        let ours = query.answer.iter().flatten().filter(|report| report.seq >= story.first_seq());
-        let mut reports: Vec<_> = ours.map(|report| ((report.counter, report.digest), report.seq)).collect();
+        let ours = query
+            .answer
+            .iter()
+            .flatten()
+            .filter(|report| report.seq >= story.first_seq());
+        let mut reports: Vec<_> = ours
+            .map(|report| ((report.counter, report.digest), report.seq))
+            .collect();
         findings.examined(Check::StoredOnce, reports.len());
         reports.sort_unstable();
         if let Some([(_, first), (_, second)]) = reports.array_windows().find(|[a, b]| a.0 == b.0) {
-            let evidence =
-                format!("a query at {} has one report as both {first} and {second}", scene.clock(began));
+            let evidence = format!(
+                "a query at {} has one report as both {first} and {second}",
+                scene.clock(began)
+            );
             findings.fail(Check::StoredOnce, story, evidence);
         }
     }

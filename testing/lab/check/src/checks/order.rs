@@ -12,10 +12,17 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
         let Ok(reports) = &query.answer else { continue };
         findings.examined(Check::InOrder, reports.len());
         let ended = began + query.took();
-        let problem = out_of_sequence(query.asked, reports)
-            .or_else(|| reports.iter().find_map(|report| not_as_sent(scene, story, report, ended)));
+        let problem = out_of_sequence(query.asked, reports).or_else(|| {
+            reports
+                .iter()
+                .find_map(|report| not_as_sent(scene, story, report, ended))
+        });
         if let Some(problem) = problem {
-            findings.fail(Check::InOrder, story, format!("a query at {} {problem}", scene.clock(began)));
+            findings.fail(
+                Check::InOrder,
+                story,
+                format!("a query at {} {problem}", scene.clock(began)),
+            );
         }
     }
 }
@@ -25,17 +32,27 @@ fn out_of_sequence(asked: Asked, reports: &[Returned]) -> Option<String> {
     if let Asked::From(from) = asked
         && first != from
     {
-        return Some(format!("asked from report {from}, and its answer starts at {first}"));
+        return Some(format!(
+            "asked from report {from}, and its answer starts at {first}"
+        ));
     }
-    let [before, after] =
-        reports.array_windows().find(|[before, after]| after.seq != before.seq.wrapping_add(1))?;
-    Some(format!("has report {} straight after {}", after.seq, before.seq))
+    let [before, after] = reports
+        .array_windows()
+        .find(|[before, after]| after.seq != before.seq.wrapping_add(1))?;
+    Some(format!(
+        "has report {} straight after {}",
+        after.seq, before.seq
+    ))
 }
 
 fn not_as_sent(
     scene: &Scene,
     story: &Story,
-    &Returned { seq, counter, digest }: &Returned,
+    &Returned {
+        seq,
+        counter,
+        digest,
+    }: &Returned,
     by: Time,
 ) -> Option<String> {
     let expected = seq.checked_sub(story.first_seq())?;
@@ -47,6 +64,8 @@ fn not_as_sent(
             "has the vehicle's report {counter} as number {seq}, where its report {expected} belongs"
         )),
         Some(_) if seq < story.sent.by(by) => None,
-        _ => Some(format!("has bytes as report {seq} that the vehicle never sent")),
+        _ => Some(format!(
+            "has bytes as report {seq} that the vehicle never sent"
+        )),
     }
 }

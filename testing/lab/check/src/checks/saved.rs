@@ -26,26 +26,39 @@ fn check_queries(scene: &Scene, story: &Story, findings: &mut Findings) {
     let mut audited = false;
     for (began, query) in story.queries() {
         audited |= query.audit;
-        let what =
-            || format!("{} at {}", if query.audit { "the audit" } else { "a query" }, scene.clock(began));
+        let what = || {
+            format!(
+                "{} at {}",
+                if query.audit { "the audit" } else { "a query" },
+                scene.clock(began)
+            )
+        };
         match &query.answer {
             Ok(reports) => {
                 findings.examined(Check::ReadBack, 1);
                 let acknowledged = story.acknowledged.before(began);
                 if let Some(seq) = first_omitted(query.asked, reports, acknowledged) {
-                    let evidence =
-                        format!("{} omits report {seq}, though {acknowledged} were acknowledged", what());
+                    let evidence = format!(
+                        "{} omits report {seq}, though {acknowledged} were acknowledged",
+                        what()
+                    );
                     findings.fail(Check::ReadBack, story, evidence);
                 }
             }
-            Err(error) if query.audit => {
-                findings.fail(Check::ReadBack, story, format!("{} failed: {error}", what()))
-            }
+            Err(error) if query.audit => findings.fail(
+                Check::ReadBack,
+                story,
+                format!("{} failed: {error}", what()),
+            ),
             Err(_) => {}
         }
     }
     if !audited && story.acknowledged.last() > 0 && scene.workload.is_audited(story.vehicle) {
-        findings.fail(Check::ReadBack, story, "the audit never read it back".to_owned());
+        findings.fail(
+            Check::ReadBack,
+            story,
+            "the audit never read it back".to_owned(),
+        );
     }
 }
 
@@ -55,9 +68,11 @@ fn first_omitted(asked: Asked, reports: &[Returned], acknowledged: u64) -> Optio
     let from = match asked {
         Asked::From(seq) => seq,
         // Reports that were saved while the query ran may push older ones out of the newest few.
-        Asked::Last(count) => {
-            returned.last().map_or(0, |last| last.saturating_add(1)).max(acknowledged).saturating_sub(count)
-        }
+        Asked::Last(count) => returned
+            .last()
+            .map_or(0, |last| last.saturating_add(1))
+            .max(acknowledged)
+            .saturating_sub(count),
     };
     (from..acknowledged).find(|seq| returned.binary_search(seq).is_err())
 }
@@ -66,11 +81,15 @@ fn check_disks(scene: &Scene, story: &Story, findings: &mut Findings) {
     for survey in &scene.surveys {
         let acknowledged = story.acknowledged.before(survey.at);
         let mut holders = Vec::new();
-        for copy in scene.copies_of(story.session).filter(|copy| copy.survey == survey.id) {
+        for copy in scene
+            .copies_of(story.session)
+            .filter(|copy| copy.survey == survey.id)
+        {
             if !story.could_be_at(copy.position, scene.end.max(survey.at)) {
                 let (server, reports) = (copy.server, copy.position.next);
-                let evidence =
-                    format!("server {server} holds {reports} reports that are not those that were sent");
+                let evidence = format!(
+                    "server {server} holds {reports} reports that are not those that were sent"
+                );
                 findings.fail(Check::OnDisks, story, evidence);
             } else if copy.position.next >= acknowledged {
                 holders.push(copy.server);
@@ -109,15 +128,23 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
             );
             findings.fail(Check::TrueAcks, story, evidence);
         }
-        let Some(position) = answer.position() else { continue };
+        let Some(position) = answer.position() else {
+            continue;
+        };
         findings.examined(Check::TrueAcks, 1);
         let problem = match answer.packet {
-            None => format!("it answers packet {}, which was never sent", answer.ack.packet),
+            None => format!(
+                "it answers packet {}, which was never sent",
+                answer.ack.packet
+            ),
             Some(_) if !story.could_be_at(position, answer.at) => {
                 "they are not those that were sent".to_owned()
             }
             Some((sent, _)) if position.next < story.acknowledged.before(sent) => {
-                format!("{} were acknowledged before its packet was sent", story.acknowledged.before(sent))
+                format!(
+                    "{} were acknowledged before its packet was sent",
+                    story.acknowledged.before(sent)
+                )
             }
             Some((_, packet)) => {
                 let end = packet.first_seq.saturating_add(packet.reports.into());
@@ -127,8 +154,11 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
                 format!("it calls report {} saved", end - 1)
             }
         };
-        let evidence =
-            format!("an ack at {} counts {} reports, but {problem}", scene.clock(answer.at), position.next);
+        let evidence = format!(
+            "an ack at {} counts {} reports, but {problem}",
+            scene.clock(answer.at),
+            position.next
+        );
         findings.fail(Check::TrueAcks, story, evidence);
     }
 
@@ -137,8 +167,10 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
         if let Seen::Acked { reports } = item.what
             && story.first_seq().saturating_add(reports) > story.acknowledged.by(item.at)
         {
-            let evidence =
-                format!("at {} the vehicle let go of {reports} reports with no ack", scene.clock(item.at));
+            let evidence = format!(
+                "at {} the vehicle let go of {reports} reports with no ack",
+                scene.clock(item.at)
+            );
             return findings.fail(Check::TrueAcks, story, evidence);
         }
     }

@@ -27,13 +27,20 @@ pub struct Summary {
 
 impl<const DIGITS: u8> Default for Distribution<DIGITS> {
     fn default() -> Self {
-        Self { histogram: Histogram::new(DIGITS).expect("at most 5 digits"), max: 0, over_2s: 0, over_5s: 0 }
+        Self {
+            histogram: Histogram::new(DIGITS).expect("at most 5 digits"),
+            max: 0,
+            over_2s: 0,
+            over_5s: 0,
+        }
     }
 }
 
 impl<const DIGITS: u8> Distribution<DIGITS> {
     pub(super) fn add(&mut self, value: u32) {
-        self.histogram.record(value.into()).expect("the histogram grows to fit");
+        self.histogram
+            .record(value.into())
+            .expect("the histogram grows to fit");
         self.max = self.max.max(value.into());
     }
 
@@ -45,7 +52,9 @@ impl<const DIGITS: u8> Distribution<DIGITS> {
     }
 
     pub(super) fn merge(&mut self, other: &Self) {
-        self.histogram.add(&other.histogram).expect("the histogram grows to fit");
+        self.histogram
+            .add(&other.histogram)
+            .expect("the histogram grows to fit");
         self.max = self.max.max(other.max);
         self.over_2s += other.over_2s;
         self.over_5s += other.over_5s;
@@ -70,6 +79,7 @@ impl<const DIGITS: u8> Distribution<DIGITS> {
     }
 
     fn quantile(&self, quantile: f64) -> Option<u64> {
-        (!self.histogram.is_empty()).then(|| self.histogram.value_at_quantile(quantile).min(self.max))
+        (!self.histogram.is_empty())
+            .then(|| self.histogram.value_at_quantile(quantile).min(self.max))
     }
 }

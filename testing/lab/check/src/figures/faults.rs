@@ -40,10 +40,15 @@ pub(super) fn list(scene: &Scene, seconds: &[Second]) -> Vec<Fault> {
         let until_s = scene.seconds(span.end);
         // The record ends when the queue does, so its last second stands for all later ones.
         let after = &seconds[(until_s as usize).min(seconds.len().saturating_sub(1))..];
-        let recovered =
-            after.iter().find(|second| online_queue(second) <= normal).filter(|_| event.lasts.is_some());
+        let recovered = after
+            .iter()
+            .find(|second| online_queue(second) <= normal)
+            .filter(|_| event.lasts.is_some());
         let felt = scene.seconds(span.start) as usize..(until_s + AFTERMATH_S) as usize;
-        let p99s = seconds.iter().filter(|it| felt.contains(&it.second)).filter_map(|it| it.p99_ms);
+        let p99s = seconds
+            .iter()
+            .filter(|it| felt.contains(&it.second))
+            .filter_map(|it| it.p99_ms);
         Fault {
             worst_second_p99_ms: p99s.reduce(f64::max),
             event: run.event + 1,
@@ -64,7 +69,11 @@ fn online_queue(second: &Second) -> u64 {
 }
 
 fn normal_queue(workload: &Workload, seconds: &[Second]) -> u64 {
-    let mut rates: Vec<u64> = seconds.iter().map(|second| second.due).filter(|&due| due > 0).collect();
+    let mut rates: Vec<u64> = seconds
+        .iter()
+        .map(|second| second.due)
+        .filter(|&due| due > 0)
+        .collect();
     rates.sort_unstable();
     let median_rate = rates.get(rates.len() / 2).copied().unwrap_or(0);
     let round_trip =
@@ -74,11 +83,17 @@ fn normal_queue(workload: &Workload, seconds: &[Second]) -> u64 {
 
 fn describe(event: &Event, run: &Run) -> String {
     let servers = match &run.servers[..] {
-        few if few.len() <= 3 => few.iter().map(ServerName::to_string).collect::<Vec<_>>().join(" "),
+        few if few.len() <= 3 => few
+            .iter()
+            .map(ServerName::to_string)
+            .collect::<Vec<_>>()
+            .join(" "),
         many => format!("{} servers", many.len()),
     };
     let detail = match &event.action {
-        Action::Flap { per_packet: true, .. } => "per packet".to_owned(),
+        Action::Flap {
+            per_packet: true, ..
+        } => "per packet".to_owned(),
         Action::Pace { factor } => format!("x{factor}"),
         Action::Replay { copies, age, .. } => format!("x{copies}, {} s old", age.as_secs_f64()),
         Action::Junk { kind, .. } => format!("{kind:?}"),
@@ -88,7 +103,10 @@ fn describe(event: &Event, run: &Run) -> String {
             (Disk::Empty, _) => format!("{servers} ({how:?}, empty disk)"),
             (Disk::Old { .. }, _) => format!("{servers} ({how:?}, old disk)"),
         },
-        Action::Clock { of: ClockOf::Servers, offset_s } => format!("{servers} {offset_s:+} s"),
+        Action::Clock {
+            of: ClockOf::Servers,
+            offset_s,
+        } => format!("{servers} {offset_s:+} s"),
         Action::Clock { offset_s, .. } => format!("vehicles {offset_s:+} s"),
         Action::Partition { one_way: true } => format!("{servers} (one way)"),
         _ => servers,

@@ -112,21 +112,32 @@ impl Tally {
         let per_second = waits.per_second();
         let due = per_second.iter().map(|second| second.due).sum();
         let acked = per_second.iter().map(|second| second.acks).sum();
-        let usages =
-            || scene.notes.iter().filter_map(|note| if let Note::Usage(it) = note { Some(it) } else { None });
+        let usages = || {
+            scene.notes.iter().filter_map(|note| {
+                if let Note::Usage(it) = note {
+                    Some(it)
+                } else {
+                    None
+                }
+            })
+        };
         let total = |field: fn(&Usage) -> u64| usages().map(field).reduce(u64::saturating_add);
-        let total_if_known =
-            |field: fn(&Usage) -> Option<u64>| usages().map(field).reduce(|a, b| a?.checked_add(b?))?;
+        let total_if_known = |field: fn(&Usage) -> Option<u64>| {
+            usages().map(field).reduce(|a, b| a?.checked_add(b?))?
+        };
         let per_report = |total: Option<u64>| ratio(total?, acked);
         let in_archive = scene.notes.iter().find_map(|note| match *note {
-            Note::Archive { reports, bytes, bytes_nowhere_else } => {
-                Some([reports, bytes, bytes_nowhere_else])
-            }
+            Note::Archive {
+                reports,
+                bytes,
+                bytes_nowhere_else,
+            } => Some([reports, bytes, bytes_nowhere_else]),
             _ => None,
         });
-        let [archive_reports, archive_bytes, only_in_archive_bytes] = in_archive.unwrap_or_default();
-        let stored_bytes =
-            total_if_known(|usage| usage.stored_bytes).map(|bytes| bytes.saturating_add(archive_bytes));
+        let [archive_reports, archive_bytes, only_in_archive_bytes] =
+            in_archive.unwrap_or_default();
+        let stored_bytes = total_if_known(|usage| usage.stored_bytes)
+            .map(|bytes| bytes.saturating_add(archive_bytes));
         let cpu_us = total(|usage| usage.cpu_us);
         let queries = traffic.query_times.summary();
 
@@ -142,7 +153,10 @@ impl Tally {
                 .map(|usage| usage.peak_rss_bytes)
                 .max()
                 .and_then(|peak| ratio(peak, 1 << 20)),
-            worst_second_p99_ms: per_second.iter().filter_map(|second| second.p99_ms).reduce(f64::max),
+            worst_second_p99_ms: per_second
+                .iter()
+                .filter_map(|second| second.p99_ms)
+                .reduce(f64::max),
             backlog_cleared_s: waits.backlog_cleared().map(|took| took.as_secs_f64()),
             wait_ms: waits.all.summaries(),
             wait_ms_without_loss: waits.without_loss.summaries(),
@@ -161,7 +175,10 @@ impl Tally {
                 disk_bytes: total(|usage| usage.history_bytes)
                     .zip(total(|usage| usage.history_reports))
                     .and_then(|(bytes, reports)| {
-                        ratio(bytes.saturating_add(archive_bytes), reports.saturating_add(archive_reports))
+                        ratio(
+                            bytes.saturating_add(archive_bytes),
+                            reports.saturating_add(archive_reports),
+                        )
                     }),
                 payload_bytes: ratio(traffic.payload_bytes, due),
                 written_bytes: per_report(total_if_known(|usage| usage.written_bytes)),

@@ -37,12 +37,18 @@ impl Traffic {
                 Seen::Due { lag_us } => self.lag.add_time(Duration::from_micros((*lag_us).into())),
                 Seen::Hello { bytes } => self.add_datagram(*bytes),
                 Seen::Welcomed => self.handshakes += 1,
-                &Seen::Sent(Packet { bytes, reports, first_seq, .. }) => {
+                &Seen::Sent(Packet {
+                    bytes,
+                    reports,
+                    first_seq,
+                    ..
+                }) => {
                     self.add_datagram(bytes);
                     if reports == 1 {
                         let counter = first_seq.saturating_sub(story.first_seq());
                         let report = scene.workload.payload_len(story.vehicle, counter);
-                        self.overheads.add(u32::from(bytes).saturating_sub(report as u32));
+                        self.overheads
+                            .add(u32::from(bytes).saturating_sub(report as u32));
                     }
                 }
                 Seen::Reply(datagram, reply) => {
@@ -97,7 +103,10 @@ impl Traffic {
         self.queries += other.queries;
         self.query_times.merge(&other.query_times);
         self.query_errors += other.query_errors;
-        other.attacks.into_iter().for_each(|(kind, count)| *self.attacks.entry(kind).or_default() += count);
+        other
+            .attacks
+            .into_iter()
+            .for_each(|(kind, count)| *self.attacks.entry(kind).or_default() += count);
         self.bytes_from_attackers += other.bytes_from_attackers;
         self.bytes_to_attackers += other.bytes_to_attackers;
     }

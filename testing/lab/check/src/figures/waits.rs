@@ -76,7 +76,8 @@ impl Waits {
             match item.what {
                 Seen::Due { .. } => {
                     // A backlog that falls due at the very moment of return finds the queue empty too.
-                    queue.in_backlog &= queue.offline || !queue.due.is_empty() || at <= queue.returned;
+                    queue.in_backlog &=
+                        queue.offline || !queue.due.is_empty() || at <= queue.returned;
                     queue.due.push_back(at);
                     self.second(scene, at).due += 1;
                 }
@@ -103,18 +104,27 @@ impl Waits {
             }
         }
         // Leaving out the reports that were never acknowledged would flatter the worst runs most.
-        queue.due.iter().for_each(|&due| self.add_wait(scene, &queue, due, scene.end));
+        queue
+            .due
+            .iter()
+            .for_each(|&due| self.add_wait(scene, &queue, due, scene.end));
         self.backlog_remains |= queue.in_backlog && !queue.due.is_empty();
     }
 
     fn add_wait(&mut self, scene: &Scene, queue: &Queue, due: Time, until: Time) {
-        let from = if queue.in_backlog { due.max(queue.returned) } else { due };
-        let wait = until.since(from);
-        let class = |classes: &mut ByClass<Distribution>| match (queue.in_backlog, scene.is_disturbed(due)) {
-            (true, _) => classes.backlog.add_time(wait),
-            (false, true) => classes.disturbed.add_time(wait),
-            (false, false) => classes.calm.add_time(wait),
+        let from = if queue.in_backlog {
+            due.max(queue.returned)
+        } else {
+            due
         };
+        let wait = until.since(from);
+        let class =
+            |classes: &mut ByClass<Distribution>| match (queue.in_backlog, scene.is_disturbed(due))
+            {
+                (true, _) => classes.backlog.add_time(wait),
+                (false, true) => classes.disturbed.add_time(wait),
+                (false, false) => classes.calm.add_time(wait),
+            };
         class(&mut self.all);
         if queue.last_loss.is_none_or(|lost| lost < from) {
             class(&mut self.without_loss);
@@ -154,17 +164,44 @@ impl Waits {
     }
 
     pub(super) fn backlog_cleared(&self) -> Option<Duration> {
-        Some(self.last_backlog_ack.filter(|_| !self.backlog_remains)?.since(self.first_return?))
+        Some(
+            self.last_backlog_ack
+                .filter(|_| !self.backlog_remains)?
+                .since(self.first_return?),
+        )
     }
 
     pub(super) fn per_second(&self) -> Vec<Second> {
         let (mut queued, mut queued_offline) = (0, 0u64);
         let seconds = self.seconds.iter().enumerate().map(|(second, tally)| {
-            let &SecondTally { due, acks, offline_growth, handshakes, .. } = tally;
-            let Summary { count, p99: p99_ms, p999: p999_ms, max: max_ms, .. } = tally.waits.summary();
+            let &SecondTally {
+                due,
+                acks,
+                offline_growth,
+                handshakes,
+                ..
+            } = tally;
+            let Summary {
+                count,
+                p99: p99_ms,
+                p999: p999_ms,
+                max: max_ms,
+                ..
+            } = tally.waits.summary();
             queued = queued + due - acks;
             queued_offline = queued_offline.saturating_add_signed(offline_growth);
-            Second { second, count, p99_ms, p999_ms, max_ms, due, acks, queued, queued_offline, handshakes }
+            Second {
+                second,
+                count,
+                p99_ms,
+                p999_ms,
+                max_ms,
+                due,
+                acks,
+                queued,
+                queued_offline,
+                handshakes,
+            }
         });
         seconds.collect()
     }
@@ -172,7 +209,11 @@ impl Waits {
 
 impl Queue {
     fn held_offline(&self) -> i64 {
-        if self.offline { self.due.len() as i64 } else { 0 }
+        if self.offline {
+            self.due.len() as i64
+        } else {
+            0
+        }
     }
 }
 

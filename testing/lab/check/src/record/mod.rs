@@ -12,7 +12,8 @@ mod writer;
 
 pub use note::{DiskTotals, Note, Usage};
 pub use observation::{
-    Ack, Asked, Attack, AttackKind, Datagram, Key, Nonce, Outcome, Packet, Query, Reply, Returned, Seen,
+    Ack, Asked, Attack, AttackKind, Datagram, Key, Nonce, Outcome, Packet, Query, Reply, Returned,
+    Seen,
 };
 pub use reader::{Contents, Unreadable};
 pub use stream::Item;

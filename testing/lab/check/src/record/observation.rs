@@ -62,8 +62,17 @@ pub struct Key {
 }
 
 impl Key {
-    pub fn new(epoch: Epoch, Ticket { sealed: [a, b, c, d, ..], .. }: Ticket) -> Self {
-        Self { epoch, ticket: [a, b, c, d] }
+    pub fn new(
+        epoch: Epoch,
+        Ticket {
+            sealed: [a, b, c, d, ..],
+            ..
+        }: Ticket,
+    ) -> Self {
+        Self {
+            epoch,
+            ticket: [a, b, c, d],
+        }
     }
 }
 
@@ -99,7 +108,11 @@ impl Datagram {
             Ok(wire::Datagram::Welcome(welcome)) => welcome.ephemeral().0.first_chunk().copied(),
             _ => None,
         };
-        Self { bytes: payload.len() as u16, digest: digest(payload), nonce }
+        Self {
+            bytes: payload.len() as u16,
+            digest: digest(payload),
+            nonce,
+        }
     }
 }
 
@@ -139,7 +152,10 @@ pub enum Outcome {
 impl Ack {
     pub fn new(key: Key, ack: &wire::Ack) -> Self {
         let outcome = match ack.outcome {
-            wire::Outcome::Saved { position, saved_now } => Outcome::Saved {
+            wire::Outcome::Saved {
+                position,
+                saved_now,
+            } => Outcome::Saved {
                 position,
                 first_now: position.next.saturating_sub(saved_now.into()),
                 now: saved_now,
@@ -150,7 +166,11 @@ impl Ack {
             wire::Outcome::Superseded => Outcome::Superseded,
             wire::Outcome::Revoked => Outcome::Revoked,
         };
-        Self { key, packet: ack.packet_number.into(), outcome }
+        Self {
+            key,
+            packet: ack.packet_number.into(),
+            outcome,
+        }
     }
 }
 

@@ -50,7 +50,12 @@ impl Contents {
             vehicles.extend(record.read(Lane::of_vehicle(part))?);
             attacks.extend(record.read(Lane::of_attacker(part))?);
         }
-        Ok(Self { workload: record.workload, notes: record.notes, vehicles, attacks })
+        Ok(Self {
+            workload: record.workload,
+            notes: record.notes,
+            vehicles,
+            attacks,
+        })
     }
 }
 
@@ -79,16 +84,25 @@ impl Record {
                     return Err(Unreadable::OtherWorkload(dir.to_owned()));
                 }
                 Some(_) => {}
-                None => workload = Some(Workload::parse(&source).map_err(|error| damaged(&path, error))?),
+                None => {
+                    workload =
+                        Some(Workload::parse(&source).map_err(|error| damaged(&path, error))?)
+                }
             }
-            let entries =
-                fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+            let entries = fs::read_dir(dir)
+                .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
             let mut paths: Vec<PathBuf> = entries.map_err(unreadable(dir))?;
             paths.sort();
             for path in paths {
-                if path.extension().is_some_and(|extension| extension == NOTES_EXTENSION) {
+                if path
+                    .extension()
+                    .is_some_and(|extension| extension == NOTES_EXTENSION)
+                {
                     notes.extend(read_notes(&path)?);
-                } else if path.extension().is_some_and(|extension| extension == STREAM_EXTENSION) {
+                } else if path
+                    .extension()
+                    .is_some_and(|extension| extension == STREAM_EXTENSION)
+                {
                     let its_notes = path.with_extension(NOTES_EXTENSION);
                     fs::metadata(&its_notes).map_err(unreadable(&its_notes))?;
                     streams.push(path);
@@ -96,8 +110,15 @@ impl Record {
             }
         }
         let workload = workload.ok_or_else(|| Unreadable::Inconsistent("is empty".to_owned()))?;
-        let streams = streams.into_par_iter().map(Stream::index).collect::<Result<_, _>>()?;
-        Ok(Self { workload, notes, streams })
+        let streams = streams
+            .into_par_iter()
+            .map(Stream::index)
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            workload,
+            notes,
+            streams,
+        })
     }
 
     /// All of a lane's items, by subject and then time.
@@ -107,10 +128,14 @@ impl Record {
         for Stream { path, file, chunks } in &self.streams {
             for &(offset, len) in chunks.get(&lane).into_iter().flatten() {
                 chunk.resize(CHUNK_HEADER_BYTES + len, 0);
-                file.read_exact_at(&mut chunk, offset).map_err(unreadable(path))?;
+                file.read_exact_at(&mut chunk, offset)
+                    .map_err(unreadable(path))?;
                 let (header, bytes) = chunk.split_at(CHUNK_HEADER_BYTES);
                 if header != stream::chunk_header(lane, bytes) {
-                    return Err(damaged(path, format!("the chunk at byte {offset} fails its checksum")));
+                    return Err(damaged(
+                        path,
+                        format!("the chunk at byte {offset} fails its checksum"),
+                    ));
                 }
                 stream::parse_items(bytes, &mut items).map_err(|error| damaged(path, error))?;
             }
@@ -123,7 +148,8 @@ impl Record {
 impl Stream {
     fn index(path: PathBuf) -> Result<Self, Unreadable> {
         let file = File::open(&path).map_err(unreadable(&path))?;
-        let read = |bytes: &mut [u8], offset| file.read_exact_at(bytes, offset).map_err(unreadable(&path));
+        let read =
+            |bytes: &mut [u8], offset| file.read_exact_at(bytes, offset).map_err(unreadable(&path));
         let (mut magic, mut version) = ([0; stream::MAGIC.len()], [0; 4]);
         read(&mut magic, 0)?;
         read(&mut version, magic.len() as u64)?;
@@ -131,7 +157,10 @@ impl Stream {
             return Err(damaged(&path, "it is not a record's stream"));
         }
         if version != stream::VERSION.to_le_bytes() {
-            return Err(Unreadable::Version { path, found: u32::from_le_bytes(version) });
+            return Err(Unreadable::Version {
+                path,
+                found: u32::from_le_bytes(version),
+            });
         }
 
         let mut chunks: BTreeMap<Lane, Vec<_>> = BTreeMap::new();
@@ -144,7 +173,10 @@ impl Stream {
             }
             let (lane, len) = stream::parse_chunk_header(header);
             if lane >= Lane::END {
-                return Err(damaged(&path, format!("the chunk at byte {offset} is in no lane")));
+                return Err(damaged(
+                    &path,
+                    format!("the chunk at byte {offset} is in no lane"),
+                ));
             }
             chunks.entry(lane).or_default().push((offset, len));
             offset += (CHUNK_HEADER_BYTES + len) as u64;
@@ -154,21 +186,34 @@ impl Stream {
 
 fn read_notes(path: &Path) -> Result<Vec<Note>, Unreadable> {
     let text = fs::read_to_string(path).map_err(unreadable(path))?;
-    let notes: Vec<Note> = match serde_json::Deserializer::from_str(&text).into_iter().collect() {
+    let notes: Vec<Note> = match serde_json::Deserializer::from_str(&text)
+        .into_iter()
+        .collect()
+    {
         Ok(notes) => notes,
         Err(error) if serde_json::Error::is_eof(&error) => Vec::new(),
         Err(error) => return Err(damaged(path, error)),
     };
-    if notes.last() == Some(&Note::End) { Ok(notes) } else { Err(Unreadable::Truncated(path.to_owned())) }
+    if notes.last() == Some(&Note::End) {
+        Ok(notes)
+    } else {
+        Err(Unreadable::Truncated(path.to_owned()))
+    }
 }
 
 fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> Unreadable {
     move |cause| match cause.kind() {
         io::ErrorKind::UnexpectedEof => Unreadable::Truncated(path.to_owned()),
-        _ => Unreadable::Io { path: path.to_owned(), cause },
+        _ => Unreadable::Io {
+            path: path.to_owned(),
+            cause,
+        },
     }
 }
 
 fn damaged(path: &Path, problem: impl ToString) -> Unreadable {
-    Unreadable::Damaged { path: path.to_owned(), problem: problem.to_string() }
+    Unreadable::Damaged {
+        path: path.to_owned(),
+        problem: problem.to_string(),
+    }
 }

@@ -48,7 +48,8 @@ impl Chunk {
     pub(super) fn push(&mut self, at: Time, subject: u32, what: &impl Serialize) {
         let delta = at.0.wrapping_sub(self.previous.0).cast_signed();
         self.previous = at;
-        postcard::to_io(&(delta, subject, what), &mut self.items).expect("writing to memory cannot fail");
+        postcard::to_io(&(delta, subject, what), &mut self.items)
+            .expect("writing to memory cannot fail");
     }
 }
 

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time(pub u64);
 
-static ANCHOR: LazyLock<(Instant, Time)> = LazyLock::new(|| (Instant::now(), SystemTime::now().into()));
+static ANCHOR: LazyLock<(Instant, Time)> =
+    LazyLock::new(|| (Instant::now(), SystemTime::now().into()));
 
 impl Time {
     pub fn now() -> Self {
@@ -38,7 +39,10 @@ impl From<Instant> for Time {
 
 impl From<SystemTime> for Time {
     fn from(wall: SystemTime) -> Self {
-        Self(0) + wall.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+        Self(0)
+            + wall
+                .duration_since(SystemTime::UNIX_EPOCH)
+                .unwrap_or_default()
     }
 }
 
@@ -46,6 +50,9 @@ impl Add<Duration> for Time {
     type Output = Self;
 
     fn add(self, duration: Duration) -> Self {
-        Self(self.0.saturating_add(duration.as_micros().try_into().unwrap_or(u64::MAX)))
+        Self(
+            self.0
+                .saturating_add(duration.as_micros().try_into().unwrap_or(u64::MAX)),
+        )
     }
 }

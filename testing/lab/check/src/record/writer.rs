@@ -47,7 +47,10 @@ impl Writer {
             let path = dir.join(format!("{name}.{extension}"));
             File::create_new(&path).map_err(|error| {
                 let advice = "record each run into an empty directory";
-                io::Error::new(error.kind(), format!("cannot create {}: {error}; {advice}", path.display()))
+                io::Error::new(
+                    error.kind(),
+                    format!("cannot create {}: {error}; {advice}", path.display()),
+                )
             })
         };
         fs::create_dir_all(dir)?;
@@ -55,9 +58,14 @@ impl Writer {
         fs::write(dir.join(WORKLOAD_FILE), &workload.source)?;
 
         let (queue, jobs) = mpsc::sync_channel(QUEUED_CHUNKS);
-        let thread =
-            thread::Builder::new().name("record".to_owned()).spawn(|| write_out(jobs, stream, notes))?;
-        Ok(Self { chunks: (0..Lane::END.0).map(|_| Chunk::default()).collect(), queue, thread })
+        let thread = thread::Builder::new()
+            .name("record".to_owned())
+            .spawn(|| write_out(jobs, stream, notes))?;
+        Ok(Self {
+            chunks: (0..Lane::END.0).map(|_| Chunk::default()).collect(),
+            queue,
+            thread,
+        })
     }
 
     /// Observations may come in any order of time, and from any of a record's writers.
@@ -78,7 +86,12 @@ impl Writer {
         held: impl IntoIterator<Item = (SessionId, Position)>,
     ) {
         for (session, position) in held {
-            self.push(Lane::DISKS, Time::default(), survey, &(server, session, position));
+            self.push(
+                Lane::DISKS,
+                Time::default(),
+                survey,
+                &(server, session, position),
+            );
         }
     }
 
@@ -95,7 +108,9 @@ impl Writer {
         }
         self.note(Note::End);
         self.send(Job::End);
-        self.thread.join().expect("the record's thread does not panic")
+        self.thread
+            .join()
+            .expect("the record's thread does not panic")
     }
 
     fn push(&mut self, lane: Lane, at: Time, subject: u32, what: &impl Serialize) {

@@ -27,12 +27,17 @@ impl Display for Page<'_> {
             if verdict.passed() { "Held" } else { "Failed" },
             Escaped(&headline)
         )?;
-        verdict.caveat().into_iter().try_for_each(|caveat| writeln!(f, "<p>{caveat}"))?;
+        verdict
+            .caveat()
+            .into_iter()
+            .try_for_each(|caveat| writeln!(f, "<p>{caveat}"))?;
         self.failures(f)?;
         self.plots(f)?;
         self.promises(f)?;
         writeln!(f, "<h2>Figures</h2>\n<div class=tables>")?;
-        verdict.tables().try_for_each(|table| write_table(f, &table))?;
+        verdict
+            .tables()
+            .try_for_each(|table| write_table(f, &table))?;
         writeln!(f, "</div>\n</html>")
     }
 }
@@ -68,7 +73,10 @@ impl Page<'_> {
             (
                 "Reports a second",
                 Scale::Linear,
-                [line("acknowledged", |it| Some(it.acks as f64)), line("due", |it| Some(it.due as f64))],
+                [
+                    line("acknowledged", |it| Some(it.acks as f64)),
+                    line("due", |it| Some(it.due as f64)),
+                ],
             ),
             (
                 "Reports waiting",
@@ -79,7 +87,16 @@ impl Page<'_> {
                 ],
             ),
         ] {
-            writeln!(f, "<h2>{title}</h2>\n{}", Plot { time, scale, lines, faults })?;
+            writeln!(
+                f,
+                "<h2>{title}</h2>\n{}",
+                Plot {
+                    time,
+                    scale,
+                    lines,
+                    faults
+                }
+            )?;
         }
         Ok(())
     }
@@ -88,7 +105,10 @@ impl Page<'_> {
         writeln!(f, "<h2>Promises</h2>\n<table class=promises>")?;
         for (promise, findings) in self.0.promises() {
             writeln!(f, "<tr><th colspan=3>{promise}")?;
-            for finding @ Finding { status, asserts, .. } in findings {
+            for finding @ Finding {
+                status, asserts, ..
+            } in findings
+            {
                 writeln!(
                     f,
                     "<tr><td class={status:?}>{}<td>{asserts}<td>{}",
@@ -105,8 +125,14 @@ fn write_table(f: &mut Formatter<'_>, table: &Table) -> fmt::Result {
     write!(f, "<table>")?;
     for (nth, row) in table.rows.iter().enumerate() {
         write!(f, "\n<tr>")?;
-        row.iter()
-            .try_for_each(|cell| write!(f, "{}{}", if nth == 0 { "<th>" } else { "<td>" }, Escaped(cell)))?;
+        row.iter().try_for_each(|cell| {
+            write!(
+                f,
+                "{}{}",
+                if nth == 0 { "<th>" } else { "<td>" },
+                Escaped(cell)
+            )
+        })?;
     }
     writeln!(f, "\n</table>")
 }

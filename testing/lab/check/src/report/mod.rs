@@ -27,7 +27,10 @@ pub struct Verdict {
 
 impl Verdict {
     pub(crate) fn new(scene: &Scene, checks: Vec<Finding>, figures: Figures) -> Self {
-        let failures: Vec<_> = checks.iter().flat_map(|finding| finding.failures.clone()).collect();
+        let failures: Vec<_> = checks
+            .iter()
+            .flat_map(|finding| finding.failures.clone())
+            .collect();
         Self {
             workload: scene.workload.name.clone(),
             fleet: scene.workload.vehicle_count().into(),
@@ -49,7 +52,10 @@ impl Verdict {
     /// Writes `result.json` and `report.html`.
     pub fn write(&self, dir: &Path) -> io::Result<()> {
         fs::create_dir_all(dir)?;
-        fs::write(dir.join("result.json"), serde_json::to_string_pretty(self)? + "\n")?;
+        fs::write(
+            dir.join("result.json"),
+            serde_json::to_string_pretty(self)? + "\n",
+        )?;
         fs::write(dir.join("report.html"), html::Page(self).to_string())
     }
 }

@@ -20,7 +20,9 @@ pub(super) struct TimeAxis {
 
 impl TimeAxis {
     pub(super) fn new(seconds: usize) -> Self {
-        Self { seconds: seconds.max(1) as f64 }
+        Self {
+            seconds: seconds.max(1) as f64,
+        }
     }
 
     fn x(self, seconds: f64) -> f64 {
@@ -34,7 +36,11 @@ impl TimeAxis {
         for second in (0..=(self.seconds / step) as u32).map(|nth| f64::from(nth) * step) {
             let x = self.x(second);
             writeln!(f, "<path class='grid' d='M{x:.1} {TOP}V{bottom}'/>")?;
-            writeln!(f, "<text x='{x:.1}' y='{}' text-anchor='middle'>{second} s</text>", bottom + 16.0)?;
+            writeln!(
+                f,
+                "<text x='{x:.1}' y='{}' text-anchor='middle'>{second} s</text>",
+                bottom + 16.0
+            )?;
         }
         Ok(())
     }
@@ -80,8 +86,17 @@ impl Display for FaultChart<'_> {
                 Escaped(&label)
             )?;
             for fault in *runs {
-                let tip = format!("{}: {:.1} s to {:.1} s", fault.what, fault.from_s, fault.until_s);
-                self.time.bar(f, "fault", [fault.from_s, fault.until_s], [top + 3.0, top + 14.0], &tip)?;
+                let tip = format!(
+                    "{}: {:.1} s to {:.1} s",
+                    fault.what, fault.from_s, fault.until_s
+                );
+                self.time.bar(
+                    f,
+                    "fault",
+                    [fault.from_s, fault.until_s],
+                    [top + 3.0, top + 14.0],
+                    &tip,
+                )?;
             }
         }
         writeln!(f, "</svg>")
@@ -110,15 +125,23 @@ pub(super) struct Line {
 impl Display for Plot<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let time = self.time;
-        let ticks =
-            self.scale.ticks(self.lines.iter().flat_map(|line| line.values.iter().flatten().copied()));
+        let ticks = self.scale.ticks(
+            self.lines
+                .iter()
+                .flat_map(|line| line.values.iter().flatten().copied()),
+        );
         let y = |value| BOTTOM - (BOTTOM - TOP) * self.scale.height(value, &ticks);
 
         time.open(f, BOTTOM)?;
         for &tick in &ticks {
             let (y, label) = (y(tick), number(Some(tick)));
             writeln!(f, "<path class='grid' d='M{LEFT} {y:.1}H{RIGHT}'/>")?;
-            writeln!(f, "<text x='{}' y='{:.1}' text-anchor='end'>{label}</text>", LEFT - 8.0, y + 4.0)?;
+            writeln!(
+                f,
+                "<text x='{}' y='{:.1}' text-anchor='end'>{label}</text>",
+                LEFT - 8.0,
+                y + 4.0
+            )?;
         }
         // One path, so that overlapping faults do not darken each other.
         write!(f, "<path class='shade' d='")?;
@@ -127,7 +150,9 @@ impl Display for Plot<'_> {
             write!(f, "M{from:.1} {TOP}H{until:.1}V{BOTTOM}H{from:.1}Z")?;
         }
         write!(f, "'/>\n<path class='onset' d='")?;
-        self.faults.iter().try_for_each(|fault| write!(f, "M{:.1} {TOP}V{BOTTOM}", time.x(fault.from_s)))?;
+        self.faults
+            .iter()
+            .try_for_each(|fault| write!(f, "M{:.1} {TOP}V{BOTTOM}", time.x(fault.from_s)))?;
         writeln!(f, "'/>")?;
 
         for (nth, line) in self.lines.iter().enumerate().rev() {
@@ -141,17 +166,30 @@ impl Display for Plot<'_> {
             let mut pen = 'M';
             for (second, value) in line.values.iter().enumerate() {
                 if let Some(value) = value {
-                    write!(f, "{pen}{:.1} {:.1}h0", time.x(second as f64 + 0.5), y(*value))?;
+                    write!(
+                        f,
+                        "{pen}{:.1} {:.1}h0",
+                        time.x(second as f64 + 0.5),
+                        y(*value)
+                    )?;
                 }
                 pen = if value.is_some() { 'L' } else { 'M' };
             }
             writeln!(f, "'/>")?;
         }
         for second in 0..self.lines[0].values.len() {
-            let [a, b] =
-                self.lines.each_ref().map(|line| format!("{} {}", line.label, number(line.values[second])));
+            let [a, b] = self
+                .lines
+                .each_ref()
+                .map(|line| format!("{} {}", line.label, number(line.values[second])));
             let from = second as f64;
-            time.bar(f, "probe", [from, from + 1.0], [TOP, BOTTOM], &format!("{second} s: {a}, {b}"))?;
+            time.bar(
+                f,
+                "probe",
+                [from, from + 1.0],
+                [TOP, BOTTOM],
+                &format!("{second} s: {a}, {b}"),
+            )?;
         }
         writeln!(f, "</svg>")
     }
@@ -164,7 +202,9 @@ impl Scale {
         match self {
             Self::Linear => {
                 let step = round_step(highest / 5.0);
-                (0..=(highest / step).ceil() as u32).map(|nth| f64::from(nth) * step).collect()
+                (0..=(highest / step).ceil() as u32)
+                    .map(|nth| f64::from(nth) * step)
+                    .collect()
             }
             Self::Logarithmic => {
                 let first = values.fold(highest, f64::min).max(0.1).log10().floor() as i32;
@@ -188,5 +228,9 @@ impl Scale {
 /// The first of 1, 2, 5, 10, 20 ... that is at least `least`.
 fn round_step(least: f64) -> f64 {
     let power = 10f64.powf(least.max(1.0).log10().floor());
-    [1.0, 2.0, 5.0].map(|digit| digit * power).into_iter().find(|&step| step >= least).unwrap_or(10.0 * power)
+    [1.0, 2.0, 5.0]
+        .map(|digit| digit * power)
+        .into_iter()
+        .find(|&step| step >= least)
+        .unwrap_or(10.0 * power)
 }

@@ -14,7 +14,11 @@ fn result(history: &History) -> Value {
 #[track_caller]
 fn assert_has(result: &Value, expected: Value) {
     for (path, expected) in expected.as_object().unwrap() {
-        assert_eq!(result.pointer(&format!("/{}", path.replace('.', "/"))), Some(expected), "{path}");
+        assert_eq!(
+            result.pointer(&format!("/{}", path.replace('.', "/"))),
+            Some(expected),
+            "{path}"
+        );
     }
 }
 
@@ -22,7 +26,8 @@ fn assert_has(result: &Value, expected: Value) {
 fn result_json_has_the_keys_that_scripts_rely_on() {
     let dir = tempfile::tempdir().unwrap();
     History::good().judge().write(dir.path()).unwrap();
-    let result = serde_json::from_slice(&fs::read(dir.path().join("result.json")).unwrap()).unwrap();
+    let result =
+        serde_json::from_slice(&fs::read(dir.path().join("result.json")).unwrap()).unwrap();
     let expected = json!({
         "passed": true, "failures": [], "due": 60, "acked": 60, "handshakes": 2, "cpu_us_per_report": 10.0,
         "peak_server_rss_mib": 64.0, "worst_second_p99_ms": 20.0, "backlog_cleared_s": null,
@@ -39,7 +44,8 @@ fn result_json_has_the_keys_that_scripts_rely_on() {
 #[test]
 fn reports_are_disturbed_until_converge_and_ten_seconds_after_the_last_change() {
     let mut history = History::empty();
-    for (seq, (at, wait_ms)) in (0..).zip([(19_999, 1), (20_000, 2_500), (35_999, 2), (36_000, 3)]) {
+    for (seq, (at, wait_ms)) in (0..).zip([(19_999, 1), (20_000, 2_500), (35_999, 2), (36_000, 3)])
+    {
         history.report(at, VAN, key(0, 0), seq, wait_ms);
     }
     let expected = json!({
@@ -48,19 +54,32 @@ fn reports_are_disturbed_until_converge_and_ten_seconds_after_the_last_change() 
     });
     assert_has(&result(&history), expected);
 
-    history.notes.push(Note::Changed { at: time(25_001), run: 0, what: "healed, late".to_owned() });
+    history.notes.push(Note::Changed {
+        at: time(25_001),
+        run: 0,
+        what: "healed, late".to_owned(),
+    });
     assert_has(&result(&history), json!({ "wait_ms.disturbed.count": 3 }));
 }
 
 #[test]
 fn a_backlog_is_timed_from_the_return_and_lasts_until_the_queue_empties() {
     let mut history = History::empty();
-    history.seen.extend([(2_000, VAN, Seen::Offline), (8_000, VAN, Seen::Online)]);
-    for (seq, (due, acked)) in (0..).zip([(1_900, 8_100), (8_000, 8_200), (8_150, 8_500), (8_600, 8_610)]) {
+    history
+        .seen
+        .extend([(2_000, VAN, Seen::Offline), (8_000, VAN, Seen::Online)]);
+    for (seq, (due, acked)) in (0..).zip([
+        (1_900, 8_100),
+        (8_000, 8_200),
+        (8_150, 8_500),
+        (8_600, 8_610),
+    ]) {
         history.report(due, VAN, key(0, 0), seq, acked - due);
     }
     // A vehicle that returns with nothing queued has no backlog, but for what falls due at that moment.
-    history.seen.extend([(2_000, 0, Seen::Offline), (7_000, 0, Seen::Online)]);
+    history
+        .seen
+        .extend([(2_000, 0, Seen::Offline), (7_000, 0, Seen::Online)]);
     history.report(7_000, 0, key(0, 0), 0, 30);
     history.report(7_100, 0, key(0, 0), 1, 10);
     let expected = json!({
@@ -70,7 +89,9 @@ fn a_backlog_is_timed_from_the_return_and_lasts_until_the_queue_empties() {
     });
     assert_has(&result(&history), expected);
 
-    history.seen.retain(|seen| *seen != (7_030, 0, Seen::Acked { reports: 1 }) && seen.0 != 7_110);
+    history
+        .seen
+        .retain(|seen| *seen != (7_030, 0, Seen::Acked { reports: 1 }) && seen.0 != 7_110);
     assert_has(&result(&history), json!({ "backlog_cleared_s": null }));
 }
 
@@ -88,15 +109,25 @@ fn waits_are_given_again_without_those_during_which_a_datagram_was_lost() {
 fn a_report_that_was_never_acknowledged_waits_until_the_end() {
     let mut history = History::empty();
     history.seen.push((1_000, VAN, Seen::Due { lag_us: 0 }));
-    assert_has(&result(&history), json!({ "due": 1, "acked": 0, "wait_ms.calm.max": 69_000.0 }));
+    assert_has(
+        &result(&history),
+        json!({ "due": 1, "acked": 0, "wait_ms.calm.max": 69_000.0 }),
+    );
 }
 
 #[test]
 fn a_query_that_timed_out_counts_in_the_percentiles_and_a_quick_refusal_does_not() {
     let mut history = History::empty();
     for took_us in [10, 10, 5_000_000] {
-        let query = Query { audit: false, asked: Asked::From(0), took_us, answer: Err("no".to_owned()) };
-        history.seen.push((1_000, VAN, Seen::Query(Box::new(query))));
+        let query = Query {
+            audit: false,
+            asked: Asked::From(0),
+            took_us,
+            answer: Err("no".to_owned()),
+        };
+        history
+            .seen
+            .push((1_000, VAN, Seen::Query(Box::new(query))));
     }
     let expected = json!({ "query_ms": { "count": 3, "errors": 3, "p50": 5000.0, "p99": 5000.0 } });
     assert_has(&result(&history), expected);
@@ -107,7 +138,17 @@ fn it_says_how_soon_after_a_heal_the_queue_was_normal() {
     let mut history = History::empty();
     for seq in 0..60 {
         let due = seq * 1000;
-        history.report(due, VAN, key(0, 0), seq, if (20..28).contains(&seq) { 27_500 - due } else { 20 });
+        history.report(
+            due,
+            VAN,
+            key(0, 0),
+            seq,
+            if (20..28).contains(&seq) {
+                27_500 - due
+            } else {
+                20
+            },
+        );
     }
     let expected = json!({ "faults.0.what": "partition 3.1 3.2 3.3", "faults.0.until_s": 25.0, "faults.0.queue_normal_after_s": 3.0 });
     assert_has(&result(&history), expected);
@@ -117,18 +158,29 @@ fn it_says_how_soon_after_a_heal_the_queue_was_normal() {
 fn a_queue_that_was_long_all_along_is_not_normal() {
     let mut history = History::empty();
     (0..60).for_each(|seq| history.report(seq * 1000, VAN, key(0, 0), seq, 5_020));
-    assert_has(&result(&history), json!({ "faults.0.queue_normal_after_s": 39.0 }));
+    assert_has(
+        &result(&history),
+        json!({ "faults.0.queue_normal_after_s": 39.0 }),
+    );
 }
 
 #[test]
 fn the_page_marks_the_faults_and_fetches_nothing_whatever_a_server_said() {
     let mut history = History::good();
-    history.notes.push(Note::Unfinished { command: "<script src=x>".to_owned() });
+    history.notes.push(Note::Unfinished {
+        command: "<script src=x>".to_owned(),
+    });
     let dir = tempfile::tempdir().unwrap();
     history.judge().write(dir.path()).unwrap();
     let page = fs::read_to_string(dir.path().join("report.html")).unwrap();
-    assert!(page.contains("partition 3.1 3.2 3.3: 20.0 s to 25.0 s") && page.contains("&lt;script"));
-    assert!(["<script", "<link", "<img", "url(", "NaN"].iter().all(|text| !page.contains(text)));
+    assert!(
+        page.contains("partition 3.1 3.2 3.3: 20.0 s to 25.0 s") && page.contains("&lt;script")
+    );
+    assert!(
+        ["<script", "<link", "<img", "url(", "NaN"]
+            .iter()
+            .all(|text| !page.contains(text))
+    );
 }
 
 #[test]
@@ -136,11 +188,20 @@ fn the_disks_rate_is_given_apart_for_the_seconds_in_which_writes_queued() {
     use wrenfield_check::record::{DiskTotals, Note, Time};
 
     let mut history = History::good();
-    for (second, (megabytes, write_ms)) in (0..).zip([(0, 0), (100, 1_000), (500, 51_000), (600, 52_000)]) {
+    for (second, (megabytes, write_ms)) in
+        (0..).zip([(0, 0), (100, 1_000), (500, 51_000), (600, 52_000)])
+    {
         let (at, writes) = (Time(second * 1_000_000), second * 1000);
-        history.notes.push(Note::Disk(DiskTotals { at, writes, bytes: megabytes * 1_000_000, write_ms }));
+        history.notes.push(Note::Disk(DiskTotals {
+            at,
+            writes,
+            bytes: megabytes * 1_000_000,
+            write_ms,
+        }));
     }
-    let expected =
-        json!({ "disk": { "mean_mb_per_s": 200.0, "saturated_s": 1, "saturated_mb_per_s": 400.0 } });
-    assert_has(&serde_json::to_value(history.judge().figures).unwrap(), expected);
+    let expected = json!({ "disk": { "mean_mb_per_s": 200.0, "saturated_s": 1, "saturated_mb_per_s": 400.0 } });
+    assert_has(
+        &serde_json::to_value(history.judge().figures).unwrap(),
+        expected,
+    );
 }

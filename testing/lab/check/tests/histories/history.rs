@@ -7,8 +7,8 @@ use workload::{ServerName, Vehicle, Workload};
 use wrenfield_check::{
     Check, Status, Verdict, judge,
     record::{
-        Ack, Asked, Attack, AttackKind, Datagram, Key, Note, Outcome, Packet, Query, Reply, Returned, Seen,
-        Time, Usage, Writer,
+        Ack, Asked, Attack, AttackKind, Datagram, Key, Note, Outcome, Packet, Query, Reply,
+        Returned, Seen, Time, Usage, Writer,
     },
 };
 
@@ -48,7 +48,14 @@ pub fn session(vehicle: Vehicle) -> SessionId {
 }
 
 pub fn key(period: u32, step: u8) -> Key {
-    Key { epoch: Epoch { series: 0, period, step: step.into() }, ticket: [period as u8, step, 0, 0] }
+    Key {
+        epoch: Epoch {
+            series: 0,
+            period,
+            step: step.into(),
+        },
+        ticket: [period as u8, step, 0, 0],
+    }
 }
 
 pub fn server(site: u16, number: u16) -> ServerName {
@@ -60,9 +67,15 @@ impl History {
     pub fn empty() -> Self {
         Self {
             workload: Workload::parse(WORKLOAD).unwrap(),
-            seen: (0..2).map(|vehicle| (0, vehicle, Seen::Enrolled(session(vehicle)))).collect(),
+            seen: (0..2)
+                .map(|vehicle| (0, vehicle, Seen::Enrolled(session(vehicle))))
+                .collect(),
             attacks: Vec::new(),
-            notes: vec![Note::Founded, Note::Began { at: time(0) }, Note::Drained { at: time(70_000) }],
+            notes: vec![
+                Note::Founded,
+                Note::Began { at: time(0) },
+                Note::Drained { at: time(70_000) },
+            ],
             disks: Vec::new(),
             nonce_counter: 0,
             datagrams: 0,
@@ -74,7 +87,10 @@ impl History {
     /// The link duplicates an ack, and an attacker replays a packet, in time and then too late.
     pub fn good() -> Self {
         let mut history = Self::empty();
-        history.notes.push(Note::Rekeyed { issued: time(9_500), succeeded: time(10_000) });
+        history.notes.push(Note::Rekeyed {
+            issued: time(9_500),
+            succeeded: time(10_000),
+        });
         for vehicle in 0..2 {
             history.seen.push((0, vehicle, Seen::Welcomed));
             for seq in 0..30 {
@@ -82,7 +98,10 @@ impl History {
             }
             history.query(AUDIT_MS, vehicle, Asked::From(0), 0..30);
         }
-        let ack = history.seen.iter().rfind(|(.., seen)| matches!(seen, Seen::Reply(..)));
+        let ack = history
+            .seen
+            .iter()
+            .rfind(|(.., seen)| matches!(seen, Seen::Reply(..)));
         history.seen.extend(ack.cloned());
         history.replay(15_000, 3, Some(history.saved(VAN, 15, 0)));
         history.replay(25_000, 3, None);
@@ -106,21 +125,41 @@ impl History {
     pub fn report(&mut self, at: u64, vehicle: Vehicle, key: Key, seq: u64, wait_ms: u64) {
         self.seen.push((at, vehicle, Seen::Due { lag_us: 0 }));
         let packet = self.send(at, vehicle, key, seq);
-        self.answer(at + wait_ms, vehicle, packet, self.saved(vehicle, seq + 1, 1));
-        self.seen.push((at + wait_ms, vehicle, Seen::Acked { reports: seq + 1 }));
+        self.answer(
+            at + wait_ms,
+            vehicle,
+            packet,
+            self.saved(vehicle, seq + 1, 1),
+        );
+        self.seen
+            .push((at + wait_ms, vehicle, Seen::Acked { reports: seq + 1 }));
     }
 
     pub fn send(&mut self, at: u64, vehicle: Vehicle, key: Key, seq: u64) -> Packet {
         self.packets += 1;
-        let packet =
-            Packet { key, number: self.packets, first_seq: seq, reports: 1, bytes: 148, transit_us: 0 };
+        let packet = Packet {
+            key,
+            number: self.packets,
+            first_seq: seq,
+            reports: 1,
+            bytes: 148,
+            transit_us: 0,
+        };
         self.seen.push((at, vehicle, Seen::Sent(packet)));
         packet
     }
 
     pub fn answer(&mut self, at: u64, vehicle: Vehicle, packet: Packet, outcome: Outcome) {
-        let (datagram, ack) = (self.seal(), Ack { key: packet.key, packet: packet.number, outcome });
-        self.seen.push((at, vehicle, Seen::Reply(datagram, Reply::Ack(ack))));
+        let (datagram, ack) = (
+            self.seal(),
+            Ack {
+                key: packet.key,
+                packet: packet.number,
+                outcome,
+            },
+        );
+        self.seen
+            .push((at, vehicle, Seen::Reply(datagram, Reply::Ack(ack))));
     }
 
     /// The van sends report `seq` again, and is told that `reports` are saved already.
@@ -136,12 +175,35 @@ impl History {
             _ => None,
         });
         let (packet, address) = (packet.unwrap(), self.attacks.len() as u32);
-        self.attacks.push((at, address, Attack::Sent { kind: AttackKind::Replay, bytes: packet.bytes }));
+        self.attacks.push((
+            at,
+            address,
+            Attack::Sent {
+                kind: AttackKind::Replay,
+                bytes: packet.bytes,
+            },
+        ));
         self.seen.push((at, VAN, Seen::Replayed(packet.key)));
         if let Some(outcome) = outcome {
-            let (datagram, ack) = (self.seal(), Ack { key: packet.key, packet: packet.number, outcome });
-            self.attacks.push((at + 5, address, Attack::Answered(datagram)));
-            self.seen.push((at + 5, VAN, Seen::ReplayAnswered { replayed: time(at), datagram, ack }));
+            let (datagram, ack) = (
+                self.seal(),
+                Ack {
+                    key: packet.key,
+                    packet: packet.number,
+                    outcome,
+                },
+            );
+            self.attacks
+                .push((at + 5, address, Attack::Answered(datagram)));
+            self.seen.push((
+                at + 5,
+                VAN,
+                Seen::ReplayAnswered {
+                    replayed: time(at),
+                    datagram,
+                    ack,
+                },
+            ));
         }
     }
 
@@ -158,20 +220,36 @@ impl History {
 
     /// `reports` are saved, the last `now` of them just now.
     pub fn saved(&self, vehicle: Vehicle, reports: u64, now: u8) -> Outcome {
-        Outcome::Saved { position: self.position(vehicle, reports), first_now: reports - u64::from(now), now }
+        Outcome::Saved {
+            position: self.position(vehicle, reports),
+            first_now: reports - u64::from(now),
+            now,
+        }
     }
 
     pub fn position(&self, vehicle: Vehicle, reports: u64) -> Position {
-        (0..reports)
-            .fold(Position::default(), |position, counter| position.after(&self.payload(vehicle, counter)))
+        (0..reports).fold(Position::default(), |position, counter| {
+            position.after(&self.payload(vehicle, counter))
+        })
     }
 
     pub fn payload(&self, vehicle: Vehicle, counter: u64) -> Vec<u8> {
-        self.workload.payload(vehicle, counter, &mut [0; _]).to_vec()
+        self.workload
+            .payload(vehicle, counter, &mut [0; _])
+            .to_vec()
     }
 
-    pub fn query(&mut self, at: u64, vehicle: Vehicle, asked: Asked, seqs: impl IntoIterator<Item = u64>) {
-        let reports = seqs.into_iter().map(|seq| Returned::new(seq, &self.payload(vehicle, seq))).collect();
+    pub fn query(
+        &mut self,
+        at: u64,
+        vehicle: Vehicle,
+        asked: Asked,
+        seqs: impl IntoIterator<Item = u64>,
+    ) {
+        let reports = seqs
+            .into_iter()
+            .map(|seq| Returned::new(seq, &self.payload(vehicle, seq)))
+            .collect();
         self.answered_query(at, vehicle, asked, Ok(reports));
     }
 
@@ -182,23 +260,40 @@ impl History {
         asked: Asked,
         answer: Result<Vec<Returned>, String>,
     ) {
-        let query = Query { audit: at >= AUDIT_MS, asked, took_us: 2_000, answer };
+        let query = Query {
+            audit: at >= AUDIT_MS,
+            asked,
+            took_us: 2_000,
+            answer,
+        };
         self.seen.push((at, vehicle, Seen::Query(Box::new(query))));
     }
 
     /// Every disk is read, and those of `holders` have both vehicles' first `reports`.
     pub fn survey(&mut self, survey: u32, at: u64, holders: &[ServerName], reports: u64) {
-        self.notes.push(Note::Survey { survey, at: time(at), unread: Vec::new() });
+        self.notes.push(Note::Survey {
+            survey,
+            at: time(at),
+            unread: Vec::new(),
+        });
         for vehicle in 0..2 {
             let position = self.position(vehicle, reports);
-            self.disks.extend(holders.iter().map(|&server| (survey, server, vehicle, position)));
+            self.disks.extend(
+                holders
+                    .iter()
+                    .map(|&server| (survey, server, vehicle, position)),
+            );
         }
     }
 
     pub fn write(&self, dir: &Path) {
         let mut writer = Writer::create(dir, "all", &self.workload).unwrap();
-        self.seen.iter().for_each(|(at, vehicle, seen)| writer.vehicle(time(*at), *vehicle, seen));
-        self.attacks.iter().for_each(|(at, address, attack)| writer.attack(time(*at), *address, attack));
+        self.seen
+            .iter()
+            .for_each(|(at, vehicle, seen)| writer.vehicle(time(*at), *vehicle, seen));
+        self.attacks
+            .iter()
+            .for_each(|(at, address, attack)| writer.attack(time(*at), *address, attack));
         self.notes.iter().for_each(|note| writer.note(note.clone()));
         for &(survey, server, vehicle, position) in &self.disks {
             writer.disk(survey, server, [(session(vehicle), position)]);
@@ -222,8 +317,15 @@ impl History {
     #[track_caller]
     pub fn fails(&self, checks: &[Check], words: &str) {
         let verdict = self.judge();
-        let failed = verdict.checks.iter().filter(|finding| finding.status == Status::Failed);
-        assert_eq!(failed.map(|finding| finding.check).collect::<Vec<_>>(), checks, "{verdict}");
+        let failed = verdict
+            .checks
+            .iter()
+            .filter(|finding| finding.status == Status::Failed);
+        assert_eq!(
+            failed.map(|finding| finding.check).collect::<Vec<_>>(),
+            checks,
+            "{verdict}"
+        );
         assert!(!verdict.passed());
         assert!(verdict.to_string().contains(words), "{verdict}");
     }

@@ -4,7 +4,9 @@
 use wire::Position;
 use wrenfield_check::{
     Check, Status,
-    record::{Asked, Attack, AttackKind, Datagram, Key, Note, Outcome, Packet, Reply, Returned, Seen},
+    record::{
+        Asked, Attack, AttackKind, Datagram, Key, Note, Outcome, Packet, Reply, Returned, Seen,
+    },
 };
 
 use crate::history::{AUDIT_MS, History, VAN, key, server, session, time};
@@ -13,7 +15,11 @@ use crate::history::{AUDIT_MS, History, VAN, key, server, session, time};
 fn a_good_history_passes_every_check_on_evidence() {
     let verdict = History::good().judge();
     assert!(
-        verdict.passed() && verdict.checks.iter().all(|finding| finding.status == Status::Held),
+        verdict.passed()
+            && verdict
+                .checks
+                .iter()
+                .all(|finding| finding.status == Status::Held),
         "{verdict}"
     );
 }
@@ -21,20 +27,40 @@ fn a_good_history_passes_every_check_on_evidence() {
 #[test]
 fn a_check_with_nothing_to_examine_says_so() {
     let verdict = History::empty().judge();
-    assert!(verdict.checks.iter().all(|finding| finding.status == Status::NoEvidence), "{verdict}");
-    assert!(verdict.to_string().contains("0 checks held, 12 had no evidence"), "{verdict}");
+    assert!(
+        verdict
+            .checks
+            .iter()
+            .all(|finding| finding.status == Status::NoEvidence),
+        "{verdict}"
+    );
+    assert!(
+        verdict
+            .to_string()
+            .contains("0 checks held, 12 had no evidence"),
+        "{verdict}"
+    );
 }
 
 #[test]
 fn an_ack_before_fsync_is_caught_on_the_disks_after_a_power_loss() {
-    let everywhere = [server(1, 1), server(1, 2), server(2, 1), server(2, 2), server(3, 1)];
+    let everywhere = [
+        server(1, 1),
+        server(1, 2),
+        server(2, 1),
+        server(2, 2),
+        server(3, 1),
+    ];
     let after_power_loss = |reports| {
         let mut history = History::good();
         history.survey(1, 20_500, &everywhere, reports);
         history
     };
     after_power_loss(21).passes();
-    after_power_loss(20).fails(&[Check::OnDisks], "21 reports were acknowledged by 20.500 s");
+    after_power_loss(20).fails(
+        &[Check::OnDisks],
+        "21 reports were acknowledged by 20.500 s",
+    );
 }
 
 #[test]
@@ -42,16 +68,26 @@ fn an_ack_before_fsync_is_caught_at_the_vehicles_next_packet() {
     let mut history = History::good();
     let packet = history.send(31_000, VAN, key(0, 1), 29);
     history.answer(31_020, VAN, packet, Outcome::Gap);
-    history.fails(&[Check::TrueAcks], "a gap before report 29, but 30 were acknowledged before");
+    history.fails(
+        &[Check::TrueAcks],
+        "a gap before report 29, but 30 were acknowledged before",
+    );
 }
 
 #[test]
 fn an_ack_after_two_copies_is_caught() {
     let mut history = History::good();
     history.survey(1, 20_500, &[server(1, 1), server(2, 1)], 21);
-    history.disks.push((1, server(3, 1), VAN, history.position(VAN, 20)));
-    history.disks.push((1, server(2, 1), VAN, history.position(VAN, 21)));
-    history.fails(&[Check::OnDisks], "the disks that held them were [1.1, 2.1]");
+    history
+        .disks
+        .push((1, server(3, 1), VAN, history.position(VAN, 20)));
+    history
+        .disks
+        .push((1, server(2, 1), VAN, history.position(VAN, 21)));
+    history.fails(
+        &[Check::OnDisks],
+        "the disks that held them were [1.1, 2.1]",
+    );
 
     // The third copy may be on a disk that was not read.
     let Some(Note::Survey { unread, .. }) = history.notes.last_mut() else {
@@ -71,8 +107,19 @@ fn three_copies_in_one_site_are_caught() {
 #[test]
 fn a_disk_with_the_wrong_bytes_is_caught() {
     let mut history = History::good();
-    history.disks.push((0, server(3, 1), VAN, Position { next: 30, hash: [1; 16] }));
-    history.fails(&[Check::OnDisks], "server 3.1 holds 30 reports that are not those that were sent");
+    history.disks.push((
+        0,
+        server(3, 1),
+        VAN,
+        Position {
+            next: 30,
+            hash: [1; 16],
+        },
+    ));
+    history.fails(
+        &[Check::OnDisks],
+        "server 3.1 holds 30 reports that are not those that were sent",
+    );
 }
 
 #[test]
@@ -80,7 +127,10 @@ fn a_nonce_counter_that_restarts_at_zero_is_caught() {
     let mut history = History::good();
     history.nonce_counter = 0;
     history.retry(31_000, key(0, 1), 29, 30);
-    history.fails(&[Check::Nonces], "to vehicle 0 at 0.020 s, and another to vehicle 1 at 31.020 s");
+    history.fails(
+        &[Check::Nonces],
+        "to vehicle 0 at 0.020 s, and another to vehicle 1 at 31.020 s",
+    );
 }
 
 #[test]
@@ -88,8 +138,17 @@ fn a_nonce_repeated_to_an_attacker_is_caught() {
     let mut history = History::good();
     history.nonce_counter = 0;
     let datagram = history.seal();
-    history.attacks.push((31_000, 99, Attack::Sent { kind: AttackKind::Mutated, bytes: 148 }));
-    history.attacks.push((31_005, 99, Attack::Answered(datagram)));
+    history.attacks.push((
+        31_000,
+        99,
+        Attack::Sent {
+            kind: AttackKind::Mutated,
+            bytes: 148,
+        },
+    ));
+    history
+        .attacks
+        .push((31_005, 99, Attack::Answered(datagram)));
     history.fails(&[Check::Nonces], "another to an attacker at 31.005 s");
 }
 
@@ -123,7 +182,10 @@ fn a_key_that_outlives_an_ack_under_a_newer_one_is_caught() {
         history
     };
     retried_at(41_020).passes();
-    retried_at(41_021).fails(&[Check::OldKeys], "replaced at 31.020 s by an ack under a newer key");
+    retried_at(41_021).fails(
+        &[Check::OldKeys],
+        "replaced at 31.020 s by an ack under a newer key",
+    );
 }
 
 #[test]
@@ -132,7 +194,10 @@ fn a_gap_under_a_newer_key_replaces_the_old_one_too() {
     let packet = history.send(31_000, VAN, key(1, 0), 31);
     history.answer(31_020, VAN, packet, Outcome::Gap);
     history.retry(41_021, key(0, 1), 29, 30);
-    history.fails(&[Check::OldKeys], "replaced at 31.020 s by an ack under a newer key");
+    history.fails(
+        &[Check::OldKeys],
+        "replaced at 31.020 s by an ack under a newer key",
+    );
 }
 
 #[test]
@@ -149,8 +214,14 @@ fn a_key_that_outlives_the_rekey_period_is_caught() {
 #[test]
 fn a_packet_that_the_link_holds_until_its_key_is_dead_must_be_refused() {
     let mut history = History::good();
-    let packet =
-        Packet { key: key(0, 0), number: 999, first_seq: 11, reports: 1, bytes: 148, transit_us: 9_000_000 };
+    let packet = Packet {
+        key: key(0, 0),
+        number: 999,
+        first_seq: 11,
+        reports: 1,
+        bytes: 148,
+        transit_us: 9_000_000,
+    };
     history.seen.push((11_500, VAN, Seen::Sent(packet)));
     history.answer(20_520, VAN, packet, history.saved(VAN, 21, 0));
     history.fails(&[Check::OldKeys], "a packet that came 10.500 s later");
@@ -160,8 +231,14 @@ fn a_packet_that_the_link_holds_until_its_key_is_dead_must_be_refused() {
 fn a_server_that_refuses_a_current_key_is_caught() {
     let refused_at = |at, key: Key| {
         let mut history = History::good();
-        let hint = Datagram { bytes: 17, digest: [0; 4], nonce: None };
-        history.seen.push((at, VAN, Seen::Reply(hint, Reply::Expired(key.epoch))));
+        let hint = Datagram {
+            bytes: 17,
+            digest: [0; 4],
+            nonce: None,
+        };
+        history
+            .seen
+            .push((at, VAN, Seen::Reply(hint, Reply::Expired(key.epoch))));
         history
     };
     refused_at(14_500, key(0, 0)).passes();
@@ -173,12 +250,18 @@ fn a_server_that_knows_only_its_own_handshakes_is_caught() {
     let mut history = History::good();
     let packet = history.send(31_000, VAN, key(0, 1), 29);
     history.answer(31_020, VAN, packet, Outcome::Superseded);
-    history.fails(&[Check::AnyServer], "the key of its only handshake superseded");
+    history.fails(
+        &[Check::AnyServer],
+        "the key of its only handshake superseded",
+    );
 }
 
 #[test]
 fn a_query_served_from_a_stale_replica_is_caught() {
-    for (asked, fresh, stale) in [(Asked::From(0), 0..21, 0..20), (Asked::Last(3), 18..21, 17..20)] {
+    for (asked, fresh, stale) in [
+        (Asked::From(0), 0..21, 0..20),
+        (Asked::Last(3), 18..21, 17..20),
+    ] {
         let mut history = History::good();
         history.query(20_010, VAN, asked, stale.clone());
         history.query(20_010, VAN, asked, fresh);
@@ -199,11 +282,16 @@ fn an_answer_that_is_cut_short_at_the_front_is_caught() {
 fn a_skipped_sequence_number_is_caught() {
     let mut history = History::good();
     history.query(5_500, VAN, Asked::From(0), [0, 1, 2, 4, 5]);
-    history.fails(&[Check::ReadBack, Check::InOrder], "has report 4 straight after 2");
+    history.fails(
+        &[Check::ReadBack, Check::InOrder],
+        "has report 4 straight after 2",
+    );
 
     // The same bug, in a server that numbers what it stores without gaps.
     let mut history = History::good();
-    let reports = (0..).zip([0, 2]).map(|(seq, counter)| Returned::new(seq, &history.payload(VAN, counter)));
+    let reports = (0..)
+        .zip([0, 2])
+        .map(|(seq, counter)| Returned::new(seq, &history.payload(VAN, counter)));
     history.answered_query(2_010, VAN, Asked::From(0), Ok(reports.collect()));
     history.fails(&[Check::InOrder], "has the vehicle's report 2 as number 1");
 }
@@ -222,12 +310,23 @@ fn bytes_that_the_vehicle_never_sent_are_caught() {
     flipped[50] ^= 1;
     for payload in [flipped, good.payload(0, 0), vec![1]] {
         let mut history = good.clone();
-        history.answered_query(500, VAN, Asked::From(0), Ok(vec![Returned::new(0, &payload)]));
-        history.fails(&[Check::InOrder], "has bytes as report 0 that the vehicle never sent");
+        history.answered_query(
+            500,
+            VAN,
+            Asked::From(0),
+            Ok(vec![Returned::new(0, &payload)]),
+        );
+        history.fails(
+            &[Check::InOrder],
+            "has bytes as report 0 that the vehicle never sent",
+        );
     }
     let mut history = good;
     history.query(500, VAN, Asked::From(0), 0..2);
-    history.fails(&[Check::InOrder], "has bytes as report 1 that the vehicle never sent");
+    history.fails(
+        &[Check::InOrder],
+        "has bytes as report 1 that the vehicle never sent",
+    );
 }
 
 #[test]
@@ -235,14 +334,20 @@ fn a_report_stored_twice_is_caught() {
     let mut history = History::good();
     let reports = [0, 1].map(|seq| Returned::new(seq, &history.payload(VAN, 0)));
     history.answered_query(1_500, VAN, Asked::From(0), Ok(reports.into()));
-    history.fails(&[Check::StoredOnce, Check::InOrder], "has one report as both 0 and 1");
+    history.fails(
+        &[Check::StoredOnce, Check::InOrder],
+        "has one report as both 0 and 1",
+    );
 }
 
 #[test]
 fn a_sprayed_packet_that_is_accepted_twice_is_caught_and_its_session_named() {
     let mut history = History::good();
     history.replay(3_001, 3, Some(history.saved(VAN, 4, 1)));
-    let words = format!("session {} (vehicle 1): report 3 was \"saved now\" at 3.006 s", session(VAN));
+    let words = format!(
+        "session {} (vehicle 1): report 3 was \"saved now\" at 3.006 s",
+        session(VAN)
+    );
     history.fails(&[Check::SavedOnce], &words);
 }
 
@@ -254,7 +359,10 @@ fn an_ack_of_what_was_not_saved_is_caught() {
 
     let mut history = History::good();
     history.retry(5_001, key(0, 0), 5, 7);
-    history.fails(&[Check::TrueAcks], "counts 7 reports, but they are not those that were sent");
+    history.fails(
+        &[Check::TrueAcks],
+        "counts 7 reports, but they are not those that were sent",
+    );
 }
 
 #[test]
@@ -269,16 +377,28 @@ fn a_query_may_fail_but_the_audit_may_not() {
     let mut history = History::good();
     history.answered_query(5_000, VAN, Asked::From(0), Err("timed out".to_owned()));
     history.passes();
-    history.seen.retain(|&(at, vehicle, _)| (at, vehicle) != (AUDIT_MS, VAN));
+    history
+        .seen
+        .retain(|&(at, vehicle, _)| (at, vehicle) != (AUDIT_MS, VAN));
     history.fails(&[Check::ReadBack], "the audit never read it back");
     history.answered_query(AUDIT_MS, VAN, Asked::From(0), Err("timed out".to_owned()));
-    history.fails(&[Check::ReadBack], "the audit at 71.000 s failed: timed out");
+    history.fails(
+        &[Check::ReadBack],
+        "the audit at 71.000 s failed: timed out",
+    );
 }
 
 #[test]
 fn amplification_is_caught() {
     let mut history = History::good();
-    history.attacks.push((31_000, 99, Attack::Sent { kind: AttackKind::Random, bytes: 95 }));
+    history.attacks.push((
+        31_000,
+        99,
+        Attack::Sent {
+            kind: AttackKind::Random,
+            bytes: 95,
+        },
+    ));
     for at in [31_001, 31_002] {
         history.passes();
         let datagram = history.seal();
@@ -287,17 +407,30 @@ fn amplification_is_caught() {
     history.fails(&[Check::NoAmplification], "had sent 95 bytes and got 96");
 
     let mut history = History::good();
-    let packet = Packet { key: key(0, 1), number: 999, first_seq: 30, reports: 0, bytes: 47, transit_us: 0 };
+    let packet = Packet {
+        key: key(0, 1),
+        number: 999,
+        first_seq: 30,
+        reports: 0,
+        bytes: 47,
+        transit_us: 0,
+    };
     history.seen.push((31_000, VAN, Seen::Sent(packet)));
     history.answer(31_020, VAN, packet, history.saved(VAN, 30, 0));
-    history.fails(&[Check::NoAmplification], "a packet of 47 bytes drew an ack of 48");
+    history.fails(
+        &[Check::NoAmplification],
+        "a packet of 47 bytes drew an ack of 48",
+    );
 }
 
 #[test]
 fn a_report_that_is_acknowledged_only_after_the_drain_is_caught() {
     let mut history = History::good();
     history.report(59_000, VAN, key(1, 0), 30, 20_000);
-    history.fails(&[Check::AllAcknowledged], "still held 1 of its reports when the drain ended");
+    history.fails(
+        &[Check::AllAcknowledged],
+        "still held 1 of its reports when the drain ended",
+    );
 }
 
 #[test]
@@ -310,10 +443,22 @@ fn a_vehicle_that_is_missing_from_a_drills_record_is_caught() {
 #[test]
 fn an_unasked_exit_and_an_unfinished_command_are_caught() {
     let mut history = History::good();
-    history.notes.push(Note::Exited { at: time(3_000), server: server(2, 1), how: "signal 6".to_owned() });
-    history.fails(&[Check::NoSurprises], "server 2.1 exited unasked at 3.000 s: signal 6");
+    history.notes.push(Note::Exited {
+        at: time(3_000),
+        server: server(2, 1),
+        how: "signal 6".to_owned(),
+    });
+    history.fails(
+        &[Check::NoSurprises],
+        "server 2.1 exited unasked at 3.000 s: signal 6",
+    );
 
     let mut history = History::good();
-    history.notes.push(Note::Unfinished { command: "rekey".to_owned() });
-    history.fails(&[Check::NoSurprises], "unfinished when the drain ended: rekey");
+    history.notes.push(Note::Unfinished {
+        command: "rekey".to_owned(),
+    });
+    history.fails(
+        &[Check::NoSurprises],
+        "unfinished when the drain ended: rekey",
+    );
 }

@@ -28,25 +28,61 @@ fn machines_records_are_judged_together() {
     });
 
     let alone = judge(&dirs[1..]).unwrap();
-    assert!(alone.passed() && alone.to_string().contains("(on 1 of 2 vehicles)"), "{alone}");
+    assert!(
+        alone.passed() && alone.to_string().contains("(on 1 of 2 vehicles)"),
+        "{alone}"
+    );
     let together = judge(&dirs).unwrap();
-    assert_eq!((together.figures.acked, together.finding(Check::Nonces).failed), (60, 1));
+    assert_eq!(
+        (
+            together.figures.acked,
+            together.finding(Check::Nonces).failed
+        ),
+        (60, 1)
+    );
 }
 
 #[test]
 fn a_session_may_have_a_past_unless_the_group_is_new() {
     let mut history = History::empty();
     let past = history.position(VAN, 5);
-    let opening = Packet { key: key(0, 0), number: 999, first_seq: 0, reports: 0, bytes: 48, transit_us: 0 };
+    let opening = Packet {
+        key: key(0, 0),
+        number: 999,
+        first_seq: 0,
+        reports: 0,
+        bytes: 48,
+        transit_us: 0,
+    };
     history.seen.push((10, VAN, Seen::Sent(opening)));
-    history.answer(20, VAN, opening, Outcome::Saved { position: past, first_now: 0, now: 0 });
+    history.answer(
+        20,
+        VAN,
+        opening,
+        Outcome::Saved {
+            position: past,
+            first_now: 0,
+            now: 0,
+        },
+    );
     history.seen.push((30, VAN, Seen::Due { lag_us: 0 }));
     let packet = history.send(30, VAN, key(0, 0), 5);
     let report = history.payload(VAN, 0);
-    history.answer(40, VAN, packet, Outcome::Saved { position: past.after(&report), first_now: 5, now: 1 });
+    history.answer(
+        40,
+        VAN,
+        packet,
+        Outcome::Saved {
+            position: past.after(&report),
+            first_now: 5,
+            now: 1,
+        },
+    );
     history.seen.push((40, VAN, Seen::Acked { reports: 1 }));
     let reports = [0, 1, 2, 3, 4, 0].map(|counter| history.payload(VAN, counter));
-    let answer = (0..).zip(&reports).map(|(seq, report)| Returned::new(seq, report));
+    let answer = (0..)
+        .zip(&reports)
+        .map(|(seq, report)| Returned::new(seq, report));
     history.answered_query(AUDIT_MS, VAN, Asked::From(0), Ok(answer.collect()));
 
     assert!(!history.judge().passed());
@@ -58,11 +94,21 @@ fn a_session_may_have_a_past_unless_the_group_is_new() {
 fn many_chunks_of_one_lane_are_read_back_in_order_of_time() {
     let mut history = History::empty();
     let hint = Datagram::new(b"junk");
-    history.seen.extend((0..20_000).rev().map(|at| (at, VAN, Seen::Reply(hint, Reply::Other))));
+    history.seen.extend(
+        (0..20_000)
+            .rev()
+            .map(|at| (at, VAN, Seen::Reply(hint, Reply::Other))),
+    );
     let dir = tempfile::tempdir().unwrap();
     history.write(dir.path());
     let items = Contents::read(dir.path()).unwrap().vehicles;
-    assert!(items.iter().skip(2).map(|item| item.at).eq((0..20_000).map(time)));
+    assert!(
+        items
+            .iter()
+            .skip(2)
+            .map(|item| item.at)
+            .eq((0..20_000).map(time))
+    );
 }
 
 #[test]
@@ -77,7 +123,10 @@ fn a_record_that_is_cut_short_or_damaged_anywhere_is_refused() {
         let whole = fs::read(&path).unwrap();
         for len in 0..whole.len() - 1 {
             fs::write(&path, &whole[..len]).unwrap();
-            assert!(error_of(&[dir.path()]).contains("is cut short"), "{file} at {len}");
+            assert!(
+                error_of(&[dir.path()]).contains("is cut short"),
+                "{file} at {len}"
+            );
         }
         fs::write(&path, whole).unwrap();
     }
@@ -105,12 +154,16 @@ fn a_writer_that_never_finished_leaves_a_record_that_is_refused() {
 
 #[test]
 fn records_of_different_runs_are_not_mixed() {
-    let (mut history, [first, second]) = (History::good(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let (mut history, [first, second]) = (
+        History::good(),
+        [(); 2].map(|()| tempfile::tempdir().unwrap()),
+    );
     history.write(first.path());
     assert!(Writer::create(first.path(), "all", &history.workload).is_err());
     assert!(error_of(&[first.path(), first.path()]).contains("2 times"));
 
-    history.workload = Workload::parse(&history.workload.source.replace("seed = 1", "seed = 2")).unwrap();
+    history.workload =
+        Workload::parse(&history.workload.source.replace("seed = 1", "seed = 2")).unwrap();
     history.write(second.path());
     assert!(error_of(&[first.path(), second.path()]).contains("another workload"));
 }

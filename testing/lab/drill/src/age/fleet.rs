@@ -49,7 +49,10 @@ pub fn payload(session: SessionId, seq: u64) -> [u8; 8] {
 }
 
 impl Fleet {
-    pub fn new(vehicles: impl Iterator<Item = Credentials>, server: SocketAddr) -> anyhow::Result<Self> {
+    pub fn new(
+        vehicles: impl Iterator<Item = Credentials>,
+        server: SocketAddr,
+    ) -> anyhow::Result<Self> {
         let van = |credentials| Van {
             vehicle: Vehicle::new(credentials, MemoryOutbox::new(usize::MAX)),
             made: 0,
@@ -101,7 +104,8 @@ impl Fleet {
         let van = &mut self.vans[index];
         self.waiting += usize::from(van.vehicle.outbox().is_empty());
         for _ in 0..reports {
-            van.vehicle.push(&payload(van.vehicle.session(), van.made))?;
+            van.vehicle
+                .push(&payload(van.vehicle.session(), van.made))?;
             van.made += 1;
         }
         self.transmit(index);
@@ -111,7 +115,11 @@ impl Fleet {
     fn wait_until_fewer_than(&mut self, waiting: usize) -> anyhow::Result<()> {
         let began = Instant::now();
         while self.waiting >= waiting {
-            ensure!(began.elapsed() < TIMEOUT, "{} vehicles got no ack in {TIMEOUT:?}", self.waiting);
+            ensure!(
+                began.elapsed() < TIMEOUT,
+                "{} vehicles got no ack in {TIMEOUT:?}",
+                self.waiting
+            );
             self.exchange(TIMERS_EVERY)?;
         }
         Ok(())
@@ -122,7 +130,11 @@ impl Fleet {
             self.timers_at = Instant::now() + TIMERS_EVERY;
             let now = self.began.elapsed();
             for index in 0..self.vans.len() {
-                if self.vans[index].vehicle.next_deadline().is_some_and(|deadline| deadline <= now) {
+                if self.vans[index]
+                    .vehicle
+                    .next_deadline()
+                    .is_some_and(|deadline| deadline <= now)
+                {
                     self.transmit(index);
                 }
             }
@@ -132,7 +144,8 @@ impl Fleet {
         self.socket.receive(&mut self.incoming)?;
         let mut answered = Vec::new();
         for datagram in self.incoming.iter() {
-            let Ok(proxy::Message::Relayed { header, payload }) = proxy::parse(datagram.bytes) else {
+            let Ok(proxy::Message::Relayed { header, payload }) = proxy::parse(datagram.bytes)
+            else {
                 continue;
             };
             let index = usize::from(header.destination.port() - FIRST_PORT);
@@ -154,10 +167,16 @@ impl Fleet {
     fn transmit(&mut self, index: usize) {
         let source = (Ipv4Addr::LOCALHOST, FIRST_PORT + index as u16).into();
         let (vehicle, mut buffer) = (&mut self.vans[index].vehicle, [0; MAX_DATAGRAM_BYTES]);
-        while let Some(transmit) = vehicle.poll_transmit(self.began.elapsed(), &mut rand::rng(), &mut buffer)
+        while let Some(transmit) =
+            vehicle.poll_transmit(self.began.elapsed(), &mut rand::rng(), &mut buffer)
         {
-            let header = proxy::Header { source, destination: self.server }.encode();
-            self.outgoing.push(self.server, None, &[&header, &buffer[..transmit.len]]);
+            let header = proxy::Header {
+                source,
+                destination: self.server,
+            }
+            .encode();
+            self.outgoing
+                .push(self.server, None, &[&header, &buffer[..transmit.len]]);
         }
     }
 }

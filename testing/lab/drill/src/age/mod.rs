@@ -75,7 +75,10 @@ impl Age {
         let mut workload = Workload::parse(GROUP)?;
         workload.cluster.archive = self.archive;
         let workload = &workload;
-        let (needs, logs) = (&Needs::of(workload, &workload.timeline())?, &self.out.join("logs"));
+        let (needs, logs) = (
+            &Needs::of(workload, &workload.timeline())?,
+            &self.out.join("logs"),
+        );
         let group = &Group::start(&Founding {
             workload,
             needs,
@@ -86,11 +89,20 @@ impl Age {
         })?;
         let servers = Vec::from_iter(group.servers.values());
         let enroller = group.authority.enroller();
-        let vehicles = (0..VEHICLES).map(|number| enroller.derive(&format!("van-{number}"), SiteId(1)));
+        let vehicles =
+            (0..VEHICLES).map(|number| enroller.derive(&format!("van-{number}"), SiteId(1)));
         let mut fleet = Fleet::new(vehicles, servers[4].for_load().vehicles)?;
-        let aged = Aged { group, servers, sessions: fleet.sessions() };
+        let aged = Aged {
+            group,
+            servers,
+            sessions: fleet.sessions(),
+        };
 
-        aged.fill(&mut fleet, self.hours, self.reports.div_ceil(self.hours * (VEHICLES as u64 - 1)))?;
+        aged.fill(
+            &mut fleet,
+            self.hours,
+            self.reports.div_ceil(self.hours * (VEHICLES as u64 - 1)),
+        )?;
         let stop = AtomicBool::new(false);
         let (phases, waits) = thread::scope(|scope| {
             let vehicles = scope.spawn(|| fleet.send_paced(&stop));
@@ -100,11 +112,26 @@ impl Age {
         });
         let (phases, waits) = (phases?, waits?);
         for (what, span) in phases {
-            let within = waits.iter().filter(|(due, _)| span.contains(due)).map(|(_, wait)| *wait);
-            println!("{what}: {:.1?}; waits for acks {}", span.end - span.start, spread(within.collect()));
+            let within = waits
+                .iter()
+                .filter(|(due, _)| span.contains(due))
+                .map(|(_, wait)| *wait);
+            println!(
+                "{what}: {:.1?}; waits for acks {}",
+                span.end - span.start,
+                spread(within.collect())
+            );
         }
-        let peak_bytes = group.spent().iter().map(|spent| spent.peak_rss_bytes).max().unwrap_or(0);
-        println!("peak memory of any server, the filling included: {} MiB", peak_bytes >> 20);
+        let peak_bytes = group
+            .spent()
+            .iter()
+            .map(|spent| spent.peak_rss_bytes)
+            .max()
+            .unwrap_or(0);
+        println!(
+            "peak memory of any server, the filling included: {} MiB",
+            peak_bytes >> 20
+        );
         Ok(())
     }
 }
@@ -115,13 +142,20 @@ impl Aged<'_> {
         let began = Instant::now();
         // A month's reports come in minutes.
         let lift_quota = || self.servers[0].api.set_quota(directory::Quota::UNLIMITED);
-        wait_until("the quota to be lifted", || lift_quota().is_ok_and(|progress| progress.is_done()))?;
+        wait_until("the quota to be lifted", || {
+            lift_quota().is_ok_and(|progress| progress.is_done())
+        })?;
         fleet.send_at_once(0..VEHICLES, reports_an_hour)?;
         let parked_extra = PARKED_REPORTS.saturating_sub(reports_an_hour);
         fleet.send_at_once(PARKED..PARKED + 1, parked_extra)?;
         let (mut archived_segments, mut local_hours) = (0, hours - 1);
         for hour in 1..hours {
-            wait_until("a cut", || self.servers[0].api.cut().is_ok_and(|progress| progress.is_done()))?;
+            wait_until("a cut", || {
+                self.servers[0]
+                    .api
+                    .cut()
+                    .is_ok_and(|progress| progress.is_done())
+            })?;
             if self.group.store.is_some() && hour == hours.saturating_sub(LOCAL_HOURS).max(1) {
                 (archived_segments, local_hours) = (self.archive_everything()?, hours - 1 - hour);
             }
@@ -131,17 +165,26 @@ impl Aged<'_> {
             }
         }
         let is_compacted = |it: storage::ReplicaStatus| it.flushes == hours - 1 && it.tasks == 0;
-        let segments = || self.log_status().map_or(u64::MAX, |seen| seen.history.segments);
+        let segments = || {
+            self.log_status()
+                .map_or(u64::MAX, |seen| seen.history.segments)
+        };
         wait_until("compaction", || {
             segments() <= archived_segments + segments_after(local_hours)
-                && self.servers.iter().all(|it| self.on_disk(it).is_some_and(is_compacted))
+                && self
+                    .servers
+                    .iter()
+                    .all(|it| self.on_disk(it).is_some_and(is_compacted))
         })?;
         println!(
             "{} reports of 8 B in {} flushes, compacted into {} segments, {} MiB a replica",
             reports_an_hour * (hours * (VEHICLES as u64 - 1) + 1) + parked_extra,
             hours - 1,
             segments(),
-            self.on_disk(self.servers[0]).context("server 1 has gone")?.history_bytes >> 20,
+            self.on_disk(self.servers[0])
+                .context("server 1 has gone")?
+                .history_bytes
+                >> 20,
         );
         Ok(())
     }
@@ -151,28 +194,69 @@ impl Aged<'_> {
         let began = Instant::now();
         self.group.archive_after(Some(Duration::from_secs(1)))?;
         let is_empty = |server: &&Server| self.on_disk(server).is_some_and(|it| it.pieces == 0);
-        wait_until("the archive", || self.group.archived_bytes() > 0 && self.servers.iter().all(is_empty))?;
+        wait_until("the archive", || {
+            self.group.archived_bytes() > 0 && self.servers.iter().all(is_empty)
+        })?;
         self.group.archive_after(None)?;
-        println!("{} MiB went to the archive in {:.1?}", self.group.archived_bytes() >> 20, began.elapsed());
-        Ok(self.log_status().context("the shard has no leader")?.history.segments)
+        println!(
+            "{} MiB went to the archive in {:.1?}",
+            self.group.archived_bytes() >> 20,
+            began.elapsed()
+        );
+        Ok(self
+            .log_status()
+            .context("the shard has no leader")?
+            .history
+            .segments)
     }
 
     fn try_everything(&self) -> anyhow::Result<Vec<(&'static str, Range<Instant>)>> {
         let began = Instant::now();
         thread::sleep(Duration::from_secs(10));
         let mut phases = vec![("calm", began..Instant::now())];
-        phases.push(("restart of a follower", self.restart(&self.servers[1..2], false)?));
-        phases.push(("restart of the leader", self.restart(&self.servers[..1], false)?));
-        phases.push(("rebuild on an empty disk", self.restart(&self.servers[2..3], true)?));
+        phases.push((
+            "restart of a follower",
+            self.restart(&self.servers[1..2], false)?,
+        ));
+        phases.push((
+            "restart of the leader",
+            self.restart(&self.servers[..1], false)?,
+        ));
+        phases.push((
+            "rebuild on an empty disk",
+            self.restart(&self.servers[2..3], true)?,
+        ));
 
-        let (parked, active) =
-            (|| iter::repeat(&self.sessions[PARKED]), || self.sessions[PARKED + 1..].iter());
+        let (parked, active) = (
+            || iter::repeat(&self.sessions[PARKED]),
+            || self.sessions[PARKED + 1..].iter(),
+        );
         // These are in memory, so this shows what the machine adds to the rest.
-        self.query("an active vehicle's last 10", active(), Start::Last(10), false)?;
+        self.query(
+            "an active vehicle's last 10",
+            active(),
+            Start::Last(10),
+            false,
+        )?;
         for is_cold in [false, true] {
-            self.query("an active vehicle's last 100", active(), Start::Last(100), is_cold)?;
-            self.query("the parked vehicle's last 100", parked(), Start::Last(PARKED_REPORTS), is_cold)?;
-            self.query("an active vehicle's first 10", active(), Start::From(0), is_cold)?;
+            self.query(
+                "an active vehicle's last 100",
+                active(),
+                Start::Last(100),
+                is_cold,
+            )?;
+            self.query(
+                "the parked vehicle's last 100",
+                parked(),
+                Start::Last(PARKED_REPORTS),
+                is_cold,
+            )?;
+            self.query(
+                "an active vehicle's first 10",
+                active(),
+                Start::From(0),
+                is_cold,
+            )?;
         }
         phases.push(("restart of all five", self.restart(&self.servers, false)?));
         Ok(phases)
@@ -184,16 +268,27 @@ impl Aged<'_> {
         for server in servers {
             let mut machine = server.machine.locked();
             machine.kill()?;
-            if on_empty_disk { machine.disk.wipe() } else { uncache(&machine.disk.data_dir()) }?;
+            if on_empty_disk {
+                machine.disk.wipe()
+            } else {
+                uncache(&machine.disk.data_dir())
+            }?;
         }
         thread::sleep(DOWN_FOR);
         let began = Instant::now();
-        servers.iter().try_for_each(|server| server.machine.locked().start(self.group.scratch))?;
+        servers
+            .iter()
+            .try_for_each(|server| server.machine.locked().start(self.group.scratch))?;
         let is_back = |server: &&Server| {
-            server.api.health().is_ok_and(|health| health == api::Health::Healthy)
+            server
+                .api
+                .health()
+                .is_ok_and(|health| health == api::Health::Healthy)
                 && self.on_disk(server).is_some_and(|it| it.flushes > 0)
         };
-        wait_until("the shard to be whole", || servers.iter().all(is_back) && self.is_whole())?;
+        wait_until("the shard to be whole", || {
+            servers.iter().all(is_back) && self.is_whole()
+        })?;
         let span = began..Instant::now();
         thread::sleep(DOWN_FOR);
         Ok(span)
@@ -214,17 +309,28 @@ impl Aged<'_> {
             }
             // Or each would come at the same point of the servers' beat.
             thread::sleep(POLL.mul_f64(rand::random()));
-            let query = api::ReportsQuery { until: (start == Start::From(0)).then_some(10), ..start.into() };
+            let query = api::ReportsQuery {
+                until: (start == Start::From(0)).then_some(10),
+                ..start.into()
+            };
             let (asked, requests_before) = (Instant::now(), requests());
             let reports = self.servers[4].api.page(session, query)?.reports;
             times.push(asked.elapsed());
-            most_requests =
-                most_requests.max(requests().zip(requests_before).map(|(after, before)| after - before));
-            let is_right = |report: &api::Report| report.payload[..] == payload(session, report.seq);
-            ensure!(!reports.is_empty() && reports.iter().all(is_right), "wrong answer for {what}");
+            most_requests = most_requests.max(
+                requests()
+                    .zip(requests_before)
+                    .map(|(after, before)| after - before),
+            );
+            let is_right =
+                |report: &api::Report| report.payload[..] == payload(session, report.seq);
+            ensure!(
+                !reports.is_empty() && reports.iter().all(is_right),
+                "wrong answer for {what}"
+            );
         }
-        let requests =
-            most_requests.map(|most| format!("; at most {most} requests to the store")).unwrap_or_default();
+        let requests = most_requests
+            .map(|most| format!("; at most {most} requests to the store"))
+            .unwrap_or_default();
         println!(
             "query for {what}{}: {}{requests}",
             if is_cold { ", page cache emptied" } else { "" },
@@ -238,16 +344,34 @@ impl Aged<'_> {
     }
 
     fn on_disk(&self, server: &Server) -> Option<storage::ReplicaStatus> {
-        server.api.counters().ok()?.storage.replicas.into_iter().find(|replica| replica.log == self.log())
+        server
+            .api
+            .counters()
+            .ok()?
+            .storage
+            .replicas
+            .into_iter()
+            .find(|replica| replica.log == self.log())
     }
 
     fn log_status(&self) -> Option<api::LogStatus> {
-        self.servers[4].api.status().ok()?.logs.into_iter().find(|(log, _)| *log == self.log())?.1
+        self.servers[4]
+            .api
+            .status()
+            .ok()?
+            .logs
+            .into_iter()
+            .find(|(log, _)| *log == self.log())?
+            .1
     }
 
     fn is_whole(&self) -> bool {
         self.log_status().is_some_and(|seen| {
-            let followers = seen.replica.followers.iter().filter(|it| it.live && it.trusted && it.caught_up);
+            let followers = seen
+                .replica
+                .followers
+                .iter()
+                .filter(|it| it.live && it.trusted && it.caught_up);
             seen.replica.trusted && followers.count() == 4 && seen.history.segments_to_repair == 0
         })
     }
@@ -268,7 +392,10 @@ fn uncache(path: &Path) -> anyhow::Result<()> {
 fn wait_until(what: &str, holds: impl Fn() -> bool) -> anyhow::Result<()> {
     let began = Instant::now();
     while !holds() {
-        ensure!(began.elapsed() < TIMEOUT, "gave up waiting for {what}; see logs/");
+        ensure!(
+            began.elapsed() < TIMEOUT,
+            "gave up waiting for {what}; see logs/"
+        );
         thread::sleep(POLL);
     }
     Ok(())
@@ -280,5 +407,10 @@ fn spread(mut times: Vec<Duration>) -> String {
         let time = times.get((times.len() * percent).div_ceil(100).saturating_sub(1));
         time.map_or(f64::NAN, |time| time.as_secs_f64() * 1e3)
     };
-    format!("p50 {:.1} ms, p99 {:.1} ms, longest {:.1} ms", at(50), at(99), at(100))
+    format!(
+        "p50 {:.1} ms, p99 {:.1} ms, longest {:.1} ms",
+        at(50),
+        at(99),
+        at(100)
+    )
 }

@@ -23,8 +23,10 @@ pub struct Meter<'a> {
 impl<'a> Meter<'a> {
     pub fn new(server: &'a load::Server, timeline: &Timeline) -> Self {
         let may_stop = timeline.runs.iter().enumerate().any(|(index, run)| {
-            matches!(timeline.event_of(index).action, Action::Stop { .. } | Action::Remove)
-                && run.servers.contains(&server.name)
+            matches!(
+                timeline.event_of(index).action,
+                Action::Stop { .. } | Action::Remove
+            ) && run.servers.contains(&server.name)
         });
         let usage = Usage {
             written_bytes: None,
@@ -37,7 +39,12 @@ impl<'a> Meter<'a> {
             history_bytes: 0,
             history_reports: 0,
         };
-        Self { server, may_stop, last: None, usage }
+        Self {
+            server,
+            may_stop,
+            last: None,
+            usage,
+        }
     }
 
     /// Reads from time 0 until the clock ends, and notes the totals.
@@ -63,7 +70,10 @@ impl<'a> Meter<'a> {
             let has_restarted = last.process.started_ms != now.process.started_ms;
             // A failed disk starts the peers' counters again without a restart.
             let growth = |read: fn(&Counters) -> u64| {
-                read(&now).checked_sub(read(last)).filter(|_| !has_restarted).unwrap_or(read(&now))
+                read(&now)
+                    .checked_sub(read(last))
+                    .filter(|_| !has_restarted)
+                    .unwrap_or(read(&now))
             };
             self.usage.cpu_us += growth(|counters| counters.process.cpu_us);
             self.usage.peer_messages += growth(|counters| counters.peers.messages_sent);
@@ -77,7 +87,11 @@ impl<'a> Meter<'a> {
 
     fn note_gone(&self, how: String, logbook: &Logbook) {
         if !self.may_stop {
-            logbook.note(Note::Exited { at: Time::now(), server: self.server.name, how });
+            logbook.note(Note::Exited {
+                at: Time::now(),
+                server: self.server.name,
+                how,
+            });
         }
     }
 }

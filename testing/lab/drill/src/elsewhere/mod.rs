@@ -49,7 +49,10 @@ impl Load {
             .iter()
             .filter(|event| befalls_servers(event) && event.action != Action::Rekey)
         {
-            eprintln!("left to whoever runs the servers: the {} at {:?}", event.kind, event.at);
+            eprintln!(
+                "left to whoever runs the servers: the {} at {:?}",
+                event.kind, event.at
+            );
         }
         let anywhere = (Ipv4Addr::LOCALHOST, 0).into();
         let mut config = router::Config::new(anywhere, anywhere, Vec::new());
@@ -72,13 +75,23 @@ impl Load {
         };
         let fleet = with_progress(&remote, Instant::now(), || Fleet::prepare(setup))?;
 
-        let wait = self.start_at.map_or(Ok(LEAD_IN), |at| at.duration_since(SystemTime::now()));
-        let zero =
-            Instant::now() + wait.context("the vehicles were not ready by --start-at; give a later time")?;
-        let logbook =
-            Logbook::create(&self.record, &format!("slice-{}-servers", self.slice.nth()), &self.workload)?;
-        let operator = Operator { clock: &Clock::starting_at(zero), logbook: &logbook };
-        with_progress(&remote, zero, || self.play(fleet, &timeline, &servers, &operator)?.audit())?;
+        let wait = self
+            .start_at
+            .map_or(Ok(LEAD_IN), |at| at.duration_since(SystemTime::now()));
+        let zero = Instant::now()
+            + wait.context("the vehicles were not ready by --start-at; give a later time")?;
+        let logbook = Logbook::create(
+            &self.record,
+            &format!("slice-{}-servers", self.slice.nth()),
+            &self.workload,
+        )?;
+        let operator = Operator {
+            clock: &Clock::starting_at(zero),
+            logbook: &logbook,
+        };
+        with_progress(&remote, zero, || {
+            self.play(fleet, &timeline, &servers, &operator)?.audit()
+        })?;
         Ok(logbook.finish()?)
     }
 
@@ -95,18 +108,23 @@ impl Load {
             |&run: &usize| self.slice.nth() == 1 && timeline.event_of(run).action == Action::Rekey;
         thread::scope(|scope| {
             for nth in self.slice.share_of(servers.len() as u32) {
-                scope.spawn(move || Meter::new(&servers[nth as usize], timeline).run(clock, logbook));
+                scope.spawn(move || {
+                    Meter::new(&servers[nth as usize], timeline).run(clock, logbook)
+                });
             }
             for run in (0..timeline.runs.len()).filter(is_our_rekey) {
                 let (at, name) = (timeline.runs[run].at, timeline.runs[run].servers[0]);
                 match servers.iter().find(|server| server.name == name) {
                     Some(server) => {
                         scope.spawn(move || {
-                            clock.sleep_until(at).then(|| operator.rekey(run, name, &server.api))
+                            clock
+                                .sleep_until(at)
+                                .then(|| operator.rekey(run, name, &server.api))
                         });
                     }
-                    None => logbook
-                        .note(Note::Unfinished { command: format!("rekey: there is no server {name}") }),
+                    None => logbook.note(Note::Unfinished {
+                        command: format!("rekey: there is no server {name}"),
+                    }),
                 }
             }
             let drained = fleet.run(clock.zero.into());
@@ -118,9 +136,14 @@ impl Load {
     /// Asks the group who its members are now. A site's servers are numbered in the order of their ids.
     fn find_servers(&self, authority: &Authority) -> anyhow::Result<Vec<load::Server>> {
         let admin = api::Client::new(&api::Credentials::load(&authority.paths().admin())?, "");
-        let mut known = authority.plan().in_service().map(|(_, server)| admin.at(server.addresses().api));
+        let mut known = authority
+            .plan()
+            .in_service()
+            .map(|(_, server)| admin.at(server.addresses().api));
         let directory = known.find_map(|server| server.directory().ok());
-        let layout = directory.context("no server of the group answers; try `wrenfield status`")?.layout;
+        let layout = directory
+            .context("no server of the group answers; try `wrenfield status`")?
+            .layout;
         ensure!(
             layout.sites.len() == usize::from(self.workload.cluster.sites),
             "the group has {} sites; set the workload's `sites` to that",
@@ -130,12 +153,21 @@ impl Load {
         let mut numbers = BTreeMap::new();
         let mut servers = Vec::new();
         for (id, member) in &layout.members {
-            let number = *numbers.entry(member.site).and_modify(|number| *number += 1).or_insert(1);
+            let number = *numbers
+                .entry(member.site)
+                .and_modify(|number| *number += 1)
+                .or_insert(1);
             if !layout.removed.contains(id) {
                 let directory::Addresses { vehicles, api, .. } = &member.addresses;
-                let resolved = vehicles.to_socket_addrs().ok().and_then(|mut found| found.next());
+                let resolved = vehicles
+                    .to_socket_addrs()
+                    .ok()
+                    .and_then(|mut found| found.next());
                 servers.push(load::Server {
-                    name: ServerName { site: member.site.0, number },
+                    name: ServerName {
+                        site: member.site.0,
+                        number,
+                    },
                     vehicles: resolved.with_context(|| format!("cannot resolve {vehicles}"))?,
                     api: admin.at(api),
                 });
@@ -153,7 +185,11 @@ pub fn record_disk(
     held: Vec<(SessionId, Position)>,
 ) -> anyhow::Result<()> {
     let logbook = Logbook::create(record, &format!("disk-{server}"), workload)?;
-    logbook.note(Note::Survey { survey: 0, at: Time::now(), unread: Vec::new() });
+    logbook.note(Note::Survey {
+        survey: 0,
+        at: Time::now(),
+        unread: Vec::new(),
+    });
     logbook.disk(0, server, held);
     Ok(logbook.finish()?)
 }

@@ -15,7 +15,11 @@ pub struct Clock {
 
 impl Clock {
     pub fn starting_at(zero: Instant) -> Self {
-        Self { zero, is_over: Mutex::new(false), ended: Condvar::new() }
+        Self {
+            zero,
+            is_over: Mutex::new(false),
+            ended: Condvar::new(),
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -25,7 +29,9 @@ impl Clock {
     /// Returns whether the run is still on.
     pub fn sleep_until(&self, at: Duration) -> bool {
         let left = (self.zero + at).saturating_duration_since(Instant::now());
-        let waited = self.ended.wait_timeout_while(self.is_over.locked(), left, |is_over| !*is_over);
+        let waited = self
+            .ended
+            .wait_timeout_while(self.is_over.locked(), left, |is_over| !*is_over);
         !*waited.expect("a panic ends the drill").0
     }
 

@@ -21,9 +21,15 @@ impl Operator<'_> {
     pub fn rekey(&self, run: usize, server: ServerName, api: &api::Client) {
         // Every attempt is the same rekey, so the keys that it must replace are those before the first.
         let (id, issued) = (rand::random(), Time::now());
-        if self.insist(format!("rekey at server {}", server), || Some(api.rekey(id))) {
-            self.logbook.note(Note::Rekeyed { issued, succeeded: Time::now() });
-            self.logbook.changed(run, format!("rekeyed at server {}", server));
+        if self.insist(format!("rekey at server {}", server), || {
+            Some(api.rekey(id))
+        }) {
+            self.logbook.note(Note::Rekeyed {
+                issued,
+                succeeded: Time::now(),
+            });
+            self.logbook
+                .changed(run, format!("rekeyed at server {}", server));
         }
     }
 
@@ -39,13 +45,19 @@ impl Operator<'_> {
                 Some(Ok(progress)) if progress.is_done() && !self.clock.is_over() => return true,
                 Some(Ok(progress)) if progress.is_done() => "it finished too late".to_owned(),
                 Some(Ok(api::Progress { waiting_for })) => {
-                    format!("waiting for {} and {} more", waiting_for[0], waiting_for.len() - 1)
+                    format!(
+                        "waiting for {} and {} more",
+                        waiting_for[0],
+                        waiting_for.len() - 1
+                    )
                 }
                 Some(Err(error)) => error.to_string(),
                 None => "no other server is running".to_owned(),
             };
             if !self.clock.sleep_until(next) {
-                self.logbook.note(Note::Unfinished { command: format!("{command}: {obstacle}") });
+                self.logbook.note(Note::Unfinished {
+                    command: format!("{command}: {obstacle}"),
+                });
                 return false;
             }
         }
@@ -59,9 +71,18 @@ impl Stage<'_> {
     }
 
     pub(super) fn join(&self, run: usize, server: &Server) -> anyhow::Result<()> {
-        let add = || Some(self.any_other_than(server)?.add(server.id, server.member.clone(), None));
-        if self.operator().insist(format!("add server {}", server.name), add) {
-            self.logbook.changed(run, format!("server {} joined", server.name));
+        let add = || {
+            Some(
+                self.any_other_than(server)?
+                    .add(server.id, server.member.clone(), None),
+            )
+        };
+        if self
+            .operator()
+            .insist(format!("add server {}", server.name), add)
+        {
+            self.logbook
+                .changed(run, format!("server {} joined", server.name));
         }
         Ok(())
     }
@@ -69,7 +90,10 @@ impl Stage<'_> {
     /// A live server is drained first, so that no copy is lost with it.
     pub(super) fn drain_and_remove(&self, run: usize, server: &Server) -> anyhow::Result<()> {
         let drain = || Some(self.any_other_than(server)?.drain(server.id));
-        if self.operator().insist(format!("drain server {}", server.name), drain) {
+        if self
+            .operator()
+            .insist(format!("drain server {}", server.name), drain)
+        {
             self.remove(run, server)
         } else {
             Ok(())
@@ -79,26 +103,37 @@ impl Stage<'_> {
     pub(super) fn remove(&self, run: usize, server: &Server) -> anyhow::Result<()> {
         server.ask_counters(RETRY);
         let remove = || Some(self.any_other_than(server)?.remove(server.id));
-        if !self.operator().insist(format!("remove server {}", server.name), remove) {
+        if !self
+            .operator()
+            .insist(format!("remove server {}", server.name), remove)
+        {
             return Ok(());
         }
         let mut machine = server.machine.locked();
         if !machine.is_retired() {
             machine.retire()?;
             self.remote.remove_server(server.name);
-            self.logbook.changed(run, format!("server {} removed, and its disk deleted", server.name));
+            self.logbook.changed(
+                run,
+                format!("server {} removed, and its disk deleted", server.name),
+            );
         }
         Ok(())
     }
 
     fn operator(&self) -> Operator<'_> {
-        Operator { clock: self.clock, logbook: self.logbook }
+        Operator {
+            clock: self.clock,
+            logbook: self.logbook,
+        }
     }
 
     /// Drawn anew for each attempt, since any one may be cut off.
     fn any_other_than(&self, server: &Server) -> Option<api::Client> {
         let mut others = self.group.running();
         others.retain(|other| other.name != server.name);
-        others.choose(&mut rand::rng()).map(|other| other.api.with_timeout(3 * RETRY))
+        others
+            .choose(&mut rand::rng())
+            .map(|other| other.api.with_timeout(3 * RETRY))
     }
 }

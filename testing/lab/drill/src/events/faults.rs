@@ -72,12 +72,17 @@ impl<'env> Stage<'env> {
                 machine.start(self.group.scratch)?;
                 "started, empty".to_owned()
             }
-            (Action::Stop { .. }, Phase::CopyDisk) => {
-                machine.copy_disk(&old_disk).map(|()| "had its disk copied")?.to_owned()
-            }
+            (Action::Stop { .. }, Phase::CopyDisk) => machine
+                .copy_disk(&old_disk)
+                .map(|()| "had its disk copied")?
+                .to_owned(),
             (&Action::Stop { how, .. }, Phase::Begin) => {
                 self.surveys.before_stop(run);
-                if how == StopHow::Term { machine.terminate() } else { machine.kill() }?;
+                if how == StopHow::Term {
+                    machine.terminate()
+                } else {
+                    machine.kill()
+                }?;
                 if how == StopHow::Power {
                     machine.lose_memory()?;
                 }
@@ -89,7 +94,8 @@ impl<'env> Stage<'env> {
                     StopHow::Kill => "was killed",
                     StopHow::Power => "lost power",
                 };
-                self.logbook.changed(run, format!("server {} {what}", server.name));
+                self.logbook
+                    .changed(run, format!("server {} {what}", server.name));
                 return self.surveys.after_stop(run, &mut machine, self.group);
             }
             (Action::Stop { disk, .. }, _) => {
@@ -102,7 +108,9 @@ impl<'env> Stage<'env> {
                 machine.start(self.group.scratch)?;
                 format!("restarted with {with} disk")
             }
-            (Action::Pause, Phase::Begin) => machine.set_paused(true).map(|()| "paused")?.to_owned(),
+            (Action::Pause, Phase::Begin) => {
+                machine.set_paused(true).map(|()| "paused")?.to_owned()
+            }
             (Action::Pause, _) => machine.set_paused(false).map(|()| "resumed")?.to_owned(),
             (&Action::SlowDisk { sync }, _) => {
                 let delay = settle(&mut settings.sync_delay, run, phase, sync);
@@ -111,8 +119,15 @@ impl<'env> Stage<'env> {
             }
             (&Action::SlowNet(slow), _) => {
                 let slow = settle(&mut settings.slow_net, run, phase, slow);
-                server.slowed.as_ref().expect("`Needs` saw this event").uplink.set(slow);
-                let rate = slow.mbit_s.map_or("full speed".into(), |mbit_s| format!("{mbit_s} Mbit/s"));
+                server
+                    .slowed
+                    .as_ref()
+                    .expect("`Needs` saw this event")
+                    .uplink
+                    .set(slow);
+                let rate = slow
+                    .mbit_s
+                    .map_or("full speed".into(), |mbit_s| format!("{mbit_s} Mbit/s"));
                 format!("sends {:?} late, at {rate}", slow.delay)
             }
             (&Action::Clock { offset_s, .. }, _) => {
@@ -122,7 +137,8 @@ impl<'env> Stage<'env> {
             }
             (other, _) => unreachable!("{other:?} does not befall single servers"),
         };
-        self.logbook.changed(run, format!("server {} {what}", server.name));
+        self.logbook
+            .changed(run, format!("server {} {what}", server.name));
         Ok(())
     }
 }

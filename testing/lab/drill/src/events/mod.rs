@@ -66,7 +66,10 @@ impl<'env> Stage<'env> {
     }
 
     fn silence_the_archive(&self, steps: Vec<Step>) -> anyhow::Result<()> {
-        for Step { run, phase, .. } in steps.into_iter().take_while(|step| self.clock.sleep_until(step.at)) {
+        for Step { run, phase, .. } in steps
+            .into_iter()
+            .take_while(|step| self.clock.sleep_until(step.at))
+        {
             let store = self.group.store.as_ref().expect("the workload was checked");
             let what = if phase == Phase::Begin {
                 store.begin_outage();
@@ -82,13 +85,29 @@ impl<'env> Stage<'env> {
 
     fn partition(&self, steps: Vec<Step>) -> anyhow::Result<()> {
         let mut active = BTreeMap::<usize, Vec<Cut>>::new();
-        for Step { run, phase, .. } in steps.into_iter().take_while(|step| self.clock.sleep_until(step.at)) {
-            let sides = [&self.timeline.runs[run].servers, &self.timeline.runs[run].peers];
+        for Step { run, phase, .. } in steps
+            .into_iter()
+            .take_while(|step| self.clock.sleep_until(step.at))
+        {
+            let sides = [
+                &self.timeline.runs[run].servers,
+                &self.timeline.runs[run].peers,
+            ];
             let [near, far] =
                 sides.map(|side| Vec::from_iter(side.iter().map(|&name| self.group.node(name))));
             let what = if phase == Phase::Begin {
-                let mut cuts = vec![Cut { from: near.clone(), to: far.clone() }, Cut { from: far, to: near }];
-                let one_way = self.timeline.event_of(run).action == Action::Partition { one_way: true };
+                let mut cuts = vec![
+                    Cut {
+                        from: near.clone(),
+                        to: far.clone(),
+                    },
+                    Cut {
+                        from: far,
+                        to: near,
+                    },
+                ];
+                let one_way =
+                    self.timeline.event_of(run).action == Action::Partition { one_way: true };
                 cuts.truncate(if one_way { 1 } else { 2 });
                 active.insert(run, cuts);
                 "began"
@@ -97,10 +116,16 @@ impl<'env> Stage<'env> {
                 "healed"
             };
             let network = self.group.network.as_ref().expect("`Needs` saw this event");
-            network.locked().set_cuts(&Vec::from_iter(active.values().flatten()))?;
+            network
+                .locked()
+                .set_cuts(&Vec::from_iter(active.values().flatten()))?;
             self.logbook.changed(
                 run,
-                format!("partition {what}, between {} servers and {}", sides[0].len(), sides[1].len()),
+                format!(
+                    "partition {what}, between {} servers and {}",
+                    sides[0].len(),
+                    sides[1].len()
+                ),
             );
         }
         Ok(())
@@ -110,7 +135,10 @@ impl<'env> Stage<'env> {
 pub fn befalls_servers(event: &Event) -> bool {
     match event.action {
         Action::Rekey | Action::Add { .. } | Action::Remove => true,
-        Action::Stop { .. } | Action::Pause | Action::SlowDisk { .. } | Action::Partition { .. } => true,
+        Action::Stop { .. }
+        | Action::Pause
+        | Action::SlowDisk { .. }
+        | Action::Partition { .. } => true,
         Action::SlowNet(_) | Action::ArchiveDown => true,
         Action::Clock { of, .. } => of == ClockOf::Servers,
         Action::Flap { .. } | Action::Link(_) | Action::Rebind | Action::Offline { .. } => false,

@@ -19,7 +19,12 @@ pub struct Disk {
 impl Disk {
     pub fn create(root: PathBuf, loses_power: Option<PrivateMounts>) -> anyhow::Result<Self> {
         fs::create_dir_all(&root)?;
-        Ok(Self { volume: loses_power.map(|mounts| Volume::create(mounts, &root)).transpose()?, root })
+        Ok(Self {
+            volume: loses_power
+                .map(|mounts| Volume::create(mounts, &root))
+                .transpose()?,
+            root,
+        })
     }
 
     pub fn data_dir(&self) -> PathBuf {
@@ -27,7 +32,10 @@ impl Disk {
     }
 
     pub fn lose_power(&self) -> anyhow::Result<()> {
-        self.volume.as_ref().context("this disk was not set up to lose power")?.lose_power()
+        self.volume
+            .as_ref()
+            .context("this disk was not set up to lose power")?
+            .lose_power()
     }
 
     pub fn copy_aside(&self, label: &str) -> io::Result<()> {
@@ -53,7 +61,9 @@ impl Disk {
 
     /// A later power loss must undo only what the server left unsynced, not what we did.
     fn settle(&self) -> anyhow::Result<()> {
-        self.volume.as_ref().map_or(Ok(()), |_| host::run(Command::new("sync").arg("-f").arg(&self.root)))
+        self.volume.as_ref().map_or(Ok(()), |_| {
+            host::run(Command::new("sync").arg("-f").arg(&self.root))
+        })
     }
 
     pub fn copy_dir(&self, label: &str) -> PathBuf {

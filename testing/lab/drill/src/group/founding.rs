@@ -44,11 +44,17 @@ impl Founding<'_> {
         });
         let disks: Vec<Disk> = disks.collect::<Result<_, _>>()?;
         let named = || self.needs.servers.iter().copied();
-        let mut plans =
-            Vec::from_iter(named().zip(&disks).map(|(name, disk)| self.plan(name, disk, addresses)));
+        let mut plans = Vec::from_iter(
+            named()
+                .zip(&disks)
+                .map(|(name, disk)| self.plan(name, disk, addresses)),
+        );
         let added = plans.split_off(self.needs.founders);
 
-        let in_a_row = |site: u16| Site { name: site.to_string(), location: [site.into(), 0.0] };
+        let in_a_row = |site: u16| Site {
+            name: site.to_string(),
+            location: [site.into(), 0.0],
+        };
         let plan = Plan {
             rekey_period_s: cluster.rekey_period.as_secs_f64(),
             router: Some(addresses.router()),
@@ -66,11 +72,19 @@ impl Founding<'_> {
         let mut servers = BTreeMap::new();
         for ((name, disk), (id, member)) in named().zip(disks).zip(members) {
             let mut command = Command::new(self.program);
-            command.arg("server").arg("--config").arg(authority.paths().server_config(id));
+            command
+                .arg("server")
+                .arg("--config")
+                .arg(authority.paths().server_config(id));
             let runtime_dir = self.scratch.memory_dir().join(name.to_string());
             command.arg("--runtime-dir").arg(&runtime_dir);
             let folder = authority.paths().server_folder(id);
-            let dials = self.needs.dials.contains(&name).then(|| Dials::create(&folder)).transpose()?;
+            let dials = self
+                .needs
+                .dials
+                .contains(&name)
+                .then(|| Dials::create(&folder))
+                .transpose()?;
             dials.iter().for_each(|dials| dials.attach(&mut command));
             let listen = addresses.listen(name);
             let slow = || Slowed::start(&folder, addresses.datagram_relay(name), listen.vehicles);
@@ -80,7 +94,19 @@ impl Founding<'_> {
             let (api, machine) =
                 // A client has one thread for all its calls, which is too little for a whole group's.
                 (api::Client::new(&admin, &member.addresses.api), Mutex::new(Machine::new(disk, runtime_dir, command, log)));
-            servers.insert(name, Server { name, id, member, listen, api, dials, slowed, machine });
+            servers.insert(
+                name,
+                Server {
+                    name,
+                    id,
+                    member,
+                    listen,
+                    api,
+                    dials,
+                    slowed,
+                    machine,
+                },
+            );
         }
         Ok((authority, servers))
     }
@@ -90,7 +116,10 @@ impl Founding<'_> {
         plan.data_dir = Some(disk.data_dir());
         if self.needs.network {
             let node = addresses.node(name);
-            plan.advertise = Some(directory::Addresses { peers: node.front.to_string(), ..plan.addresses() });
+            plan.advertise = Some(directory::Addresses {
+                peers: node.front.to_string(),
+                ..plan.addresses()
+            });
             plan.dial_from = Some(node.behind.ip());
         }
         plan

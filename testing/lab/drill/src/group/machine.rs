@@ -63,7 +63,12 @@ impl Spent {
             bytes: self.sent.bytes.saturating_sub(earlier.sent.bytes),
         };
         let written_bytes = self.written_bytes.saturating_sub(earlier.written_bytes);
-        Self { cpu: self.cpu.saturating_sub(earlier.cpu), written_bytes, sent, ..self }
+        Self {
+            cpu: self.cpu.saturating_sub(earlier.cpu),
+            written_bytes,
+            sent,
+            ..self
+        }
     }
 }
 
@@ -101,7 +106,9 @@ impl Machine {
         self.watch()?;
         if let Some(process) = &mut self.process {
             process.terminate()?;
-            self.state = State::Terminating { kill_at: Instant::now() + TERM_GRACE };
+            self.state = State::Terminating {
+                kill_at: Instant::now() + TERM_GRACE,
+            };
         }
         Ok(())
     }
@@ -119,15 +126,28 @@ impl Machine {
     }
 
     pub fn set_paused(&mut self, paused: bool) -> anyhow::Result<()> {
-        let Some(process) = &mut self.process else { return Ok(()) };
-        if paused { process.pause() } else { process.resume() }?;
-        self.state = if paused { State::Paused } else { State::Running };
+        let Some(process) = &mut self.process else {
+            return Ok(());
+        };
+        if paused {
+            process.pause()
+        } else {
+            process.resume()
+        }?;
+        self.state = if paused {
+            State::Paused
+        } else {
+            State::Running
+        };
         Ok(())
     }
 
     /// Copies the disk as it is at one instant.
     pub fn copy_disk(&mut self, label: &str) -> anyhow::Result<()> {
-        let mut frozen = self.process.as_mut().filter(|_| self.state != State::Paused);
+        let mut frozen = self
+            .process
+            .as_mut()
+            .filter(|_| self.state != State::Paused);
         frozen.as_mut().map(|process| process.pause()).transpose()?;
         self.disk.copy_aside(label)?;
         Ok(frozen.map_or(Ok(()), Process::resume)?)
@@ -142,16 +162,30 @@ impl Machine {
 
     /// Notices an exit, and kills a server that has outstayed its SIGTERM.
     pub fn watch(&mut self) -> anyhow::Result<()> {
-        let Some(process) = &mut self.process else { return Ok(()) };
-        let kill_at = if let State::Terminating { kill_at } = self.state { Some(kill_at) } else { None };
+        let Some(process) = &mut self.process else {
+            return Ok(());
+        };
+        let kill_at = if let State::Terminating { kill_at } = self.state {
+            Some(kill_at)
+        } else {
+            None
+        };
         if kill_at.is_some_and(|at| at <= Instant::now()) {
             process.kill()?;
         }
-        let Some(status) = process.ended()? else { return Ok(()) };
+        let Some(status) = process.ended()? else {
+            return Ok(());
+        };
         // Being asked to stop is no excuse for crashing.
-        let crashed = status.signal().is_some_and(|signal| ![libc::SIGTERM, libc::SIGKILL].contains(&signal));
+        let crashed = status
+            .signal()
+            .is_some_and(|signal| ![libc::SIGTERM, libc::SIGKILL].contains(&signal));
         if kill_at.is_none() || crashed {
-            self.unasked_exit = Some(format!("{status}; {} ends: {}", self.log.display(), self.last_words()));
+            self.unasked_exit = Some(format!(
+                "{status}; {} ends: {}",
+                self.log.display(),
+                self.last_words()
+            ));
         }
         self.bury();
         Ok(())
@@ -168,13 +202,25 @@ impl Machine {
     }
 
     pub fn spent(&mut self) -> Spent {
-        let usage = self.process.as_mut().map(Process::usage).unwrap_or_default();
-        let Spent { cpu, peak_rss_bytes, written_bytes, sent } = self.spent;
+        let usage = self
+            .process
+            .as_mut()
+            .map(Process::usage)
+            .unwrap_or_default();
+        let Spent {
+            cpu,
+            peak_rss_bytes,
+            written_bytes,
+            sent,
+        } = self.spent;
         Spent {
             cpu: cpu + usage.cpu,
             peak_rss_bytes: peak_rss_bytes.max(usage.peak_rss_bytes),
             written_bytes: written_bytes + usage.written_bytes,
-            sent: Sent { messages: sent.messages + self.sent.messages, bytes: sent.bytes + self.sent.bytes },
+            sent: Sent {
+                messages: sent.messages + self.sent.messages,
+                bytes: sent.bytes + self.sent.bytes,
+            },
         }
     }
 

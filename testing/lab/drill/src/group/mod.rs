@@ -67,7 +67,13 @@ pub struct Server {
 impl<'a> Group<'a> {
     /// Returns once every founder is healthy and announced, and every shard has a leader.
     pub fn start(founding: &Founding<'a>) -> anyhow::Result<Self> {
-        let &Founding { workload, needs, scratch, program, .. } = founding;
+        let &Founding {
+            workload,
+            needs,
+            scratch,
+            program,
+            ..
+        } = founding;
         let file_limit = host::raise_file_limit()?;
         let addresses = Addresses::claim()?;
         let (authority, servers) = founding.found(&addresses)?;
@@ -78,15 +84,30 @@ impl<'a> Group<'a> {
         let network = network.transpose()?;
         let router = Mutex::new(start_router(founding, &authority, &servers)?);
         let start_store = || -> anyhow::Result<_> {
-            let store = S3Server::start(&scratch.dir().join("store"), addresses.router().control.ip())?;
-            authority.paths().set_archive_credentials(Some(S3Server::CREDENTIALS))?;
+            let store = S3Server::start(
+                &scratch.dir().join("store"),
+                addresses.router().control.ip(),
+            )?;
+            authority
+                .paths()
+                .set_archive_credentials(Some(S3Server::CREDENTIALS))?;
             Ok(store)
         };
         let store = workload.cluster.archive.then(start_store).transpose()?;
-        let group = Self { authority, servers, network, store, scratch, router, addresses };
+        let group = Self {
+            authority,
+            servers,
+            network,
+            store,
+            scratch,
+            router,
+            addresses,
+        };
 
         let founders = Vec::from_iter(workload.cluster.servers().map(|name| &group.servers[&name]));
-        founders.iter().try_for_each(|server| server.machine.locked().start(scratch))?;
+        founders
+            .iter()
+            .try_for_each(|server| server.machine.locked().start(scratch))?;
         group.bootstrap(founding)?;
         group.wait_until_ready(&founders, START_TIMEOUT + workload.cluster.converge)?;
         for server in founders {
@@ -104,18 +125,36 @@ impl<'a> Group<'a> {
 
     /// Gives the group its archive, if it has a store. An `age` of `None` is the product's own.
     pub fn archive_after(&self, age: Option<Duration>) -> anyhow::Result<()> {
-        let Some(store) = &self.store else { return Ok(()) };
-        let after_s = age.map_or(Archive::DEFAULT_AFTER_S, |age| age.as_secs_f64().ceil().max(1.0) as u64);
-        let (archive, deadline) = (Archive::new(store.url(), after_s), Instant::now() + START_TIMEOUT);
+        let Some(store) = &self.store else {
+            return Ok(());
+        };
+        let after_s = age.map_or(Archive::DEFAULT_AFTER_S, |age| {
+            age.as_secs_f64().ceil().max(1.0) as u64
+        });
+        let (archive, deadline) = (
+            Archive::new(store.url(), after_s),
+            Instant::now() + START_TIMEOUT,
+        );
         let set = |server: &Server| {
             // As in `wrenfield archive set`, the probe leaves the group's mark in the store.
-            for step in [ProbeStep::Write, ProbeStep::Read { writer: server.id }, ProbeStep::Delete] {
-                server.api.probe_archive(&ArchiveProbe { url: store.url(), token: 0, step })?;
+            for step in [
+                ProbeStep::Write,
+                ProbeStep::Read { writer: server.id },
+                ProbeStep::Delete,
+            ] {
+                server.api.probe_archive(&ArchiveProbe {
+                    url: store.url(),
+                    token: 0,
+                    step,
+                })?;
             }
             server.api.set_archive(Some(&archive))
         };
         while !set(self.running()[0]).is_ok_and(|progress| progress.is_done()) {
-            ensure!(Instant::now() < deadline, "the group did not take its archive; see logs/");
+            ensure!(
+                Instant::now() < deadline,
+                "the group did not take its archive; see logs/"
+            );
             thread::sleep(START_POLL);
         }
         Ok(())
@@ -123,7 +162,10 @@ impl<'a> Group<'a> {
 
     /// What the shards say that they have in the archive.
     pub fn archived_bytes(&self) -> u64 {
-        let status = self.store.as_ref().and_then(|_| self.running().first()?.api.status().ok());
+        let status = self
+            .store
+            .as_ref()
+            .and_then(|_| self.running().first()?.api.status().ok());
         status
             .into_iter()
             .flat_map(|status| status.logs)
@@ -142,37 +184,56 @@ impl<'a> Group<'a> {
 
     /// Passes over any whose machine is busy with a fault.
     pub fn running(&self) -> Vec<&Server> {
-        let is_running = |server: &&Server| server.machine.try_lock().is_ok_and(|it| it.is_running());
+        let is_running =
+            |server: &&Server| server.machine.try_lock().is_ok_and(|it| it.is_running());
         self.servers.values().filter(is_running).collect()
     }
 
     /// Notes servers' unasked exits. The end of any other process spoils the run, and is an error.
     pub fn watch(&self, logbook: &Logbook) -> anyhow::Result<()> {
         for (server, how) in self.unasked_exits()? {
-            logbook.note(Note::Exited { at: Time::now(), server, how });
+            logbook.note(Note::Exited {
+                at: Time::now(),
+                server,
+                how,
+            });
         }
         Ok(())
     }
 
     /// What each server has used since it first started.
     pub fn spent(&self) -> Vec<Spent> {
-        self.servers.values().map(|server| server.machine.locked().spent()).collect()
+        self.servers
+            .values()
+            .map(|server| server.machine.locked().spent())
+            .collect()
     }
 
     /// Brings [`Spent::sent`] up to date, which unlike the rest takes a call to each server.
     pub fn ask_counters(&self) {
-        self.running().par_iter().for_each(|server| server.ask_counters(Duration::from_secs(5)));
+        self.running()
+            .par_iter()
+            .for_each(|server| server.ask_counters(Duration::from_secs(5)));
     }
 
     fn unasked_exits(&self) -> anyhow::Result<Vec<(ServerName, String)>> {
         if let Some(status) = self.router.locked().ended()? {
             bail!("the router ended ({status}); see logs/router.log");
         }
-        self.network.iter().try_for_each(|network| network.locked().ensure_running())?;
+        self.network
+            .iter()
+            .try_for_each(|network| network.locked().ensure_running())?;
         let mut exits = Vec::new();
         for server in self.servers.values() {
-            let has_relay = server.slowed.as_ref().is_none_or(|slowed| !slowed.relay.is_finished());
-            ensure!(has_relay, "the relay of server {}'s datagrams ended", server.name);
+            let has_relay = server
+                .slowed
+                .as_ref()
+                .is_none_or(|slowed| !slowed.relay.is_finished());
+            ensure!(
+                has_relay,
+                "the relay of server {}'s datagrams ended",
+                server.name
+            );
             if let Ok(mut machine) = server.machine.try_lock() {
                 machine.watch()?;
                 exits.extend(machine.take_unasked_exit().map(|how| (server.name, how)));
@@ -183,7 +244,12 @@ impl<'a> Group<'a> {
 
     fn bootstrap(&self, founding: &Founding) -> anyhow::Result<()> {
         let (mut command, paths) = (Command::new(founding.program), self.authority.paths());
-        command.arg("--dir").arg(paths.dir()).arg("bootstrap").arg("--credentials").arg(paths.admin());
+        command
+            .arg("--dir")
+            .arg(paths.dir())
+            .arg("bootstrap")
+            .arg("--credentials")
+            .arg(paths.admin());
         let log = founding.logs.join("bootstrap.log");
         File::create(&log)?;
         let mut process = Process::start(self.scratch, &mut command, &log)?;
@@ -192,7 +258,9 @@ impl<'a> Group<'a> {
             match process.ended()? {
                 None => thread::sleep(START_POLL),
                 Some(status) if status.success() => return Ok(()),
-                Some(status) => bail!("`wrenfield bootstrap` failed ({status}); see logs/bootstrap.log"),
+                Some(status) => {
+                    bail!("`wrenfield bootstrap` failed ({status}); see logs/bootstrap.log")
+                }
             }
         }
     }
@@ -224,7 +292,9 @@ impl<'a> Group<'a> {
         let status = founders[0].api.status()?;
         for (log, status) in &status.logs {
             ensure!(
-                status.as_ref().is_some_and(|status| status.replica.leader.is_some()),
+                status
+                    .as_ref()
+                    .is_some_and(|status| status.replica.leader.is_some()),
                 "{log} has no leader"
             );
         }
@@ -234,23 +304,36 @@ impl<'a> Group<'a> {
 
 impl Server {
     pub fn for_load(&self) -> load::Server {
-        load::Server { name: self.name, vehicles: self.reached_at(), api: self.api.clone() }
+        load::Server {
+            name: self.name,
+            vehicles: self.reached_at(),
+            api: self.api.clone(),
+        }
     }
 
     /// By vehicles' datagrams.
     fn reached_at(&self) -> SocketAddr {
-        self.slowed.as_ref().map_or(self.listen.vehicles, |slowed| slowed.front)
+        self.slowed
+            .as_ref()
+            .map_or(self.listen.vehicles, |slowed| slowed.front)
     }
 
     /// Counters die with the process, so this is also done just before a stop. No answer leaves the last.
     pub fn ask_counters(&self, patience: Duration) {
         if let Ok(api::Counters { peers, .. }) = self.api.with_timeout(patience).counters() {
-            self.machine.locked().set_sent(Sent { messages: peers.messages_sent, bytes: peers.bytes_sent });
+            self.machine.locked().set_sent(Sent {
+                messages: peers.messages_sent,
+                bytes: peers.bytes_sent,
+            });
         }
     }
 }
 
-fn map<'a>(workload: &Workload, servers: impl Iterator<Item = &'a Server>, addresses: &Addresses) -> Map {
+fn map<'a>(
+    workload: &Workload,
+    servers: impl Iterator<Item = &'a Server>,
+    addresses: &Addresses,
+) -> Map {
     let node = |server: &Server| Node {
         uplink: server.slowed.as_ref().map(|slowed| slowed.file.clone()),
         ..addresses.node(server.name)
@@ -258,7 +341,13 @@ fn map<'a>(workload: &Workload, servers: impl Iterator<Item = &'a Server>, addre
     let sites = || 1..=workload.cluster.sites;
     Map {
         nodes: servers.map(node).collect(),
-        one_way: sites().map(|from| sites().map(|to| workload.cluster.rtt(from, to) / 2).collect()).collect(),
+        one_way: sites()
+            .map(|from| {
+                sites()
+                    .map(|to| workload.cluster.rtt(from, to) / 2)
+                    .collect()
+            })
+            .collect(),
     }
 }
 
@@ -267,7 +356,14 @@ fn start_router(
     authority: &Authority,
     servers: &BTreeMap<ServerName, Server>,
 ) -> anyhow::Result<Process> {
-    let &Founding { workload, needs, scratch, program, logs, .. } = founding;
+    let &Founding {
+        workload,
+        needs,
+        scratch,
+        program,
+        logs,
+        ..
+    } = founding;
     let file = authority.paths().router_config();
     let mut config = router::Config::load(&file)?;
     config.servers.truncate(needs.founders);
@@ -279,5 +375,12 @@ fn start_router(
 
     let log = logs.join("router.log");
     File::create(&log)?;
-    Process::start(scratch, Command::new(program).arg("router").arg("--config").arg(file), &log)
+    Process::start(
+        scratch,
+        Command::new(program)
+            .arg("router")
+            .arg("--config")
+            .arg(file),
+        &log,
+    )
 }

@@ -23,6 +23,11 @@ impl Slowed {
     pub fn start(dir: &Path, front: SocketAddr, server: SocketAddr) -> anyhow::Result<Self> {
         let file = dir.join("uplink");
         let uplink = Arc::new(Uplink::create(&file)?);
-        Ok(Self { relay: DatagramRelay::start(front, server, &uplink)?, uplink, file, front })
+        Ok(Self {
+            relay: DatagramRelay::start(front, server, &uplink)?,
+            uplink,
+            file,
+            front,
+        })
     }
 }

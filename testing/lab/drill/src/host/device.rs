@@ -9,7 +9,11 @@ const SECTOR_BYTES: u64 = 512;
 /// `None` where no one device holds the folder, as on a tmpfs or an overlay.
 pub fn disk_totals(folder: &Path) -> Option<DiskTotals> {
     let device = fs::metadata(folder).ok()?.dev();
-    let file = format!("/sys/dev/block/{}:{}/stat", libc::major(device), libc::minor(device));
+    let file = format!(
+        "/sys/dev/block/{}:{}/stat",
+        libc::major(device),
+        libc::minor(device)
+    );
     // The fields are listed in the kernel's Documentation/block/stat.rst.
     let text = fs::read_to_string(file).ok()?;
     let field = |nth| text.split_whitespace().nth(nth)?.parse::<u64>().ok();

@@ -51,28 +51,46 @@ impl Dials {
         fs::write(&library, LIBRARY)?;
         fs::write(&file, [0; size_of::<Shared>()])?;
         let opened = File::options().read(true).write(true).open(&file)?;
-        let mapped = MmapRaw::map_raw(&opened).with_context(|| format!("cannot map {}", file.display()))?;
-        Ok(Self { library, file, mapped })
+        let mapped =
+            MmapRaw::map_raw(&opened).with_context(|| format!("cannot map {}", file.display()))?;
+        Ok(Self {
+            library,
+            file,
+            mapped,
+        })
     }
 
     pub fn attach(&self, command: &mut Command) {
-        command.env("LD_PRELOAD", &self.library).env("WRENFIELD_DRILL_DIALS", &self.file);
+        command
+            .env("LD_PRELOAD", &self.library)
+            .env("WRENFIELD_DRILL_DIALS", &self.file);
     }
 
     pub fn delay_syncs(&self, by: Duration) {
-        self.shared().sync_delay_ns.store(i64::try_from(by.as_nanos()).unwrap_or(i64::MAX), Relaxed);
+        self.shared()
+            .sync_delay_ns
+            .store(i64::try_from(by.as_nanos()).unwrap_or(i64::MAX), Relaxed);
     }
 
     /// It applies to the files whose paths contain `path`.
     pub fn set_syncs(&self, syncs: Syncs, path: &str) {
-        let Shared { breakage, broken_path, .. } = self.shared();
+        let Shared {
+            breakage,
+            broken_path,
+            ..
+        } = self.shared();
         assert!(path.len() < broken_path.len(), "{path} is too long");
-        broken_path.iter().zip(path.bytes().chain([0])).for_each(|(cell, byte)| cell.store(byte, Relaxed));
+        broken_path
+            .iter()
+            .zip(path.bytes().chain([0]))
+            .for_each(|(cell, byte)| cell.store(byte, Relaxed));
         breakage.store(syncs as i64, Release);
     }
 
     pub fn step_clock(&self, offset_s: f64) {
-        self.shared().clock_offset_ns.store((offset_s * 1e9) as i64, Relaxed);
+        self.shared()
+            .clock_offset_ns
+            .store((offset_s * 1e9) as i64, Relaxed);
     }
 
     /// The loader ignores a library that it cannot load, so only a sync seen proves that ours is in.
@@ -106,12 +124,20 @@ mod tests {
     fn a_stepped_clock_is_what_the_process_reads() {
         let dir = tempfile::tempdir().unwrap();
         let dials = Dials::create(dir.path()).unwrap();
-        let true_s = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
+        let true_s = || {
+            SystemTime::now()
+                .duration_since(UNIX_EPOCH)
+                .unwrap()
+                .as_secs_f64()
+        };
         for offset_s in [86_400.75, -3_600.75, 0.0] {
             dials.step_clock(offset_s);
             let before = true_s();
             let read: f64 = run(&dials, "date", "+%s.%N").trim().parse().unwrap();
-            assert!((before..=true_s()).contains(&(read - offset_s)), "offset {offset_s}: read {read}");
+            assert!(
+                (before..=true_s()).contains(&(read - offset_s)),
+                "offset {offset_s}: read {read}"
+            );
         }
     }
 

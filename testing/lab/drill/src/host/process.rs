@@ -32,9 +32,18 @@ impl Process {
     /// Starts `command` with its output appended to `log`.
     pub fn start(scratch: &Scratch, command: &mut Command, log: &Path) -> anyhow::Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = scratch.spawn(command).with_context(|| format!("cannot start {command:?}"))?;
-        Ok(Self { pid: child.id() as libc::pid_t, ended: None, usage: Usage::default() })
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        let child = scratch
+            .spawn(command)
+            .with_context(|| format!("cannot start {command:?}"))?;
+        Ok(Self {
+            pid: child.id() as libc::pid_t,
+            ended: None,
+            usage: Usage::default(),
+        })
     }
 
     /// How it ended, if it has.
@@ -68,8 +77,9 @@ impl Process {
         if self.ended.is_none() {
             self.usage.cpu = sys::cpu_time(self.pid).unwrap_or(self.usage.cpu);
             self.usage.peak_rss_bytes = self.peak_rss_bytes().unwrap_or(self.usage.peak_rss_bytes);
-            self.usage.written_bytes =
-                self.read_proc("io", "write_bytes:").unwrap_or(self.usage.written_bytes);
+            self.usage.written_bytes = self
+                .read_proc("io", "write_bytes:")
+                .unwrap_or(self.usage.written_bytes);
         }
         self.usage
     }
@@ -82,13 +92,22 @@ impl Process {
     /// The number after `label` in one of the process's files in `/proc`.
     fn read_proc(&self, file: &str, label: &str) -> Option<u64> {
         let text = fs::read_to_string(format!("/proc/{}/{file}", self.pid)).ok()?;
-        text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+        text.lines()
+            .find_map(|line| line.strip_prefix(label))?
+            .split_whitespace()
+            .next()?
+            .parse()
+            .ok()
     }
 
     fn signal(&mut self, signal: libc::c_int) -> io::Result<()> {
         // This may be the last chance to read its peak memory, and what it wrote.
         self.usage();
-        if self.ended.is_some() { Ok(()) } else { sys::kill(self.pid, signal) }
+        if self.ended.is_some() {
+            Ok(())
+        } else {
+            sys::kill(self.pid, signal)
+        }
     }
 
     fn wait(&mut self, flags: libc::c_int) -> io::Result<()> {

@@ -38,10 +38,15 @@ struct Litter {
 impl Scratch {
     /// Makes its directory inside `parent`, replacing any that a killed run left there.
     pub fn create(parent: &Path) -> anyhow::Result<Self> {
-        fs::create_dir_all(parent).with_context(|| format!("cannot create {}", parent.display()))?;
+        fs::create_dir_all(parent)
+            .with_context(|| format!("cannot create {}", parent.display()))?;
         let lock = File::open(parent)?;
-        lock.try_lock()
-            .map_err(|_| anyhow!("another drill is using {}; choose another --out", parent.display()))?;
+        lock.try_lock().map_err(|_| {
+            anyhow!(
+                "another drill is using {}; choose another --out",
+                parent.display()
+            )
+        })?;
         let dir = path::absolute(parent)?.join("drill-scratch");
         remove_if_present(&dir)?;
         fs::create_dir(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -55,7 +60,11 @@ impl Scratch {
             .context("cannot run `sh`")?;
         let memory_dir = format!("/dev/shm/wrenfield-drill-{}", process::id()).into();
         Ok(Self {
-            litter: Arc::new(Litter { dir, memory_dir, watchdog: RwLock::new(Some(watchdog)) }),
+            litter: Arc::new(Litter {
+                dir,
+                memory_dir,
+                watchdog: RwLock::new(Some(watchdog)),
+            }),
             _lock: lock,
         })
     }
@@ -71,8 +80,14 @@ impl Scratch {
 
     /// Starts a process that cannot outlive the drill, and that a Ctrl-C does not reach first.
     pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {
-        let watchdog = self.litter.watchdog.read().unwrap_or_else(PoisonError::into_inner);
-        let watchdog = watchdog.as_ref().ok_or_else(|| io::Error::other("the run is over"))?;
+        let watchdog = self
+            .litter
+            .watchdog
+            .read()
+            .unwrap_or_else(PoisonError::into_inner);
+        let watchdog = watchdog
+            .as_ref()
+            .ok_or_else(|| io::Error::other("the run is over"))?;
         command.process_group(watchdog.id() as i32).spawn()
     }
 
@@ -104,7 +119,10 @@ impl Drop for Scratch {
 impl Litter {
     /// `then` runs under the lock, so a thread that finds its processes gone cannot exit ahead of it.
     fn sweep_then(&self, then: impl FnOnce()) {
-        let mut watchdog = self.watchdog.write().unwrap_or_else(PoisonError::into_inner);
+        let mut watchdog = self
+            .watchdog
+            .write()
+            .unwrap_or_else(PoisonError::into_inner);
         if let Some(watchdog) = watchdog.take() {
             let group = -(watchdog.id() as i32);
             if sys::kill(group, libc::SIGKILL).is_ok() {
@@ -114,7 +132,11 @@ impl Litter {
             Volume::unmount_all_under(&self.dir);
             // After a signal, other threads may still be creating files.
             if (0..10).all(|_| remove_if_present(&self.dir).is_err()) {
-                let _ = writeln!(io::stderr(), "could not remove {}; delete it by hand", self.dir.display());
+                let _ = writeln!(
+                    io::stderr(),
+                    "could not remove {}; delete it by hand",
+                    self.dir.display()
+                );
             }
         }
         then();

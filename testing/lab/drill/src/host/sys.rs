@@ -15,7 +15,11 @@ use std::{
 use libc::{c_int, pid_t};
 
 fn checked(returned: c_int) -> io::Result<c_int> {
-    if returned < 0 { Err(io::Error::last_os_error()) } else { Ok(returned) }
+    if returned < 0 {
+        Err(io::Error::last_os_error())
+    } else {
+        Ok(returned)
+    }
 }
 
 /// A negative `pid` names a process group.
@@ -34,14 +38,24 @@ pub fn wait(pid: pid_t, flags: c_int) -> io::Result<Option<(ExitStatus, Duration
     }
     // SAFETY: `rusage` holds only integers, so it was valid even as zeroes.
     let usage = unsafe { usage.assume_init() };
-    let duration = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
-    Ok(Some((ExitStatus::from_raw(status), duration(usage.ru_utime) + duration(usage.ru_stime))))
+    let duration =
+        |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+    Ok(Some((
+        ExitStatus::from_raw(status),
+        duration(usage.ru_utime) + duration(usage.ru_stime),
+    )))
 }
 
 /// User and system time of all a process's threads. Unlike `/proc/PID/stat`, it is not rounded to
 /// 10 ms, which summed over 480 servers would show.
 pub fn cpu_time(pid: pid_t) -> io::Result<Duration> {
-    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    let (mut clock, mut time) = (
+        0,
+        libc::timespec {
+            tv_sec: 0,
+            tv_nsec: 0,
+        },
+    );
     // SAFETY: the pointer is to a live local.
     let error = unsafe { libc::clock_getcpuclockid(pid, &mut clock) };
     if error != 0 {
@@ -54,7 +68,10 @@ pub fn cpu_time(pid: pid_t) -> io::Result<Duration> {
 
 /// Raises the soft limit on open files to the hard one, which children inherit, and returns it.
 pub fn raise_file_limit() -> io::Result<u64> {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    let mut limit = libc::rlimit {
+        rlim_cur: 0,
+        rlim_max: 0,
+    };
     // SAFETY: the pointer is to a live local.
     checked(unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) })?;
     limit.rlim_cur = limit.rlim_max;
@@ -70,7 +87,8 @@ pub fn make_mounts_private() -> io::Result<()> {
     checked(unsafe { libc::unshare(libc::CLONE_NEWNS) })?;
     let flags = libc::MS_REC | libc::MS_PRIVATE;
     // SAFETY: the target is a C string, and a change of propagation ignores the null arguments.
-    checked(unsafe { libc::mount(ptr::null(), c"/".as_ptr(), ptr::null(), flags, ptr::null()) }).map(drop)
+    checked(unsafe { libc::mount(ptr::null(), c"/".as_ptr(), ptr::null(), flags, ptr::null()) })
+        .map(drop)
 }
 
 /// Stops the ext4 file system that holds `file` dead, flushing neither its data nor its journal.
@@ -78,8 +96,14 @@ pub fn halt_file_system(file: &File) -> io::Result<()> {
     const EXT4_IOC_SHUTDOWN: libc::Ioctl = libc::_IOR::<u32>(b'X' as u32, 125);
     const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
     // SAFETY: the descriptor is open, and this request reads one `u32` through the pointer.
-    checked(unsafe { libc::ioctl(file.as_raw_fd(), EXT4_IOC_SHUTDOWN, &EXT4_GOING_FLAGS_NOLOGFLUSH) })
-        .map(drop)
+    checked(unsafe {
+        libc::ioctl(
+            file.as_raw_fd(),
+            EXT4_IOC_SHUTDOWN,
+            &EXT4_GOING_FLAGS_NOLOGFLUSH,
+        )
+    })
+    .map(drop)
 }
 
 /// The next read of it goes to the disk, unless its pages have yet to be written.

@@ -45,13 +45,19 @@ impl PrivateMounts {
 
 impl Volume {
     pub fn create(_: PrivateMounts, mount_point: &Path) -> anyhow::Result<Self> {
-        let volume = Self { mount_point: mount_point.to_owned() };
+        let volume = Self {
+            mount_point: mount_point.to_owned(),
+        };
         fs::create_dir_all(mount_point)?;
         File::create(volume.image())?.set_len(CAPACITY_BYTES)?;
         let lazily = "lazy_itable_init=1,lazy_journal_init=1,nodiscard";
-        run(Command::new("mkfs.ext4").args(["-q", "-E", lazily]).arg(volume.image()))
-            .context("a power loss needs mkfs.ext4; install e2fsprogs")?;
-        volume.mount().context("a power loss needs a loop device, and `mount` from util-linux")?;
+        run(Command::new("mkfs.ext4")
+            .args(["-q", "-E", lazily])
+            .arg(volume.image()))
+        .context("a power loss needs mkfs.ext4; install e2fsprogs")?;
+        volume
+            .mount()
+            .context("a power loss needs a loop device, and `mount` from util-linux")?;
         Ok(volume)
     }
 
@@ -69,16 +75,29 @@ impl Volume {
 
     /// Lets go of every volume that is mounted directly inside `dir`, so that it can be deleted.
     pub(super) fn unmount_all_under(dir: &Path) {
-        for image in fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path()) {
-            if image.extension().is_some_and(|extension| extension == IMAGE_EXTENSION) {
+        for image in fs::read_dir(dir)
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(|entry| entry.path())
+        {
+            if image
+                .extension()
+                .is_some_and(|extension| extension == IMAGE_EXTENSION)
+            {
                 // If this fails, so does the deletion, which is reported.
-                let _ = run(Command::new("umount").arg("--lazy").arg(image.with_extension("")));
+                let _ = run(Command::new("umount")
+                    .arg("--lazy")
+                    .arg(image.with_extension("")));
             }
         }
     }
 
     fn mount(&self) -> anyhow::Result<()> {
-        run(Command::new("mount").args(["-o", MOUNT_OPTIONS]).arg(self.image()).arg(&self.mount_point))
+        run(Command::new("mount")
+            .args(["-o", MOUNT_OPTIONS])
+            .arg(self.image())
+            .arg(&self.mount_point))
     }
 
     fn image(&self) -> PathBuf {
@@ -88,8 +107,14 @@ impl Volume {
 
 /// Runs a system tool to its end.
 pub fn run(command: &mut Command) -> anyhow::Result<()> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr).trim());
+    let output = command
+        .output()
+        .with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(
+        output.status.success(),
+        "{command:?}: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
     Ok(())
 }
 
@@ -103,7 +128,11 @@ mod tests {
     fn a_power_loss_undoes_exactly_what_was_not_synced() {
         let Ok(mounts) = PrivateMounts::enter() else {
             // The harness would hide an `eprintln!`.
-            writeln!(io::stderr(), "skipped the test of a power loss: it needs root").ok();
+            writeln!(
+                io::stderr(),
+                "skipped the test of a power loss: it needs root"
+            )
+            .ok();
             return;
         };
         let dir = tempfile::tempdir().unwrap();
@@ -115,7 +144,12 @@ mod tests {
         }
         File::open(&root).unwrap().sync_all().unwrap();
 
-        File::options().append(true).open(root.join("appended")).unwrap().write_all(b" and not").unwrap();
+        File::options()
+            .append(true)
+            .open(root.join("appended"))
+            .unwrap()
+            .write_all(b" and not")
+            .unwrap();
         fs::rename(root.join("renamed"), root.join("new name")).unwrap();
         fs::remove_file(root.join("deleted")).unwrap();
         fs::write(root.join("created"), "not synced").unwrap();
@@ -127,7 +161,11 @@ mod tests {
         volume.lose_power().unwrap();
 
         for name in ["appended", "renamed", "deleted"] {
-            assert_eq!(fs::read_to_string(root.join(name)).unwrap(), "synced", "{name}");
+            assert_eq!(
+                fs::read_to_string(root.join(name)).unwrap(),
+                "synced",
+                "{name}"
+            );
         }
         assert!(!root.join("created").exists() && !root.join("new name").exists());
         Volume::unmount_all_under(dir.path());

@@ -44,12 +44,25 @@ impl DatagramRelay {
         uplink: &Arc<Uplink>,
     ) -> io::Result<JoinHandle<io::Result<()>>> {
         let (poll, mut front) = (Poll::new()?, Socket::bind(front, Options::default())?);
-        poll.registry().register(&mut front, FRONT, Interest::READABLE)?;
+        poll.registry()
+            .register(&mut front, FRONT, Interest::READABLE)?;
         let (callers, replies, outgoing) = Default::default();
         let incoming = Incoming::new(MAX_DATAGRAM_BYTES);
-        let (relay, uplink) =
-            (Self { front, server, callers, replies, poll, incoming, outgoing }, Arc::downgrade(uplink));
-        thread::Builder::new().name("datagram relay".into()).spawn(move || relay.run(&uplink))
+        let (relay, uplink) = (
+            Self {
+                front,
+                server,
+                callers,
+                replies,
+                poll,
+                incoming,
+                outgoing,
+            },
+            Arc::downgrade(uplink),
+        );
+        thread::Builder::new()
+            .name("datagram relay".into())
+            .spawn(move || relay.run(&uplink))
     }
 
     fn run(mut self, uplink: &Weak<Uplink>) -> io::Result<()> {
@@ -58,8 +71,14 @@ impl DatagramRelay {
             if self.carry_requests()? + self.carry_replies(&uplink)? > 0 {
                 continue;
             }
-            let next = self.replies.front().map(|(due, ..)| due.saturating_duration_since(Instant::now()));
-            match self.poll.poll(&mut events, Some(next.unwrap_or(MAX_SLEEP).min(MAX_SLEEP))) {
+            let next = self
+                .replies
+                .front()
+                .map(|(due, ..)| due.saturating_duration_since(Instant::now()));
+            match self
+                .poll
+                .poll(&mut events, Some(next.unwrap_or(MAX_SLEEP).min(MAX_SLEEP)))
+            {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => {}
             }
@@ -70,12 +89,17 @@ impl DatagramRelay {
     fn carry_requests(&mut self) -> io::Result<usize> {
         let count = self.front.receive(&mut self.incoming)?;
         for datagram in self.incoming.iter() {
-            let known = self.callers.iter().position(|(caller, _)| *caller == datagram.from);
+            let known = self
+                .callers
+                .iter()
+                .position(|(caller, _)| *caller == datagram.from);
             let index = known.unwrap_or(self.callers.len());
             if known.is_none() {
                 // Servers take this address for a router's.
                 let mut socket = Socket::bind((Ipv4Addr::LOCALHOST, 0).into(), Options::default())?;
-                self.poll.registry().register(&mut socket, Token(index), Interest::READABLE)?;
+                self.poll
+                    .registry()
+                    .register(&mut socket, Token(index), Interest::READABLE)?;
                 self.callers.push((datagram.from, socket));
             }
             self.outgoing.push(self.server, None, &[datagram.bytes]);
@@ -93,7 +117,8 @@ impl DatagramRelay {
                     Ok(Message::Relayed { .. }) if uplink.full_for().is_some() => {}
                     Ok(Message::Relayed { payload, .. }) => {
                         let due = Instant::now() + uplink.send(HEADER_BYTES + payload.len());
-                        self.replies.push_back((due, *caller, datagram.bytes.into()));
+                        self.replies
+                            .push_back((due, *caller, datagram.bytes.into()));
                     }
                     // A workload's routes follow what a server declares, however slow its network is.
                     _ => self.outgoing.push(*caller, None, &[datagram.bytes]),

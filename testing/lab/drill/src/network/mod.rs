@@ -66,7 +66,12 @@ impl Map {
 
 impl Network {
     /// `program` is the `wrenfield` binary, and `file_limit` is how many files a process may open.
-    pub fn start(scratch: &Scratch, program: &Path, map: &Map, file_limit: u64) -> anyhow::Result<Self> {
+    pub fn start(
+        scratch: &Scratch,
+        program: &Path,
+        map: &Map,
+        file_limit: u64,
+    ) -> anyhow::Result<Self> {
         let nodes = map.nodes.len();
         // Two sockets a connection, one from every peer, and as many again for copies and redials.
         let files_per_node = 4 * nodes as u64 + 32;
@@ -76,16 +81,28 @@ impl Network {
              raise it (`ulimit -Hn`)"
         );
         let for_files = nodes.div_ceil((file_limit / files_per_node) as usize);
-        let for_speed = thread::available_parallelism()?.get().div_ceil(4).min(nodes);
+        let for_speed = thread::available_parallelism()?
+            .get()
+            .div_ceil(4)
+            .min(nodes);
         let count = for_files.max(for_speed);
 
         let mut relays = Vec::new();
         for first in 0..count {
             let mut command = Command::new(program);
-            let mut relay =
-                scratch.spawn(command.arg("drill-relay").stdin(Stdio::piped()).stdout(Stdio::piped()))?;
-            tell(&mut relay, &(map, Vec::from_iter((first..nodes).step_by(count))))?;
-            let answer = BufReader::new(relay.stdout.take().expect("it is piped")).lines().next();
+            let mut relay = scratch.spawn(
+                command
+                    .arg("drill-relay")
+                    .stdin(Stdio::piped())
+                    .stdout(Stdio::piped()),
+            )?;
+            tell(
+                &mut relay,
+                &(map, Vec::from_iter((first..nodes).step_by(count))),
+            )?;
+            let answer = BufReader::new(relay.stdout.take().expect("it is piped"))
+                .lines()
+                .next();
             answer.context("a relay of the network between servers did not start")??;
             relays.push(relay);
         }
@@ -94,7 +111,9 @@ impl Network {
 
     /// Replaces all the cuts.
     pub fn set_cuts(&mut self, cuts: &[&Cut]) -> anyhow::Result<()> {
-        self.relays.iter_mut().try_for_each(|relay| tell(relay, &cuts))
+        self.relays
+            .iter_mut()
+            .try_for_each(|relay| tell(relay, &cuts))
     }
 
     /// A dead relay looks to the servers like a partition that the workload never asked for.
@@ -111,5 +130,7 @@ impl Network {
 fn tell(relay: &mut Child, message: &impl Serialize) -> anyhow::Result<()> {
     let line = serde_json::to_string(message)? + "\n";
     let input = relay.stdin.as_mut().expect("it is piped");
-    input.write_all(line.as_bytes()).context("a relay of the network between servers is gone")
+    input
+        .write_all(line.as_bytes())
+        .context("a relay of the network between servers is gone")
 }

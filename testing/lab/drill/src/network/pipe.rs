@@ -41,16 +41,29 @@ impl Pipe {
     }
 
     /// Takes what `source` has sent, to be delivered at `due`, or later if its `uplink` is slow.
-    pub fn fill(&mut self, mut source: &TcpStream, uplink: Option<&Uplink>, due: Instant, buffer: &mut [u8]) {
-        let buffer =
-            if uplink.is_some_and(Uplink::is_narrow) { &mut buffer[..NARROW_CHUNK_BYTES] } else { buffer };
+    pub fn fill(
+        &mut self,
+        mut source: &TcpStream,
+        uplink: Option<&Uplink>,
+        due: Instant,
+        buffer: &mut [u8],
+    ) {
+        let buffer = if uplink.is_some_and(Uplink::is_narrow) {
+            &mut buffer[..NARROW_CHUNK_BYTES]
+        } else {
+            buffer
+        };
         while self.has_room_and_input() {
-            self.blocked_until = uplink.and_then(Uplink::full_for).map(|wait| Instant::now() + wait);
+            self.blocked_until = uplink
+                .and_then(Uplink::full_for)
+                .map(|wait| Instant::now() + wait);
             if self.blocked_until.is_some() {
                 return;
             }
             let read = match source.read(buffer) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return self.readable = false,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    return self.readable = false;
+                }
                 outcome => outcome.unwrap_or(0),
             };
             let on_the_wire = read + HEADER_BYTES * read.div_ceil(SEGMENT_BYTES);
@@ -67,10 +80,20 @@ impl Pipe {
     pub fn drain(&mut self, sink: &TcpStream, now: Instant) -> Option<Instant> {
         if self.deliver(sink, now).is_err() {
             // The far end is gone. The other pipe carries that news back, after the same delay.
-            *self = Self { source_ended: true, finished: true, ..Self::default() };
+            *self = Self {
+                source_ended: true,
+                finished: true,
+                ..Self::default()
+            };
         }
-        let next_read = self.has_room_and_input().then(|| self.blocked_until.unwrap_or(now));
-        let next_write = self.in_flight.front().map(|&(due, _)| due).filter(|&due| due > now);
+        let next_read = self
+            .has_room_and_input()
+            .then(|| self.blocked_until.unwrap_or(now));
+        let next_write = self
+            .in_flight
+            .front()
+            .map(|&(due, _)| due)
+            .filter(|&due| due > now);
         next_read.into_iter().chain(next_write).min()
     }
 
@@ -96,7 +119,9 @@ impl Pipe {
 
     /// What was in flight during a cut was lost, and its retransmission takes the trip again.
     pub fn resend(&mut self, arrival: Instant) {
-        self.in_flight.iter_mut().for_each(|(due, _)| *due = arrival);
+        self.in_flight
+            .iter_mut()
+            .for_each(|(due, _)| *due = arrival);
     }
 
     fn has_room_and_input(&self) -> bool {

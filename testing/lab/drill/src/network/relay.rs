@@ -31,7 +31,10 @@ const CALLEE: usize = 1;
 /// The body of a relay process. Its input is a line with the map and the nodes to serve, then a line
 /// with all the cuts whenever they change. It prints one line once it is listening.
 pub fn serve_standard_input() -> anyhow::Result<()> {
-    let setup = io::stdin().lines().next().context("a relay is started by `wrenfield drill`")??;
+    let setup = io::stdin()
+        .lines()
+        .next()
+        .context("a relay is started by `wrenfield drill`")??;
     let (map, serves): (Map, Vec<usize>) = serde_json::from_str(&setup)?;
     let relay = Relay::listen(map, &serves)?;
     println!("listening");
@@ -81,13 +84,25 @@ impl Relay {
             let front = map.nodes[node].front;
             let mut listener =
                 TcpListener::bind(front).with_context(|| format!("cannot listen on {front}"))?;
-            poll.registry().register(&mut listener, Token(FIRST_LISTENER + node), Interest::READABLE)?;
+            poll.registry().register(
+                &mut listener,
+                Token(FIRST_LISTENER + node),
+                Interest::READABLE,
+            )?;
             listeners.insert(node, listener);
         }
-        let uplinks = map.nodes.iter().map(|node| node.uplink.as_deref().map(Uplink::open).transpose());
+        let uplinks = map
+            .nodes
+            .iter()
+            .map(|node| node.uplink.as_deref().map(Uplink::open).transpose());
         Ok(Self {
             uplinks: uplinks.collect::<anyhow::Result<_>>()?,
-            node_at: map.nodes.iter().enumerate().map(|(index, node)| (node.behind.ip(), index)).collect(),
+            node_at: map
+                .nodes
+                .iter()
+                .enumerate()
+                .map(|(index, node)| (node.behind.ip(), index))
+                .collect(),
             is_cut: vec![false; map.nodes.len().pow(2)],
             map,
             poll,
@@ -99,22 +114,27 @@ impl Relay {
     }
 
     /// Relays until `next_cuts`, which may block, returns `None`.
-    pub fn run(mut self, next_cuts: impl FnMut() -> Option<Vec<Cut>> + Send + 'static) -> anyhow::Result<()> {
+    pub fn run(
+        mut self,
+        next_cuts: impl FnMut() -> Option<Vec<Cut>> + Send + 'static,
+    ) -> anyhow::Result<()> {
         let orders = self.listen_for_cuts(next_cuts)?;
         let mut events = Events::with_capacity(1024);
         loop {
             let next_alarm = self.alarms.peek().map(|Reverse((at, _))| *at);
-            match self
-                .poll
-                .poll(&mut events, next_alarm.map(|at| at.saturating_duration_since(Instant::now())))
-            {
+            match self.poll.poll(
+                &mut events,
+                next_alarm.map(|at| at.saturating_duration_since(Instant::now())),
+            ) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 outcome => outcome?,
             }
             for event in &events {
                 match event.token() {
                     ORDERS => {}
-                    Token(token) if token >= FIRST_LISTENER => self.accept(token - FIRST_LISTENER)?,
+                    Token(token) if token >= FIRST_LISTENER => {
+                        self.accept(token - FIRST_LISTENER)?
+                    }
                     Token(token) => self.on_ready(token / 2, token % 2, event)?,
                 }
             }
@@ -156,13 +176,15 @@ impl Relay {
             watch(&self.poll, &mut stream, key, CALLER)?;
             let delay = self.map.delay(caller, callee);
             // Two of the trips are the caller's, and one the callee's.
-            let slowed =
-                [caller, callee, caller].map(|node| self.uplinks[node].as_ref().map(|it| it.send(0)));
+            let slowed = [caller, callee, caller]
+                .map(|node| self.uplinks[node].as_ref().map(|it| it.send(0)));
             self.connections.insert(Connection {
                 nodes: [caller, callee],
                 caller: stream,
                 callee: Callee::DialAt(
-                    Instant::now() + delay * HANDSHAKE_TRIPS + slowed.into_iter().flatten().sum::<Duration>(),
+                    Instant::now()
+                        + delay * HANDSHAKE_TRIPS
+                        + slowed.into_iter().flatten().sum::<Duration>(),
                 ),
                 pipes: Default::default(),
                 delay,
@@ -173,7 +195,9 @@ impl Relay {
     }
 
     fn on_ready(&mut self, key: usize, end: usize, event: &Event) -> anyhow::Result<()> {
-        let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
+        let Some(connection) = self.connections.get_mut(key) else {
+            return Ok(());
+        };
         let hung_up = event.is_read_closed() || event.is_error();
         if event.is_readable() || hung_up {
             connection.pipes[end].on_readable(hung_up);
@@ -200,7 +224,9 @@ impl Relay {
         let was_cut = std::mem::replace(&mut self.is_cut, vec![false; nodes * nodes]);
         for cut in cuts {
             for from in &cut.from {
-                cut.to.iter().for_each(|to| self.is_cut[from * nodes + to] = true);
+                cut.to
+                    .iter()
+                    .for_each(|to| self.is_cut[from * nodes + to] = true);
             }
         }
         let now = Instant::now();
@@ -224,7 +250,10 @@ impl Relay {
         let connection = &mut self.connections[key];
         let [caller, callee] = connection.nodes;
         let nodes = self.map.nodes.len();
-        let is_cut = [self.is_cut[caller * nodes + callee], self.is_cut[callee * nodes + caller]];
+        let is_cut = [
+            self.is_cut[caller * nodes + callee],
+            self.is_cut[callee * nodes + caller],
+        ];
         let uplinks = connection.nodes.map(|node| self.uplinks[node].as_ref());
 
         let mut next = None;
@@ -245,7 +274,8 @@ impl Relay {
                 next = Some(at);
             } else {
                 // A refusal shows as the end of the stream. An error here is our own, such as no files.
-                let mut stream = TcpStream::connect(self.map.nodes[callee].behind).context("cannot dial")?;
+                let mut stream =
+                    TcpStream::connect(self.map.nodes[callee].behind).context("cannot dial")?;
                 watch(&self.poll, &mut stream, key, CALLEE)?;
                 connection.callee = Callee::Dialled(stream);
             }
@@ -254,7 +284,8 @@ impl Relay {
 
         if connection.pipes.iter().all(Pipe::finished) {
             self.connections.remove(key);
-        } else if let Some(at) = next.filter(|&at| connection.alarm.is_none_or(|alarm| at < alarm)) {
+        } else if let Some(at) = next.filter(|&at| connection.alarm.is_none_or(|alarm| at < alarm))
+        {
             connection.alarm = Some(at);
             self.alarms.push(Reverse((at, key)));
         }
@@ -271,12 +302,18 @@ impl Connection {
         now: Instant,
         buffer: &mut [u8],
     ) -> Option<Instant> {
-        let Callee::Dialled(callee) = &self.callee else { return None };
+        let Callee::Dialled(callee) = &self.callee else {
+            return None;
+        };
         let ends = [&self.caller, callee];
         let pump_from = |end: usize| {
             let pipe = &mut self.pipes[end];
             pipe.fill(ends[end], uplinks[end], now + self.delay, buffer);
-            if is_cut[end] { None } else { pipe.drain(ends[1 - end], now) }
+            if is_cut[end] {
+                None
+            } else {
+                pipe.drain(ends[1 - end], now)
+            }
         };
         [CALLER, CALLEE].into_iter().filter_map(pump_from).min()
     }
@@ -284,5 +321,9 @@ impl Connection {
 
 fn watch(poll: &Poll, stream: &mut TcpStream, key: usize, end: usize) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    poll.registry().register(stream, Token(key * 2 + end), Interest::READABLE | Interest::WRITABLE)
+    poll.registry().register(
+        stream,
+        Token(key * 2 + end),
+        Interest::READABLE | Interest::WRITABLE,
+    )
 }

@@ -30,19 +30,28 @@ impl Pair {
     fn with_uplink(one_way: Duration, callers: Option<PathBuf>) -> Self {
         let addresses = Addresses::claim().unwrap();
         let mut map = Map {
-            nodes: [1, 2].map(|site| addresses.node(ServerName { site, number: 1 })).into(),
+            nodes: [1, 2]
+                .map(|site| addresses.node(ServerName { site, number: 1 }))
+                .into(),
             one_way: vec![vec![Duration::ZERO, one_way], vec![one_way, Duration::ZERO]],
         };
         map.nodes[0].uplink = callers;
         let relay = Relay::listen(map.clone(), &[1]).unwrap();
         let (cuts, orders) = mpsc::sync_channel(0);
         thread::spawn(move || relay.run(move || orders.recv().ok()).unwrap());
-        Self { callee: TcpListener::bind(map.nodes[1].behind).unwrap(), map, cuts, _addresses: addresses }
+        Self {
+            callee: TcpListener::bind(map.nodes[1].behind).unwrap(),
+            map,
+            cuts,
+            _addresses: addresses,
+        }
     }
 
     fn call(&self) -> TcpStream {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::new(self.map.nodes[0].behind.ip(), 0).into()).unwrap();
+        socket
+            .bind(&SocketAddr::new(self.map.nodes[0].behind.ip(), 0).into())
+            .unwrap();
         socket.connect(&self.map.nodes[1].front.into()).unwrap();
         socket.into()
     }
@@ -52,7 +61,10 @@ impl Pair {
     }
 
     fn cut(&self, paths: &[(usize, usize)]) {
-        let cuts = Vec::from_iter(paths.iter().map(|&(from, to)| Cut { from: vec![from], to: vec![to] }));
+        let cuts = Vec::from_iter(paths.iter().map(|&(from, to)| Cut {
+            from: vec![from],
+            to: vec![to],
+        }));
         // The relay holds two orders at most, so by the fourth it has carried out the first.
         (0..4).for_each(|_| self.cuts.send(cuts.clone()).unwrap());
     }
@@ -154,7 +166,10 @@ fn a_servers_connections_share_its_narrow_uplink_and_lose_nothing_to_it() {
     let uplink = Uplink::create(file.path()).unwrap();
     let pair = Pair::with_uplink(Duration::ZERO, Some(file.path().into()));
     let connections = [pair.connect(), pair.connect()];
-    uplink.set(SlowNet { delay: Duration::from_millis(100), mbit_s: Some(8.0) });
+    uplink.set(SlowNet {
+        delay: Duration::from_millis(100),
+        mbit_s: Some(8.0),
+    });
 
     let began = Instant::now();
     thread::scope(|scope| {

@@ -37,13 +37,21 @@ impl Uplink {
     }
 
     pub fn open(file: &Path) -> anyhow::Result<Self> {
-        let mapped = File::options().read(true).write(true).open(file).and_then(|it| MmapRaw::map_raw(&it));
-        mapped.map(Self).with_context(|| format!("cannot map {}", file.display()))
+        let mapped = File::options()
+            .read(true)
+            .write(true)
+            .open(file)
+            .and_then(|it| MmapRaw::map_raw(&it));
+        mapped
+            .map(Self)
+            .with_context(|| format!("cannot map {}", file.display()))
     }
 
     pub fn set(&self, SlowNet { delay, mbit_s }: SlowNet) {
         let bytes_per_s = mbit_s.map_or(0, |mbit_s| (mbit_s * 1e6 / 8.0).ceil() as u64);
-        self.shared().delay_ns.store(delay.as_nanos() as u64, Relaxed);
+        self.shared()
+            .delay_ns
+            .store(delay.as_nanos() as u64, Relaxed);
         self.shared().bytes_per_s.store(bytes_per_s, Relaxed);
     }
 
@@ -53,16 +61,30 @@ impl Uplink {
 
     /// How long until the queue has room, if it is full.
     pub fn full_for(&self) -> Option<Duration> {
-        let backlog_ns = self.shared().idle_at_ns.load(Relaxed).saturating_sub(now_ns());
+        let backlog_ns = self
+            .shared()
+            .idle_at_ns
+            .load(Relaxed)
+            .saturating_sub(now_ns());
         Duration::from_nanos(backlog_ns).checked_sub(MAX_BACKLOG)
     }
 
     /// Queues this many bytes, and returns how much later than usual they arrive.
     pub fn send(&self, bytes: usize) -> Duration {
-        let (Shared { delay_ns, bytes_per_s, idle_at_ns }, now) = (self.shared(), now_ns());
-        let sending_ns = (bytes as u64 * 1_000_000_000).checked_div(bytes_per_s.load(Relaxed)).unwrap_or(0);
+        let (
+            Shared {
+                delay_ns,
+                bytes_per_s,
+                idle_at_ns,
+            },
+            now,
+        ) = (self.shared(), now_ns());
+        let sending_ns = (bytes as u64 * 1_000_000_000)
+            .checked_div(bytes_per_s.load(Relaxed))
+            .unwrap_or(0);
         let sent_at = |idle_at: u64| idle_at.max(now) + sending_ns;
-        let (Ok(before) | Err(before)) = idle_at_ns.fetch_update(Relaxed, Relaxed, |it| Some(sent_at(it)));
+        let (Ok(before) | Err(before)) =
+            idle_at_ns.fetch_update(Relaxed, Relaxed, |it| Some(sent_at(it)));
         Duration::from_nanos(sent_at(before) - now + delay_ns.load(Relaxed))
     }
 

@@ -48,15 +48,23 @@ impl Bucket {
         body: &[u8],
     ) -> io::Result<Response> {
         let object = self.path(key)?;
-        let parts = options.upload_id.map(|id| self.staging.join(id.to_string()));
+        let parts = options
+            .upload_id
+            .map(|id| self.staging.join(id.to_string()));
         let done = || [(header::ETAG, ETAG)].into_response();
         match (method, parts) {
-            (&Method::GET, _) if key.is_empty() => self.list(options.prefix.as_deref().unwrap_or_default()),
-            (&Method::GET, _) => read(&object, headers),
-            (&Method::HEAD, _) => {
-                Ok(([(header::CONTENT_LENGTH, fs::metadata(object)?.len())], done()).into_response())
+            (&Method::GET, _) if key.is_empty() => {
+                self.list(options.prefix.as_deref().unwrap_or_default())
             }
-            (&Method::PUT, None) => self.put(&object, |file| file.write_all(body)).map(|()| done()),
+            (&Method::GET, _) => read(&object, headers),
+            (&Method::HEAD, _) => Ok((
+                [(header::CONTENT_LENGTH, fs::metadata(object)?.len())],
+                done(),
+            )
+                .into_response()),
+            (&Method::PUT, None) => self
+                .put(&object, |file| file.write_all(body))
+                .map(|()| done()),
             (&Method::DELETE, None) => fs::remove_file(object).map(|()| done()),
 
             (&Method::POST, None) if options.uploads.is_some() => {
@@ -67,15 +75,19 @@ impl Bucket {
                 )
                 .into_response())
             }
-            (&Method::PUT, Some(parts)) => {
-                fs::write(parts.join(options.part_number.unwrap_or(0).to_string()), body).map(|()| done())
-            }
+            (&Method::PUT, Some(parts)) => fs::write(
+                parts.join(options.part_number.unwrap_or(0).to_string()),
+                body,
+            )
+            .map(|()| done()),
             (&Method::POST, Some(parts)) => {
                 let append = |file: &mut File, number: usize| {
                     io::copy(&mut File::open(parts.join(number.to_string()))?, file)
                 };
                 let count = fs::read_dir(&parts)?.count();
-                self.put(&object, |file| (1..=count).try_for_each(|number| append(file, number).map(drop)))?;
+                self.put(&object, |file| {
+                    (1..=count).try_for_each(|number| append(file, number).map(drop))
+                })?;
                 fs::remove_dir_all(parts)?;
                 Ok(format!(
                     "<CompleteMultipartUploadResult><ETag>{ETAG}</ETag></CompleteMultipartUploadResult>"
@@ -89,13 +101,23 @@ impl Bucket {
 
     /// Takes only keys that need no escaping, in a URL or in XML, and that stay inside the folder.
     fn path(&self, key: &str) -> io::Result<PathBuf> {
-        let is_plain = key.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/-_.".contains(&byte));
+        let is_plain = key
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"/-_.".contains(&byte));
         let is_inside = !key.starts_with('/') && !key.contains("..");
-        (is_plain && is_inside).then(|| self.objects.join(key)).ok_or(ErrorKind::InvalidFilename.into())
+        (is_plain && is_inside)
+            .then(|| self.objects.join(key))
+            .ok_or(ErrorKind::InvalidFilename.into())
     }
 
-    fn put(&self, object: &Path, write: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
-        let draft = self.staging.join(format!("draft-{}", rand::random::<u64>()));
+    fn put(
+        &self,
+        object: &Path,
+        write: impl FnOnce(&mut File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let draft = self
+            .staging
+            .join(format!("draft-{}", rand::random::<u64>()));
         write(&mut File::create(&draft)?)?;
         fs::create_dir_all(object.parent().unwrap_or(&self.objects))?;
         fs::rename(draft, object)
@@ -104,8 +126,14 @@ impl Bucket {
     /// Lists the objects directly in one folder, all on one page.
     fn list(&self, folder: &str) -> io::Result<Response> {
         let mut page = String::from("<ListBucketResult>");
-        for entry in fs::read_dir(self.path(folder)?).into_iter().flatten().flatten() {
-            let Some(metadata) = entry.metadata().ok().filter(fs::Metadata::is_file) else { continue };
+        for entry in fs::read_dir(self.path(folder)?)
+            .into_iter()
+            .flatten()
+            .flatten()
+        {
+            let Some(metadata) = entry.metadata().ok().filter(fs::Metadata::is_file) else {
+                continue;
+            };
             let (name, bytes) = (entry.file_name(), metadata.len());
             let modified = humantime::format_rfc3339_millis(metadata.modified()?);
             page += &format!(
@@ -118,18 +146,27 @@ impl Bucket {
 }
 
 fn read(object: &Path, headers: &HeaderMap) -> io::Result<Response> {
-    let Some(range) = headers.get(header::RANGE) else { return Ok(fs::read(object)?.into_response()) };
+    let Some(range) = headers.get(header::RANGE) else {
+        return Ok(fs::read(object)?.into_response());
+    };
     let file = File::open(object)?;
     let length = file.metadata()?.len();
-    let bounds = range.to_str().ok().and_then(|range| range.strip_prefix("bytes=")?.split_once('-'));
-    let bounds =
-        bounds.and_then(|(first, last)| Some((first.parse::<u64>().ok()?, last.parse::<u64>().ok()?)));
-    let Some((first, last)) = bounds.filter(|&(first, last)| first <= last && first < length) else {
+    let bounds = range
+        .to_str()
+        .ok()
+        .and_then(|range| range.strip_prefix("bytes=")?.split_once('-'));
+    let bounds = bounds
+        .and_then(|(first, last)| Some((first.parse::<u64>().ok()?, last.parse::<u64>().ok()?)));
+    let Some((first, last)) = bounds.filter(|&(first, last)| first <= last && first < length)
+    else {
         return Ok(StatusCode::RANGE_NOT_SATISFIABLE.into_response());
     };
     let last = last.min(length - 1);
     let mut bytes = vec![0; (last - first + 1) as usize];
     file.read_exact_at(&mut bytes, first)?;
-    let range = [(header::CONTENT_RANGE, format!("bytes {first}-{last}/{length}"))];
+    let range = [(
+        header::CONTENT_RANGE,
+        format!("bytes {first}-{last}/{length}"),
+    )];
     Ok((StatusCode::PARTIAL_CONTENT, range, bytes).into_response())
 }

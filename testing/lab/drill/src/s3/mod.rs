@@ -64,15 +64,28 @@ impl S3Server {
         let listener = TcpListener::bind((ip, 0))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        let runtime =
-            runtime::Builder::new_multi_thread().worker_threads(4).thread_name("s3").enable_all().build()?;
-        let router =
-            Router::new().fallback(answer).layer(DefaultBodyLimit::disable()).with_state(shared.clone());
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(4)
+            .thread_name("s3")
+            .enable_all()
+            .build()?;
+        let router = Router::new()
+            .fallback(answer)
+            .layer(DefaultBodyLimit::disable())
+            .with_state(shared.clone());
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
         runtime.spawn(
-            axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), router).into_future(),
+            axum::serve(
+                listener.tap_io(|stream| drop(stream.set_nodelay(true))),
+                router,
+            )
+            .into_future(),
         );
-        Ok(Self { address, shared, _runtime: runtime })
+        Ok(Self {
+            address,
+            shared,
+            _runtime: runtime,
+        })
     }
 
     /// For `wrenfield archive set`.
@@ -125,12 +138,26 @@ async fn answer(
     if shared.outages.load(Relaxed) > 0 {
         return std::future::pending().await;
     }
-    let signed_by = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    let signed_by = headers
+        .get(AUTHORIZATION)
+        .and_then(|value| value.to_str().ok())
+        .unwrap_or_default();
     if !signed_by.contains(&format!("Credential={ACCESS_KEY}/")) {
-        return (StatusCode::FORBIDDEN, "<Error><Code>InvalidAccessKeyId</Code></Error>").into_response();
+        return (
+            StatusCode::FORBIDDEN,
+            "<Error><Code>InvalidAccessKeyId</Code></Error>",
+        )
+            .into_response();
     }
-    if shared.refuses_objects.load(Relaxed) && method == Method::GET && uri.path().ends_with(".parquet") {
-        return (StatusCode::FORBIDDEN, "<Error><Code>InvalidObjectState</Code></Error>").into_response();
+    if shared.refuses_objects.load(Relaxed)
+        && method == Method::GET
+        && uri.path().ends_with(".parquet")
+    {
+        return (
+            StatusCode::FORBIDDEN,
+            "<Error><Code>InvalidObjectState</Code></Error>",
+        )
+            .into_response();
     }
     if options.part_number.is_some() && shared.fails_after_a_part.swap(false, Relaxed) {
         shared.outages.fetch_add(1, Relaxed);
@@ -138,13 +165,20 @@ async fn answer(
     let work = move || {
         let path = uri.path().trim_start_matches('/');
         match path.split_once('/').unwrap_or((path, "")) {
-            (BUCKET, key) => shared.bucket.answer(&method, key, &options, &headers, &body),
+            (BUCKET, key) => shared
+                .bucket
+                .answer(&method, key, &options, &headers, &body),
             _ => Err(io::ErrorKind::NotFound.into()),
         }
     };
-    match tokio::task::spawn_blocking(work).await.unwrap_or_else(|error| Err(io::Error::other(error))) {
+    match tokio::task::spawn_blocking(work)
+        .await
+        .unwrap_or_else(|error| Err(io::Error::other(error)))
+    {
         Ok(response) => response,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => StatusCode::NOT_FOUND.into_response(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            StatusCode::NOT_FOUND.into_response()
+        }
         Err(error) => (StatusCode::BAD_REQUEST, error.to_string()).into_response(),
     }
 }

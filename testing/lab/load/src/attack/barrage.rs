@@ -37,13 +37,25 @@ impl<'a> Barrage<'a> {
         let workload = world.workload;
         let mut barrages = Vec::new();
         for (index, event) in workload.events.iter().enumerate() {
-            let Some((kind, per_s, copies, age)) = attack_of(event) else { continue };
+            let Some((kind, per_s, copies, age)) = attack_of(event) else {
+                continue;
+            };
             let vehicles = event.vehicles.clone().unwrap_or_default();
             let matches = |vehicle: &Vehicle| workload.matches(&vehicles, *vehicle);
-            let ours = world.census.convoy(convoy).map(|(vehicle, _)| vehicle).filter(matches).count();
+            let ours = world
+                .census
+                .convoy(convoy)
+                .map(|(vehicle, _)| vehicle)
+                .filter(matches)
+                .count();
             let all = (0..workload.vehicle_count()).filter(matches).count();
             let interval = all as f64 / ours as f64 / per_s;
-            for run in world.timeline.runs.iter().filter(|run| run.event == index && interval.is_finite()) {
+            for run in world
+                .timeline
+                .runs
+                .iter()
+                .filter(|run| run.event == index && interval.is_finite())
+            {
                 barrages.push(Self {
                     kind,
                     copies: copies as usize,
@@ -52,7 +64,9 @@ impl<'a> Barrage<'a> {
                     vehicles: vehicles.clone(),
                     age,
                     interval: seconds(interval).max(Duration::from_nanos(1)),
-                    next: run.at.saturating_add(seconds(interval * chance.random::<f64>())),
+                    next: run
+                        .at
+                        .saturating_add(seconds(interval * chance.random::<f64>())),
                     end: run.at + event.lasts.unwrap_or_default(),
                     latest: None,
                     loaded: VecDeque::new(),
@@ -69,7 +83,9 @@ impl<'a> Barrage<'a> {
     }
 
     pub fn listens_to(&self, vehicle: Vehicle) -> bool {
-        self.needs_datagrams() && self.next < self.end && self.workload.matches(&self.vehicles, vehicle)
+        self.needs_datagrams()
+            && self.next < self.end
+            && self.workload.matches(&self.vehicles, vehicle)
     }
 
     pub fn overhear(&mut self, overheard: Arc<Overheard>) {
@@ -83,17 +99,31 @@ impl<'a> Barrage<'a> {
 
     /// If a shot is due, the datagram that was overheard for it.
     pub fn next_shot(&mut self, elapsed: Duration) -> Option<Option<Arc<Overheard>>> {
-        let patience = if self.needs_datagrams() { TIMEOUT } else { Duration::ZERO };
-        while self.loaded.front().is_none_or(|(due, _)| *due > elapsed) && self.load_one(elapsed, patience) {}
-        self.loaded.pop_front_if(|(due, _)| *due <= elapsed).map(|(_, overheard)| overheard)
+        let patience = if self.needs_datagrams() {
+            TIMEOUT
+        } else {
+            Duration::ZERO
+        };
+        while self.loaded.front().is_none_or(|(due, _)| *due > elapsed)
+            && self.load_one(elapsed, patience)
+        {}
+        self.loaded
+            .pop_front_if(|(due, _)| *due <= elapsed)
+            .map(|(_, overheard)| overheard)
     }
 
     /// Takes the latest datagram for the next shot, if that shot has been waiting for `patience`.
     fn load_one(&mut self, elapsed: Duration, patience: Duration) -> bool {
         let is_wanted = self.next < self.end && self.next + patience <= elapsed + self.age;
         if is_wanted {
-            let of_age = self.latest.as_ref().and_then(|latest| Some(latest.sent? + self.age));
-            self.loaded.push_back((self.next.max(of_age.unwrap_or_default()), self.latest.clone()));
+            let of_age = self
+                .latest
+                .as_ref()
+                .and_then(|latest| Some(latest.sent? + self.age));
+            self.loaded.push_back((
+                self.next.max(of_age.unwrap_or_default()),
+                self.latest.clone(),
+            ));
             self.next = self.next.saturating_add(self.interval);
         }
         is_wanted
@@ -105,7 +135,8 @@ impl<'a> Barrage<'a> {
 
     /// Looked up at the first shot, since a server may be added while it is only listening.
     pub fn targets(&mut self, remote: &Remote) -> &mut [SocketAddr] {
-        self.targets.get_or_insert_with(|| remote.addresses(&self.run.servers))
+        self.targets
+            .get_or_insert_with(|| remote.addresses(&self.run.servers))
     }
 
     fn needs_datagrams(&self) -> bool {

@@ -52,9 +52,19 @@ impl Gun {
         record: &mut Writer,
     ) {
         let (source, now) = (self.next_source, Time::now());
-        let header = Header { source: address_of(source), destination: self.anycast };
+        let header = Header {
+            source: address_of(source),
+            destination: self.anycast,
+        };
         self.outgoing.push(server, None, &[&header.encode(), bytes]);
-        record.attack(now, source, &Attack::Sent { kind, bytes: bytes.len() as u16 });
+        record.attack(
+            now,
+            source,
+            &Attack::Sent {
+                kind,
+                bytes: bytes.len() as u16,
+            },
+        );
         self.next_source = source.wrapping_add(self.lanes);
         self.shots.truncate(REMEMBERED_SHOTS - 1);
         self.shots.push_front((now, made_from));
@@ -86,7 +96,11 @@ impl Gun {
             record.vehicle(
                 now,
                 overheard.vehicle,
-                &Seen::ReplayAnswered { replayed: *replayed, datagram, ack },
+                &Seen::ReplayAnswered {
+                    replayed: *replayed,
+                    datagram,
+                    ack,
+                },
             );
         }
     }
@@ -98,7 +112,9 @@ fn address_of(source: u32) -> SocketAddr {
 }
 
 fn number_of(address: SocketAddr) -> Option<u32> {
-    let IpAddr::V4(ip) = address.ip() else { return None };
+    let IpAddr::V4(ip) = address.ip() else {
+        return None;
+    };
     Some(
         u32::from(address.port().checked_sub(FIRST_PORT)?) << ADDRESS_BITS
             | ip.to_bits().checked_sub(FIRST_ADDRESS)?,

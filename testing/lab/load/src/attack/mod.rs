@@ -52,13 +52,22 @@ impl<'a> Attackers<'a> {
     ) -> io::Result<Self> {
         let mut chance = Stream::Attacks.rng(world.workload, world.lane(convoy).into());
         let upcoming = Barrage::plan(world, convoy, &mut chance);
-        let has_strangers = upcoming.iter().any(|barrage| barrage.kind == AttackKind::Stranger);
+        let has_strangers = upcoming
+            .iter()
+            .any(|barrage| barrage.kind == AttackKind::Stranger);
         let strangers = match handshake_key.filter(|_| has_strangers) {
             Some(key) => (0..STRANGERS).map(|_| strangers_hello(key)).collect(),
             None => Vec::new(),
         };
         let gun = Gun::new(world, convoy)?;
-        Ok(Self { remote: world.remote.clone(), upcoming, active: Vec::new(), strangers, gun, chance })
+        Ok(Self {
+            remote: world.remote.clone(),
+            upcoming,
+            active: Vec::new(),
+            strangers,
+            gun,
+            chance,
+        })
     }
 
     /// `elapsed` is the workload's time, if it has begun.
@@ -70,7 +79,11 @@ impl<'a> Attackers<'a> {
         ack_key: Option<&AckKey>,
     ) {
         let mut overheard = None;
-        for barrage in self.active.iter_mut().filter(|barrage| barrage.listens_to(vehicle)) {
+        for barrage in self
+            .active
+            .iter_mut()
+            .filter(|barrage| barrage.listens_to(vehicle))
+        {
             let copy = || {
                 Arc::new(Overheard {
                     vehicle,
@@ -90,8 +103,9 @@ impl<'a> Attackers<'a> {
         incoming: &mut Incoming,
         record: &mut Writer,
     ) -> io::Result<usize> {
-        while let Some(barrage) =
-            self.upcoming.pop_front_if(|next| next.listens_from() <= elapsed.unwrap_or_default())
+        while let Some(barrage) = self
+            .upcoming
+            .pop_front_if(|next| next.listens_from() <= elapsed.unwrap_or_default())
         {
             self.active.push(barrage);
         }
@@ -110,7 +124,14 @@ impl<'a> Attackers<'a> {
     }
 
     fn fire(&mut self, index: usize, overheard: Option<Arc<Overheard>>, record: &mut Writer) {
-        let Self { active, strangers, gun, chance, remote, .. } = self;
+        let Self {
+            active,
+            strangers,
+            gun,
+            chance,
+            remote,
+            ..
+        } = self;
         let barrage = &mut active[index];
         let (kind, copies) = (barrage.kind, barrage.copies);
         let mut junk = Vec::new();
@@ -125,12 +146,20 @@ impl<'a> Attackers<'a> {
                 chance.fill(&mut junk[..]);
                 &junk
             }
-            (AttackKind::Stranger, _) => strangers.choose(chance).expect("they were made for this barrage"),
+            (AttackKind::Stranger, _) => strangers
+                .choose(chance)
+                .expect("they were made for this barrage"),
             // None of its vehicles has sent anything yet.
             (AttackKind::Replay | AttackKind::Mutated, None) => return,
         };
-        if let (AttackKind::Replay, Some(Overheard { vehicle, ack_key: Some(key), .. })) =
-            (kind, overheard.as_deref())
+        if let (
+            AttackKind::Replay,
+            Some(Overheard {
+                vehicle,
+                ack_key: Some(key),
+                ..
+            }),
+        ) = (kind, overheard.as_deref())
         {
             record.vehicle(Time::now(), *vehicle, &Seen::Replayed(key.name));
         }
@@ -155,10 +184,13 @@ fn mutate(datagram: &[u8], chance: &mut SmallRng) -> Vec<u8> {
 /// certificate to be from another root.
 fn strangers_hello(handshake_key: SignedHandshakeKey) -> Vec<u8> {
     let rng = &mut rand::rng();
-    let credentials =
-        RootKey::from_seed(&rng.random()).enroll(SessionId(rng.random()), Secret::random(rng), handshake_key);
-    let initiator =
-        Initiator::new(&credentials, &handshake_key, Secret::random(rng)).expect("a group's key is sound");
+    let credentials = RootKey::from_seed(&rng.random()).enroll(
+        SessionId(rng.random()),
+        Secret::random(rng),
+        handshake_key,
+    );
+    let initiator = Initiator::new(&credentials, &handshake_key, Secret::random(rng))
+        .expect("a group's key is sound");
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     let length = initiator.hello.write(&mut buffer);
     buffer[..length].to_vec()

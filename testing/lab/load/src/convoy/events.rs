@@ -12,14 +12,22 @@ use crate::census::Seat;
 pub fn befalls_vehicles(event: &Event) -> bool {
     matches!(
         event.action,
-        Action::Link(_) | Action::Rebind | Action::Offline { .. } | Action::Reboot | Action::Pace { .. }
+        Action::Link(_)
+            | Action::Rebind
+            | Action::Offline { .. }
+            | Action::Reboot
+            | Action::Pace { .. }
     )
 }
 
 impl Convoy<'_> {
     pub(super) fn take(&mut self, step: Step, zero: Time) {
-        let (Target::Vehicle(vehicle), census) = (step.target, &self.world.census) else { return };
-        let Some(seat) = census.seat(self.number, census.address(vehicle)) else { return };
+        let (Target::Vehicle(vehicle), census) = (step.target, &self.world.census) else {
+            return;
+        };
+        let Some(seat) = census.seat(self.number, census.address(vehicle)) else {
+            return;
+        };
         let at = zero + step.at;
         self.catch_up(seat, at);
 
@@ -32,7 +40,9 @@ impl Convoy<'_> {
             Action::Pace { factor } => {
                 let pace = &mut member.events.get_or_insert_default().pace;
                 apply(step, factor, pace);
-                member.schedule.set_pace(pace.current().copied().unwrap_or(1.0), step.at);
+                member
+                    .schedule
+                    .set_pace(pace.current().copied().unwrap_or(1.0), step.at);
             }
             Action::Offline { backlog } => self.go_or_return(seat, step, backlog, at),
             Action::Rebind => member.rebind(),

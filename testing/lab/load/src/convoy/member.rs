@@ -56,16 +56,22 @@ impl<'a> Member<'a> {
     }
 
     pub fn link<'b>(&'b self, workload: &'b Workload) -> &'b Link {
-        self.events.as_ref().and_then(|events| events.link.current()).unwrap_or(&workload.link)
+        self.events
+            .as_ref()
+            .and_then(|events| events.link.current())
+            .unwrap_or(&workload.link)
     }
 
     pub fn is_offline(&self) -> bool {
-        self.events.as_ref().is_some_and(|events| events.offline.current().is_some())
+        self.events
+            .as_ref()
+            .is_some_and(|events| events.offline.current().is_some())
     }
 
     /// It keeps its IP address, by which the router knows its home and flaps, and changes port as behind a NAT.
     pub fn rebind(&mut self) {
-        self.address.set_port(self.address.port().checked_add(1).unwrap_or(FIRST_PORT));
+        self.address
+            .set_port(self.address.port().checked_add(1).unwrap_or(FIRST_PORT));
     }
 
     pub fn rebooted(mut self) -> Self {

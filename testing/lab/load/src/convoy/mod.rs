@@ -77,7 +77,10 @@ impl<'a> Convoy<'a> {
             handshake_key = Some(credentials.handshake_key);
             record.vehicle(origin, vehicle, &Seen::Enrolled(credentials.session()));
             members.push(Member::new(workload, vehicle, address, credentials));
-            world.remote.count(Progress { enrolled: 1, ..Progress::default() });
+            world.remote.count(Progress {
+                enrolled: 1,
+                ..Progress::default()
+            });
         }
         Ok(Self {
             wheel: Wheel::new(origin, members.len()),
@@ -101,7 +104,9 @@ impl<'a> Convoy<'a> {
 
     /// Connects the vehicles that are running before time 0, each as soon as an earlier one has.
     pub fn warm_up(&mut self) -> Result<(), Error> {
-        let running = (0..).zip(&self.members).filter(|(_, member)| member.starts.is_none());
+        let running = (0..)
+            .zip(&self.members)
+            .filter(|(_, member)| member.starts.is_none());
         let mut seats: Vec<Seat> = running.map(|(seat, _)| seat).collect();
         // Seats are in order of home, which would keep one site at a time busy and the rest idle.
         seats.shuffle(&mut self.chance);
@@ -117,7 +122,9 @@ impl<'a> Convoy<'a> {
             if self.connected > last_progress.0 {
                 last_progress = (self.connected, now);
             } else if now.since(last_progress.1) > WARM_UP_TIMEOUT {
-                return Err(Error::NoHandshakes { seconds: WARM_UP_TIMEOUT.as_secs() });
+                return Err(Error::NoHandshakes {
+                    seconds: WARM_UP_TIMEOUT.as_secs(),
+                });
             }
             if !self.turn(&mut incoming)? {
                 self.rest();
@@ -161,7 +168,8 @@ impl<'a> Convoy<'a> {
             self.rest();
         }
         // Reports that the driver was too late to make are due all the same, or a stalled run would pass.
-        (0..self.members.len() as Seat).for_each(|seat| self.catch_up(seat, zero + workload.duration));
+        (0..self.members.len() as Seat)
+            .for_each(|seat| self.catch_up(seat, zero + workload.duration));
         Ok(())
     }
 
@@ -176,16 +184,24 @@ impl<'a> Convoy<'a> {
         front::replies(incoming).for_each(|(address, datagram)| self.on_reply(address, datagram));
         // One receive can yield thousands, in trains. Falling behind on reports would close the loop.
         let (now, batch) = (Time::now(), 0..replies.max(BATCH));
-        let arrive = |_| self.in_flight.pop(now).map(|(way, bytes)| self.arrive(way, &bytes));
+        let arrive = |_| {
+            self.in_flight
+                .pop(now)
+                .map(|(way, bytes)| self.arrive(way, &bytes))
+        };
         let arrivals = batch.clone().map_while(arrive).count();
-        let alarms = batch.map_while(|_| self.wheel.pop(now).map(|seat| self.on_alarm(seat))).count();
+        let alarms = batch
+            .map_while(|_| self.wheel.pop(now).map(|seat| self.on_alarm(seat)))
+            .count();
 
         // Attackers go first, so that their copy can win the race with its original.
         let elapsed = self.elapsed(now);
         let attacks = self.attackers.turn(elapsed, incoming, &mut self.record)?;
         self.front.flush();
         self.world.remote.count(mem::take(&mut self.tally));
-        Ok([replies, arrivals, alarms, attacks].iter().any(|&done| done >= BATCH))
+        Ok([replies, arrivals, alarms, attacks]
+            .iter()
+            .any(|&done| done >= BATCH))
     }
 
     /// Sleeping through arrivals adds up to a tick to a wait, but waking for each would double the CPU.
@@ -195,7 +211,9 @@ impl<'a> Convoy<'a> {
 
     /// The workload's time, if it has begun.
     fn elapsed(&self, now: Time) -> Option<Duration> {
-        self.zero.filter(|&zero| zero <= now).map(|zero| now.since(zero))
+        self.zero
+            .filter(|&zero| zero <= now)
+            .map(|zero| now.since(zero))
     }
 
     /// Longer than any server's datagram should be, so that the record shows one that is not.

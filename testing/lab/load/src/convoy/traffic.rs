@@ -22,22 +22,38 @@ impl Convoy<'_> {
 
     pub(super) fn set_alarm(&mut self, seat: Seat) {
         let member = &self.members[seat as usize];
-        let scheduled = member.starts.or_else(|| member.schedule.next(self.world.workload));
+        let scheduled = member
+            .starts
+            .or_else(|| member.schedule.next(self.world.workload));
         let scheduled = self.zero.zip(scheduled).map(|(zero, at)| zero + at);
         // `Time` counts whole microseconds, and to round down would wake the vehicle too soon.
-        let deadline = member.vehicle.next_deadline().map(|at| self.origin + at + Duration::from_micros(1));
-        self.wheel.set(seat, scheduled.into_iter().chain(deadline).min());
+        let deadline = member
+            .vehicle
+            .next_deadline()
+            .map(|at| self.origin + at + Duration::from_micros(1));
+        self.wheel
+            .set(seat, scheduled.into_iter().chain(deadline).min());
     }
 
     /// Starts the vehicle, and gives it its reports, as far as its schedule has got by `until`.
     pub(super) fn catch_up(&mut self, seat: Seat, until: Time) {
-        let (Some(zero), workload) = (self.zero, self.world.workload) else { return };
+        let (Some(zero), workload) = (self.zero, self.world.workload) else {
+            return;
+        };
         let member = &mut self.members[seat as usize];
-        if member.starts.take_if(|starts| zero + *starts <= until).is_some() {
+        if member
+            .starts
+            .take_if(|starts| zero + *starts <= until)
+            .is_some()
+        {
             member.vehicle.connect();
         }
         while let member = &mut self.members[seat as usize]
-            && let Some(due) = member.schedule.next(workload).map(|at| zero + at).filter(|&due| due <= until)
+            && let Some(due) = member
+                .schedule
+                .next(workload)
+                .map(|at| zero + at)
+                .filter(|&due| due <= until)
         {
             member.schedule.advance(workload, member.number);
             self.make_report(seat, due);
@@ -46,12 +62,24 @@ impl Convoy<'_> {
 
     pub(super) fn make_report(&mut self, seat: Seat, due: Time) {
         let member = &mut self.members[seat as usize];
-        let (counter, buffer) = (member.vehicle.outbox().counters().end, &mut [0; MAX_REPORT_BYTES]);
+        let (counter, buffer) = (
+            member.vehicle.outbox().counters().end,
+            &mut [0; MAX_REPORT_BYTES],
+        );
         let report = self.world.workload.payload(member.number, counter, buffer);
-        member.vehicle.push(report).expect("a workload's report fits, and the outbox is never full");
+        member
+            .vehicle
+            .push(report)
+            .expect("a workload's report fits, and the outbox is never full");
 
         let lag = Time::now().since(due);
-        self.record.vehicle(due, member.number, &Seen::Due { lag_us: micros(lag) });
+        self.record.vehicle(
+            due,
+            member.number,
+            &Seen::Due {
+                lag_us: micros(lag),
+            },
+        );
         self.tally.worst_lag = self.tally.worst_lag.max(lag);
         self.tally.due += 1;
         self.unacknowledged += 1;
@@ -70,7 +98,9 @@ impl Convoy<'_> {
 
     fn send(&mut self, seat: Seat, sent: Sent, datagram: &[u8], now: Time) {
         let member = &self.members[seat as usize];
-        let way = Way::ToRouter { from: member.address };
+        let way = Way::ToRouter {
+            from: member.address,
+        };
         let fate = self.cross_link(seat, way, datagram, now);
 
         let elapsed = self.elapsed(now);
@@ -87,12 +117,23 @@ impl Convoy<'_> {
                     bytes,
                     transit_us: micros(fate.delays().min().unwrap_or_default()),
                 };
-                let secret = member.vehicle.ack_key(&header).expect("it has just used this key");
-                (Seen::Sent(packet), Some(AckKey { name: packet.key, secret, expected }))
+                let secret = member
+                    .vehicle
+                    .ack_key(&header)
+                    .expect("it has just used this key");
+                (
+                    Seen::Sent(packet),
+                    Some(AckKey {
+                        name: packet.key,
+                        secret,
+                        expected,
+                    }),
+                )
             }
         };
         self.record.vehicle(now, member.number, &seen);
-        self.attackers.overhear(elapsed, member.number, datagram, ack_key.as_ref());
+        self.attackers
+            .overhear(elapsed, member.number, datagram, ack_key.as_ref());
         if let Some(key) = ack_key.filter(|_| fate != Fate::default()) {
             member.witness.on_packet(key, datagram, now);
         }
@@ -100,9 +141,14 @@ impl Convoy<'_> {
 
     /// A server's datagram has come from the router, to the far end of the link.
     pub(super) fn on_reply(&mut self, address: SocketAddr, datagram: &[u8]) {
-        let Some(seat) = self.world.census.seat(self.number, address.ip()) else { return };
+        let Some(seat) = self.world.census.seat(self.number, address.ip()) else {
+            return;
+        };
         let (member, now) = (&mut self.members[seat as usize], Time::now());
-        let seen = Seen::Reply(Datagram::new(datagram), member.witness.read(datagram, &member.vehicle, now));
+        let seen = Seen::Reply(
+            Datagram::new(datagram),
+            member.witness.read(datagram, &member.vehicle, now),
+        );
         self.record.vehicle(now, member.number, &seen);
         self.cross_link(seat, Way::ToVehicle { seat, at: address }, datagram, now);
     }
@@ -141,7 +187,10 @@ impl Convoy<'_> {
 
     fn deliver(&mut self, seat: Seat, datagram: &[u8]) {
         let (member, now) = (&mut self.members[seat as usize], Time::now());
-        let event = member.vehicle.handle_datagram(now.since(self.origin), &mut self.entropy, datagram);
+        let event =
+            member
+                .vehicle
+                .handle_datagram(now.since(self.origin), &mut self.entropy, datagram);
         match event.expect("the outbox cannot fail") {
             Event::Welcomed { .. } => {
                 self.record.vehicle(now, member.number, &Seen::Welcomed);
@@ -149,7 +198,8 @@ impl Convoy<'_> {
             }
             Event::Acked(acked) if !acked.released.is_empty() => {
                 let reports = member.vehicle.outbox().counters().start;
-                self.record.vehicle(now, member.number, &Seen::Acked { reports });
+                self.record
+                    .vehicle(now, member.number, &Seen::Acked { reports });
                 self.tally.acked += acked.released.end - acked.released.start;
                 self.unacknowledged -= acked.released.end - acked.released.start;
             }
@@ -157,7 +207,10 @@ impl Convoy<'_> {
         }
         if !member.has_connected && member.vehicle.is_connected() {
             member.has_connected = true;
-            self.world.census.session(member.number).get_or_init(|| member.vehicle.session());
+            self.world
+                .census
+                .session(member.number)
+                .get_or_init(|| member.vehicle.session());
             self.connected += 1;
         }
         self.transmit(seat, now);

@@ -8,8 +8,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keys::GroupTime;
 use directory::{Archive, Manifest, ManifestChange, Object, Segment, SegmentId};
+use keys::GroupTime;
 use rand::seq::IteratorRandom;
 use replication::Replica;
 use wire::ShardId;
@@ -59,9 +59,12 @@ impl Shard {
     /// Call on every tick.
     pub fn archive(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
         let directory = local.directory().clone();
-        let (Some(archive), Some(archiver), Some(coordinator), Some(stamp)) =
-            (&directory.archive, &mut self.archiver, &self.coordinator, local.stamp())
-        else {
+        let (Some(archive), Some(archiver), Some(coordinator), Some(stamp)) = (
+            &directory.archive,
+            &mut self.archiver,
+            &self.coordinator,
+            local.stamp(),
+        ) else {
             return;
         };
         if !local.holds_lease(replica) || !replica.can_propose() || replica.is_short() {
@@ -72,11 +75,19 @@ impl Shard {
         let is_active = archive.epoch == state.manifest.archive_epoch && !archive.paused;
         let mut is_flush_due = false;
         let change = if is_active {
-            let (flushes, is_old) = (state.manifest.flushes(), |opened| opened + archive.after() <= time);
+            let (flushes, is_old) = (state.manifest.flushes(), |opened| {
+                opened + archive.after() <= time
+            });
             is_flush_due = self.recent.has_uncut_reports()
                 && self.recent.opened().is_some_and(is_old)
                 && archiver.flush_asked_at.replace(flushes) != Some(flushes);
-            archiver.sweep_if_due(archive, &state.manifest, replica.position().generation, local, out);
+            archiver.sweep_if_due(
+                archive,
+                &state.manifest,
+                replica.position().generation,
+                local,
+                out,
+            );
             archiver.advance(archive, state, time, coordinator, local)
         } else {
             (archiver.upload, archiver.obstacle) = (None, None);
@@ -94,11 +105,21 @@ impl Shard {
     pub(in crate::shard) fn archive_progress(&self, local: &Local) -> ArchiveProgress {
         let (manifest, directory) = (&self.state.manifest, local.directory());
         let behind = || {
-            let due = due_at(manifest.next_to_archive()?, directory.archive.as_ref()?, &self.state);
+            let due = due_at(
+                manifest.next_to_archive()?,
+                directory.archive.as_ref()?,
+                &self.state,
+            );
             Some(local.stamp()?.time().since(due))
         };
-        let damaged = self.archiver.iter().flat_map(|archiver| archiver.bad_objects.damaged(manifest));
-        let refused = self.archiver.as_ref().and_then(|archiver| archiver.bad_objects.refused(manifest));
+        let damaged = self
+            .archiver
+            .iter()
+            .flat_map(|archiver| archiver.bad_objects.damaged(manifest));
+        let refused = self
+            .archiver
+            .as_ref()
+            .and_then(|archiver| archiver.bad_objects.refused(manifest));
         ArchiveProgress {
             epoch: manifest.archive_epoch,
             bytes: manifest.objects().map(|(_, bytes)| bytes).sum(),
@@ -137,11 +158,18 @@ impl Archiver {
         local: &mut Local,
     ) -> Option<ManifestChange> {
         let manifest = &*state.manifest;
-        let due = manifest.next_to_archive().filter(|segment| due_at(segment, archive, state) <= time);
-        let max_wait = archive.after().clamp(MIN_COMPACTION_WAIT, MAX_COMPACTION_WAIT);
-        let may_go = self.compaction_wait.is_over(manifest, due, local.now, max_wait);
-        let ready =
-            due.filter(|_| may_go).and_then(|it| Some((it, coordinator.seal_to_archive(it, manifest)?)));
+        let due = manifest
+            .next_to_archive()
+            .filter(|segment| due_at(segment, archive, state) <= time);
+        let max_wait = archive
+            .after()
+            .clamp(MIN_COMPACTION_WAIT, MAX_COMPACTION_WAIT);
+        let may_go = self
+            .compaction_wait
+            .is_over(manifest, due, local.now, max_wait);
+        let ready = due
+            .filter(|_| may_go)
+            .and_then(|it| Some((it, coordinator.seal_to_archive(it, manifest)?)));
         let Some((segment, seal)) = ready else {
             self.wait_for(due.map(|it| it.id));
             // One object for all that the shard has flushed so far, instead of one for each flush.
@@ -149,9 +177,15 @@ impl Archiver {
                 .filter(|it| it.id.last >= manifest.compact_before)
                 .map(|_| ManifestChange::CompactBefore(manifest.flushes()));
         };
-        let segment = &Segment { seal: Some(seal), ..*segment };
-        self.upload.take_if(|upload| !upload.is_of(segment, archive.epoch));
-        let upload = self.upload.get_or_insert_with(|| Upload::new(self.shard, *segment, archive.epoch));
+        let segment = &Segment {
+            seal: Some(seal),
+            ..*segment
+        };
+        self.upload
+            .take_if(|upload| !upload.is_of(segment, archive.epoch));
+        let upload = self
+            .upload
+            .get_or_insert_with(|| Upload::new(self.shard, *segment, archive.epoch));
         upload.advance(seal.holders, &coordinator.silent(local.layout()), local);
         upload.commit().inspect(|_| self.obstacle = None)
     }
@@ -168,11 +202,16 @@ impl Archiver {
     /// if retention takes each segment before its turn, no later upload will come to clear it.
     fn wait_for(&mut self, due: Option<SegmentId>) {
         self.upload = None;
-        self.obstacle.take_if(|(failed, _)| due.is_none_or(|due| due.first > failed.last));
+        self.obstacle
+            .take_if(|(failed, _)| due.is_none_or(|due| due.first > failed.last));
     }
 
     fn obstacle(&self) -> Option<String> {
-        self.obstacle.as_ref().map(|(_, why)| why).or(self.undeleted.as_ref()).cloned()
+        self.obstacle
+            .as_ref()
+            .map(|(_, why)| why)
+            .or(self.undeleted.as_ref())
+            .cloned()
     }
 
     fn sweep_if_due(
@@ -184,9 +223,12 @@ impl Archiver {
         out: &mut Outbox,
     ) {
         let as_of = (archive.epoch, manifest.first_kept(), generation);
-        let usual = archive.after().clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
+        let usual = archive
+            .after()
+            .clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
         let is_due = self.last_sweep.as_ref().is_none_or(|last| {
-            let is_clean = self.undeleted.is_none() && self.bad_objects.damaged(manifest).next().is_none();
+            let is_clean =
+                self.undeleted.is_none() && self.bad_objects.damaged(manifest).next().is_none();
             let interval = match last.unanswered {
                 _ if last.as_of != as_of => MIN_SWEEP_INTERVAL,
                 0 if is_clean => usual,
@@ -199,9 +241,18 @@ impl Archiver {
             return;
         }
         // Not at a failover, when many leaders are new at once, nor at every step of retention.
-        let is_routine = self.last_sweep.as_ref().is_some_and(|last| local.now >= last.began + usual);
-        let sample = is_routine.then(|| manifest.objects().choose(&mut local.rng)).flatten();
-        let to_read = self.bad_objects.damaged(manifest).chain(sample.map(|(object, _)| object)).collect();
+        let is_routine = self
+            .last_sweep
+            .as_ref()
+            .is_some_and(|last| local.now >= last.began + usual);
+        let sample = is_routine
+            .then(|| manifest.objects().choose(&mut local.rng))
+            .flatten();
+        let to_read = self
+            .bad_objects
+            .damaged(manifest)
+            .chain(sample.map(|(object, _)| object))
+            .collect();
         out.jobs.push(Job::Sweep(Sweep {
             shard: self.shard,
             epoch: archive.epoch,
@@ -211,7 +262,11 @@ impl Archiver {
         }));
         let earlier = self.last_sweep.as_ref().filter(|last| last.as_of == as_of);
         let unanswered = 1 + earlier.map_or(0, |last| last.unanswered);
-        self.last_sweep = Some(LastSweep { began: local.now, as_of, unanswered });
+        self.last_sweep = Some(LastSweep {
+            began: local.now,
+            as_of,
+            unanswered,
+        });
     }
 
     pub fn on_swept(
@@ -223,7 +278,10 @@ impl Archiver {
     ) {
         self.bad_objects.on_swept(damaged, intact);
         // One that was ordered earlier knew nothing of what has expired since.
-        self.last_sweep.iter_mut().filter(|last| last.as_of == as_of).for_each(|last| last.unanswered = 0);
+        self.last_sweep
+            .iter_mut()
+            .filter(|last| last.as_of == as_of)
+            .for_each(|last| last.unanswered = 0);
         self.undeleted = undeleted;
     }
 }
@@ -246,7 +304,10 @@ mod tests {
         let mut archiver = Archiver::new(ShardId(0), &manifest);
         archiver.obstacle = Some((failed, "the store is down".into()));
 
-        let compacted = SegmentId { first: failed.first, ..next };
+        let compacted = SegmentId {
+            first: failed.first,
+            ..next
+        };
         for due in [failed, compacted] {
             archiver.wait_for(Some(due));
             assert!(archiver.obstacle().is_some());

@@ -19,7 +19,11 @@ impl Shard {
     /// Call on every tick.
     pub fn record_bad_objects(&mut self, replica: &Replica, local: &Local) {
         self.change_manifest(replica, local, |shard, _| {
-            let changes = shard.archiver.as_ref()?.bad_objects.changes_to(&shard.state.manifest);
+            let changes = shard
+                .archiver
+                .as_ref()?
+                .bad_objects
+                .changes_to(&shard.state.manifest);
             shard.coordinator.as_mut()?.take_if_idle(changes)
         });
     }
@@ -43,36 +47,54 @@ impl BadObjects {
         for object in intact {
             self.0.remove(object);
         }
-        self.0.extend(damaged.into_iter().map(|object| (object, ObjectFault::Damaged)));
+        self.0.extend(
+            damaged
+                .into_iter()
+                .map(|object| (object, ObjectFault::Damaged)),
+        );
     }
 
     /// Those that have since expired, or been written off, no longer count.
-    fn needed<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = (Object, ObjectFault)> + 'a {
+    fn needed<'a>(
+        &'a self,
+        manifest: &'a Manifest,
+    ) -> impl Iterator<Item = (Object, ObjectFault)> + 'a {
         let all = self.0.iter().map(|(object, fault)| (*object, *fault));
         all.filter(|(object, _)| manifest.checksum_of(*object).is_some())
     }
 
     pub fn damaged<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = Object> + 'a {
-        self.needed(manifest).filter(|(_, fault)| *fault == ObjectFault::Damaged).map(|(object, _)| object)
+        self.needed(manifest)
+            .filter(|(_, fault)| *fault == ObjectFault::Damaged)
+            .map(|(object, _)| object)
     }
 
     /// The parts that an operator may write off, if their objects cannot be put back.
     pub fn damaged_parts(&self, manifest: &Manifest) -> Vec<(SegmentId, Pieces)> {
-        self.damaged(manifest).map(|Object { id, .. }| (id.segment, id.piece.into())).collect()
+        self.damaged(manifest)
+            .map(|Object { id, .. }| (id.segment, id.piece.into()))
+            .collect()
     }
 
     /// The oldest object that the store would not give, and its length.
     pub fn refused(&self, manifest: &Manifest) -> Option<(Object, u64)> {
-        let (Object { id, .. }, _) =
-            self.needed(manifest).find(|(_, fault)| *fault == ObjectFault::Refused)?;
+        let (Object { id, .. }, _) = self
+            .needed(manifest)
+            .find(|(_, fault)| *fault == ObjectFault::Refused)?;
         manifest.holding(id.segment.last)?.object(id.piece)
     }
 
     fn changes_to(&self, manifest: &Manifest) -> Vec<ManifestChange> {
-        let (known, recorded) =
-            (BTreeMap::from_iter(self.needed(manifest).take(MAX_RECORDED)), &manifest.bad_objects);
-        let objects = known.keys().chain(recorded.keys().filter(|object| !known.contains_key(object)));
+        let (known, recorded) = (
+            BTreeMap::from_iter(self.needed(manifest).take(MAX_RECORDED)),
+            &manifest.bad_objects,
+        );
+        let objects = known
+            .keys()
+            .chain(recorded.keys().filter(|object| !known.contains_key(object)));
         let changed = objects.filter(|object| known.get(object) != recorded.get(object));
-        changed.map(|object| ManifestChange::BadObject(*object, known.get(object).copied())).collect()
+        changed
+            .map(|object| ManifestChange::BadObject(*object, known.get(object).copied()))
+            .collect()
     }
 }

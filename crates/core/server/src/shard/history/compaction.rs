@@ -12,9 +12,18 @@ pub(super) fn due(manifest: &Manifest) -> Option<SegmentId> {
     let runs = manifest.segments().split(|segment| !is_small(segment));
     runs.filter_map(|run| {
         let first = run.first()?.id.first;
-        let long_enough = run.iter().find(|last| last.id.flushes().end - first >= FLUSHES_IN_A_SEGMENT);
-        let asked_for = || run[1..].iter().take_while(|last| last.id.last < manifest.compact_before).last();
-        long_enough.or_else(asked_for).map(|last| SegmentId { first, ..last.id })
+        let long_enough = run
+            .iter()
+            .find(|last| last.id.flushes().end - first >= FLUSHES_IN_A_SEGMENT);
+        let asked_for = || {
+            run[1..]
+                .iter()
+                .take_while(|last| last.id.last < manifest.compact_before)
+                .last()
+        };
+        long_enough
+            .or_else(asked_for)
+            .map(|last| SegmentId { first, ..last.id })
     })
     .next()
 }
@@ -35,10 +44,12 @@ impl Wait {
         now: Duration,
         limit: Duration,
     ) -> bool {
-        self.0 = next.filter(|it| it.seal.is_none() || !is_final(manifest, it)).map(|next| {
-            let current = self.0.filter(|&(_, end)| next.id.first < end);
-            current.unwrap_or((now, next.id.first + FLUSHES_IN_A_SEGMENT))
-        });
+        self.0 = next
+            .filter(|it| it.seal.is_none() || !is_final(manifest, it))
+            .map(|next| {
+                let current = self.0.filter(|&(_, end)| next.id.first < end);
+                current.unwrap_or((now, next.id.first + FLUSHES_IN_A_SEGMENT))
+            });
         self.0.is_none_or(|(since, _)| now >= since + limit)
     }
 }
@@ -67,7 +78,11 @@ mod tests {
     fn a_wait_that_runs_out_releases_the_segments_of_one_compaction_and_not_the_whole_backlog() {
         const LIMIT: Duration = Duration::from_secs(10);
         let (mut manifest, mut wait) = (Manifest::default(), Wait::default());
-        let holders = Holders::among([1, 2, 3, 4, 5].map(ServerId), manifest.redundancy.scheme, None);
+        let holders = Holders::among(
+            [1, 2, 3, 4, 5].map(ServerId),
+            manifest.redundancy.scheme,
+            None,
+        );
         let (parts, checksums) = Default::default();
         for index in 0..3 * FLUSHES_IN_A_SEGMENT {
             let id = manifest.flush(Milestone { term: 1, index });
@@ -79,7 +94,12 @@ mod tests {
             while let Some(&next) = manifest.next_to_archive()
                 && wait.is_over(&manifest, Some(&next), now, LIMIT)
             {
-                manifest.apply(ManifestChange::Archived { id: next.id, epoch: 0, parts, checksums });
+                manifest.apply(ManifestChange::Archived {
+                    id: next.id,
+                    epoch: 0,
+                    parts,
+                    checksums,
+                });
                 count += 1;
             }
             count

@@ -7,7 +7,8 @@ use std::{
 };
 
 use directory::{
-    Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, Seal, Segment, SegmentId, ServerId,
+    Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, Seal, Segment, SegmentId,
+    ServerId,
 };
 use replication::{Index, Replica};
 use serde::{Deserialize, Serialize};
@@ -81,7 +82,13 @@ impl Coordinator {
         }
     }
 
-    pub fn on_inventory(&mut self, asker: Asker, mut new: Inventory, replica: &Replica, now: Duration) {
+    pub fn on_inventory(
+        &mut self,
+        asker: Asker,
+        mut new: Inventory,
+        replica: &Replica,
+        now: Duration,
+    ) {
         let server = asker.origin.server;
         self.unanswered.push(asker);
         if let Some((at, old)) = self.inventories.get_mut(&server) {
@@ -114,26 +121,45 @@ impl Coordinator {
     pub fn survey(&mut self, manifest: &Manifest, replica: &Replica, local: &mut Local) {
         let inventories = self.inventories.iter().filter(|(server, (at, inventory))| {
             // What an earlier process said is void once a later one has taken its place.
-            let is_current = replica.incarnation_of(**server).is_none_or(|it| it == inventory.incarnation);
+            let is_current = replica
+                .incarnation_of(**server)
+                .is_none_or(|it| it == inventory.incarnation);
             // A former holder deletes its pieces as soon as it hears of the move, and does not say so.
             let layout = local.layout();
-            let is_holder = layout.placement(self.log).is_some_and(|it| it.holders.contains(server));
-            is_current && is_holder && local.now < *at + INVENTORY_TIMEOUT && !layout.removed.contains(server)
+            let is_holder = layout
+                .placement(self.log)
+                .is_some_and(|it| it.holders.contains(server));
+            is_current
+                && is_holder
+                && local.now < *at + INVENTORY_TIMEOUT
+                && !layout.removed.contains(server)
         });
-        if mem::take(&mut self.is_survey_stale) || !inventories.clone().map(|(id, _)| id).eq(&self.heard) {
-            let inventories: Inventories = inventories.map(|(server, (_, it))| (*server, it)).collect();
+        if mem::take(&mut self.is_survey_stale)
+            || !inventories.clone().map(|(id, _)| id).eq(&self.heard)
+        {
+            let inventories: Inventories =
+                inventories.map(|(server, (_, it))| (*server, it)).collect();
             self.heard = inventories.keys().copied().collect();
-            self.heard_from = Vec::from_iter(inventories.iter().map(|(&server, inventory)| HeardFrom {
-                server,
-                run: self.runs[&server],
-                is_verified: inventory.state.is_verified,
-            }));
-            self.survey = Survey::of(manifest, &inventories, local.me, &replica.status(local.now).voters);
+            self.heard_from =
+                Vec::from_iter(inventories.iter().map(|(&server, inventory)| HeardFrom {
+                    server,
+                    run: self.runs[&server],
+                    is_verified: inventory.state.is_verified,
+                }));
+            self.survey = Survey::of(
+                manifest,
+                &inventories,
+                local.me,
+                &replica.status(local.now).voters,
+            );
         }
         for asker in mem::take(&mut self.unanswered) {
             let server = asker.origin.server;
             let orders = Orders {
-                version: self.inventories.get(&server).map(|(_, inventory)| inventory.state.version),
+                version: self
+                    .inventories
+                    .get(&server)
+                    .map(|(_, inventory)| inventory.state.version),
                 tasks: self.survey.tasks.get(&server).cloned().unwrap_or_default(),
                 silent: self.silent(local.layout()),
                 unprotected: self.survey.unprotected.clone(),
@@ -154,43 +180,52 @@ impl Coordinator {
         }
         let target = Holders::among(voters, manifest.redundancy.scheme, manifest.target);
         let setting = local.directory().redundancy;
-        let changes = if setting != manifest.redundancy && setting.version >= manifest.redundancy.version {
-            vec![ManifestChange::Redundancy(setting)]
-        } else if manifest.target != Some(target) {
-            vec![ManifestChange::Target(target)]
-        } else {
-            let mut changes = mem::take(&mut self.survey.seals);
-            let is_keeping_up = |(server, _)| {
-                self.heard.contains(&server)
-                    && self.inventory(server).state.in_log.end + MAX_FLUSHES_BEHIND >= manifest.flushes()
+        let changes =
+            if setting != manifest.redundancy && setting.version >= manifest.redundancy.version {
+                vec![ManifestChange::Redundancy(setting)]
+            } else if manifest.target != Some(target) {
+                vec![ManifestChange::Target(target)]
+            } else {
+                let mut changes = mem::take(&mut self.survey.seals);
+                let is_keeping_up = |(server, _)| {
+                    self.heard.contains(&server)
+                        && self.inventory(server).state.in_log.end + MAX_FLUSHES_BEHIND
+                            >= manifest.flushes()
+                };
+                let is_degraded = !target.iter().all(is_keeping_up);
+                let has_waited = local.now >= self.since + INVENTORY_TIMEOUT;
+                if is_degraded != manifest.is_degraded && (has_waited || !is_degraded) {
+                    changes.push(ManifestChange::Degraded(is_degraded));
+                }
+                if self.is_written_off(local.layout()) {
+                    changes.extend(self.losses(local.layout()));
+                }
+                changes
             };
-            let is_degraded = !target.iter().all(is_keeping_up);
-            let has_waited = local.now >= self.since + INVENTORY_TIMEOUT;
-            if is_degraded != manifest.is_degraded && (has_waited || !is_degraded) {
-                changes.push(ManifestChange::Degraded(is_degraded));
-            }
-            if self.is_written_off(local.layout()) {
-                changes.extend(self.losses(local.layout()));
-            }
-            changes
-        };
         self.proposing(changes)
     }
 
     /// The compaction to begin now, if any. It goes in an entry of its own, since it voids inventories.
     pub fn take_compaction(&mut self, manifest: &Manifest) -> Vec<ManifestChange> {
-        let is_idle = self.changes_in_flight == 0 && !self.is_survey_stale && manifest.compacting.is_none();
-        let due = (is_idle && !self.survey.has_urgent_repairs()).then(|| compaction::due(manifest)).flatten();
-        let is_ready =
-            |id: &SegmentId| manifest.inputs_of(*id).is_some() && !self.survey.unprotected.overlaps(*id);
+        let is_idle =
+            self.changes_in_flight == 0 && !self.is_survey_stale && manifest.compacting.is_none();
+        let due = (is_idle && !self.survey.has_urgent_repairs())
+            .then(|| compaction::due(manifest))
+            .flatten();
+        let is_ready = |id: &SegmentId| {
+            manifest.inputs_of(*id).is_some() && !self.survey.unprotected.overlaps(*id)
+        };
         let changes = Vec::from_iter(due.filter(is_ready).map(ManifestChange::Compact));
         self.proposing(changes)
     }
 
     /// Gives up the parts that are unreadable. `None` if that cannot be told just now.
     pub fn take_losses(&mut self, layout: &Layout) -> Option<Vec<ManifestChange>> {
-        let is_sure = self.changes_in_flight == 0 && !self.is_survey_stale && self.has_heard_all(layout);
-        is_sure.then(|| self.losses(layout)).map(|losses| self.proposing(losses))
+        let is_sure =
+            self.changes_in_flight == 0 && !self.is_survey_stale && self.has_heard_all(layout);
+        is_sure
+            .then(|| self.losses(layout))
+            .map(|losses| self.proposing(losses))
     }
 
     /// For changes that do not depend on the survey.
@@ -204,11 +239,16 @@ impl Coordinator {
     }
 
     fn losses(&self, layout: &Layout) -> Vec<ManifestChange> {
-        self.unreadable(layout).iter().map(|&(id, parts)| ManifestChange::Lose(id, parts)).collect()
+        self.unreadable(layout)
+            .iter()
+            .map(|&(id, parts)| ManifestChange::Lose(id, parts))
+            .collect()
     }
 
     fn is_written_off(&self, layout: &Layout) -> bool {
-        layout.placement(self.log).is_some_and(|it| !it.holders.is_disjoint(&layout.write_offs.servers))
+        layout
+            .placement(self.log)
+            .is_some_and(|it| !it.holders.is_disjoint(&layout.write_offs.servers))
     }
 
     fn has_heard_all(&self, layout: &Layout) -> bool {
@@ -223,18 +263,30 @@ impl Coordinator {
     /// whole copies, so the files that servers have reported stand in.
     pub fn seal_to_archive(&self, segment: &Segment, manifest: &Manifest) -> Option<Seal> {
         let reported = self.survey.first_local.filter(|(id, _)| *id == segment.id);
-        segment.seal.or(reported.zip(manifest.target).map(|((_, parts), holders)| Seal { parts, holders }))
+        segment.seal.or(reported
+            .zip(manifest.target)
+            .map(|((_, parts), holders)| Seal { parts, holders }))
     }
 
     /// The holders that have not been removed, and whose inventories are not to hand.
     pub fn silent(&self, layout: &Layout) -> Vec<ServerId> {
-        let holders = layout.placement(self.log).into_iter().flat_map(|placement| &placement.holders);
-        holders.filter(|id| !self.heard.contains(id) && !layout.removed.contains(id)).copied().collect()
+        let holders = layout
+            .placement(self.log)
+            .into_iter()
+            .flat_map(|placement| &placement.holders);
+        holders
+            .filter(|id| !self.heard.contains(id) && !layout.removed.contains(id))
+            .copied()
+            .collect()
     }
 
     /// The parts that no holder has, which can be said only when all have reported.
     pub fn unreadable(&self, layout: &Layout) -> &[(SegmentId, Pieces)] {
-        if self.has_heard_all(layout) { &self.survey.unreadable } else { &[] }
+        if self.has_heard_all(layout) {
+            &self.survey.unreadable
+        } else {
+            &[]
+        }
     }
 
     pub fn census(&self, local: &Local) -> Option<Census> {
@@ -249,7 +301,11 @@ impl Coordinator {
 
     /// How many segments need repair, and the fewest further disks that any of them can lose.
     pub fn damage(&self) -> (u64, Option<u8>) {
-        let least_spare = if self.survey.unreadable.is_empty() { self.survey.least_spare } else { Some(0) };
+        let least_spare = if self.survey.unreadable.is_empty() {
+            self.survey.least_spare
+        } else {
+            Some(0)
+        };
         (self.survey.damaged, least_spare)
     }
 
@@ -261,12 +317,16 @@ impl Coordinator {
         manifest: &Manifest,
         applied: Index,
     ) -> bool {
-        self.settled.take_if(|(settled_on, _)| *settled_on != voters);
+        self.settled
+            .take_if(|(settled_on, _)| *settled_on != voters);
         let (_, settled_at) = *self.settled.get_or_insert((voters, applied));
         let is_aimed = manifest.target.is_some_and(|it| it.are_among(voters));
         is_aimed
             && !self.is_survey_stale
-            && self.survey.first_unmoved.is_none_or(|segment| segment.last_index > settled_at)
+            && self
+                .survey
+                .first_unmoved
+                .is_none_or(|segment| segment.last_index > settled_at)
     }
 
     /// The log's membership is changing.
@@ -276,25 +336,41 @@ impl Coordinator {
 
     /// Whether `command` is among those `begun`, the flushes that it asked to have compacted are in their
     /// long-term form, and the target's servers have deleted every other copy of them.
-    pub fn has_compacted(&mut self, command: u64, begun: &VecDeque<u64>, manifest: &Manifest) -> bool {
+    pub fn has_compacted(
+        &mut self,
+        command: u64,
+        begun: &VecDeque<u64>,
+        manifest: &Manifest,
+    ) -> bool {
         self.compaction_ends.retain(|id, _| begun.contains(id));
         if !begun.contains(&command) {
             return false;
         }
         // The mark only rises, so a new leader may wait for more than was asked, but never for less.
-        let before = *self.compaction_ends.entry(command).or_insert(manifest.compact_before);
+        let before = *self
+            .compaction_ends
+            .entry(command)
+            .or_insert(manifest.compact_before);
         let is_tidy = |server: ServerId| {
             let inventory = self.inventory(server);
             let is_garbage = |(id, _): &(_, _)| !manifest.keeps(server, *id);
             inventory.state.in_log.start >= before
                 && !inventory.state.is_deleting
-                && !inventory.list().iter().filter(|(id, _)| id.segment.last < before).any(is_garbage)
+                && !inventory
+                    .list()
+                    .iter()
+                    .filter(|(id, _)| id.segment.last < before)
+                    .any(is_garbage)
         };
         !self.is_survey_stale
-            && self.survey.first_unfinished.is_none_or(|segment| segment.id.first >= before)
+            && self
+                .survey
+                .first_unfinished
+                .is_none_or(|segment| segment.id.first >= before)
             && compaction::due(manifest).is_none_or(|id| id.first >= before)
-            && manifest
-                .target
-                .is_some_and(|it| it.iter().all(|(id, _)| self.heard.contains(&id) && is_tidy(id)))
+            && manifest.target.is_some_and(|it| {
+                it.iter()
+                    .all(|(id, _)| self.heard.contains(&id) && is_tidy(id))
+            })
     }
 }

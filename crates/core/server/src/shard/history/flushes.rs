@@ -38,28 +38,52 @@ struct Pending {
 
 impl Flushes {
     pub fn new(shard: ShardId, me: ServerId) -> Self {
-        Self { shard, me, pending: VecDeque::new() }
+        Self {
+            shard,
+            me,
+            pending: VecDeque::new(),
+        }
     }
 
     pub fn push(&mut self, cut: Cut, segment: SegmentId) {
         let bytes = cut.entries.iter().map(|entry| entry.len() as u64).sum();
-        self.pending.push_back(Pending { cut, segment, bytes, writing: (0, Pieces::NONE), made: None });
+        self.pending.push_back(Pending {
+            cut,
+            segment,
+            bytes,
+            writing: (0, Pieces::NONE),
+            made: None,
+        });
     }
 
     /// The first flush that has yet to be written.
     pub fn first_unwritten(&self) -> Option<u64> {
-        self.pending.iter().find(|flush| flush.made.is_none()).map(|flush| flush.segment.first)
+        self.pending
+            .iter()
+            .find(|flush| flush.made.is_none())
+            .map(|flush| flush.segment.first)
     }
 
     /// Whether a flush is waiting for the disk to finish another.
     pub fn are_queued(&self) -> bool {
-        self.pending.iter().filter(|flush| flush.made.is_none()).count() > 1
+        self.pending
+            .iter()
+            .filter(|flush| flush.made.is_none())
+            .count()
+            > 1
     }
 
     pub fn written(&mut self, checkpoint: Checkpoint, now: Duration) {
-        if let Some(flush) = self.pending.iter_mut().find(|it| it.segment.flushes().end == checkpoint.cuts) {
-            flush.writing =
-                if flush.writing.0 > 1 { (flush.writing.0 - 1, flush.writing.1) } else { (0, Pieces::NONE) };
+        if let Some(flush) = self
+            .pending
+            .iter_mut()
+            .find(|it| it.segment.flushes().end == checkpoint.cuts)
+        {
+            flush.writing = if flush.writing.0 > 1 {
+                (flush.writing.0 - 1, flush.writing.1)
+            } else {
+                (0, Pieces::NONE)
+            };
             flush.made.get_or_insert((checkpoint, now));
         }
     }
@@ -78,14 +102,15 @@ impl Flushes {
         // a disk that had once fallen behind would have too much work ever to catch up.
         let is_disk_idle = self.first_unwritten().is_none();
         for place in 0..self.pending.len() {
-            let is_in_the_way =
-                is_disk_idle && (is_short_of_memory || self.pending.len() - place > MAX_AWAITING_SEAL);
+            let is_in_the_way = is_disk_idle
+                && (is_short_of_memory || self.pending.len() - place > MAX_AWAITING_SEAL);
             let is_overdue = self.pending[place]
                 .made
                 .as_ref()
                 .is_some_and(|(_, at)| is_in_the_way || now >= *at + SEAL_TIMEOUT);
             let must_spill = is_overdue || manifest.is_degraded || manifest.target.is_none();
-            let has_room = space.is_none_or(|space| !space.after(self.bytes_with(place)).is_exhausted());
+            let has_room =
+                space.is_none_or(|space| !space.after(self.bytes_with(place)).is_exhausted());
             self.write(place, must_spill, has_room, manifest, holding, jobs);
         }
         let is_safe = |flush: &mut Pending| {
@@ -95,7 +120,10 @@ impl Flushes {
         };
         let safe = std::iter::from_fn(|| self.pending.pop_front_if(is_safe));
         if let Some((checkpoint, _)) = safe.last().and_then(|flush| flush.made) {
-            jobs.push(Job::SaveCheckpoint { log: LogId::Shard(self.shard), checkpoint });
+            jobs.push(Job::SaveCheckpoint {
+                log: LogId::Shard(self.shard),
+                checkpoint,
+            });
         }
     }
 
@@ -116,7 +144,10 @@ impl Flushes {
 
     /// The most that the disk would have yet to write, if it were given one more job for this flush.
     fn bytes_with(&self, place: usize) -> u64 {
-        self.pending.iter().map(|flush| flush.bytes * flush.writing.0 as u64).sum::<u64>()
+        self.pending
+            .iter()
+            .map(|flush| flush.bytes * flush.writing.0 as u64)
+            .sum::<u64>()
             + self.pending[place].bytes
     }
 
@@ -130,24 +161,43 @@ impl Flushes {
         holding: &Holding,
         jobs: &mut Vec<Job>,
     ) {
-        let Pending { cut, segment, writing: (writes, writing), made, .. } = &mut self.pending[place];
+        let Pending {
+            cut,
+            segment,
+            writing: (writes, writing),
+            made,
+            ..
+        } = &mut self.pending[place];
         let is_new = made.is_none() && *writes == 0;
-        let listed = manifest.holding(segment.last).filter(|listed| is_new && listed.id == *segment);
+        let listed = manifest
+            .holding(segment.last)
+            .filter(|listed| is_new && listed.id == *segment);
         let mut pieces = listed
             .and_then(|listed| manifest.holders_wanted(listed))
             .map_or(Pieces::NONE, |all| all.of(self.me));
         if must_spill && awaits_seal(*segment, manifest) {
             pieces = Pieces::PARTS;
         }
-        let pieces = if has_room { pieces - holding.of(*segment) - *writing } else { Pieces::NONE };
+        let pieces = if has_room {
+            pieces - holding.of(*segment) - *writing
+        } else {
+            Pieces::NONE
+        };
         if is_new || !pieces.is_empty() {
             (*writes, *writing) = (*writes + 1, *writing | pieces);
-            jobs.push(Job::Flush { shard: self.shard, cut: cut.clone(), segment: *segment, pieces });
+            jobs.push(Job::Flush {
+                shard: self.shard,
+                cut: cut.clone(),
+                segment: *segment,
+                pieces,
+            });
         }
     }
 }
 
 /// It does not if it has expired.
 fn awaits_seal(flush: SegmentId, manifest: &Manifest) -> bool {
-    manifest.holding(flush.last).is_some_and(|segment| segment.seal.is_none())
+    manifest
+        .holding(flush.last)
+        .is_some_and(|segment| segment.seal.is_none())
 }

@@ -74,8 +74,18 @@ impl Holding {
     }
 
     pub fn of(&self, segment: SegmentId) -> Pieces {
-        let from_first = self.pieces.range(PieceId { segment, piece: Piece::PARTS[0] }..).map(|(id, _)| id);
-        let held = from_first.take_while(|id| id.segment == segment).filter(|id| !self.deleting.contains(id));
+        let from_first = self
+            .pieces
+            .range(
+                PieceId {
+                    segment,
+                    piece: Piece::PARTS[0],
+                }..,
+            )
+            .map(|(id, _)| id);
+        let held = from_first
+            .take_while(|id| id.segment == segment)
+            .filter(|id| !self.deleting.contains(id));
         held.map(|id| id.piece).collect()
     }
 
@@ -91,8 +101,12 @@ impl Holding {
             manifest.holding(id.segment.last).is_none()
                 || unprotected.is_some_and(|it| !it.overlaps(id.segment))
         };
-        let (garbage, spared): (Vec<_>, Vec<_>) =
-            self.pieces.keys().copied().filter(is_needless).partition(may_go);
+        let (garbage, spared): (Vec<_>, Vec<_>) = self
+            .pieces
+            .keys()
+            .copied()
+            .filter(is_needless)
+            .partition(may_go);
         self.deleting.extend(&garbage);
         self.version += u64::from(!garbage.is_empty());
         self.may_have_garbage = !spared.is_empty();
@@ -116,18 +130,34 @@ impl Holding {
         if std::mem::replace(&mut self.leader, leader) != leader && leader.is_some() {
             self.acknowledged(None);
         }
-        let state = ReplicaState { version: self.version, is_deleting: !self.deleting.is_empty(), ..state };
+        let state = ReplicaState {
+            version: self.version,
+            is_deleting: !self.deleting.is_empty(),
+            ..state
+        };
         let has_changed = state != self.sent.1;
-        let interval = if has_changed || self.must_resend { MIN_REPORT_INTERVAL } else { REPORT_INTERVAL };
+        let interval = if has_changed || self.must_resend {
+            MIN_REPORT_INTERVAL
+        } else {
+            REPORT_INTERVAL
+        };
         if self.sent_at.is_some_and(|at| now < at + interval) {
             return None;
         }
         self.sent = (self.sent.0 + u64::from(has_changed), state.clone());
         (self.sent_at, self.must_resend) = (Some(now), false);
-        let kept = self.pieces.iter().filter(|(id, _)| !self.deleting.contains(id));
+        let kept = self
+            .pieces
+            .iter()
+            .filter(|(id, _)| !self.deleting.contains(id));
         let pieces = (self.version_at_leader != Some(self.version))
             .then(|| kept.map(|(id, description)| (*id, *description)).collect());
-        Some(Inventory { incarnation, number: self.sent.0, state, pieces })
+        Some(Inventory {
+            incarnation,
+            number: self.sent.0,
+            state,
+            pieces,
+        })
     }
 }
 
@@ -137,8 +167,11 @@ impl Inventory {
     }
 
     pub fn of(&self, segment: SegmentId) -> impl Iterator<Item = (Piece, Description)> {
-        let from_first = &self.list()[self.list().partition_point(|(id, _)| id.segment < segment)..];
-        let held = from_first.iter().take_while(move |(id, _)| id.segment == segment);
+        let from_first =
+            &self.list()[self.list().partition_point(|(id, _)| id.segment < segment)..];
+        let held = from_first
+            .iter()
+            .take_while(move |(id, _)| id.segment == segment);
         held.map(|(id, description)| (id.piece, *description))
     }
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use directory::{
-    Description, Holders, Manifest, ManifestChange, PARTS, Piece, PieceId, Pieces, Seal, Segment, SegmentId,
-    ServerId,
+    Description, Holders, Manifest, ManifestChange, PARTS, Piece, PieceId, Pieces, Seal, Segment,
+    SegmentId, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +59,9 @@ impl Unprotected {
 
     pub fn overlaps(&self, segment: SegmentId) -> bool {
         let next = self.0.partition_point(|run| run.end <= segment.first);
-        self.0.get(next).is_some_and(|run| run.start <= segment.last)
+        self.0
+            .get(next)
+            .is_some_and(|run| run.start <= segment.last)
     }
 }
 
@@ -80,7 +82,8 @@ impl Survey {
         leader: ServerId,
         voters: &[ServerId],
     ) -> Self {
-        let (mut survey, first_local) = (Self::default(), manifest.next_to_archive().map(|it| it.id));
+        let (mut survey, first_local) =
+            (Self::default(), manifest.next_to_archive().map(|it| it.id));
         for segment in manifest.segments() {
             if let Some(wanted) = manifest.holders_wanted(segment) {
                 let copies = Copies::of(segment, wanted, inventories);
@@ -91,7 +94,13 @@ impl Survey {
             }
         }
         if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
-            let output = Segment { id, last_index: 0, seal: None, lost: Pieces::NONE, archived: None };
+            let output = Segment {
+                id,
+                last_index: 0,
+                seal: None,
+                lost: Pieces::NONE,
+                archived: None,
+            };
             survey.add_compaction(&Copies::of(&output, wanted, inventories), wanted, manifest);
         }
         for tasks in survey.tasks.values_mut() {
@@ -104,7 +113,8 @@ impl Survey {
 
     /// Whether any segment that can be repaired would not survive the loss of two more disks.
     pub fn has_urgent_repairs(&self) -> bool {
-        self.least_spare.is_some_and(|spare| spare < FULL_PROTECTION)
+        self.least_spare
+            .is_some_and(|spare| spare < FULL_PROTECTION)
     }
 
     fn add_segment(
@@ -115,23 +125,36 @@ impl Survey {
         leader: ServerId,
         voters: &[ServerId],
     ) {
-        let Copies { segment, inventories, .. } = *copies;
+        let Copies {
+            segment,
+            inventories,
+            ..
+        } = *copies;
         let lacking = copies.lacking(wanted);
         if lacking.is_empty() && segment.seal.is_some_and(|seal| seal.holders == wanted) {
-            return self.add_spread(Spread { held: wanted.iter().collect(), lost: segment.lost });
+            return self.add_spread(Spread {
+                held: wanted.iter().collect(),
+                lost: segment.lost,
+            });
         }
         let is_coming = |server: &ServerId| {
-            inventories.get(server).is_some_and(|Inventory { state, .. }| {
-                let is_next = segment.seal.is_none() && state.in_log.end == segment.id.first;
-                segment.id.first >= state.first_unwritten
-                    && (state.in_log.contains(&segment.id.first) || is_next)
-            })
+            inventories
+                .get(server)
+                .is_some_and(|Inventory { state, .. }| {
+                    let is_next = segment.seal.is_none() && state.in_log.end == segment.id.first;
+                    segment.id.first >= state.first_unwritten
+                        && (state.in_log.contains(&segment.id.first) || is_next)
+                })
         };
         // A voter that is about to apply the flush has it in its log, unless it is behind, which the log's status
         // shows. Nobody looks at that for a learner, which may have nothing at all.
-        let has_applied = |server: &ServerId| inventories[server].state.in_log.contains(&segment.id.first);
+        let has_applied =
+            |server: &ServerId| inventories[server].state.in_log.contains(&segment.id.first);
         let mut spread = copies.spread();
-        let coming = spread.held.iter_mut().filter(|(server, _)| is_coming(server));
+        let coming = spread
+            .held
+            .iter_mut()
+            .filter(|(server, _)| is_coming(server));
         let coming = coming.filter(|(server, _)| voters.contains(server) || has_applied(server));
         coming.for_each(|(_, pieces)| *pieces = *pieces | Pieces::PARTS);
         self.add_spread(spread);
@@ -151,33 +174,52 @@ impl Survey {
         if copies.kept_spread(manifest).spare_disks(|_| true) != Some(FULL_PROTECTION) {
             self.unprotected.add(segment.id);
         }
-        if lacking.iter().all(|&(server, pieces)| is_coming(&server) || copies.awaits_parts(server, pieces)) {
+        if lacking
+            .iter()
+            .all(|&(server, pieces)| is_coming(&server) || copies.awaits_parts(server, pieces))
+        {
             return;
         }
         self.damaged += 1;
         let Some(spare_disks) = copies.spare_disks(|_| true) else {
             // An inventory says nothing of a flush that its server had yet to apply, and may have in its log.
             let may_have_it = |(&server, inventory): (&ServerId, &&Inventory)| {
-                (server == leader || is_in_target(server)) && inventory.state.in_log.end <= segment.id.last
+                (server == leader || is_in_target(server))
+                    && inventory.state.in_log.end <= segment.id.last
             };
             if segment.seal.is_some() || !inventories.iter().any(may_have_it) {
-                self.unreadable.push((segment.id, Pieces::PARTS - segment.lost - copies.in_files()));
+                self.unreadable
+                    .push((segment.id, Pieces::PARTS - segment.lost - copies.in_files()));
             }
             return;
         };
         self.least_spare = Some(self.least_spare.unwrap_or(spare_disks).min(spare_disks));
-        let Some(parts) = copies.parts.filter(|_| (copies.in_files() | segment.lost).suffice()) else {
+        let Some(parts) = copies
+            .parts
+            .filter(|_| (copies.in_files() | segment.lost).suffice())
+        else {
             return;
         };
         // It cannot be sealed while a holder is away, so until then it needs whole copies.
         let is_spilled = manifest.is_degraded && segment.seal.is_none() && !rests_on_target;
         for (server, pieces) in wanted.iter() {
-            if let Some(inventory) =
-                inventories.get(&server).filter(|it| segment.id.last < it.state.first_unwritten)
+            if let Some(inventory) = inventories
+                .get(&server)
+                .filter(|it| segment.id.last < it.state.first_unwritten)
             {
-                let pieces = if is_spilled { pieces | Pieces::PARTS } else { pieces };
+                let pieces = if is_spilled {
+                    pieces | Pieces::PARTS
+                } else {
+                    pieces
+                };
                 let pieces = pieces - segment.lost - copies.not_to_make(inventory);
-                self.order(server, segment.id, pieces, Recipe::Rebuild(parts), spare_disks);
+                self.order(
+                    server,
+                    segment.id,
+                    pieces,
+                    Recipe::Rebuild(parts),
+                    spare_disks,
+                );
             }
         }
     }
@@ -198,7 +240,9 @@ impl Survey {
             self.seals.extend(output.seal(wanted, manifest));
         }
         for (server, pieces) in lacking {
-            let Some(inventory) = output.inventories.get(&server) else { continue };
+            let Some(inventory) = output.inventories.get(&server) else {
+                continue;
+            };
             let made: Pieces = inventory.of(id).map(|(piece, _)| piece).collect();
             let to_compact = pieces - made - (Pieces::ALL - Pieces::PARTS);
             self.order(server, id, to_compact, Recipe::Compact, u8::MAX);
@@ -217,8 +261,15 @@ impl Survey {
         recipe: Recipe,
         spare_disks: u8,
     ) {
-        let task = |piece| Task { piece: PieceId { segment, piece }, recipe, spare_disks };
-        self.tasks.entry(server).or_default().extend(pieces.iter().map(task));
+        let task = |piece| Task {
+            piece: PieceId { segment, piece },
+            recipe,
+            spare_disks,
+        };
+        self.tasks
+            .entry(server)
+            .or_default()
+            .extend(pieces.iter().map(task));
     }
 }
 
@@ -229,10 +280,14 @@ impl<'a> Copies<'a> {
         let choose = |part: Piece| {
             let holders = wanted.iter().filter(|(_, pieces)| pieces.contains(part));
             let holders = holders.filter_map(|(server, _)| inventories.get(&server));
-            let mut files = holders.chain(inventories.values()).flat_map(|it| it.of(segment.id));
+            let mut files = holders
+                .chain(inventories.values())
+                .flat_map(|it| it.of(segment.id));
             match segment.lost.contains(part) {
                 true => Some(Description::default()),
-                false => files.find(|(piece, _)| *piece == part).map(|(_, description)| description),
+                false => files
+                    .find(|(piece, _)| *piece == part)
+                    .map(|(_, description)| description),
             }
         };
         let chosen = || {
@@ -244,9 +299,16 @@ impl<'a> Copies<'a> {
             let inventory = first.and_then(|(server, _)| inventories.get(&server));
             inventory.is_some_and(|it| it.of(segment.id).any(|(piece, _)| piece == part))
         };
-        let is_final =
-            segment.seal.is_some() || (Pieces::PARTS - segment.lost).iter().all(is_at_first_holder);
-        Self { inventories, segment, parts: segment.seal.map(|seal| seal.parts).or_else(chosen), is_final }
+        let is_final = segment.seal.is_some()
+            || (Pieces::PARTS - segment.lost)
+                .iter()
+                .all(is_at_first_holder);
+        Self {
+            inventories,
+            segment,
+            parts: segment.seal.map(|seal| seal.parts).or_else(chosen),
+            is_final,
+        }
     }
 
     /// A file is replaced only to fit the final parts. Otherwise the absent holder could return, the segment
@@ -254,7 +316,10 @@ impl<'a> Copies<'a> {
     fn not_to_make(&self, inventory: &Inventory) -> Pieces {
         match self.is_final {
             true => self.files_of(inventory),
-            false => inventory.of(self.segment.id).map(|(piece, _)| piece).collect(),
+            false => inventory
+                .of(self.segment.id)
+                .map(|(piece, _)| piece)
+                .collect(),
         }
     }
 
@@ -263,23 +328,43 @@ impl<'a> Copies<'a> {
             Some(parts) => *description == piece.description(parts),
             None => Pieces::PARTS.contains(*piece),
         };
-        inventory.of(self.segment.id).filter(counts).map(|(piece, _)| piece).collect()
+        inventory
+            .of(self.segment.id)
+            .filter(counts)
+            .map(|(piece, _)| piece)
+            .collect()
     }
 
     /// Whether `server` has files of these pieces, which cannot be judged until every part has been written.
     fn awaits_parts(&self, server: ServerId, pieces: Pieces) -> bool {
-        let files = self.inventories.get(&server).into_iter().flat_map(|it| it.of(self.segment.id));
-        self.parts.is_none() && files.map(|(piece, _)| piece).collect::<Pieces>().contains(pieces)
+        let files = self
+            .inventories
+            .get(&server)
+            .into_iter()
+            .flat_map(|it| it.of(self.segment.id));
+        self.parts.is_none()
+            && files
+                .map(|(piece, _)| piece)
+                .collect::<Pieces>()
+                .contains(pieces)
     }
 
     fn in_files(&self) -> Pieces {
-        self.inventories.values().map(|inventory| self.files_of(inventory)).collect()
+        self.inventories
+            .values()
+            .map(|inventory| self.files_of(inventory))
+            .collect()
     }
 
     fn lacking(&self, wanted: Holders) -> Vec<(ServerId, Pieces)> {
-        let held = |server| self.inventories.get(&server).map_or(Pieces::NONE, |it| self.files_of(it));
-        let lacking =
-            wanted.iter().map(|(server, pieces)| (server, pieces - self.segment.lost - held(server)));
+        let held = |server| {
+            self.inventories
+                .get(&server)
+                .map_or(Pieces::NONE, |it| self.files_of(it))
+        };
+        let lacking = wanted
+            .iter()
+            .map(|(server, pieces)| (server, pieces - self.segment.lost - held(server)));
         lacking.filter(|(_, pieces)| !pieces.is_empty()).collect()
     }
 
@@ -287,11 +372,22 @@ impl<'a> Copies<'a> {
     /// it those pieces too.
     fn seal(&self, holders: Holders, manifest: &Manifest) -> Option<ManifestChange> {
         let is_current = |(server, pieces)| {
-            self.segment.seal.is_some_and(|seal| seal.holders.of(server).contains(pieces))
-                || self.inventories.get(&server).is_some_and(|it| it.state.revision == manifest.revision)
+            self.segment
+                .seal
+                .is_some_and(|seal| seal.holders.of(server).contains(pieces))
+                || self
+                    .inventories
+                    .get(&server)
+                    .is_some_and(|it| it.state.revision == manifest.revision)
         };
-        let seal = Seal { parts: self.parts?, holders };
-        holders.iter().all(is_current).then_some(ManifestChange::Seal(self.segment.id, seal))
+        let seal = Seal {
+            parts: self.parts?,
+            holders,
+        };
+        holders
+            .iter()
+            .all(is_current)
+            .then_some(ManifestChange::Seal(self.segment.id, seal))
     }
 
     fn spare_disks(&self, count: impl Fn(ServerId) -> bool) -> Option<u8> {
@@ -301,25 +397,53 @@ impl<'a> Copies<'a> {
     /// What would be left once every needless copy had been deleted. Those copies cannot vouch for their own
     /// deletion. Nor can a log, which is dropped as soon as the segment is sealed.
     fn kept_spread(&self, manifest: &Manifest) -> Spread {
-        let Segment { id: segment, seal: Some(_), lost, .. } = *self.segment else { return self.spread() };
+        let Segment {
+            id: segment,
+            seal: Some(_),
+            lost,
+            ..
+        } = *self.segment
+        else {
+            return self.spread();
+        };
         let held = self.inventories.iter().map(|(&server, inventory)| {
             let is_kept = |&piece: &Piece| manifest.keeps(server, PieceId { segment, piece });
-            (server, self.files_of(inventory).iter().filter(is_kept).collect())
+            (
+                server,
+                self.files_of(inventory).iter().filter(is_kept).collect(),
+            )
         });
-        Spread { held: held.collect(), lost }
+        Spread {
+            held: held.collect(),
+            lost,
+        }
     }
 
     fn spread(&self) -> Spread {
         let SegmentId { first, last, .. } = self.segment.id;
         let on_disk = |inventory: &Inventory| {
             let has_log = first == last && inventory.state.in_log.contains(&first);
-            let files: Pieces = inventory.of(self.segment.id).map(|(piece, _)| piece).collect();
+            let files: Pieces = inventory
+                .of(self.segment.id)
+                .map(|(piece, _)| piece)
+                .collect();
             // Whichever build wrote a whole copy, it can still become the one that is sealed.
             let is_whole = has_log || self.segment.seal.is_none() && files.contains(Pieces::PARTS);
-            self.files_of(inventory) | if is_whole { Pieces::PARTS } else { Pieces::NONE }
+            self.files_of(inventory)
+                | if is_whole {
+                    Pieces::PARTS
+                } else {
+                    Pieces::NONE
+                }
         };
-        let held = self.inventories.iter().map(|(server, inventory)| (*server, on_disk(inventory)));
-        Spread { held: held.collect(), lost: self.segment.lost }
+        let held = self
+            .inventories
+            .iter()
+            .map(|(server, inventory)| (*server, on_disk(inventory)));
+        Spread {
+            held: held.collect(),
+            lost: self.segment.lost,
+        }
     }
 }
 
@@ -337,19 +461,29 @@ mod tests {
     fn parity_is_not_remade_to_fit_a_part_that_only_stands_in_for_an_absent_holders() {
         let servers = [1, 2, 3, 4, 5].map(ServerId);
         let mut manifest = Manifest::default();
-        manifest.apply(ManifestChange::Target(Holders::among(servers, Redundancy::Coded, None)));
+        manifest.apply(ManifestChange::Target(Holders::among(
+            servers,
+            Redundancy::Coded,
+            None,
+        )));
         let segment = manifest.flush(Milestone { term: 1, index: 1 });
-        let parts =
-            |build: u64| [1, 2 + 10 * build, 3].map(|fingerprint| Description { bytes: 1, fingerprint });
+        let parts = |build: u64| {
+            [1, 2 + 10 * build, 3].map(|fingerprint| Description {
+                bytes: 1,
+                fingerprint,
+            })
+        };
         let inventory = |files: Vec<(Piece, u64)>| Inventory {
             incarnation: Incarnation(1),
             number: 1,
-            state: ReplicaState { in_log: 1..1, first_unwritten: 1, ..ReplicaState::default() },
-            pieces: Some(Vec::from_iter(
-                files
-                    .into_iter()
-                    .map(|(piece, build)| (PieceId { segment, piece }, piece.description(&parts(build)))),
-            )),
+            state: ReplicaState {
+                in_log: 1..1,
+                first_unwritten: 1,
+                ..ReplicaState::default()
+            },
+            pieces: Some(Vec::from_iter(files.into_iter().map(|(piece, build)| {
+                (PieceId { segment, piece }, piece.description(&parts(build)))
+            }))),
         };
         // Each has its piece by build 0, and the first also has a whole copy, by build 1.
         let mut held = Vec::from_iter(Pieces::ALL.iter().map(|piece| inventory(vec![(piece, 0)])));
@@ -361,52 +495,106 @@ mod tests {
         assert_eq!(survey.tasks.values().flatten().count(), 0);
     }
 
-    const SERVERS: [ServerId; 5] = [ServerId(1), ServerId(2), ServerId(3), ServerId(4), ServerId(5)];
-    const SEALED: [Description; 3] = [Description { bytes: 1, fingerprint: 1 }; 3];
+    const SERVERS: [ServerId; 5] = [
+        ServerId(1),
+        ServerId(2),
+        ServerId(3),
+        ServerId(4),
+        ServerId(5),
+    ];
+    const SEALED: [Description; 3] = [Description {
+        bytes: 1,
+        fingerprint: 1,
+    }; 3];
 
     fn coded() -> (Manifest, Holders) {
-        let (mut manifest, holders) = (Manifest::default(), Holders::among(SERVERS, Redundancy::Coded, None));
+        let (mut manifest, holders) = (
+            Manifest::default(),
+            Holders::among(SERVERS, Redundancy::Coded, None),
+        );
         manifest.apply(ManifestChange::Target(holders));
         (manifest, holders)
     }
 
     fn inventory(state: ReplicaState, pieces: impl IntoIterator<Item = PieceId>) -> Inventory {
-        let pieces = pieces.into_iter().map(|id| (id, id.piece.description(&SEALED))).collect();
-        Inventory { incarnation: Incarnation(1), number: 1, state, pieces: Some(pieces) }
+        let pieces = pieces
+            .into_iter()
+            .map(|id| (id, id.piece.description(&SEALED)))
+            .collect();
+        Inventory {
+            incarnation: Incarnation(1),
+            number: 1,
+            state,
+            pieces: Some(pieces),
+        }
     }
 
     /// The inputs of a compaction are garbage once it is sealed, and may yet be all that is left of its reports.
     #[test]
     fn copies_are_deleted_only_of_segments_that_the_inventories_show_to_be_protected() {
         let (mut manifest, holders) = coded();
-        let seal = Seal { parts: SEALED, holders };
+        let seal = Seal {
+            parts: SEALED,
+            holders,
+        };
         let flushes = [1, 2, 3, 4].map(|index| manifest.flush(Milestone { term: 1, index }));
-        flushes.iter().for_each(|flush| manifest.apply(ManifestChange::Seal(*flush, seal)));
-        let compacted = [0, 2].map(|first| SegmentId { first, last: first + 1, term: 1 });
+        flushes
+            .iter()
+            .for_each(|flush| manifest.apply(ManifestChange::Seal(*flush, seal)));
+        let compacted = [0, 2].map(|first| SegmentId {
+            first,
+            last: first + 1,
+            term: 1,
+        });
         for id in compacted {
             manifest.apply(ManifestChange::Compact(id));
             manifest.apply(ManifestChange::Seal(id, seal));
         }
         let with = |segments: &[SegmentId], piece| {
-            let state = ReplicaState { in_log: 4..4, first_unwritten: 4, ..ReplicaState::default() };
-            inventory(state, segments.iter().map(|&segment| PieceId { segment, piece }))
+            let state = ReplicaState {
+                in_log: 4..4,
+                first_unwritten: 4,
+                ..ReplicaState::default()
+            };
+            inventory(
+                state,
+                segments.iter().map(|&segment| PieceId { segment, piece }),
+            )
         };
         let deleted_inputs = |held: &[Inventory]| {
-            let survey =
-                Survey::of(&manifest, &SERVERS.into_iter().zip(held).collect(), SERVERS[0], &SERVERS);
-            let mut holding = Holding::default();
-            holding.change(
-                flushes.map(|segment| (PieceId { segment, piece: Piece::PARTS[0] }, Some(SEALED[0]))),
+            let survey = Survey::of(
+                &manifest,
+                &SERVERS.into_iter().zip(held).collect(),
+                SERVERS[0],
+                &SERVERS,
             );
+            let mut holding = Holding::default();
+            holding.change(flushes.map(|segment| {
+                (
+                    PieceId {
+                        segment,
+                        piece: Piece::PARTS[0],
+                    },
+                    Some(SEALED[0]),
+                )
+            }));
             let garbage = holding.take_garbage(&manifest, SERVERS[0], Some(&survey.unprotected));
             Vec::from_iter(garbage.iter().map(|id| id.segment.first))
         };
         let mut held = Vec::from_iter(Pieces::ALL.iter().map(|piece| with(&compacted, piece)));
 
         assert_eq!(deleted_inputs(&held), [0, 1, 2, 3]);
-        assert_eq!(deleted_inputs(&held[..1]), [0; 0], "a new leader has heard only from itself");
+        assert_eq!(
+            deleted_inputs(&held[..1]),
+            [0; 0],
+            "a new leader has heard only from itself"
+        );
         held[1] = with(&compacted[1..], Piece::PARTS[1]);
-        assert_eq!(deleted_inputs(&held), [2, 3], "the repair of one may need the room of another's");
+        assert_eq!(
+            deleted_inputs(&held),
+            [2, 3],
+            "the repair of one may need the room of another's"
+        );
     }
 
     /// Four different pieces survive any two disks if three of them are there twice, but not once those are deleted.
@@ -414,14 +602,29 @@ mod tests {
     fn needless_copies_do_not_vouch_for_their_own_deletion() {
         let (mut manifest, holders) = coded();
         let segment = manifest.flush(Milestone { term: 1, index: 1 });
-        manifest.apply(ManifestChange::Seal(segment, Seal { parts: SEALED, holders }));
+        manifest.apply(ManifestChange::Seal(
+            segment,
+            Seal {
+                parts: SEALED,
+                holders,
+            },
+        ));
         let with = |piece| {
-            let state = ReplicaState { in_log: 1..1, first_unwritten: 1, ..ReplicaState::default() };
+            let state = ReplicaState {
+                in_log: 1..1,
+                first_unwritten: 1,
+                ..ReplicaState::default()
+            };
             inventory(state, [PieceId { segment, piece }])
         };
         let pieces = Vec::from_iter(Pieces::ALL.iter().map(with));
         let needless = (6..).map(ServerId).zip(&pieces[2..]);
-        let inventories = SERVERS.into_iter().zip(&pieces).skip(1).chain(needless).collect();
+        let inventories = SERVERS
+            .into_iter()
+            .zip(&pieces)
+            .skip(1)
+            .chain(needless)
+            .collect();
 
         let survey = Survey::of(&manifest, &inventories, SERVERS[1], &SERVERS);
 
@@ -435,11 +638,21 @@ mod tests {
         manifest.flush(Milestone { term: 1, index: 1 });
         let held = SERVERS.map(|_| inventory(ReplicaState::default(), []));
 
-        let survey =
-            Survey::of(&manifest, &SERVERS.into_iter().zip(&held).collect(), SERVERS[0], &SERVERS[..3]);
+        let survey = Survey::of(
+            &manifest,
+            &SERVERS.into_iter().zip(&held).collect(),
+            SERVERS[0],
+            &SERVERS[..3],
+        );
 
-        let holders = survey.spreads[0].held.iter().filter(|(_, pieces)| !pieces.is_empty());
-        assert_eq!(Vec::from_iter(holders.map(|(server, _)| *server)), SERVERS[..3]);
+        let holders = survey.spreads[0]
+            .held
+            .iter()
+            .filter(|(_, pieces)| !pieces.is_empty());
+        assert_eq!(
+            Vec::from_iter(holders.map(|(server, _)| *server)),
+            SERVERS[..3]
+        );
     }
 
     /// A replica applies an entry that others have committed before its own disk has it.
@@ -449,11 +662,23 @@ mod tests {
         manifest.flush(Milestone { term: 1, index: 1 });
         let has_moved = |synced_flushes: [u64; 3]| {
             let held = synced_flushes.map(|synced_flushes| {
-                inventory(ReplicaState { in_log: 0..1, synced_flushes, ..ReplicaState::default() }, [])
+                inventory(
+                    ReplicaState {
+                        in_log: 0..1,
+                        synced_flushes,
+                        ..ReplicaState::default()
+                    },
+                    [],
+                )
             });
-            Survey::of(&manifest, &SERVERS.into_iter().zip(&held).collect(), SERVERS[0], &SERVERS)
-                .first_unmoved
-                .is_none()
+            Survey::of(
+                &manifest,
+                &SERVERS.into_iter().zip(&held).collect(),
+                SERVERS[0],
+                &SERVERS,
+            )
+            .first_unmoved
+            .is_none()
         };
         assert_eq!([[1, 1, 0], [1, 1, 1]].map(has_moved), [false, true]);
     }

@@ -19,7 +19,11 @@ impl Shard {
     /// Call at the end of every turn.
     pub fn keep_history(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
         let (shard, manifest) = (self.id, &self.state.manifest);
-        if !self.manifest_on_disk.as_ref().is_some_and(|shown| Arc::ptr_eq(shown, manifest)) {
+        if !self
+            .manifest_on_disk
+            .as_ref()
+            .is_some_and(|shown| Arc::ptr_eq(shown, manifest))
+        {
             out.jobs.push(Job::Manifest {
                 shard,
                 manifest: self.manifest_on_disk.insert(manifest.clone()).clone(),
@@ -28,9 +32,19 @@ impl Shard {
             self.delete_garbage(None, local, out);
         }
         let (manifest, is_swamped) = (&self.state.manifest, self.is_swamped(local));
-        self.flushes.advance(manifest, &self.holding, is_swamped, local.disk_space, local.now, &mut out.jobs);
+        self.flushes.advance(
+            manifest,
+            &self.holding,
+            is_swamped,
+            local.disk_space,
+            local.now,
+            &mut out.jobs,
+        );
 
-        let last_synced = manifest.segments().iter().rfind(|it| it.last_index <= replica.persisted());
+        let last_synced = manifest
+            .segments()
+            .iter()
+            .rfind(|it| it.last_index <= replica.persisted());
         let state = ReplicaState {
             synced_flushes: last_synced.map_or(0, |segment| segment.id.flushes().end),
             revision: manifest.revision,
@@ -40,16 +54,31 @@ impl Shard {
             ..ReplicaState::default()
         };
         let leader = replica.leader();
-        if let Some(inventory) = self.holding.report(replica.incarnation(), state, leader, local.now) {
+        if let Some(inventory) =
+            self.holding
+                .report(replica.incarnation(), state, leader, local.now)
+        {
             local.notify(self.log(), Call::Inventory(Box::new(inventory)));
         }
 
-        let Some(coordinator) = &mut self.coordinator else { return };
+        let Some(coordinator) = &mut self.coordinator else {
+            return;
+        };
         coordinator.survey(manifest, replica, local);
         let placement = local.layout().placement(self.log());
-        let voters = self.state.ledger.aim.map(|aim| aim.target).or(placement.map(|it| it.founders));
+        let voters = self
+            .state
+            .ledger
+            .aim
+            .map(|aim| aim.target)
+            .or(placement.map(|it| it.founders));
         self.change_manifest(replica, local, |shard, local| {
-            Some(shard.coordinator.as_mut()?.take_changes(&shard.state.manifest, voters?, local))
+            Some(
+                shard
+                    .coordinator
+                    .as_mut()?
+                    .take_changes(&shard.state.manifest, voters?, local),
+            )
         });
     }
 
@@ -60,33 +89,56 @@ impl Shard {
         local: &Local,
         changes: impl FnOnce(&mut Self, &Local) -> Option<Vec<ManifestChange>>,
     ) -> Option<usize> {
-        self.preside(replica, local).filter(|_| !replica.is_short())?;
+        self.preside(replica, local)
+            .filter(|_| !replica.is_short())?;
         let changes = changes(self, local)?;
         let (leader, grounds) = self.preside(replica, local)?;
-        changes.iter().for_each(|change| leader.command(Command::Manifest(*change), &grounds));
+        changes
+            .iter()
+            .for_each(|change| leader.command(Command::Manifest(*change), &grounds));
         Some(changes.len())
     }
 
     pub(in crate::shard) fn begin_any_compaction(&mut self, replica: &Replica, local: &Local) {
         self.change_manifest(replica, local, |shard, _| {
-            Some(shard.coordinator.as_mut()?.take_compaction(&shard.state.manifest))
+            Some(
+                shard
+                    .coordinator
+                    .as_mut()?
+                    .take_compaction(&shard.state.manifest),
+            )
         });
     }
 
     /// The answer to an operator's call to compact, once it is done. The first such call begins it.
-    pub(in crate::shard) fn compact(&mut self, id: u64, replica: &Replica, local: &Local) -> Option<Reply> {
+    pub(in crate::shard) fn compact(
+        &mut self,
+        id: u64,
+        replica: &Replica,
+        local: &Local,
+    ) -> Option<Reply> {
         let (leader, grounds) = self.preside(replica, local)?;
         if !leader.ledger.compactions.contains(&id) {
             leader.command(Command::Compact { id }, &grounds);
         }
         let (begun, manifest) = (&self.state.ledger.compactions, &self.state.manifest);
-        self.coordinator.as_mut()?.has_compacted(id, begun, manifest).then_some(Reply::Done)
+        self.coordinator
+            .as_mut()?
+            .has_compacted(id, begun, manifest)
+            .then_some(Reply::Done)
     }
 
     /// The answer to an operator's call to give up unreadable history, once there is none left.
-    pub(in crate::shard) fn write_off_history(&mut self, replica: &Replica, local: &Local) -> Option<Reply> {
+    pub(in crate::shard) fn write_off_history(
+        &mut self,
+        replica: &Replica,
+        local: &Local,
+    ) -> Option<Reply> {
         let losses = |shard: &mut Self, local: &Local| {
-            let in_archive = shard.unreadable_in_archive().into_iter().take(MAX_LOSSES_IN_AN_ENTRY);
+            let in_archive = shard
+                .unreadable_in_archive()
+                .into_iter()
+                .take(MAX_LOSSES_IN_AN_ENTRY);
             match Vec::from_iter(in_archive.map(|(id, parts)| ManifestChange::Lose(id, parts))) {
                 none if none.is_empty() => shard.coordinator.as_mut()?.take_losses(local.layout()),
                 losses => shard.coordinator.as_mut()?.take_if_idle(losses),
@@ -95,8 +147,19 @@ impl Shard {
         (self.change_manifest(replica, local, losses)? == 0).then_some(Reply::Done)
     }
 
-    pub fn follow_orders(&mut self, orders: Orders, replica: &Replica, local: &Local, out: &mut Outbox) {
-        let Orders { version, mut tasks, silent, unprotected } = orders;
+    pub fn follow_orders(
+        &mut self,
+        orders: Orders,
+        replica: &Replica,
+        local: &Local,
+        out: &mut Outbox,
+    ) {
+        let Orders {
+            version,
+            mut tasks,
+            silent,
+            unprotected,
+        } = orders;
         self.holding.acknowledged(version);
         // Until it is trusted it may be replaying an old manifest, by which a piece of ours is another's.
         if replica.is_trusted() && self.holding.may_have_garbage {
@@ -104,21 +167,41 @@ impl Shard {
         }
         tasks.retain(|task| task.is_wanted(&self.state.manifest, local.me));
         if std::mem::replace(&mut self.has_tasks, !tasks.is_empty()) || self.has_tasks {
-            out.jobs.push(Job::Make { shard: self.id, tasks, silent });
+            out.jobs.push(Job::Make {
+                shard: self.id,
+                tasks,
+                silent,
+            });
         }
     }
 
-    fn delete_garbage(&mut self, unprotected: Option<&Unprotected>, local: &Local, out: &mut Outbox) {
-        let pieces = self.holding.take_garbage(&self.state.manifest, local.me, unprotected);
+    fn delete_garbage(
+        &mut self,
+        unprotected: Option<&Unprotected>,
+        local: &Local,
+        out: &mut Outbox,
+    ) {
+        let pieces = self
+            .holding
+            .take_garbage(&self.state.manifest, local.me, unprotected);
         if !pieces.is_empty() {
-            out.jobs.push(Job::Delete { shard: self.id, pieces });
+            out.jobs.push(Job::Delete {
+                shard: self.id,
+                pieces,
+            });
         }
     }
 
     /// The flushes in a fetched checkpoint that may rest on our log. Their last entries are committed.
     pub fn unsealed_in(fetched: &Checkpoint) -> Vec<directory::Milestone> {
-        let unsealed = |segment: &directory::Segment| segment.seal.is_none().then(|| segment.ends_at());
-        State::at(fetched).manifest.segments().iter().filter_map(unsealed).collect()
+        let unsealed =
+            |segment: &directory::Segment| segment.seal.is_none().then(|| segment.ends_at());
+        State::at(fetched)
+            .manifest
+            .segments()
+            .iter()
+            .filter_map(unsealed)
+            .collect()
     }
 
     /// Writes whole copies of what only our log has, since `fetched` is about to take its place.
@@ -133,7 +216,10 @@ impl Shard {
 
     pub(in crate::shard) fn history_status(&self, local: &Local) -> HistoryStatus {
         let segments = self.state.manifest.segments();
-        let lost = segments.iter().filter(|it| !it.lost.is_empty()).map(|it| (it.id, it.lost));
+        let lost = segments
+            .iter()
+            .filter(|it| !it.lost.is_empty())
+            .map(|it| (it.id, it.lost));
         let coordinator = self.coordinator.as_ref();
         let (segments_to_repair, spare_disks) = coordinator.map_or((0, None), |it| it.damage());
         HistoryStatus {
@@ -160,15 +246,18 @@ impl Shard {
 
     /// Says which reports those are, joining each part's consecutive segments.
     fn gaps(&self, parts: impl Iterator<Item = (SegmentId, Pieces)>) -> Vec<Gap> {
-        let mut runs =
-            Vec::from_iter(parts.flat_map(|(id, parts)| parts.iter().map(move |it| (it, id.flushes()))));
+        let mut runs = Vec::from_iter(
+            parts.flat_map(|(id, parts)| parts.iter().map(move |it| (it, id.flushes()))),
+        );
         runs.sort_by_key(|(part, flushes)| (*part, flushes.start));
         runs.dedup_by(|(part, next), (last_part, last)| {
             let follows = part == last_part && next.start == last.end;
             last.end = if follows { next.end } else { last.end };
             follows
         });
-        let gaps = runs.into_iter().map(|(part, flushes)| self.state.gap(self.id, part, flushes));
+        let gaps = runs
+            .into_iter()
+            .map(|(part, flushes)| self.state.gap(self.id, part, flushes));
         gaps.filter(|gap| gap.from != gap.until).collect()
     }
 }
@@ -176,7 +265,9 @@ impl Shard {
 /// The segments that a log entry archives or writes off, so that a server may then hold no piece of them.
 pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
     let released = |command| match command {
-        Command::Manifest(ManifestChange::Archived { id, .. } | ManifestChange::Lose(id, _)) => Some(id),
+        Command::Manifest(ManifestChange::Archived { id, .. } | ManifestChange::Lose(id, _)) => {
+            Some(id)
+        }
         _ => None,
     };
     Records::of(entry)

@@ -58,9 +58,17 @@ impl Upload {
     pub fn new(shard: ShardId, segment: Segment, epoch: u64) -> Self {
         let begin = |part| match segment.object(part) {
             Some(_) => PartUpload::default(),
-            None => PartUpload { stage: Stage::Verified { checksum: 0 }, ..PartUpload::default() },
+            None => PartUpload {
+                stage: Stage::Verified { checksum: 0 },
+                ..PartUpload::default()
+            },
         };
-        Self { shard, segment, epoch, parts: Piece::PARTS.map(begin) }
+        Self {
+            shard,
+            segment,
+            epoch,
+            parts: Piece::PARTS.map(begin),
+        }
     }
 
     pub fn segment(&self) -> SegmentId {
@@ -68,7 +76,9 @@ impl Upload {
     }
 
     pub fn is_of(&self, segment: &Segment, epoch: u64) -> bool {
-        self.epoch == epoch && self.segment.objects().eq(segment.objects()) && self.segment.id == segment.id
+        self.epoch == epoch
+            && self.segment.objects().eq(segment.objects())
+            && self.segment.id == segment.id
     }
 
     /// Sends the orders that are due, to those of `holders` that are not `silent`.
@@ -76,10 +86,16 @@ impl Upload {
         let layout = &local.gossip.directory().layout;
         let site = |server| layout.members.get(&server).map(|member| member.site);
         let present = || {
-            holders.iter().filter(|(server, _)| !silent.contains(server) && !layout.removed.contains(server))
+            holders
+                .iter()
+                .filter(|(server, _)| !silent.contains(server) && !layout.removed.contains(server))
         };
         for (part, upload) in Piece::PARTS.into_iter().zip(&mut self.parts) {
-            let Some((object, _)) = self.segment.object(part).filter(|_| local.now >= upload.send_at) else {
+            let Some((object, _)) = self
+                .segment
+                .object(part)
+                .filter(|_| local.now >= upload.send_at)
+            else {
                 continue;
             };
             let (step, uploader) = match upload.stage {
@@ -88,17 +104,31 @@ impl Upload {
                 Stage::Uploaded { id, by, .. } => (TransferStep::ReadBack { upload: id }, Some(by)),
                 Stage::Verified { .. } => continue,
             };
-            let is_for_a_holder = upload.failures == 0 && present().any(|(_, pieces)| pieces.contains(part));
+            let is_for_a_holder =
+                upload.failures == 0 && present().any(|(_, pieces)| pieces.contains(part));
             let able = present().filter(|&(server, pieces)| match uploader {
                 Some(uploader) => site(uploader) != site(server),
                 None => pieces.contains(part) || !is_for_a_holder,
             });
             let able = Vec::from_iter(able.map(|(server, _)| server));
             // At random, so that one server with bad credentials holds nothing up for long.
-            let begin = || able.iter().choose(&mut local.rng).map(|&server| (local.rng.random(), server));
-            upload.attempt = upload.attempt.filter(|(_, server)| able.contains(server)).or_else(begin);
+            let begin = || {
+                able.iter()
+                    .choose(&mut local.rng)
+                    .map(|&server| (local.rng.random(), server))
+            };
+            upload.attempt = upload
+                .attempt
+                .filter(|(_, server)| able.contains(server))
+                .or_else(begin);
             if let Some((id, server)) = upload.attempt {
-                let transfer = Transfer { id, shard: self.shard, object, epoch: self.epoch, step };
+                let transfer = Transfer {
+                    id,
+                    shard: self.shard,
+                    object,
+                    epoch: self.epoch,
+                    step,
+                };
                 local.post.send(server, Message::Transfer(transfer));
                 upload.send_at = local.now + RESEND_INTERVAL;
             }
@@ -107,13 +137,20 @@ impl Upload {
 
     /// Returns what went wrong, if anything did.
     pub fn on_outcome(&mut self, id: u64, outcome: Transferred, now: Duration) -> Option<String> {
-        let upload = self.parts.iter_mut().find(|upload| upload.attempt.is_some_and(|(it, _)| it == id))?;
+        let upload = self
+            .parts
+            .iter_mut()
+            .find(|upload| upload.attempt.is_some_and(|(it, _)| it == id))?;
         let (_, server) = upload.attempt.take()?;
         upload.send_at = now;
         let (why, max_backoff) = match (upload.stage, outcome) {
             (_, Transferred::Failed(why)) => (format!("server {server} says: {why}"), MAX_BACKOFF),
             (Stage::Unsent | Stage::Rejected, Transferred::Checksum(checksum)) => {
-                upload.stage = Stage::Uploaded { id, by: server, checksum };
+                upload.stage = Stage::Uploaded {
+                    id,
+                    by: server,
+                    checksum,
+                };
                 return None;
             }
             (Stage::Uploaded { checksum, .. }, Transferred::Checksum(read)) if read == checksum => {
@@ -137,7 +174,11 @@ impl Upload {
         };
         // Or the failures of an outage would make a first mismatch wait for minutes.
         let is_mismatch = max_backoff == MAX_BACKOFF_AFTER_MISMATCH;
-        let repeats = if is_mismatch { upload.mismatches } else { upload.failures };
+        let repeats = if is_mismatch {
+            upload.mismatches
+        } else {
+            upload.failures
+        };
         upload.send_at += max_backoff.min(RESEND_INTERVAL * (1 << repeats.min(16)));
         upload.failures += 1;
         upload.mismatches += u32::from(is_mismatch);
@@ -151,6 +192,11 @@ impl Upload {
             _ => None,
         });
         let (id, epoch, parts) = (self.segment.id, self.epoch, self.segment.seal?.parts);
-        Some(ManifestChange::Archived { id, epoch, parts, checksums: [first?, second?, third?] })
+        Some(ManifestChange::Archived {
+            id,
+            epoch,
+            parts,
+            checksums: [first?, second?, third?],
+        })
     }
 }

@@ -18,9 +18,14 @@ fn two_slices_make_up_the_whole_load_and_are_judged_as_one() {
     }
 
     let acked = |records: &str| {
-        assert_mentions(&group.run(&format!("check {records} --out verdict")), &["PASSED"]);
+        assert_mentions(
+            &group.run(&format!("check {records} --out verdict")),
+            &["PASSED"],
+        );
         let result = fs::read(group.path("verdict/result.json")).unwrap();
-        serde_json::from_slice::<serde_json::Value>(&result).unwrap()["acked"].as_u64().unwrap()
+        serde_json::from_slice::<serde_json::Value>(&result).unwrap()["acked"]
+            .as_u64()
+            .unwrap()
     };
     assert_eq!((acked("record-2"), acked("record-1 record-2")), (90, 180));
 }
@@ -36,12 +41,22 @@ fn disks_read_where_they_lie_are_judged_and_one_left_out_counts_as_lost() {
 
     for id in 1..=6_u16 {
         group.kill(id);
-        let (disk, site, number) = (group.paths.data_dir(ServerId(id)), id.div_ceil(2), 2 - id % 2);
+        let (disk, site, number) = (
+            group.paths.data_dir(ServerId(id)),
+            id.div_ceil(2),
+            2 - id % 2,
+        );
         let name = format!("--workload workload.toml --server {site}.{number}");
-        group.run(&format!("inspect {} --record site-{site} {name}", disk.display()));
+        group.run(&format!(
+            "inspect {} --record site-{site} {name}",
+            disk.display()
+        ));
     }
     let verdict = group.run("check record site-1 site-2 site-3");
-    assert_mentions(&verdict, &["held         3 disks in 2 sites", "6 servers watched"]);
+    assert_mentions(
+        &verdict,
+        &["held         3 disks in 2 sites", "6 servers watched"],
+    );
 
     let mut one_site = group.start("check record site-1", "");
     assert_eq!(one_site.wait().code(), Some(1));

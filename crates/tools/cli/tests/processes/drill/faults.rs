@@ -21,12 +21,16 @@ fn a_stopped_server_is_gone_until_its_restart() {
     wait_until("server 2.1 to exit", || drill.pid(3).is_none());
     drill.until("server 2.1 restarted");
     wait_until("both to be back", || {
-        [1, 3].iter().all(|&id| drill.pid(id).is_some_and(|pid| !before.contains(&pid)))
+        [1, 3]
+            .iter()
+            .all(|&id| drill.pid(id).is_some_and(|pid| !before.contains(&pid)))
     });
     drill.passes();
 
     let had_time_to_say_so = |name: &str| {
-        fs::read_to_string(drill.out().join(format!("logs/server-{name}.log"))).unwrap().contains("stopping")
+        fs::read_to_string(drill.out().join(format!("logs/server-{name}.log")))
+            .unwrap()
+            .contains("stopping")
     };
     assert!(had_time_to_say_so("2.1") && !had_time_to_say_so("1.1"));
 }
@@ -48,8 +52,9 @@ fn a_server_too_busy_to_answer_just_before_its_stop_still_has_its_messages_count
 #[test]
 fn a_server_comes_back_with_the_disk_that_the_file_names() {
     let stop = "at_s = 5, do = 'stop', how = 'kill', for_s = 1";
-    let events = event(&format!("{stop}, servers = 'server:1.1', disk = 'old', disk_from_s = 2"))
-        + &event(&format!("{stop}, servers = 'server:2.1', disk = 'empty'"))
+    let events = event(&format!(
+        "{stop}, servers = 'server:1.1', disk = 'old', disk_from_s = 2"
+    )) + &event(&format!("{stop}, servers = 'server:2.1', disk = 'empty'"))
         + &event("at_s = 7, do = 'stop', how = 'kill', for_s = 0, servers = 'server:3.1'");
     let mut drill = Running::start(9, &events);
     let marks = ["1.1", "2.1", "3.1"].map(|server| drill.data_dir(server).join("mark"));
@@ -84,7 +89,10 @@ fn a_power_loss_undoes_an_unsynced_write_that_a_kill_keeps() {
 
 #[test]
 fn a_paused_server_is_frozen_until_it_is_resumed() {
-    let mut drill = Running::start(5, &event("at_s = 1, do = 'pause', servers = 'server:1.1', for_s = 2"));
+    let mut drill = Running::start(
+        5,
+        &event("at_s = 1, do = 'pause', servers = 'server:1.1', for_s = 2"),
+    );
     let status = format!("/proc/{}/status", drill.pid(1).unwrap().as_raw_nonzero());
     let is_frozen = || fs::read_to_string(&status).unwrap().contains("T (stopped)");
 
@@ -97,23 +105,41 @@ fn a_paused_server_is_frozen_until_it_is_resumed() {
 
 #[test]
 fn no_ack_is_quicker_than_the_slow_disks_under_it() {
-    let result =
-        Running::start(3, &event("at_s = 0, do = 'slow_disk', servers = 'all', sync_ms = 250")).passes();
-    assert!(result["wait_ms"]["disturbed"]["p50"].as_f64().unwrap() >= 250.0, "{}", result["wait_ms"]);
+    let result = Running::start(
+        3,
+        &event("at_s = 0, do = 'slow_disk', servers = 'all', sync_ms = 250"),
+    )
+    .passes();
+    assert!(
+        result["wait_ms"]["disturbed"]["p50"].as_f64().unwrap() >= 250.0,
+        "{}",
+        result["wait_ms"]
+    );
 }
 
 #[test]
 fn no_ack_is_quicker_than_a_round_trip_between_sites() {
     let result = Running::start(3, "site_rtt_ms = [150, 150]").passes();
-    assert!(result["wait_ms"]["calm"]["p50"].as_f64().unwrap() >= 150.0, "{}", result["wait_ms"]);
+    assert!(
+        result["wait_ms"]["calm"]["p50"].as_f64().unwrap() >= 150.0,
+        "{}",
+        result["wait_ms"]
+    );
 }
 
 #[test]
 fn no_ack_is_quicker_than_the_late_frames_and_datagram_that_it_takes() {
-    let result =
-        Running::start(3, &event("at_s = 0, do = 'slow_net', servers = 'all', delay_ms = 100")).passes();
+    let result = Running::start(
+        3,
+        &event("at_s = 0, do = 'slow_net', servers = 'all', delay_ms = 100"),
+    )
+    .passes();
     // An append, its reply, and the ack itself.
-    assert!(result["wait_ms"]["disturbed"]["p50"].as_f64().unwrap() >= 300.0, "{}", result["wait_ms"]);
+    assert!(
+        result["wait_ms"]["disturbed"]["p50"].as_f64().unwrap() >= 300.0,
+        "{}",
+        result["wait_ms"]
+    );
 }
 
 #[test]
@@ -124,7 +150,9 @@ fn a_server_with_a_slow_network_or_disk_says_which_and_leaves_the_routes() {
     for (id, health) in [(1, api::Health::SlowNetwork), (3, api::Health::SlowDisk)] {
         let (api, mut router) = (drill.api(id), drill.router());
         wait_until("it to say why", || api.health().unwrap() == health);
-        wait_until("routes to leave it", || !router.status().unwrap().servers[usize::from(id) - 1].announced);
+        wait_until("routes to leave it", || {
+            !router.status().unwrap().servers[usize::from(id) - 1].announced
+        });
     }
     drill.passes();
 }
@@ -133,20 +161,34 @@ fn a_server_with_a_slow_network_or_disk_says_which_and_leaves_the_routes() {
 fn a_stepped_clock_stays_stepped_across_a_restart() {
     const YEAR_S: i64 = 31_556_952;
     let events =
-        event(&format!("at_s = 0, do = 'clock', servers = 'server:1.1', offset_s = {}", -20 * YEAR_S))
-            + &event("at_s = 1, do = 'stop', servers = 'server:1.1', how = 'kill', for_s = 1");
+        event(&format!(
+            "at_s = 0, do = 'clock', servers = 'server:1.1', offset_s = {}",
+            -20 * YEAR_S
+        )) + &event("at_s = 1, do = 'stop', servers = 'server:1.1', how = 'kill', for_s = 1");
     let mut drill = Running::start(4, &events);
     drill.passes();
 
     let log = fs::read_to_string(drill.out().join("logs/server-1.1.log")).unwrap();
-    let years = Vec::from_iter(log.lines().filter_map(|line| line.get(..4)?.parse::<i32>().ok()));
-    assert!((19..=21).contains(&(years[0] - years[years.len() - 1])), "{log}");
+    let years = Vec::from_iter(
+        log.lines()
+            .filter_map(|line| line.get(..4)?.parse::<i32>().ok()),
+    );
+    assert!(
+        (19..=21).contains(&(years[0] - years[years.len() - 1])),
+        "{log}"
+    );
 }
 
 #[test]
 fn a_partitioned_server_hears_no_peer_but_still_answers_its_api() {
-    for sides in ["servers = 'server:1.1'", "servers = 'all', peers = 'server:1.1', one_way = true"] {
-        let mut drill = Running::start(7, &event(&format!("at_s = 1, do = 'partition', for_s = 4, {sides}")));
+    for sides in [
+        "servers = 'server:1.1'",
+        "servers = 'all', peers = 'server:1.1', one_way = true",
+    ] {
+        let mut drill = Running::start(
+            7,
+            &event(&format!("at_s = 1, do = 'partition', for_s = 4, {sides}")),
+        );
         let api = drill.api(1);
         let heard = || api.counters().unwrap().peers.messages_received;
         let pause = || thread::sleep(Duration::from_secs(1));

@@ -19,7 +19,10 @@ fn a_rekey_moves_every_shard_on_once_however_often_it_is_retried() {
     let before = wait_for("every shard's epoch", steps);
 
     drill.until("rekeyed");
-    assert_eq!(wait_for("every shard's epoch", steps), before.map(|step| step + 1));
+    assert_eq!(
+        wait_for("every shard's epoch", steps),
+        before.map(|step| step + 1)
+    );
     drill.passes();
 }
 
@@ -29,7 +32,11 @@ fn a_command_that_never_finishes_fails_the_run() {
         + &event("at_s = 1, do = 'rekey', servers = 'server:1.1'");
     let mut drill = Running::start(2, &events);
     assert_eq!(drill.wait().code(), Some(1));
-    assert!(drill.result()["failures"].to_string().contains("rekey at server 1.1"));
+    assert!(
+        drill.result()["failures"]
+            .to_string()
+            .contains("rekey at server 1.1")
+    );
 }
 
 #[test]
@@ -38,8 +45,13 @@ fn an_added_server_joins_and_takes_traffic() {
     assert_eq!(drill.pid(7), None);
     drill.until("server 2.3 joined");
 
-    assert_eq!(drill.api(1).directory().unwrap().layout.members[&ServerId(7)].name, "2.3");
-    wait_until("it to acknowledge a report", || drill.api(7).counters().is_ok_and(|it| it.server.acks > 0));
+    assert_eq!(
+        drill.api(1).directory().unwrap().layout.members[&ServerId(7)].name,
+        "2.3"
+    );
+    wait_until("it to acknowledge a report", || {
+        drill.api(7).counters().is_ok_and(|it| it.server.acks > 0)
+    });
     drill.passes();
 }
 
@@ -50,7 +62,10 @@ fn a_removed_server_leaves_the_group_and_loses_its_disk() {
 
 #[test]
 fn a_server_stopped_for_good_is_removed_as_an_operator_would() {
-    is_removed(20, "at_s = 0, do = 'stop', servers = 'server:2.1', how = 'kill'");
+    is_removed(
+        20,
+        "at_s = 0, do = 'stop', servers = 'server:2.1', how = 'kill'",
+    );
 }
 
 fn is_removed(duration_s: u32, keys: &str) {
@@ -60,19 +75,35 @@ fn is_removed(duration_s: u32, keys: &str) {
 
     assert_eq!(drill.pid(3), None);
     assert!(!drill.data_dir("2.1").exists());
-    assert!(drill.api(1).directory().unwrap().layout.removed.contains(&ServerId(3)));
+    assert!(
+        drill
+            .api(1)
+            .directory()
+            .unwrap()
+            .layout
+            .removed
+            .contains(&ServerId(3))
+    );
     drill.passes();
 }
 
 #[test]
 fn history_goes_to_the_drills_archive_and_the_run_outlasts_its_outage() {
     let events = event("at_s = 8, do = 'archive_down', for_s = 12");
-    let mut drill = Running::start(20, &format!("archive = true\narchive_after_s = 1\n{events}"));
+    let mut drill = Running::start(
+        20,
+        &format!("archive = true\narchive_after_s = 1\n{events}"),
+    );
     let api = drill.api(1);
     drill.until("the archive stopped answering");
-    wait_until("a server to find it silent", || api.counters().unwrap().storage.archive.failure.is_some());
+    wait_until("a server to find it silent", || {
+        api.counters().unwrap().storage.archive.failure.is_some()
+    });
     assert!(drill.wait().success());
 
     let per_report = |key: &str| drill.result()["per_report"][key].as_f64().unwrap();
-    assert!(0.0 < per_report("archived_bytes") && per_report("archived_bytes") <= per_report("stored_bytes"));
+    assert!(
+        0.0 < per_report("archived_bytes")
+            && per_report("archived_bytes") <= per_report("stored_bytes")
+    );
 }

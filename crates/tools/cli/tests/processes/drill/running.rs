@@ -33,7 +33,11 @@ pub fn command(program: &Path, dir: &Path, workload: &str) -> Command {
     let file = dir.join("workload.toml");
     fs::write(&file, workload).unwrap();
     let mut command = Command::new(program);
-    command.arg("drill").arg(file).arg("--out").arg(dir.join("out"));
+    command
+        .arg("drill")
+        .arg(file)
+        .arg("--out")
+        .arg(dir.join("out"));
     command
 }
 
@@ -60,19 +64,32 @@ impl Running {
             .spawn()
             .unwrap();
         let progress = Box::new(BufReader::new(drill.stderr.take().unwrap()).lines());
-        let mut running = Self { drill, progress, dir };
+        let mut running = Self {
+            drill,
+            progress,
+            dir,
+        };
         running.until("playing");
         running
     }
 
     /// Waits for the drill to say this.
     pub fn until(&mut self, words: &str) {
-        let mut lines = self.progress.by_ref().map(Result::unwrap).inspect(|line| println!("{line}"));
-        assert!(lines.any(|line| line.contains(words)), "the drill ended without saying {words:?}");
+        let mut lines = self
+            .progress
+            .by_ref()
+            .map(Result::unwrap)
+            .inspect(|line| println!("{line}"));
+        assert!(
+            lines.any(|line| line.contains(words)),
+            "the drill ended without saying {words:?}"
+        );
     }
 
     pub fn wait(&mut self) -> ExitStatus {
-        self.progress.by_ref().for_each(|line| println!("{}", line.unwrap()));
+        self.progress
+            .by_ref()
+            .for_each(|line| println!("{}", line.unwrap()));
         self.drill.wait().unwrap()
     }
 
@@ -112,9 +129,14 @@ impl Running {
         let ours = |entry: fs::DirEntry| {
             let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
             let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
-            line.contains(self.scratch().to_str()?).then_some((pid, line))
+            line.contains(self.scratch().to_str()?)
+                .then_some((pid, line))
         };
-        fs::read_dir("/proc").unwrap().flatten().filter_map(ours).collect()
+        fs::read_dir("/proc")
+            .unwrap()
+            .flatten()
+            .filter_map(ours)
+            .collect()
     }
 
     pub fn pid(&self, id: u16) -> Option<Pid> {
@@ -127,12 +149,22 @@ impl Running {
 
     /// Seen through the drill's own mounts, which are private.
     pub fn data_dir(&self, server: &str) -> PathBuf {
-        format!("/proc/{}/root{}/disk-{server}/data", self.drill.id(), self.scratch().display()).into()
+        format!(
+            "/proc/{}/root{}/disk-{server}/data",
+            self.drill.id(),
+            self.scratch().display()
+        )
+        .into()
     }
 
     pub fn api(&self, id: u16) -> api::Client {
-        let address = self.group().read_plan().unwrap().servers[usize::from(id) - 1].listen.api;
-        api::Client::new(&api::Credentials::load(&self.group().reader()).unwrap(), address)
+        let address = self.group().read_plan().unwrap().servers[usize::from(id) - 1]
+            .listen
+            .api;
+        api::Client::new(
+            &api::Credentials::load(&self.group().reader()).unwrap(),
+            address,
+        )
     }
 
     pub fn router(&self) -> router::Client {

@@ -17,11 +17,23 @@ const GROUPS: &[(&str, &[&str])] = &[
     ("late", &[]),
     ("lossy", &["at_s = 1.8, for_s = 2, do = 'link', loss = 1"]),
     ("far", &["at_s = 1.8, for_s = 2, do = 'link', rtt_ms = 800"]),
-    ("rebound", &["at_s = 0, for_s = 4, do = 'link', rtt_ms = 2000", "at_s = 0.5, do = 'rebind'"]),
-    ("offline", &["at_s = 1.8, for_s = 2, do = 'offline', backlog = 500"]),
+    (
+        "rebound",
+        &[
+            "at_s = 0, for_s = 4, do = 'link', rtt_ms = 2000",
+            "at_s = 0.5, do = 'rebind'",
+        ],
+    ),
+    (
+        "offline",
+        &["at_s = 1.8, for_s = 2, do = 'offline', backlog = 500"],
+    ),
     (
         "narrowed",
-        &["at_s = 0, do = 'link', mtu = 1000", "at_s = 0.8, for_s = 0.1, do = 'offline', backlog = 100"],
+        &[
+            "at_s = 0, do = 'link', mtu = 1000",
+            "at_s = 0.8, for_s = 0.1, do = 'offline', backlog = 100",
+        ],
     ),
     ("rebooted", &["at_s = 3, do = 'reboot', over_s = 1"]),
     (
@@ -31,19 +43,37 @@ const GROUPS: &[(&str, &[&str])] = &[
             "at_s = 3.25, for_s = 1, do = 'pace', factor = 0",
         ],
     ),
-    ("misclocked", &["at_s = 2, do = 'clock', offset_s = 100_000"]),
-    ("overheard", &["at_s = 5, for_s = 2, do = 'replay', per_s = 10, copies = 9, age_s = 3"]),
+    (
+        "misclocked",
+        &["at_s = 2, do = 'clock', offset_s = 100_000"],
+    ),
+    (
+        "overheard",
+        &["at_s = 5, for_s = 2, do = 'replay', per_s = 10, copies = 9, age_s = 3"],
+    ),
 ];
 
 static RECORD: LazyLock<Contents> = LazyLock::new(|| {
     let mut file = String::new();
     for (name, events) in GROUPS {
-        let start = if *name == "late" { "start_s = [3, 4]" } else { "" };
-        file += &format!("\n[[group]]\nname = '{name}'\ncount = 4\nperiod_s = 0.5\nspread = 0\n{start}\n");
-        file.extend(events.iter().map(|keys| event(&format!("{keys}, vehicles.group = '{name}'"))));
+        let start = if *name == "late" {
+            "start_s = [3, 4]"
+        } else {
+            ""
+        };
+        file += &format!(
+            "\n[[group]]\nname = '{name}'\ncount = 4\nperiod_s = 0.5\nspread = 0\n{start}\n"
+        );
+        file.extend(
+            events
+                .iter()
+                .map(|keys| event(&format!("{keys}, vehicles.group = '{name}'"))),
+        );
     }
     for (kind, per_s) in [("random", 50), ("mutated", 30), ("stranger", 20)] {
-        file += &event(&format!("at_s = 1, for_s = 2, do = 'junk', kind = '{kind}', per_s = {per_s}"));
+        file += &event(&format!(
+            "at_s = 1, for_s = 2, do = 'junk', kind = '{kind}', per_s = {per_s}"
+        ));
     }
     let mut drill = Running::start(DURATION_S, &file);
     drill.passes();
@@ -54,15 +84,35 @@ static RECORD: LazyLock<Contents> = LazyLock::new(|| {
 struct Story(Vec<(f64, &'static Seen)>);
 
 fn stories(group: &str) -> impl Iterator<Item = Story> {
-    let vehicles = RECORD.workload.groups.iter().find(|it| it.name == group).unwrap().vehicles.clone();
+    let vehicles = RECORD
+        .workload
+        .groups
+        .iter()
+        .find(|it| it.name == group)
+        .unwrap()
+        .vehicles
+        .clone();
     vehicles.map(|vehicle| {
-        let items = RECORD.vehicles.iter().filter(|item| item.subject == vehicle && item.at >= zero());
+        let items = RECORD
+            .vehicles
+            .iter()
+            .filter(|item| item.subject == vehicle && item.at >= zero());
         Story(items.map(|item| (second(item.at), &item.what)).collect())
     })
 }
 
 fn zero() -> Time {
-    RECORD.notes.iter().find_map(|note| if let Note::Began { at } = note { Some(*at) } else { None }).unwrap()
+    RECORD
+        .notes
+        .iter()
+        .find_map(|note| {
+            if let Note::Began { at } = note {
+                Some(*at)
+            } else {
+                None
+            }
+        })
+        .unwrap()
 }
 
 fn second(at: Time) -> f64 {
@@ -71,7 +121,11 @@ fn second(at: Time) -> f64 {
 
 impl Story {
     fn times(&self, wanted: impl Fn(&Seen) -> bool) -> Vec<f64> {
-        self.0.iter().filter(|(_, seen)| wanted(seen)).map(|(at, _)| *at).collect()
+        self.0
+            .iter()
+            .filter(|(_, seen)| wanted(seen))
+            .map(|(at, _)| *at)
+            .collect()
     }
 
     fn due(&self) -> Vec<f64> {
@@ -84,7 +138,8 @@ impl Story {
 
     /// When each report that fell due in this time did, and when it was acknowledged.
     fn waits(&self, due_in: Range<f64>) -> Vec<Range<f64>> {
-        let acked = |nth| self.times(|seen| matches!(seen, Seen::Acked { reports } if *reports > nth))[0];
+        let acked =
+            |nth| self.times(|seen| matches!(seen, Seen::Acked { reports } if *reports > nth))[0];
         (0..)
             .zip(self.due())
             .filter(|(_, due)| due_in.contains(due))
@@ -96,9 +151,16 @@ impl Story {
 #[test]
 fn reports_fall_due_on_time_and_need_no_handshake_whatever_the_wall_clock_says() {
     for story in stories("calm").chain(stories("misclocked")) {
-        assert_eq!(story.due(), Vec::from_iter((0..2 * DURATION_S).map(|nth| f64::from(nth) / 2.0)));
+        assert_eq!(
+            story.due(),
+            Vec::from_iter((0..2 * DURATION_S).map(|nth| f64::from(nth) / 2.0))
+        );
         assert!(story.handshakes().is_empty());
-        assert!(story.times(|seen| matches!(seen, Seen::Lost | Seen::Offline | Seen::Rebooted)).is_empty());
+        assert!(
+            story
+                .times(|seen| matches!(seen, Seen::Lost | Seen::Offline | Seen::Rebooted))
+                .is_empty()
+        );
     }
 }
 
@@ -117,7 +179,12 @@ fn a_link_event_loses_or_delays_datagrams_until_it_is_undone() {
         assert!(story.waits(2.0..3.8).iter().all(|wait| wait.end >= 3.8));
     }
     for story in stories("far") {
-        assert!(story.waits(2.0..2.6).iter().all(|wait| wait.end - wait.start >= 0.8));
+        assert!(
+            story
+                .waits(2.0..2.6)
+                .iter()
+                .all(|wait| wait.end - wait.start >= 0.8)
+        );
     }
 }
 
@@ -126,8 +193,13 @@ fn a_link_event_loses_or_delays_datagrams_until_it_is_undone() {
 fn an_ack_that_comes_long_after_its_packet_is_still_in_the_record() {
     let group = "[[group]]\nname = 'far'\ncount = 4\nperiod_s = 1\n";
     // The first packets arrive at 12 s, when only their acks are short enough to come back.
-    let events = ["at_s = 0, for_s = 12, rtt_ms = 24_000", "at_s = 12, for_s = 2, mtu = 40"];
-    let events = events.map(|keys| event(&format!("{keys}, do = 'link', vehicles.group = 'far'"))).concat();
+    let events = [
+        "at_s = 0, for_s = 12, rtt_ms = 24_000",
+        "at_s = 12, for_s = 2, mtu = 40",
+    ];
+    let events = events
+        .map(|keys| event(&format!("{keys}, do = 'link', vehicles.group = 'far'")))
+        .concat();
     Running::start(14, &format!("\n{group}{events}")).passes();
 }
 
@@ -137,8 +209,14 @@ fn a_backlog_behind_a_narrow_link_goes_in_shorter_packets_once_long_ones_have_fa
         let sent = |is_wanted: fn(u16) -> bool| {
             story.times(|seen| matches!(seen, Seen::Sent(it) if is_wanted(it.bytes)))
         };
-        let (long, drained) = (sent(|bytes| bytes > 1000), story.waits(0.8..1.0).last().unwrap().end);
-        assert!(long.len() >= 4 && *long.last().unwrap() < drained, "{long:?}");
+        let (long, drained) = (
+            sent(|bytes| bytes > 1000),
+            story.waits(0.8..1.0).last().unwrap().end,
+        );
+        assert!(
+            long.len() >= 4 && *long.last().unwrap() < drained,
+            "{long:?}"
+        );
         assert!(sent(|bytes| (257..=600).contains(&bytes)).len() >= 10);
     }
 }
@@ -155,7 +233,10 @@ fn an_ack_sent_to_a_rebound_vehicle_s_old_address_never_reaches_it() {
 #[test]
 fn an_offline_vehicle_gets_no_ack_and_returns_with_its_backlog() {
     for story in stories("offline") {
-        assert_eq!(story.times(|seen| matches!(seen, Seen::Offline | Seen::Online)), [1.8, 3.8]);
+        assert_eq!(
+            story.times(|seen| matches!(seen, Seen::Offline | Seen::Online)),
+            [1.8, 3.8]
+        );
         let waits = story.waits(2.0..3.9);
         assert_eq!(waits.len(), 4 + 500);
         assert!(waits.iter().all(|wait| wait.end >= 3.8));
@@ -176,21 +257,45 @@ fn vehicles_reboot_in_turn_and_shake_hands_again() {
 #[test]
 fn the_newest_pace_wins_and_the_older_resumes_after_it() {
     for story in stories("paced") {
-        let due_in =
-            |second: f64| story.due().iter().filter(|due| (second..second + 1.0).contains(due)).count();
-        assert_eq!([1.25, 2.25, 3.25, 4.25, 5.25, 6.25].map(due_in), [2, 6, 0, 6, 6, 2]);
+        let due_in = |second: f64| {
+            story
+                .due()
+                .iter()
+                .filter(|due| (second..second + 1.0).contains(due))
+                .count()
+        };
+        assert_eq!(
+            [1.25, 2.25, 3.25, 4.25, 5.25, 6.25].map(due_in),
+            [2, 6, 0, 6, 6, 2]
+        );
     }
 }
 
 #[test]
 fn attackers_send_at_their_rates_each_datagram_from_a_fresh_address() {
     let sent = |wanted| {
-        let is_wanted = |attack: &Attack| matches!(attack, Attack::Sent { kind, .. } if *kind == wanted);
-        RECORD.attacks.iter().filter(|item| is_wanted(&item.what)).count()
+        let is_wanted =
+            |attack: &Attack| matches!(attack, Attack::Sent { kind, .. } if *kind == wanted);
+        RECORD
+            .attacks
+            .iter()
+            .filter(|item| is_wanted(&item.what))
+            .count()
     };
-    let kinds = [AttackKind::Replay, AttackKind::Random, AttackKind::Mutated, AttackKind::Stranger];
+    let kinds = [
+        AttackKind::Replay,
+        AttackKind::Random,
+        AttackKind::Mutated,
+        AttackKind::Stranger,
+    ];
     assert_eq!(kinds.map(sent), [20 * 9, 100, 60, 40]);
-    assert_eq!(RECORD.attacks.chunk_by(|a, b| a.subject == b.subject).count(), 20 * 9 + 100 + 60 + 40);
+    assert_eq!(
+        RECORD
+            .attacks
+            .chunk_by(|a, b| a.subject == b.subject)
+            .count(),
+        20 * 9 + 100 + 60 + 40
+    );
 }
 
 #[test]
@@ -198,25 +303,37 @@ fn replays_are_of_their_age_and_servers_answers_to_them_are_opened() {
     let mut answers = 0;
     for story in stories("overheard") {
         for (_, seen) in &story.0 {
-            let Seen::ReplayAnswered { replayed, ack, .. } = seen else { continue };
-            let sent = story.times(|seen| matches!(seen, Seen::Sent(packet) if packet.number == ack.packet));
+            let Seen::ReplayAnswered { replayed, ack, .. } = seen else {
+                continue;
+            };
+            let sent = story
+                .times(|seen| matches!(seen, Seen::Sent(packet) if packet.number == ack.packet));
             assert!(sent.iter().all(|sent| second(*replayed) - sent > 2.999));
             answers += 1;
         }
     }
     assert!(answers > 0);
-    assert!(stories("calm").all(|story| story.times(|seen| matches!(seen, Seen::Replayed(_))).is_empty()));
+    assert!(stories("calm").all(|story| {
+        story
+            .times(|seen| matches!(seen, Seen::Replayed(_)))
+            .is_empty()
+    }));
 }
 
 #[test]
 fn a_flap_sends_a_vehicle_to_one_server_of_a_cold_site_or_per_packet_to_all() {
-    let file = "site_weights = [1, 0, 0]\n[[group]]\nname = 'one'\ncount = 1\nperiod_s = 0.02\n".to_owned()
+    let file = "site_weights = [1, 0, 0]\n[[group]]\nname = 'one'\ncount = 1\nperiod_s = 0.02\n"
+        .to_owned()
         + &event("at_s = 0, do = 'flap', vehicles.group = 'one', to = [2], per_packet = true")
         + &event("at_s = 2, for_s = 2, do = 'flap', vehicles.group = 'one', to = [3]");
     let mut drill = Running::start(DURATION_S, &file);
     let forwarded = |site| {
         let servers = drill.router().status().unwrap().servers.into_iter();
-        Vec::from_iter(servers.filter(|it| it.server.site.0 == site).map(|it| it.forwarded))
+        Vec::from_iter(
+            servers
+                .filter(|it| it.server.site.0 == site)
+                .map(|it| it.forwarded),
+        )
     };
 
     wait_until("it reached site 3", || forwarded(3).iter().sum::<u64>() > 0);

@@ -25,7 +25,11 @@ impl Group {
     pub fn with(flags: &str) -> Self {
         let shell = Shell::new();
         let paths = Paths::new(shell.path("wrenfield-group"));
-        let mut group = Self { up: shell.start(&format!("up {flags}"), ""), paths, shell };
+        let mut group = Self {
+            up: shell.start(&format!("up {flags}"), ""),
+            paths,
+            shell,
+        };
         group.wait_until_ready();
         group
     }
@@ -50,7 +54,10 @@ impl Group {
     pub fn restart_with(&mut self, tune: impl Fn(&mut daemon::Tuning)) {
         let servers = self.of_each_server("/id");
         self.stop();
-        for file in servers.into_iter().map(|id| self.paths.server_config(ServerId(id as u16))) {
+        for file in servers
+            .into_iter()
+            .map(|id| self.paths.server_config(ServerId(id as u16)))
+        {
             let mut config = daemon::Config::load(&file).unwrap();
             tune(&mut config.tuning);
             fs::write(file, config.to_toml().unwrap()).unwrap();
@@ -83,7 +90,10 @@ impl Group {
     fn wait_until_ready(&mut self) {
         wait_until("a line starting `ready`", || {
             assert!(!self.up.has_ended(), "`up` ended");
-            self.up.stdout().lines().any(|line| line.starts_with("ready"))
+            self.up
+                .stdout()
+                .lines()
+                .any(|line| line.starts_with("ready"))
         });
     }
 
@@ -94,7 +104,10 @@ impl Group {
 
     /// The flags of someone who has one credentials folder and one server's address, and no other file.
     pub fn away(&self, credentials: &str, server: u16) -> String {
-        format!("--dir nowhere --credentials {credentials} --api {}", self.api_address(server))
+        format!(
+            "--dir nowhere --credentials {credentials} --api {}",
+            self.api_address(server)
+        )
     }
 
     /// A vehicle that has been enrolled.
@@ -104,7 +117,10 @@ impl Group {
     }
 
     pub fn query(&self, line: &str) -> Vec<String> {
-        self.run(&format!("query {line} --format text")).lines().map(String::from).collect()
+        self.run(&format!("query {line} --format text"))
+            .lines()
+            .map(String::from)
+            .collect()
     }
 
     pub fn status(&self) -> Value {
@@ -112,13 +128,20 @@ impl Group {
     }
 
     pub fn wait_until_healthy(&self) -> Value {
-        wait_for("the group to be healthy", || Some(self.status()).filter(|it| it["condition"] == "healthy"))
+        wait_for("the group to be healthy", || {
+            Some(self.status()).filter(|it| it["condition"] == "healthy")
+        })
     }
 
     /// One field, named by a JSON pointer, of each server that has it.
     pub fn of_each_server(&self, pointer: &str) -> Vec<u64> {
         let status = self.status();
-        status["servers"].as_array().unwrap().iter().filter_map(|it| it.pointer(pointer)?.as_u64()).collect()
+        status["servers"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter_map(|it| it.pointer(pointer)?.as_u64())
+            .collect()
     }
 
     /// Of the log that a JSON pointer names in the status.
@@ -128,19 +151,36 @@ impl Group {
 
     /// Has every shard turn its recent reports into a segment.
     pub fn cut(&self, through: u16) {
-        wait_until("a cut", || self.api(through).cut().is_ok_and(|progress| progress.is_done()));
+        wait_until("a cut", || {
+            self.api(through)
+                .cut()
+                .is_ok_and(|progress| progress.is_done())
+        });
     }
 
     pub fn segments(&self, server: u16, shard: ShardId) -> Vec<PathBuf> {
-        let folder = self.paths.data_dir(ServerId(server)).join(format!("shards/{shard}"));
-        let files = fs::read_dir(folder).into_iter().flatten().map(|file| file.unwrap().path());
+        let folder = self
+            .paths
+            .data_dir(ServerId(server))
+            .join(format!("shards/{shard}"));
+        let files = fs::read_dir(folder)
+            .into_iter()
+            .flatten()
+            .map(|file| file.unwrap().path());
         files
-            .filter(|file| file.extension().is_some_and(|kind| kind == "parquet" || kind == "parity"))
+            .filter(|file| {
+                file.extension()
+                    .is_some_and(|kind| kind == "parquet" || kind == "parity")
+            })
             .collect()
     }
 
     pub fn router(&self) -> Route {
-        Route::Address(router::Config::load(&self.paths.router_config()).unwrap().listen)
+        Route::Address(
+            router::Config::load(&self.paths.router_config())
+                .unwrap()
+                .listen,
+        )
     }
 
     pub fn server(&self, id: u16) -> Route {
@@ -164,7 +204,9 @@ impl Group {
     }
 
     pub fn listens(&self, id: u16) -> daemon::Listen {
-        daemon::Config::load(&self.paths.server_config(ServerId(id))).unwrap().listen
+        daemon::Config::load(&self.paths.server_config(ServerId(id)))
+            .unwrap()
+            .listen
     }
 
     /// The processes that `up` is running: the router, and each server by its id.
@@ -175,7 +217,10 @@ impl Group {
     pub fn all_pids(&self) -> Vec<u32> {
         let pids = self.pids();
         let servers = pids["servers"].as_object().unwrap().values();
-        servers.chain([&pids["router"]]).map(|pid| pid.as_u64().unwrap() as u32).collect()
+        servers
+            .chain([&pids["router"]])
+            .map(|pid| pid.as_u64().unwrap() as u32)
+            .collect()
     }
 
     pub fn kill(&self, id: u16) {
@@ -185,7 +230,10 @@ impl Group {
     }
 
     pub fn start_server(&self, id: u16) -> Process {
-        self.start(&format!("server --config wrenfield-group/servers/{id}/server.toml"), "")
+        self.start(
+            &format!("server --config wrenfield-group/servers/{id}/server.toml"),
+            "",
+        )
     }
 }
 
@@ -205,7 +253,11 @@ impl Drop for Group {
                 thread::sleep(std::time::Duration::from_millis(20));
                 status.has_ended()
             });
-            for log in fs::read_dir(self.paths.dir().join("logs")).into_iter().flatten().flatten() {
+            for log in fs::read_dir(self.paths.dir().join("logs"))
+                .into_iter()
+                .flatten()
+                .flatten()
+            {
                 eprintln!(
                     "--- {:?}\n{}",
                     log.file_name(),

@@ -20,9 +20,17 @@ pub struct ManualGroup {
 
 impl ManualGroup {
     pub fn init() -> Self {
-        let (network, shell) = (rand::random_range(0x7f40_0000..0x7f80_0000) & !0xff, Shell::new());
+        let (network, shell) = (
+            rand::random_range(0x7f40_0000..0x7f80_0000) & !0xff,
+            Shell::new(),
+        );
         let paths = Paths::new(shell.path("wrenfield-group"));
-        let mut group = Self { servers: BTreeMap::new(), network, paths, shell };
+        let mut group = Self {
+            servers: BTreeMap::new(),
+            network,
+            paths,
+            shell,
+        };
         let site = |id| format!("[[site]]\nname = 's{id}'\nlocation = [{id}, 0]\n");
         let server = |id| {
             let [vehicles, peers, api] = group.addresses(id);
@@ -44,19 +52,32 @@ impl ManualGroup {
     /// Adds servers 6 to 10, and drains the rest.
     pub fn move_off_the_founders(&mut self) {
         for id in 6..=10 {
-            self.shell.run(&format!("add --site s{} --listen {}", id - 5, self.addresses(id).join(",")));
+            self.shell.run(&format!(
+                "add --site s{} --listen {}",
+                id - 5,
+                self.addresses(id).join(",")
+            ));
             self.start(&[id]);
         }
-        FOUNDERS.into_iter().for_each(|id| drop(self.shell.run(&format!("drain {id}"))));
+        FOUNDERS
+            .into_iter()
+            .for_each(|id| drop(self.shell.run(&format!("drain {id}"))));
     }
 
     pub fn addresses(&self, id: u16) -> [String; 3] {
-        [17100, 17101, 17102]
-            .map(|port| format!("{}:{port}", Ipv4Addr::from_bits(self.network + u32::from(id))))
+        [17100, 17101, 17102].map(|port| {
+            format!(
+                "{}:{port}",
+                Ipv4Addr::from_bits(self.network + u32::from(id))
+            )
+        })
     }
 
     pub fn api(&self, id: u16) -> api::Client {
-        api::Client::new(&api::Credentials::load(&self.paths.admin()).unwrap(), &self.addresses(id)[2])
+        api::Client::new(
+            &api::Credentials::load(&self.paths.admin()).unwrap(),
+            &self.addresses(id)[2],
+        )
     }
 
     pub fn start(&mut self, ids: &[u16]) {
@@ -64,7 +85,8 @@ impl ManualGroup {
             let line = format!("server --config wrenfield-group/servers/{id}/server.toml");
             self.servers.insert(id, self.shell.start(&line, ""));
         }
-        ids.iter().for_each(|&id| wait_until("a server to answer", || self.api(id).health().is_ok()));
+        ids.iter()
+            .for_each(|&id| wait_until("a server to answer", || self.api(id).health().is_ok()));
     }
 
     /// Restarts a server with dials on its disk and its clock.
@@ -75,13 +97,20 @@ impl ManualGroup {
         dials.attach(&mut command);
         self.kill(&[id]);
         let line = format!("server --config wrenfield-group/servers/{id}/server.toml");
-        self.servers.insert(id, self.shell.start_with(command, &line, ""));
-        wait_until("it to be healthy", || self.api(id).health().is_ok_and(|it| it == Health::Healthy));
+        self.servers
+            .insert(id, self.shell.start_with(command, &line, ""));
+        wait_until("it to be healthy", || {
+            self.api(id).health().is_ok_and(|it| it == Health::Healthy)
+        });
         dials
     }
 
     pub fn wait_until_out_of_service(&self, id: u16, reason: &str) {
-        wait_until(reason, || self.api(id).health().is_err_and(|why| why.to_string().contains(reason)));
+        wait_until(reason, || {
+            self.api(id)
+                .health()
+                .is_err_and(|why| why.to_string().contains(reason))
+        });
     }
 
     pub fn kill(&mut self, ids: &[u16]) {
@@ -90,13 +119,17 @@ impl ManualGroup {
 
     pub fn restart_empty(&mut self, ids: &[u16]) {
         self.kill(ids);
-        ids.iter().for_each(|&id| fs::remove_dir_all(self.paths.data_dir(ServerId(id))).unwrap());
+        ids.iter()
+            .for_each(|&id| fs::remove_dir_all(self.paths.data_dir(ServerId(id))).unwrap());
         self.start(ids);
     }
 
     pub fn send(&self, report: &str, through: u16, patience_s: u32) -> Process {
         let to = &self.addresses(through)[0];
-        self.shell.start(&format!("send van --to {to} --patience {patience_s}"), &format!("{report}\n"))
+        self.shell.start(
+            &format!("send van --to {to} --patience {patience_s}"),
+            &format!("{report}\n"),
+        )
     }
 
     /// The report stays in the vehicle's outbox.

@@ -39,7 +39,12 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
 
 /// Names this test as skipped. Not by `eprintln!`, which the harness hides unless a test fails.
 pub fn skip(why: &str) {
-    writeln!(io::stderr(), "skipped {}: {why}", thread::current().name().unwrap_or_default()).ok();
+    writeln!(
+        io::stderr(),
+        "skipped {}: {why}",
+        thread::current().name().unwrap_or_default()
+    )
+    .ok();
 }
 
 pub fn is_root_or_skip() -> bool {

@@ -36,7 +36,10 @@ pub struct Process {
 impl Shell {
     pub fn new() -> Self {
         let memory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir());
-        Self { dir: tempfile::tempdir().unwrap(), memory: memory.unwrap() }
+        Self {
+            dir: tempfile::tempdir().unwrap(),
+            memory: memory.unwrap(),
+        }
     }
 
     pub fn path(&self, relative: impl AsRef<Path>) -> PathBuf {
@@ -45,8 +48,15 @@ impl Shell {
 
     /// A reboot of that server's machine would lose this file.
     pub fn proof_file(&self, server: u16) -> PathBuf {
-        let mut files = fs::read_dir(self.memory.path()).unwrap().map(|file| file.unwrap().path());
-        files.find(|file| file.to_string_lossy().ends_with(&format!(".server-{server}"))).unwrap()
+        let mut files = fs::read_dir(self.memory.path())
+            .unwrap()
+            .map(|file| file.unwrap().path());
+        files
+            .find(|file| {
+                file.to_string_lossy()
+                    .ends_with(&format!(".server-{server}"))
+            })
+            .unwrap()
     }
 
     /// `line` is the arguments, with spaces between them.
@@ -57,10 +67,15 @@ impl Shell {
     /// `command` is to run the binary with the arguments that it is given.
     pub fn start_with(&self, mut command: Command, line: &str, input: &str) -> Process {
         let mut stdin = tempfile::tempfile().unwrap();
-        stdin.write_all(input.as_bytes()).and_then(|()| stdin.rewind()).unwrap();
+        stdin
+            .write_all(input.as_bytes())
+            .and_then(|()| stdin.rewind())
+            .unwrap();
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
-        let own_env: Vec<_> =
-            command.get_envs().filter_map(|(key, value)| Some((key.to_owned(), value?.to_owned()))).collect();
+        let own_env: Vec<_> = command
+            .get_envs()
+            .filter_map(|(key, value)| Some((key.to_owned(), value?.to_owned())))
+            .collect();
         let child = command
             .args(line.split_whitespace())
             .current_dir(self.dir.path())
@@ -72,7 +87,12 @@ impl Shell {
             .stderr(File::create(&stderr).unwrap())
             .spawn()
             .unwrap();
-        Process { line: line.into(), child, stdout, stderr }
+        Process {
+            line: line.into(),
+            child,
+            stdout,
+            stderr,
+        }
     }
 
     /// Runs a command that must succeed, and returns its output.
@@ -101,8 +121,13 @@ impl Shell {
     pub fn answer_at_terminal(&self, line: &str, answer: &str) -> (bool, String) {
         let (mut terminal, device) = terminal();
         terminal.write_all(answer.as_bytes()).unwrap();
-        let status =
-            self.bare(line).stdin(device.try_clone().unwrap()).stderr(device).output().unwrap().status;
+        let status = self
+            .bare(line)
+            .stdin(device.try_clone().unwrap())
+            .stderr(device)
+            .output()
+            .unwrap()
+            .status;
         let mut shown = String::new();
         terminal.read_to_string(&mut shown).ok();
         (status.success(), shown)
@@ -110,7 +135,10 @@ impl Shell {
 
     fn bare(&self, line: &str) -> Command {
         let mut command = Command::new(BINARY);
-        command.args(line.split_whitespace()).current_dir(self.dir.path()).env_clear();
+        command
+            .args(line.split_whitespace())
+            .current_dir(self.dir.path())
+            .env_clear();
         command
     }
 
@@ -153,9 +181,21 @@ impl Process {
     /// A mistake gets one message, and no panic or backtrace.
     #[track_caller]
     pub fn fails(&mut self) -> String {
-        assert_eq!(self.wait().code(), Some(1), "`{}` should have failed", self.line);
+        assert_eq!(
+            self.wait().code(),
+            Some(1),
+            "`{}` should have failed",
+            self.line
+        );
         let message = self.stderr();
-        assert_eq!(message.lines().filter(|line| line.starts_with("error: ")).count(), 1, "{message}");
+        assert_eq!(
+            message
+                .lines()
+                .filter(|line| line.starts_with("error: "))
+                .count(),
+            1,
+            "{message}"
+        );
         message
     }
 }
@@ -164,7 +204,12 @@ impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.child.kill().and_then(|()| self.child.wait());
         if thread::panicking() {
-            eprintln!("--- wrenfield {}\n{}{}", self.line, self.stdout(), self.stderr());
+            eprintln!(
+                "--- wrenfield {}\n{}{}",
+                self.line,
+                self.stdout(),
+                self.stderr()
+            );
         }
     }
 }
@@ -192,7 +237,13 @@ pub fn is_running(pid: u32) -> bool {
 pub fn watch(pid: u32) -> impl Fn() -> bool {
     let start_time = move || {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        Some(stat.rsplit_once(')')?.1.split_whitespace().nth(19)?.to_owned())
+        Some(
+            stat.rsplit_once(')')?
+                .1
+                .split_whitespace()
+                .nth(19)?
+                .to_owned(),
+        )
     };
     let started = start_time();
     move || is_running(pid) && start_time() == started

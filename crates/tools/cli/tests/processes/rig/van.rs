@@ -42,9 +42,18 @@ impl Van {
     }
 
     pub fn on(socket: UdpSocket, credentials: Credentials) -> Self {
-        socket.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
+        socket
+            .set_read_timeout(Some(Duration::from_millis(10)))
+            .unwrap();
         let vehicle = Vehicle::new(credentials, MemoryOutbox::new(1000));
-        Self { vehicle, reports: vec![], hellos_answered: 0, acks: vec![], socket, started: Instant::now() }
+        Self {
+            vehicle,
+            reports: vec![],
+            hellos_answered: 0,
+            acks: vec![],
+            socket,
+            started: Instant::now(),
+        }
     }
 
     /// Makes a report, and returns once it is acknowledged.
@@ -93,8 +102,14 @@ impl Van {
 
     /// Hears one reply if there is one. Returns how many welcomes it has had.
     pub fn hear(&mut self) -> usize {
-        let Some(reply) = self.receive() else { return self.hellos_answered };
-        match self.vehicle.handle_datagram(self.started.elapsed(), &mut rand::rng(), &reply).unwrap() {
+        let Some(reply) = self.receive() else {
+            return self.hellos_answered;
+        };
+        match self
+            .vehicle
+            .handle_datagram(self.started.elapsed(), &mut rand::rng(), &reply)
+            .unwrap()
+        {
             Event::Welcomed { .. } => self.hellos_answered += 1,
             Event::Acked(acked) => self.acks.push(acked),
             _ => {}
@@ -116,9 +131,11 @@ impl Van {
         // Long enough for a copy of the packet to be answered.
         self.push(format!("captured report {}", self.reports.len()));
         wait_for("a packet with the report", || match self.transmit()? {
-            (bytes, Sent::Packet { header, expected }) if expected.reports > 0 => {
-                Some(Captured { bytes, key: self.vehicle.ack_key(&header).unwrap(), expected })
-            }
+            (bytes, Sent::Packet { header, expected }) if expected.reports > 0 => Some(Captured {
+                bytes,
+                key: self.vehicle.ack_key(&header).unwrap(),
+                expected,
+            }),
             _ => None,
         })
     }
@@ -133,7 +150,9 @@ impl Van {
 
     pub fn transmit(&mut self) -> Option<(Vec<u8>, Sent)> {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let transmit = self.vehicle.poll_transmit(self.started.elapsed(), &mut rand::rng(), &mut buffer)?;
+        let transmit =
+            self.vehicle
+                .poll_transmit(self.started.elapsed(), &mut rand::rng(), &mut buffer)?;
         Some((buffer[..transmit.len].into(), transmit.sent))
     }
 
@@ -141,8 +160,12 @@ impl Van {
         match route {
             Route::Address(to) => self.socket.send_to(datagram, to),
             Route::BehindRouter(to) => {
-                let header = proxy::Header { source: self.socket.local_addr().unwrap(), destination: to };
-                self.socket.send_to(&[&header.encode()[..], datagram].concat(), to)
+                let header = proxy::Header {
+                    source: self.socket.local_addr().unwrap(),
+                    destination: to,
+                };
+                self.socket
+                    .send_to(&[&header.encode()[..], datagram].concat(), to)
             }
         }
         .unwrap();
