@@ -63,7 +63,7 @@ impl World {
         let bootstrap = &mut self.operator.bootstrap;
         match answer {
             Ok(Answer::Founders(founders)) => {
-                drop(bootstrap.founders.entry(server).or_insert(founders))
+                bootstrap.founders.entry(server).or_insert(founders);
             }
             _ => drop(bootstrap.told.insert(server)),
         }

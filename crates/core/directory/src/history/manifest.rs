@@ -254,9 +254,11 @@ impl Manifest {
                 }
             }
             ManifestChange::BadObject(object, Some(fault)) => {
-                drop(self.bad_objects.insert(object, fault))
+                self.bad_objects.insert(object, fault);
             }
-            ManifestChange::BadObject(object, None) => drop(self.bad_objects.remove(&object)),
+            ManifestChange::BadObject(object, None) => {
+                self.bad_objects.remove(&object);
+            }
             // The seal names the objects of its other parts.
             ManifestChange::Lose(id, parts) if self.is_archived(id) => {
                 self.change(id, |segment| segment.lost = segment.lost | parts)
