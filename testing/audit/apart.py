@@ -147,11 +147,11 @@ class Operator:
         self._fleet.expect_progress("with a server cut off")
         self._doomed = lost, shards, time.monotonic()
 
-    def write_off(self):
+    def unsafe_recovery(self):
         for driver in self._fleet.hoarders[::2]:
             driver.clings = True
-        self._fleet.write_off(*self._doomed)
-        self._fleet.finish_write_off()
+        self._fleet.unsafe_recovery(*self._doomed)
+        self._fleet.finish_unsafe_recovery()
 
     def end(self):
         """By now every fault must be over."""

@@ -213,7 +213,7 @@ def on_the_api(stage):
         *(("PUT", f"/v1/{path}", "{}") for path in ("retention", "redundancy", "quota", "archive")),
         ("PUT", f"{session}/key", "{}"),
         *(("POST", f"/v1/{path}", "{}") for path in ("vehicles", "bootstrap", "recover")),
-        *(("POST", f"/v1/{path}", "{}") for path in ("compact", "archive/probe", "write-off/history")),
+        *(("POST", f"/v1/{path}", "{}") for path in ("compact", "archive/probe", "lost-history")),
         ("PUT", "/v1/servers/9", "{}"),
     ]
     callers = {

@@ -30,7 +30,7 @@ from record import (
     Tried,
     Verdict,
     Welcomed,
-    WrittenOff,
+    Abandoned,
 )
 from wire import CLOCK_BYTES, DETAILS_BYTES, Outcome, Position
 
@@ -97,7 +97,7 @@ class Checker:
             for seq, report in enumerate(reports):
                 yield (session, seq, report) in offered, (f"session {session} never sent what is at {seq}",)
             expected = made[session] if history.drained else made[session][: len(reports)]
-            if expected and shard_of(session) in self.written_off_shards:
+            if expected and shard_of(session) in self.abandoned_shards:
                 yield (
                     self.only_forfeits_missing(session, reports, expected),
                     (f"session {session} lost more",),
@@ -141,7 +141,7 @@ class Checker:
             if (
                 self.committed_at.get(answer.ticket, inf) < sent.at
                 and latest[answer.session].before(answer.at) == welcomed_at[answer.ticket]
-                and shard_of(answer.session) not in self.written_off_shards
+                and shard_of(answer.session) not in self.abandoned_shards
             ):
                 yield answer.ack.outcome != Outcome.SUPERSEDED, ("superseded by nothing", answer)
 
@@ -235,8 +235,8 @@ class Checker:
         )
 
     def unless_forfeit(self, events):
-        """A write-off may undo what a shard did while only the lost servers need have known of it."""
-        for loss in self.record[WrittenOff]:
+        """An unsafe recovery may undo what a shard did while only the lost servers need have known of it."""
+        for loss in self.record[Abandoned]:
             events = [
                 e for e in events if not (loss.began < e.at < loss.at and shard_of(e.session) in loss.shards)
             ]
@@ -246,7 +246,7 @@ class Checker:
         """Whether the reports are those made, less a run that was first acknowledged in each loss's time."""
         acks = [a for a in self.record[Answered] if a.session == session and a.ack.position]
         at_risk = []
-        for loss in self.record[WrittenOff]:
+        for loss in self.record[Abandoned]:
             if shard_of(session) in loss.shards:
                 # By position, since an ack for any packet tells of every report before it.
                 safe = self.acknowledged[session].before(loss.began)
@@ -255,8 +255,8 @@ class Checker:
         return lacks_only_runs(reports, made, at_risk)
 
     @cached_property
-    def written_off_shards(self):
-        return {shard for loss in self.record[WrittenOff] for shard in loss.shards}
+    def abandoned_shards(self):
+        return {shard for loss in self.record[Abandoned] for shard in loss.shards}
 
     @cached_property
     def positions(self):
@@ -475,7 +475,7 @@ PROMISES = {
     "History outlives any two disks, or a site": [tried("history")],
     "A failing archive is named, and costs no ack": [tried("archive")],
     "Full disks and quotas only hold reports back": [tried("room")],
-    "A write-off costs only what it says": [tried("write-off")],
+    "An unsafe recovery costs only what it says": [tried("unsafe recovery")],
     "Three damaged disks stop a shard, and `status` says so": [tried("three damaged")],
     "A hung or failing disk stops no ack or query": [tried("stuck disks")],
     "A blackout ends tickets only if it is long": [tried("blackout")],

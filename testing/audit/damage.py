@@ -9,7 +9,7 @@ from harms import HARMS, delete, flip, truncate
 from health import wipe_two_once_healthy
 from pasts import with_a_past
 from record import Answered, Read
-from write_offs import keep_five_copies, write_off
+from unsafe_recoveries import keep_five_copies, unsafe_recovery
 
 HISTORY = "shards/*/*.par*"
 ALL_BUT_THE_MARK = "[!w]*"  # a server refuses to start without that, and must be given an empty disk
@@ -98,24 +98,24 @@ def voters(group):
 
 def revived(found, dice):
     """One present voter is damaged, and meets only four former ones."""
-    among_the_founders(found, dice, witness_stays=True)
+    among_the_initial_voters(found, dice, witness_stays=True)
 
 
 def revived_former(found, dice):
     """No present voter is damaged at all."""
-    among_the_founders(found, dice, witness_stays=False)
+    among_the_initial_voters(found, dice, witness_stays=False)
 
 
-def among_the_founders(found, dice, witness_stays):
-    """Of the five founders, two died before every move and two are empty. The fifth is the witness.
+def among_the_initial_voters(found, dice, witness_stays):
+    """Of the five initial voters, two died before every move and two are empty. The fifth is the witness.
 
     Its log is damaged just where the moves begin, so that the five could take themselves for the voters.
     Nobody is removed, since a removal is signed and would give the game away.
     """
     stage = found([1] * 5, can_lose_power=True, honest=10, stragglers=2, equivocators=1, replace_after_s=3)
     faults, group = stage.faults, stage.group
-    founders = dice.sample(group.servers, 5)
-    dead, witness, drained = founders[:2], founders[2], founders[3:]
+    initial_voters = dice.sample(group.servers, 5)
+    dead, witness, drained = initial_voters[:2], initial_voters[2], initial_voters[3:]
     sleep(3)
     before_the_moves = witness.disk.end_of_log()
 
@@ -134,7 +134,7 @@ def among_the_founders(found, dice, witness_stays):
     for server in drained:
         stage.operate("drain", server.id)
         group.forget(server)
-    gone = {server.id for server in founders if server not in group.servers}
+    gone = {server.id for server in initial_voters if server not in group.servers}
     wait_until(
         "history to leave the former voters",
         lambda: (s := group.status()) and not any(it["holds"] for it in s["servers"] if it["id"] in gone),
@@ -144,19 +144,19 @@ def among_the_founders(found, dice, witness_stays):
     for server in (*dead, witness):
         server.disk.back_up()
     group.replace_after_s = 300
-    group.former = [server for server in founders if server not in group.servers]
+    group.former = [server for server in initial_voters if server not in group.servers]
 
     rounds = [(harm, others) for harm in HARMS for others in ((), ("directory", "control/checkpoint"))]
     for harm, others in reversed(rounds):
         # Each round starts from the same blackout. Nobody else runs, so nobody else has seen another.
-        faults.lose_power(*founders)
+        faults.lose_power(*initial_voters)
         faults.roll_back(*dead, witness)
         faults.wipe(*drained)
         faults.damage_log(harm, dice, witness, before_the_moves)
         for pattern in others:
             faults.damage(pattern, dice, witness, harm=harm)
-        faults.start(*founders)
-        expect_silence(stage, founders, "former voters", f"after {harm.__name__} of a log and {others}")
+        faults.start(*initial_voters)
+        expect_silence(stage, initial_voters, "former voters", f"after {harm.__name__} of a log and {others}")
 
     faults.start(*(server for server in group.servers if not server.process))
     stage.expect_progress("with everyone back")
@@ -211,7 +211,7 @@ def three_damaged(found, dice):
         faults.lose_power(*group.servers)
 
     faults.start(first, second)
-    write_off(stage, lost, shards, safe_until)
+    unsafe_recovery(stage, lost, shards, safe_until)
     for server in lost:
         group.add(server.site)
-    stage.finish_write_off()
+    stage.finish_unsafe_recovery()

@@ -21,7 +21,7 @@ from record import (
     Revoked,
     Sent,
     Verdict,
-    WrittenOff,
+    Abandoned,
 )
 from wire import Outcome, Position
 
@@ -112,7 +112,7 @@ def a_period_ended_earlier(record):
 
 
 def a_rekey_returned_earlier(record):
-    """Timed from the last report saved before it, since none may be for many seconds before a write-off."""
+    """Timed from the last report saved before it, since none may be for many seconds before an unsafe recovery."""
     rekey, checker = last(record[Rekeyed]), Checker(record)
     saves = (a for a in record[Answered] if a.ack.saved_now and a.at < rekey.began)
     answer = last(a for a in saves if checker.grants[a.ticket].clock.epoch.step == a.ack.answers.epoch.step)
@@ -177,7 +177,7 @@ def a_query_fails_after_healthy(record):
 
 
 def a_handshake_is_forgotten(record):
-    if record[WrittenOff]:
+    if record[Abandoned]:
         raise NothingToAlter
     session = a_history(record).session
     welcome = last(grant for grant in record[Granted] if grant.session == session)
@@ -185,16 +185,16 @@ def a_handshake_is_forgotten(record):
     return record.replacing(answer, answer._replace(ack=replace(answer.ack, outcome=Outcome.SUPERSEDED)))
 
 
-def a_write_off_is_not_announced(record):
-    loss, checker = last(record[WrittenOff]), Checker(record)
+def an_unsafe_recovery_is_not_announced(record):
+    loss, checker = last(record[Abandoned]), Checker(record)
     saves = (a for a in record[Answered] if a.ack.saved_now and loss.began < a.at < loss.at)
     reports = ((a.session, checker.copies[a.ticket, a.ack.answers.number][0].reports[-1]) for a in saves)
     last(report for session, report in reports if report not in checker.histories[session])  # one was lost
     return record.replacing(loss)
 
 
-def a_write_off_loses_what_a_survivor_had(record):
-    loss = last(record[WrittenOff])
+def an_unsafe_recovery_loses_what_a_survivor_had(record):
+    loss = last(record[Abandoned])
     history = last(h for h in record[History] if h.drained and shard_of(h.session) in loss.shards)
     return record.replacing(history, history._replace(reports=history.reports[1:]))
 
@@ -252,8 +252,8 @@ FORGERIES = {
     acks_stop_after_healthy: Checker.acks_while_healthy,
     a_query_fails_after_healthy: Checker.queries_while_healthy,
     a_handshake_is_forgotten: Checker.generations_last,
-    a_write_off_is_not_announced: Checker.saved,
-    a_write_off_loses_what_a_survivor_had: Checker.exactly_what_was_sent,
+    an_unsafe_recovery_is_not_announced: Checker.saved,
+    an_unsafe_recovery_loses_what_a_survivor_had: Checker.exactly_what_was_sent,
     a_query_skips_a_report: Checker.queries,
     a_query_swaps_two_reports: Checker.queries,
     a_query_is_one_report_stale: Checker.queries,

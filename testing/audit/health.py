@@ -122,15 +122,15 @@ def safe_to(found, dice):
 
 
 def advice(found, dice):
-    """An empty founder starts before most others, and must not take the founders for the voters."""
+    """An empty initial voter starts before most others, and must not take the initial voters for the voters."""
     stage, _ = with_a_past(found, dice, can_lose_power=True)
     faults, group = stage.faults, stage.group
-    founder, other_founder, newcomer, *_ = group.servers
+    initial_voter, other_initial_voter, newcomer, *_ = group.servers
     faults.lose_power(*group.servers)
-    faults.wipe(founder, newcomer)
-    faults.start(founder, other_founder, newcomer)
+    faults.wipe(initial_voter, newcomer)
+    faults.start(initial_voter, other_initial_voter, newcomer)
     sleep(10)
-    for server in (founder, other_founder, newcomer):
+    for server in (initial_voter, other_initial_voter, newcomer):
         said = wait_until("a status", lambda s=server: group.status(s))["advice"]
-        is_sound = not any("write-off" in line for line in said)
-        stage.tried("health", is_sound, f"server {server.id} advises no write-off of two disks: {said}")
+        is_sound = not any("unsafe-recover" in line for line in said)
+        stage.tried("health", is_sound, f"server {server.id} advises no unsafe recovery of two disks: {said}")

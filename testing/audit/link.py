@@ -27,7 +27,7 @@ class Link:
         self._sealed = {}  # by datagram
         self._by_low_bits = defaultdict(list)  # of the packet number, as a short ack gives them
         self._by_first = defaultdict(list)
-        self._positions = defaultdict(set)  # by `next`; a write-off can make it more than one
+        self._positions = defaultdict(set)  # by `next`; an unsafe recovery can make it more than one
         self._unopened = []
 
     def learn(self, grant, series):

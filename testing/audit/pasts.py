@@ -27,7 +27,7 @@ def with_a_past(found, dice, retiring=3, **settings):
 
 
 def former(found, dice):
-    """All five founders come back, on one kind of disk after another, and routes lead to them again."""
+    """All five initial voters come back, on one kind of disk after another, and routes lead to them again."""
     stage, retired = with_a_past(found, dice, retiring=5, can_lose_power=True)
     faults, group = stage.faults, stage.group
     rounds = {

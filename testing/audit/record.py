@@ -142,7 +142,7 @@ class Revoked(NamedTuple):
     session: int
 
 
-class WrittenOff(NamedTuple):
+class Abandoned(NamedTuple):
     """These shards lost three replicas. What they said between these times, only those may have known."""
 
     began: float

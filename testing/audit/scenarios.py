@@ -1,4 +1,4 @@
-"""What is done to each group. Only those that end in a write-off lose more than two disks between repairs.
+"""What is done to each group. Only those that end in an unsafe recovery lose more than two disks between repairs.
 
 Each takes a function that founds a group and puts it under load, and a seeded source of choices.
 """
@@ -14,7 +14,7 @@ from history import archive, coded, full
 from keys import PAST_THE_LIMIT_S, blackouts, roots, tickets
 from pasts import failovers, former, restarts
 from stuck import all_hung, hung, squeezed
-from write_offs import lost_coded, lost_cold, lost_fresh, lost_twice
+from unsafe_recoveries import lost_coded, lost_cold, lost_fresh, lost_twice
 
 
 def routes(found, dice):

@@ -8,7 +8,7 @@ from drivers import Equivocator, Hauler, Hoarder, Honest, Straggler
 from feed import Feed
 from fleet import Fleet
 from group import asking, shard_of, wait_until
-from record import Fault, Fed, History, Rekeyed, Revoked, Tried, WrittenOff
+from record import Fault, Fed, History, Rekeyed, Revoked, Tried, Abandoned
 
 MOST_READERS = 7
 
@@ -22,7 +22,7 @@ class Watch:
         self.group, self.record = group, record
         self.reader_tls = tls_context(group.dir / "reader", group.dir / "reader")
         self._enrolled = self._series = 0
-        self.lost_beginnings = {}  # by session: reports that were read before a write-off named them as lost
+        self.lost_beginnings = {}  # by session: reports that were read before an unsafe recovery named them as lost
         self.honest = [Honest(self.enroll(), record, reboots) for _ in range(honest)]
         self.stragglers = [Straggler(self.enroll(), record) for _ in range(stragglers)]
         equivocators = [Equivocator(self.enroll(), record) for _ in range(equivocators)]
@@ -89,32 +89,32 @@ class Watch:
         self.record.add(Fault(time.monotonic(), "call to cut", []))
         Connection(through.host, admin).call("POST", "/v1/cut")
 
-    def write_off(self, lost, shards, safe_until):
+    def unsafe_recovery(self, lost, shards, safe_until):
         """The lost must have been dead until their last acks have arrived."""
-        self.record.add(WrittenOff(safe_until, time.monotonic(), shards))
+        self.record.add(Abandoned(safe_until, time.monotonic(), shards))
         for server in lost:
             self.group.forget(server)
         for driver in self.drivers:
             if shard_of(driver.session) in shards:
                 driver.acknowledged = 0
-        self.record.add(Fault(time.monotonic(), "write-off", []))
+        self.record.add(Fault(time.monotonic(), "unsafe-recover", []))
         ids, command = [server.id for server in lost], None
 
         def has_taken_effect():
             nonlocal command
             if command is None or command.poll():  # it refuses until every survivor answers
-                command = self.group.spawn("write-off", "write-off", *ids, "--yes")
+                command = self.group.spawn("unsafe-recover", "unsafe-recover", *ids, "--yes")
             status = self.group.status()
             return status and not any(server["id"] in ids for server in status["servers"])
 
-        wait_until("the write-off to take effect", has_taken_effect)
+        wait_until("the unsafe recovery to take effect", has_taken_effect)
         self._feed.start_over()  # as the operating guide tells readers to
 
-    def finish_write_off(self):
+    def finish_unsafe_recovery(self):
         """Once there are servers enough. It is also a fresh rekey, of every shard."""
-        wait_until("`write-off` to return", lambda: not self.group.is_running("write-off"))
+        wait_until("`unsafe-recover` to return", lambda: not self.group.is_running("unsafe-recover"))
         self._series += 1
-        self.record.add(Rekeyed(self.record[WrittenOff][-1].at, time.monotonic(), self._series))
+        self.record.add(Rekeyed(self.record[Abandoned][-1].at, time.monotonic(), self._series))
 
     def skip_lost_history(self):
         self._feed.options = ["--skip-lost"]
@@ -167,7 +167,7 @@ class Watch:
             if beginning := self.lost_beginnings.get(session):
                 left = [(seq, report) for seq, report in reports if seq < len(beginning)]
                 in_order = left == sorted(set(left) & set(beginning))
-                self.tried("write-off", in_order, "the feed gives what is left of lost history in order")
+                self.tried("unsafe recovery", in_order, "the feed gives what is left of lost history in order")
                 reports = beginning + reports[len(left) :]
             self.record.add(Fed(time.monotonic(), session, reports))
 

@@ -324,10 +324,10 @@ paths:
 
   /v1/bootstrap:
     get:
-      operationId: founders
+      operationId: initialVoters
       summary: This server's own replicas, unless it has any sign that the group has run
       responses:
-        "200": { description: What to post back., content: { application/json: { schema: { $ref: "#/components/schemas/Founders" } } } }
+        "200": { description: What to post back., content: { application/json: { schema: { $ref: "#/components/schemas/InitialVoters" } } } }
         default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: bootstrap
@@ -337,7 +337,7 @@ paths:
         `wrenfield bootstrap` asks every server first and keeps a record, and this call does not.
       requestBody:
         required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/Founders" } } }
+        content: { application/json: { schema: { $ref: "#/components/schemas/InitialVoters" } } }
       responses: *command
 
   /v1/rekey:
@@ -428,9 +428,9 @@ paths:
               properties: { id: { type: integer, minimum: 0, description: Chosen at random. Calls with the same id are one compaction. } }
       responses: *command
 
-  /v1/write-off/history:
+  /v1/lost-history:
     post:
-      operationId: writeOffHistory
+      operationId: markHistoryLost
       summary: Give up the history that status lists as unreadable
       responses: *command
 
@@ -482,22 +482,22 @@ paths:
       parameters: [{ $ref: "#/components/parameters/server" }]
       responses: *command
 
-  /v1/write-off:
+  /v1/unsafe-recovery:
     post:
-      operationId: writeOff
+      operationId: unsafeRecovery
       summary: Remove servers even if that loses acknowledged reports, and replace every seed
       description: >-
         They must have stopped, and every other server must be running and in touch.
-        `wrenfield write-off` checks that first, and this call does not.
+        `wrenfield unsafe-recover` checks that first, and this call does not.
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [write_offs, secret]
+              required: [unsafe_recoveries, secret]
               properties:
-                write_offs: { type: object, description: "All that there have been, signed by the root." }
+                unsafe_recoveries: { type: object, description: "All that there have been, signed by the root." }
                 secret: { type: object, description: "As for a fresh rekey, of a series that those servers cannot have known." }
       responses: *command
 
@@ -509,7 +509,7 @@ components:
     server: { name: id, in: path, required: true, schema: { type: integer, minimum: 1, maximum: 65535 } }
   schemas:
     Session: { type: string, pattern: "^[0-9a-f]{16}$" }
-    Founders: { type: object, required: [incarnations], properties: { incarnations: { type: array, items: { type: integer, minimum: 0 } } } }
+    InitialVoters: { type: object, required: [incarnations], properties: { incarnations: { type: array, items: { type: integer, minimum: 0 } } } }
     Time: { type: integer, minimum: 0 }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }
     KeptFrom: { type: integer, description: "Where the session's history now starts. Given only if the reports first asked for have expired." }

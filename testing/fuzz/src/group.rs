@@ -192,23 +192,24 @@ impl Group {
             now: Duration::ZERO,
             transcript,
         };
-        // A server offers no founders until it has heard from its peers.
+        // A server offers no initial voters until it has heard from its peers.
         (0..10).for_each(|_| drop(group.run_for(replication::TICK)));
         for (server, out) in group.servers.values_mut() {
             server.on_request(
                 group.now,
                 RequestId(0),
-                Request::Founders,
+                Request::InitialVoters,
                 Duration::MAX,
                 out,
             );
-            let Some((_, Ok(server::Answer::Founders(founders)))) = out.answers.pop() else {
-                panic!("a new server offered no founders");
+            let Some((_, Ok(server::Answer::InitialVoters(initial_voters)))) = out.answers.pop()
+            else {
+                panic!("a new server offered no initial voters");
             };
             server.on_request(
                 group.now,
                 RequestId(0),
-                Request::Bootstrap { founders },
+                Request::Bootstrap { initial_voters },
                 Duration::MAX,
                 out,
             );

@@ -9,7 +9,7 @@ use crate::{World, operator::Purpose};
 
 #[derive(Default)]
 pub(crate) struct Bootstrap {
-    founders: BTreeMap<ServerId, Vec<Incarnation>>,
+    initial_voters: BTreeMap<ServerId, Vec<Incarnation>>,
     /// Those that have answered the second call. Emptying this repeats an interrupted command.
     pub told: BTreeSet<ServerId>,
 }
@@ -27,17 +27,20 @@ impl World {
         let unknown = Vec::from_iter(
             servers
                 .clone()
-                .filter(|id| !self.operator.bootstrap.founders.contains_key(id)),
+                .filter(|id| !self.operator.bootstrap.initial_voters.contains_key(id)),
         );
         let calls: Vec<_> = if unknown.is_empty() {
-            let Bootstrap { founders, told } = &self.operator.bootstrap;
+            let Bootstrap {
+                initial_voters,
+                told,
+            } = &self.operator.bootstrap;
             let untold = servers.filter(|id| !told.contains(id));
             untold
                 .map(|id| {
                     (
                         id,
                         Request::Bootstrap {
-                            founders: founders[&id].clone(),
+                            initial_voters: initial_voters[&id].clone(),
                         },
                     )
                 })
@@ -45,7 +48,7 @@ impl World {
         } else {
             unknown
                 .into_iter()
-                .map(|id| (id, Request::Founders))
+                .map(|id| (id, Request::InitialVoters))
                 .collect()
         };
         for (id, request) in calls {
@@ -62,8 +65,11 @@ impl World {
     ) {
         let bootstrap = &mut self.operator.bootstrap;
         match answer {
-            Ok(Answer::Founders(founders)) => {
-                bootstrap.founders.entry(server).or_insert(founders);
+            Ok(Answer::InitialVoters(initial_voters)) => {
+                bootstrap
+                    .initial_voters
+                    .entry(server)
+                    .or_insert(initial_voters);
             }
             _ => drop(bootstrap.told.insert(server)),
         }

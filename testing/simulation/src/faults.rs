@@ -88,7 +88,7 @@ pub enum Fault {
     /// Cuts its power for good. Nobody removes it, so the group must replace it by itself.
     Abandon(ServerId),
     /// Removes servers that have stopped, however many replicas that loses.
-    WriteOff(Vec<ServerId>),
+    UnsafeRecovery(Vec<ServerId>),
     /// Runs `bootstrap` again, as if it had been interrupted just before it finished.
     RepeatBootstrap,
     Rekey,
@@ -292,16 +292,20 @@ impl World {
                 self.gone.insert(id);
                 self.inflict(Fault::CutPower(id));
             }
-            Fault::WriteOff(servers) => {
+            Fault::UnsafeRecovery(servers) => {
                 self.disks_lost += servers.len();
                 self.gone.extend(&servers);
                 let mut layout = self.directory().layout.clone();
                 layout
-                    .write_off(&servers.into_iter().collect())
+                    .unsafe_recovery(&servers.into_iter().collect())
                     .expect("every log has a replica left");
-                let write_offs = Signed::new(layout.write_offs, self.founding.group, &self.root);
+                let unsafe_recoveries =
+                    Signed::new(layout.unsafe_recoveries, self.founding.group, &self.root);
                 let secret = self.fresh_series();
-                self.command(Request::WriteOff { write_offs, secret });
+                self.command(Request::UnsafeRecovery {
+                    unsafe_recoveries,
+                    secret,
+                });
             }
             Fault::Rekey => self.command(Request::Rekey {
                 id: now.as_nanos() as u64,

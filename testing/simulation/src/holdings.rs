@@ -46,7 +46,7 @@ impl Decoder {
             .clone()
     }
 
-    /// Builds may encode a part differently, and one that was written off is empty.
+    /// Builds may encode a part differently, and one that was abandoned is empty.
     fn versions_of(&self, shard: ShardId, id: PieceId) -> Vec<Rc<Decoded>> {
         let seen = self.0.borrow();
         let intact = seen
@@ -381,11 +381,13 @@ impl World {
             .sum()
     }
 
-    /// How many cuts of a vehicle's shard are on its first founder's disk.
+    /// How many cuts of a vehicle's shard are on its first initial voter's disk.
     pub fn cuts_of(&self, vehicle: usize) -> u64 {
         let shard = LogId::Shard(self.session_of(vehicle).shard());
-        self.image_of(self.founders_of(vehicle)[0], |it| it.checkpoint(shard))
-            .map_or(0, |it| it.cuts)
+        self.image_of(self.initial_voters_of(vehicle)[0], |it| {
+            it.checkpoint(shard)
+        })
+        .map_or(0, |it| it.cuts)
     }
 
     /// Checks that each of a shard's acknowledged reports would survive the loss of as many more disks

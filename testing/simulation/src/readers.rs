@@ -105,7 +105,7 @@ impl World {
     }
 
     pub(crate) fn on_feed(&mut self, asked: Asked, answer: Result<FeedPage, Refusal>) {
-        let has_written_off = self.directory().layout.write_offs.count > 0;
+        let has_abandoned = self.directory().layout.unsafe_recoveries.count > 0;
         let (reader, now) = (&mut self.readers[asked.reader], self.agenda.now);
         reader.last_refusal = answer.as_ref().err().cloned();
         let page = match answer {
@@ -116,7 +116,7 @@ impl World {
             Err(Refusal::Expired { .. }) if self.shape.retention.is_some() => {
                 return reader.start_again();
             }
-            Err(Refusal::Lost { .. }) if has_written_off => return,
+            Err(Refusal::Lost { .. }) if has_abandoned => return,
             Err(refusal) => panic!("the feed refused {}: {refusal}", reader.cursor),
         };
         let began_late = *reader

@@ -18,7 +18,7 @@ impl World {
         self.start_from(stolen, directory);
     }
 
-    /// As `wrenfield recover` does, in a group that has only its founders, and all of them running.
+    /// As `wrenfield recover` does, in a group that has only its initial voters, and all of them running.
     pub fn recover(&mut self) {
         let mut layout = Layout {
             removed: self.gone.clone(),

@@ -168,13 +168,13 @@ impl World {
             .values()
             .flat_map(|it| it.running())
             .flat_map(|it| it.server.logs());
-        let trusted = Vec::from_iter(
+        let recovered = Vec::from_iter(
             replicas
-                .filter(|(_, seen)| seen.replica.trusted)
+                .filter(|(_, seen)| seen.replica.recovered)
                 .map(|(log, _)| log),
         );
         for (log, _) in &status.logs {
-            let count = trusted.iter().filter(|it| *it == log).count();
+            let count = recovered.iter().filter(|it| *it == log).count();
             assert!(
                 count >= REPLICAS,
                 "two disks may be lost, says status, but {log} has {count} replicas"

@@ -400,7 +400,7 @@ impl World {
         })
     }
 
-    /// Runs until every command is done, every server healthy, and every log whole and trusted again.
+    /// Runs until every command is done, every server healthy, and every log whole and recovered again.
     pub fn run_until_whole(&mut self, limit: Duration) -> Duration {
         let began = self.now();
         if self.machines.values().any(|machine| machine.is_damaged) {
@@ -436,8 +436,8 @@ impl World {
                             .replica
                             .followers
                             .iter()
-                            .filter(|it| it.live && it.trusted && it.caught_up);
-                        seen.replica.trusted
+                            .filter(|it| it.live && it.recovered && it.caught_up);
+                        seen.replica.recovered
                             && followers.count() == 4
                             && seen.history.segments_to_repair == 0
                             && placement.holders.is_disjoint(&world.gone)
@@ -643,9 +643,9 @@ impl World {
     }
 
     /// Those of a vehicle's shard. The first leads until something happens to it.
-    pub fn founders_of(&self, vehicle: usize) -> [ServerId; 5] {
+    pub fn initial_voters_of(&self, vehicle: usize) -> [ServerId; 5] {
         self.founding.layout.shards[usize::from(self.fleet[vehicle].vehicle.session().shard().0)]
-            .founders
+            .initial_voters
     }
 
     pub fn shard_servers(&self, vehicle: usize) -> Vec<ServerId> {

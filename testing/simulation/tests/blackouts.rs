@@ -48,7 +48,7 @@ fn black_out(world: &mut World, lasts: Duration) {
 /// Of the first vehicle's shard.
 fn step(world: &World) -> u16 {
     world
-        .epochs_offered_by(world.founders_of(0)[0])
+        .epochs_offered_by(world.initial_voters_of(0)[0])
         .iter()
         .map(|epoch| epoch.step)
         .max()

@@ -91,7 +91,7 @@ fn a_leap_of_one_monotonic_clock_leaves_dates_right() {
     let mut world = running();
 
     world.inflict(Fault::ClockLeap(
-        world.founders_of(0)[0],
+        world.initial_voters_of(0)[0],
         Duration::from_secs(3600),
     ));
     world.run_for(3 * CORRECTED_WITHIN);

@@ -161,7 +161,7 @@ fn one_broken_link_does_not_stop_a_shard_after_a_blackout() {
     for seed in 0..6 {
         let mut world = running(seed, Shape::calm(5, 1, 1));
         world.run_for(10 * SECOND);
-        let leader = world.founders_of(0)[0];
+        let leader = world.initial_voters_of(0)[0];
         let others = Vec::from_iter(world.servers().into_iter().filter(|&id| id != leader));
         cut(&mut world, &[leader], &others, SECOND, true);
         world.push_reports(0, 1);
@@ -184,7 +184,7 @@ fn one_broken_link_does_not_stop_a_shard_after_a_blackout() {
 fn a_log_that_can_do_without_a_broken_link_sends_nothing_round_it() {
     let bytes_sent = |is_broken: bool| {
         let mut world = running(1, Shape::calm(5, 1, 1));
-        let [leader, follower, ..] = world.founders_of(0);
+        let [leader, follower, ..] = world.initial_voters_of(0);
         cut(
             &mut world,
             &[leader],

@@ -35,7 +35,7 @@ fn with_history(seed: u64) -> (World, ServerId) {
     world.run_until_whole(MINUTE);
     report(&mut world, 30);
     world.run_for(2 * SECOND);
-    let victim = world.founders_of(0)[1];
+    let victim = world.initial_voters_of(0)[1];
     (world, victim)
 }
 
@@ -51,7 +51,7 @@ fn assert_heals(world: &mut World) {
 fn cut_power_before_each(calls: Calls) {
     for after in 0.. {
         let mut world = small_files(1);
-        let victim = world.founders_of(0)[1];
+        let victim = world.initial_voters_of(0)[1];
         world.inflict(Fault::FailDisk(
             victim,
             DiskFault {
@@ -165,7 +165,7 @@ fn a_bad_sector_in_the_tail_of_the_log_keeps_no_server_out() {
     let mut world = World::new(4, Shape::calm(5, 1, 1));
     world.run_until_whole(MINUTE);
     report(&mut world, 30);
-    let victim = world.founders_of(0)[1];
+    let victim = world.initial_voters_of(0)[1];
     world.inflict(Fault::Kill(victim));
     let (path, bytes) = world
         .files_on(victim)
@@ -198,7 +198,7 @@ fn files_of_the_log_that_were_set_aside_do_not_come_back_after_a_power_cut() {
         );
         world.run_until_whole(MINUTE);
         report(&mut world, 40);
-        let victim = world.founders_of(0)[1];
+        let victim = world.initial_voters_of(0)[1];
         world.inflict(Fault::Kill(victim));
         let mut files = world.files_on(victim);
         files.retain(|(path, _)| path.ends_with(".raftlog"));
@@ -225,7 +225,7 @@ fn a_running_server_finds_a_flipped_bit_in_its_log() {
     let mut world = World::new(4, Shape::calm(5, 1, 1));
     world.run_until_whole(MINUTE);
     report(&mut world, 30);
-    let victim = world.founders_of(0)[1];
+    let victim = world.initial_voters_of(0)[1];
     let (path, bytes) = world
         .files_on(victim)
         .into_iter()
@@ -278,7 +278,7 @@ fn a_log_that_is_cut_short_under_a_purge_causes_no_panic() {
         },
     );
     world.run_until_whole(MINUTE);
-    let victim = world.founders_of(0)[1];
+    let victim = world.initial_voters_of(0)[1];
     // The scrub would find it first.
     world.inflict(Fault::FailDisk(
         victim,
@@ -322,7 +322,7 @@ fn the_file_that_names_a_disks_owner_is_made_again_if_it_is_deleted() {
 fn the_loss_of_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
     let mut world = World::new(9, Shape::calm(5, 1, 1));
     world.run_until_whole(MINUTE);
-    let victim = world.founders_of(0)[1];
+    let victim = world.initial_voters_of(0)[1];
     let (path, _) = world
         .files_on(victim)
         .into_iter()
@@ -341,7 +341,7 @@ fn the_loss_of_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
 fn a_bad_sector_in_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
     let mut world = World::new(9, Shape::calm(5, 1, 1));
     world.run_until_whole(MINUTE);
-    let victim = world.founders_of(0)[1];
+    let victim = world.initial_voters_of(0)[1];
     let (path, _) = world
         .files_on(victim)
         .into_iter()
@@ -367,7 +367,7 @@ fn a_bad_sector_in_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
 fn a_flipped_bit_in_the_header_of_an_empty_log_file_is_noticed_while_the_server_runs() {
     let mut world = World::new(9, Shape::calm(5, 1, 1));
     world.run_until_whole(MINUTE);
-    let victim = world.founders_of(0)[1];
+    let victim = world.initial_voters_of(0)[1];
     let (path, _) = world
         .files_on(victim)
         .into_iter()
@@ -389,7 +389,7 @@ fn a_flipped_bit_in_the_header_of_an_empty_log_file_is_noticed_while_the_server_
 fn history_is_durable_in_a_folder_that_a_killed_process_had_just_made() {
     let mut world = small_files(5);
     world.run_until_whole(MINUTE);
-    let victim = world.founders_of(0)[1];
+    let victim = world.initial_voters_of(0)[1];
     world.inflict(Fault::FailDisk(
         victim,
         DiskFault::of(Calls::Syncs, "shards", Effect::Hang),
@@ -440,7 +440,7 @@ fn a_server_whose_disk_is_mended_does_not_first_wait_for_a_dead_peer_in_every_sh
         world.run_for(SECOND / 20);
     }
     world.run_until_acked(MINUTE);
-    let [_, victim, dead, ..] = world.founders_of(0);
+    let [_, victim, dead, ..] = world.initial_voters_of(0);
     world.inflict(Fault::CutPower(dead));
     world.inflict(Fault::FailDisk(
         victim,

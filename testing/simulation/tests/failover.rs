@@ -44,7 +44,7 @@ fn p99_wait(befall: impl Fn(&mut World, ServerId)) -> Duration {
                 ..Shape::calm(5, 3, 120)
             },
         );
-        let (leader, began) = (world.founders_of(0)[0], world.now());
+        let (leader, began) = (world.initial_voters_of(0)[0], world.now());
         befall(&mut world, leader);
         for _ in 0..20 {
             world.push_reports(0, 1);
@@ -107,7 +107,7 @@ fn a_report_that_was_forwarded_to_a_leader_as_it_failed_is_saved_with_no_retry_b
         world.run_until_whole(ms(20_000));
         (0..40).for_each(|vehicle| world.push_reports(vehicle, 1));
         world.run_until_acked(ms(5000));
-        let leader = world.founders_of(0)[0];
+        let leader = world.initial_voters_of(0)[0];
         let others =
             Vec::from_iter((0..40).filter(|&vehicle| world.route_of(vehicle) != Some(leader)));
 
@@ -173,7 +173,7 @@ fn busy_machines_soon_stop_holding_elections() {
 #[test]
 fn a_connection_that_closes_by_itself_deposes_nobody() {
     let mut world = running(0, Shape::calm(5, 1, 20));
-    let (elections, [leader, followers @ ..]) = (world.elections(), world.founders_of(0));
+    let (elections, [leader, followers @ ..]) = (world.elections(), world.initial_voters_of(0));
 
     for follower in followers {
         world.inflict(Fault::Reset(leader, follower));

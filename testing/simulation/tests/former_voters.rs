@@ -1,4 +1,4 @@
-//! Every log has moved off the five founders, and they come back.
+//! Every log has moved off the five initial voters, and they come back.
 
 use std::time::Duration;
 
@@ -8,22 +8,22 @@ use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 const MINUTE: Duration = Duration::from_secs(60);
 
 #[test]
-fn founders_that_return_empty_behind_a_partition_save_nothing_and_end_no_keys() {
+fn initial_voters_that_return_empty_behind_a_partition_save_nothing_and_end_no_keys() {
     for seed in 0..4 {
         let mut world = World::new(seed, Shape::calm(5, 1, 8));
         world.is_reporting = true;
         world.run_until_whole(MINUTE);
-        let founders = world.servers();
+        let initial_voters = world.servers();
         (1..=5).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
         world.run_until_whole(MINUTE);
-        founders
+        initial_voters
             .iter()
             .for_each(|&id| world.inflict(Fault::Drain(id)));
         world.run_until_whole(MINUTE);
         world.run_for(MINUTE);
         let (epochs, lasts) = (world.epochs_offered_by(ServerId(6)), MINUTE / 4);
 
-        let (from, to) = (founders.clone(), world.servers());
+        let (from, to) = (initial_voters.clone(), world.servers());
         world.inflict(Fault::Partition {
             from,
             to,
@@ -31,7 +31,7 @@ fn founders_that_return_empty_behind_a_partition_save_nothing_and_end_no_keys() 
             one_way: false,
             stalls: false,
         });
-        founders
+        initial_voters
             .iter()
             .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Empty)));
         world.inflict(Fault::RepeatBootstrap);

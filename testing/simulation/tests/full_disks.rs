@@ -190,18 +190,18 @@ fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
         },
     );
     world.run_until_whole(seconds(10));
-    let [.., short, away] = world.founders_of(0);
+    let [.., short, away] = world.initial_voters_of(0);
     world.push_reports(0, 15_000);
     world.run_until_acked(seconds(150));
     leave_free(&mut world, short, 3 * RESERVE_BYTES);
     run_for(&mut world, seconds(1));
     world.inflict(Fault::Kill(away));
     world.command(Request::Cut);
-    world.inflict(Fault::Kill(world.founders_of(0)[2]));
+    world.inflict(Fault::Kill(world.initial_voters_of(0)[2]));
     run_for(&mut world, seconds(30));
     assert_eq!(world.cuts_of(0), 1);
     let flush_bytes: u64 = world
-        .disk_usage(world.founders_of(0)[0])
+        .disk_usage(world.initial_voters_of(0)[0])
         .replica_bytes
         .values()
         .sum();
@@ -211,7 +211,7 @@ fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
     );
 
     world.inflict(Fault::ResizeDisk(short, None));
-    [away, world.founders_of(0)[2]]
+    [away, world.initial_voters_of(0)[2]]
         .into_iter()
         .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
     finish(world);

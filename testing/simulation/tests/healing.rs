@@ -37,7 +37,7 @@ fn near_capacity(seed: u64) -> World {
 fn a_voter_catches_up_although_each_flush_costs_more_until_it_has() {
     for seed in 0..3 {
         let mut world = near_capacity(seed);
-        let voter = world.founders_of(BUSY)[4];
+        let voter = world.initial_voters_of(BUSY)[4];
         world.inflict(Fault::Pause(voter));
         world.run_for(seconds(10));
         world.inflict(Fault::Resume(voter));
@@ -58,7 +58,7 @@ fn a_server_that_is_paused_when_an_upgrade_is_undone_goes_back_to_the_old_build(
         },
     );
     world.run_until_whole(seconds(10));
-    let server = world.founders_of(BUSY)[4];
+    let server = world.initial_voters_of(BUSY)[4];
     for fault in [
         Fault::Upgrade(server, 1),
         Fault::Pause(server),
@@ -148,7 +148,7 @@ fn history_counts_again_after_a_start_at_which_its_folder_could_not_be_looked_at
     world.run_until_whole(seconds(10));
     world.is_reporting = true;
     world.run_for(seconds(5));
-    let server = world.founders_of(BUSY)[4];
+    let server = world.initial_voters_of(BUSY)[4];
 
     world.inflict(Fault::Kill(server));
     world.inflict(Fault::FailDisk(

@@ -24,7 +24,7 @@ fn with_history(sites: usize) -> (World, [ServerId; 5]) {
     world.run_until_whole(seconds(10));
     world.is_reporting = true;
     world.run_for(seconds(20));
-    let voters = world.founders_of(BUSY);
+    let voters = world.initial_voters_of(BUSY);
     (world, voters)
 }
 
@@ -114,7 +114,7 @@ fn a_backlog_is_not_refused_because_flushes_wait_for_their_seals() {
         },
     );
     world.run_until_whole(seconds(10));
-    world.inflict(Fault::SlowDisk(world.founders_of(0)[4], seconds(2)));
+    world.inflict(Fault::SlowDisk(world.initial_voters_of(0)[4], seconds(2)));
     for _ in 0..8 {
         world.push_reports(0, 100);
         world.run_for(Duration::from_millis(500));
@@ -146,7 +146,7 @@ fn a_replica_keeps_the_third_copy_of_a_flush_when_it_jumps_to_a_later_checkpoint
             },
         );
         world.run_until_whole(seconds(10));
-        let [.., third, fourth, fifth] = world.founders_of(0);
+        let [.., third, fourth, fifth] = world.initial_voters_of(0);
         let cut_off = |world: &mut World, server, lasts| {
             let (from, to) = (vec![server], world.servers());
             world.inflict(Fault::Partition {
@@ -190,7 +190,7 @@ fn a_replica_keeps_the_third_copy_of_a_flush_when_it_jumps_to_a_later_checkpoint
 }
 
 #[test]
-fn a_write_off_lists_exactly_the_history_that_is_gone() {
+fn an_unsafe_recovery_lists_exactly_the_history_that_is_gone() {
     let (mut world, voters) = with_history(5);
     files_a_segment(&mut world, voters);
     // The holders of the second part, and of both pieces of parity.
@@ -200,7 +200,7 @@ fn a_write_off_lists_exactly_the_history_that_is_gone() {
     (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
     world.run_for(seconds(2));
 
-    world.inflict(Fault::WriteOff(lost.into()));
+    world.inflict(Fault::UnsafeRecovery(lost.into()));
     world.run_until_whole(seconds(90));
 
     let shard = world.session_of(BUSY).shard();
@@ -217,7 +217,7 @@ fn a_write_off_lists_exactly_the_history_that_is_gone() {
 
 /// A leader learns of a flush before any inventory can tell of it, its own included.
 #[test]
-fn a_write_off_gives_up_no_report_that_was_acknowledged_after_it() {
+fn an_unsafe_recovery_gives_up_no_report_that_was_acknowledged_after_it() {
     let (mut world, voters) = with_history(5);
     let lost = [voters[1], voters[3], voters[4]];
     lost.into_iter()
@@ -225,7 +225,7 @@ fn a_write_off_gives_up_no_report_that_was_acknowledged_after_it() {
     world.inflict(Fault::Add(SiteId(1)));
     world.run_for(seconds(2));
 
-    world.inflict(Fault::WriteOff(lost.into()));
+    world.inflict(Fault::UnsafeRecovery(lost.into()));
     let log = LogId::Shard(world.session_of(BUSY).shard());
     world.run_for(seconds(30));
     (2..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));

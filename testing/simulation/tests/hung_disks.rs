@@ -74,7 +74,7 @@ fn leaders_whose_flushes_hang_hand_over_to_a_sound_voter_in_one_step() {
     for (seed, other) in (1..=6).flat_map(|seed| (1..5).map(move |other| (seed, other))) {
         let mut world = running(seed, &[1; 5]);
         let (hung, (_, term)) = (
-            [0, other].map(|place| world.founders_of(0)[place]),
+            [0, other].map(|place| world.initial_voters_of(0)[place]),
             leader(&mut world),
         );
         hung.into_iter()
@@ -95,7 +95,7 @@ fn leaders_whose_flushes_hang_hand_over_to_a_sound_voter_in_one_step() {
 #[test]
 fn a_leader_whose_whole_disk_hangs_is_replaced_in_the_smallest_group_with_one_server_away() {
     let mut world = running(1, &[2, 2, 1]);
-    let hung = world.founders_of(0)[0];
+    let hung = world.initial_voters_of(0)[0];
     world.inflict(Fault::Kill(ServerId(if hung.0 == 5 { 1 } else { 5 })));
     hang(&mut world, hung, "");
     world.push_reports(0, 1);
@@ -108,7 +108,7 @@ fn a_leader_whose_whole_disk_hangs_is_replaced_in_the_smallest_group_with_one_se
 #[test]
 fn a_leader_whose_flushes_crawl_hands_over() {
     let mut world = running(1, &[1; 5]);
-    let (slow, (_, term)) = (world.founders_of(0)[0], leader(&mut world));
+    let (slow, (_, term)) = (world.initial_voters_of(0)[0], leader(&mut world));
     for _ in 0..8 {
         hang(&mut world, slow, "shards/");
         load(&mut world, 8);
@@ -126,7 +126,7 @@ fn a_leader_whose_flushes_crawl_hands_over() {
 #[test]
 fn leadership_stays_put_when_all_five_stall_alike() {
     let mut world = running(1, &[1; 5]);
-    let (before, voters) = (leader(&mut world), world.founders_of(0));
+    let (before, voters) = (leader(&mut world), world.initial_voters_of(0));
     for _ in 0..3 {
         voters
             .into_iter()
@@ -146,7 +146,7 @@ fn leadership_stays_put_when_all_five_stall_alike() {
 #[test]
 fn leadership_stays_put_when_a_shard_is_offered_far_more_than_its_disks_can_flush() {
     let mut world = running(1, &[2; 5]);
-    let (before, voters) = (leader(&mut world), world.founders_of(0));
+    let (before, voters) = (leader(&mut world), world.initial_voters_of(0));
     for (id, ms) in voters.into_iter().zip([1000, 600, 700, 800, 900]) {
         world.inflict(Fault::SlowDisk(id, Duration::from_millis(ms)));
     }

@@ -32,7 +32,7 @@ fn shard_status(world: &mut World) -> LogStatus {
 #[test]
 fn a_shard_whose_voters_answer_but_cannot_commit_is_stalled_and_names_them() {
     let mut world = running();
-    let mut hung: Vec<ServerId> = world.founders_of(0)[2..].into();
+    let mut hung: Vec<ServerId> = world.initial_voters_of(0)[2..].into();
     hung.sort();
     hung.iter()
         .for_each(|&server| world.inflict(Fault::SlowDisk(server, seconds(20))));
@@ -60,7 +60,7 @@ fn a_shard_that_is_idle_or_has_a_minority_hung_is_not_stalled() {
     world.run_for(seconds(10));
     assert!(shard_status(&mut world).is_leading());
 
-    let [.., fourth, fifth] = world.founders_of(0);
+    let [.., fourth, fifth] = world.initial_voters_of(0);
     [fourth, fifth]
         .into_iter()
         .for_each(|server| world.inflict(Fault::SlowDisk(server, seconds(20))));

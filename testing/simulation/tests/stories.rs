@@ -98,7 +98,7 @@ fn a_vehicle_that_waits_for_each_ack_is_not_held_to_a_quiet_groups_slowest_beat(
     const VEHICLES: usize = 12;
     let mut world = running(Shape::calm(5, 1, VEHICLES));
     // Only a vehicle whose route leads to its own shard's leader is near enough to tell.
-    while !(0..VEHICLES).any(|it| world.route_of(it) == Some(world.founders_of(it)[0])) {
+    while !(0..VEHICLES).any(|it| world.route_of(it) == Some(world.initial_voters_of(it)[0])) {
         world.inflict(Fault::Flap);
         (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 1));
         world.run_until_acked(seconds(5));
@@ -240,7 +240,7 @@ fn a_quiet_shard_is_cut_before_it_holds_up_the_log_that_it_shares_with_a_busy_on
         ..Shape::calm(5, 1, 8)
     });
     let busy = (1..8)
-        .find(|&vehicle| world.founders_of(vehicle) != world.founders_of(0))
+        .find(|&vehicle| world.initial_voters_of(vehicle) != world.initial_voters_of(0))
         .unwrap();
     world.push_reports(0, 20);
     world.run_until_acked(seconds(5));
@@ -438,11 +438,11 @@ fn a_server_that_wakes_from_a_pause_does_not_hand_out_the_time_from_before_it() 
     world.run_until_acked(seconds(10));
 }
 
-/// Random faults seldom line up like this, and it is what doubtful acks and heartbeats are distrusted for.
+/// Random faults seldom line up like this, and it is what recovering acks and heartbeats are distrusted for.
 #[test]
 fn a_deposed_leader_gets_no_quorum_from_a_replica_that_forgot_electing_its_successor() {
     let mut world = running(Shape::calm(5, 1, 1));
-    let [leader, loyal, b, c, forgetful] = world.founders_of(0);
+    let [leader, loyal, b, c, forgetful] = world.initial_voters_of(0);
     let cut = |from: &[ServerId], to: &[ServerId], lasts| Fault::Partition {
         from: from.to_vec(),
         to: to.to_vec(),

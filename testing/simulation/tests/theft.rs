@@ -23,7 +23,7 @@ const FORGERIES: [Lie; 9] = [
     |it| it.schedule.period_ms = 1,
     |it| it.cut_bytes = 1,
     |it| it.seeds = seeds_of_the_thief(it, 255, it.schedule.founded),
-    |it| it.layout.write_offs.count = u8::MAX,
+    |it| it.layout.unsafe_recoveries.count = u8::MAX,
     |it| each_log(it, |log| log.revision = u32::MAX),
     |it| each_log(it, |log| log.target = [ServerId(99); 5]),
     |it| drop(it.layout.shards.pop()),
@@ -55,7 +55,7 @@ const LIES: [Lie; 10] = [
         each_log(it, |log| {
             log.holders = (1..=10)
                 .map(ServerId)
-                .filter(|id| !log.founders.contains(id))
+                .filter(|id| !log.initial_voters.contains(id))
                 .collect();
             log.target = Vec::from_iter(log.holders.iter().copied())
                 .try_into()
@@ -193,7 +193,7 @@ fn recovery_undoes_any_lie_and_any_mixture_even_after_the_control_group_has_adop
             "it did not spread, so this shows nothing"
         );
         if seed % 2 == 1 {
-            let control = world.directory().layout.control.founders;
+            let control = world.directory().layout.control.initial_voters;
             control
                 .into_iter()
                 .take(2)

@@ -30,7 +30,7 @@ fn healthy() -> World {
 
 /// Every piece of the vehicle's shard, on two of its servers.
 fn damage_two_disks(world: &mut World, damage: Damage) -> [directory::ServerId; 2] {
-    let ([.., fourth, fifth], shard) = (world.founders_of(0), world.session_of(0).shard());
+    let ([.., fourth, fifth], shard) = (world.initial_voters_of(0), world.session_of(0).shard());
     for server in [fourth, fifth] {
         let is_piece = |(path, _): &(String, _)| {
             path.starts_with(&format!("shards/{shard}/")) && path.contains(".par")
@@ -75,7 +75,7 @@ fn healthy_waits_for_the_disks_of_crashed_servers_to_be_read() {
 #[test]
 fn a_disk_that_cannot_be_read_back_after_a_crash_leaves_redundancy_unproven() {
     let mut world = healthy();
-    let [.., server] = world.founders_of(0);
+    let [.., server] = world.initial_voters_of(0);
     world.inflict(Fault::FailDisk(
         server,
         DiskFault::of(Calls::Names, "scrubbed", Effect::Hang),

@@ -84,14 +84,14 @@ impl Directory {
                 layout:
                     Layout {
                         removed,
-                        write_offs,
+                        unsafe_recoveries,
                         ..
                     },
                 ..
             } = merged;
             let layout = Layout {
                 removed,
-                write_offs,
+                unsafe_recoveries,
                 ..other.layout.clone()
             };
             merged = Directory {
@@ -128,8 +128,10 @@ impl Directory {
             _ => {}
         }
         self.signed.merge(&other.signed);
-        self.layout.write_offs = self.signed.write_offs();
-        self.layout.removed.extend(&self.layout.write_offs.servers);
+        self.layout.unsafe_recoveries = self.signed.unsafe_recoveries();
+        self.layout
+            .removed
+            .extend(&self.layout.unsafe_recoveries.servers);
         self.keep_to_the_key_in_use();
     }
 

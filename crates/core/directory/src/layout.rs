@@ -18,7 +18,7 @@ pub struct Layout {
     /// Servers that an operator has declared gone for good. The set only grows, so copies of it
     /// merge without a quorum, which is just when a shard may be waiting to hear of one.
     pub removed: BTreeSet<ServerId>,
-    pub write_offs: WriteOffs,
+    pub unsafe_recoveries: UnsafeRecoveries,
     pub control: Placement,
     /// Indexed by shard.
     pub shards: Vec<Placement>,
@@ -26,7 +26,7 @@ pub struct Layout {
 
 /// The losses that an operator has accepted. Like removals they only grow, and merge without a quorum.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriteOffs {
+pub struct UnsafeRecoveries {
     /// The removed servers without which a log goes on, even if fewer than three of its voters are left.
     pub servers: BTreeSet<ServerId>,
     /// How many times that set has grown. A shard numbers its grants of nonces by this, since its own
@@ -51,13 +51,13 @@ pub enum LayoutError {
     #[error(
         "{log} has already lost two replicas, and removing server {server} too could lose acknowledged reports; \
          bring it back with its disk, and wait until `wrenfield status` shows the repair done, or if that \
-         disk is gone for good see `wrenfield write-off --help`"
+         disk is gone for good see `wrenfield unsafe-recover --help`"
     )]
     WouldLoseData { server: ServerId, log: LogId },
     #[error("{0} would have no replica left to go on from; bring one of its servers back")]
     NothingLeft(LogId),
-    #[error("this group has had the most write-offs that it can count; found a new one")]
-    TooManyWriteOffs,
+    #[error("this group has had the most unsafe recoveries that it can count; found a new one")]
+    TooManyUnsafeRecoveries,
 }
 
 impl Layout {
@@ -105,7 +105,7 @@ impl Layout {
             sites,
             members,
             removed: BTreeSet::new(),
-            write_offs: WriteOffs::default(),
+            unsafe_recoveries: UnsafeRecoveries::default(),
             control,
             shards,
         })
@@ -255,7 +255,7 @@ impl Layout {
     }
 
     /// Removes `servers` whatever that loses, and lets their logs go on from the replicas that are left.
-    pub fn write_off(&mut self, servers: &BTreeSet<ServerId>) -> Result<(), LayoutError> {
+    pub fn unsafe_recovery(&mut self, servers: &BTreeSet<ServerId>) -> Result<(), LayoutError> {
         if let Some(&unknown) = servers.iter().find(|id| !self.members.contains_key(id)) {
             return Err(LayoutError::UnknownServer(unknown));
         }
@@ -266,13 +266,13 @@ impl Layout {
         {
             return Err(LayoutError::NothingLeft(log));
         }
-        if !servers.is_subset(&self.write_offs.servers) {
-            self.write_offs.count = self
-                .write_offs
+        if !servers.is_subset(&self.unsafe_recoveries.servers) {
+            self.unsafe_recoveries.count = self
+                .unsafe_recoveries
                 .count
                 .checked_add(1)
-                .ok_or(LayoutError::TooManyWriteOffs)?;
-            self.write_offs.servers.extend(servers);
+                .ok_or(LayoutError::TooManyUnsafeRecoveries)?;
+            self.unsafe_recoveries.servers.extend(servers);
             self.removed = removed;
         }
         Ok(())
@@ -287,10 +287,10 @@ impl Layout {
     pub fn knows_removals_of(&self, other: &Layout) -> bool {
         self.removed.is_superset(&other.removed)
             && self
-                .write_offs
+                .unsafe_recoveries
                 .servers
-                .is_superset(&other.write_offs.servers)
-            && self.write_offs.count >= other.write_offs.count
+                .is_superset(&other.unsafe_recoveries.servers)
+            && self.unsafe_recoveries.count >= other.unsafe_recoveries.count
     }
 }
 

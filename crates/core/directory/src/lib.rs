@@ -29,7 +29,7 @@ pub use history::{
     Segment, SegmentId,
 };
 pub use identity::Identity;
-pub use layout::{Layout, LayoutError, SPARE_REPLICAS, WriteOffs};
+pub use layout::{Layout, LayoutError, SPARE_REPLICAS, UnsafeRecoveries};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, LogPosition, MAX_PER_SITE, Milestone, Placement, REPLICAS};
 pub use quota::Quota;

@@ -34,7 +34,7 @@ pub struct Placement {
     /// The site that its vehicles usually reach.
     pub home: SiteId,
     /// Its voters when the log was empty, where a replica that replays the log must start.
-    pub founders: [ServerId; REPLICAS],
+    pub initial_voters: [ServerId; REPLICAS],
     /// The voters that it has or is moving to. The first should lead.
     pub target: [ServerId; REPLICAS],
     /// Every server that may be a member at this moment: the target, and those it is moving from.
@@ -66,13 +66,13 @@ pub struct Milestone {
 }
 
 impl Placement {
-    pub(crate) fn found(home: SiteId, founders: [ServerId; REPLICAS]) -> Self {
+    pub(crate) fn found(home: SiteId, initial_voters: [ServerId; REPLICAS]) -> Self {
         let settled_at = LogPosition::default();
         Self {
             home,
-            founders,
-            target: founders,
-            holders: founders.into(),
+            initial_voters,
+            target: initial_voters,
+            holders: initial_voters.into(),
             revision: 0,
             settled_at,
         }

@@ -47,10 +47,15 @@ impl Layout {
     }
 
     fn follow(&self, placement: &mut Placement, state: &ReplicaState) {
-        // A thief can move a log by lying about sites. The founders are always a safe place to go back to.
+        // A thief can move a log by lying about sites. The initial voters are always a safe place to go back to.
         let voters = Vec::from_iter(state.voters.iter().copied()).try_into().ok();
         if let Some(mut target) = voters.filter(|voters| self.is_spread(voters)) {
-            let rank = |id: &ServerId| placement.founders.iter().position(|founder| founder == id);
+            let rank = |id: &ServerId| {
+                placement
+                    .initial_voters
+                    .iter()
+                    .position(|initial_voter| initial_voter == id)
+            };
             target.sort_by_key(|id| {
                 (
                     self.remoteness(placement.home, self.members[id].site),

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use wire::{KeyId, RootKey, RootPublic, Signature, SignedHandshakeKey};
 
-use crate::{CredentialList, Identity, Roots, WriteOffs};
+use crate::{CredentialList, Identity, Roots, UnsafeRecoveries};
 
 pub trait Statement: Serialize {
     /// Keeps a statement of one kind from passing for another.
@@ -50,8 +50,8 @@ impl Statement for Recovery {
     const KIND: &str = "recovery";
 }
 
-impl Statement for WriteOffs {
-    const KIND: &str = "write-offs";
+impl Statement for UnsafeRecoveries {
+    const KIND: &str = "unsafe recoveries";
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,7 +62,7 @@ pub struct Statements {
     /// The latest series after the first. It spreads by gossip, and the control group then mints its seeds.
     pub series: Option<SignedHandshakeKey>,
     /// The layout has a copy.
-    pub write_offs: Option<Signed<WriteOffs>>,
+    pub unsafe_recoveries: Option<Signed<UnsafeRecoveries>>,
     pub recovery: Option<Signed<Recovery>>,
     pub credentials: CredentialList,
 }
@@ -97,8 +97,8 @@ impl Statements {
             .map_or(0, |recovery| recovery.value.series)
     }
 
-    pub fn write_offs(&self) -> WriteOffs {
-        self.write_offs
+    pub fn unsafe_recoveries(&self) -> UnsafeRecoveries {
+        self.unsafe_recoveries
             .as_ref()
             .map(|signed| signed.value.clone())
             .unwrap_or_default()
@@ -116,9 +116,9 @@ impl Statements {
         if rank(other) > rank(self) {
             self.series = other.series;
         }
-        let rank = |WriteOffs { count, servers }| (count, servers);
-        if rank(other.write_offs()) > rank(self.write_offs()) {
-            self.write_offs.clone_from(&other.write_offs);
+        let rank = |UnsafeRecoveries { count, servers }| (count, servers);
+        if rank(other.unsafe_recoveries()) > rank(self.unsafe_recoveries()) {
+            self.unsafe_recoveries.clone_from(&other.unsafe_recoveries);
         }
         if other.recovered_in() > self.recovered_in() {
             self.recovery.clone_from(&other.recovery);
@@ -145,8 +145,8 @@ impl Statements {
         };
         self.key_id().root_number() == number
             && (self.series == known.series || self.series.is_none_or(|key| theirs.have_signed(&key)))
-            && (self.write_offs == known.write_offs
-                || self.write_offs.iter().all(|it| it.is_from(group, root)))
+            && (self.unsafe_recoveries == known.unsafe_recoveries
+                || self.unsafe_recoveries.iter().all(|it| it.is_from(group, root)))
             && (self.recovery == known.recovery || self.recovery.iter().all(|it| it.is_from(group, root)))
             && self.credentials.is_from(group, root, &known.credentials)
             // A stolen root must not be able to reach into its successor's time.

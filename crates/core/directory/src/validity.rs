@@ -53,10 +53,11 @@ impl Directory {
                 it.cut_bytes,
             )
         };
-        let founders =
-            |layout: &Layout| Vec::from_iter(layout.placements().map(|(_, it)| it.founders));
+        let initial_voters =
+            |layout: &Layout| Vec::from_iter(layout.placements().map(|(_, it)| it.initial_voters));
         require(
-            fixed(other) == fixed(self) && founders(&other.layout) == founders(&self.layout),
+            fixed(other) == fixed(self)
+                && initial_voters(&other.layout) == initial_voters(&self.layout),
             Invalid::Foreign,
         )?;
 
@@ -66,7 +67,7 @@ impl Directory {
             .are_from(self.group, &self.roots(), &self.signed)
             && (key == self.seeds.handshake_key() || other.roots().have_signed(key))
             && key.series <= series
-            && other.layout.write_offs == other.signed.write_offs();
+            && other.layout.unsafe_recoveries == other.signed.unsafe_recoveries();
         require(is_signed, Invalid::Forged)?;
 
         let is_within = other.version >> VERSION_BITS <= series.into()

@@ -275,18 +275,21 @@ fn a_logs_third_holder_is_not_removed_until_it_has_been_repaired() {
 }
 
 #[test]
-fn a_write_off_is_counted_once_and_must_leave_a_replica() {
+fn an_unsafe_recovery_is_counted_once_and_must_leave_a_replica() {
     let (mut layout, mut elsewhere) = (found(&[2, 2, 2]).unwrap(), found(&[2, 2, 2]).unwrap());
     let lost = BTreeSet::from_iter(layout.control.target.into_iter().take(3));
     assert_eq!(
-        layout.write_off(&layout.control.holders.clone()),
+        layout.unsafe_recovery(&layout.control.holders.clone()),
         Err(LayoutError::NothingLeft(LogId::Control))
     );
     assert_eq!(layout, elsewhere);
 
-    (0..2).for_each(|_| layout.write_off(&lost).unwrap());
+    (0..2).for_each(|_| layout.unsafe_recovery(&lost).unwrap());
     assert_eq!(
-        (layout.write_offs.count, layout.lost_holders(LogId::Control)),
+        (
+            layout.unsafe_recoveries.count,
+            layout.lost_holders(LogId::Control)
+        ),
         (1, Some(lost.clone()))
     );
 

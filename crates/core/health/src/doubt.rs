@@ -91,7 +91,7 @@ pub enum Reason {
     Slow,
     RefusesQueries,
     CannotUseArchive,
-    /// Fewer than five voters are live, trusted and caught up.
+    /// Fewer than five voters are live, recovered and caught up.
     VotersLagging,
     TooFewServers,
     Moving,

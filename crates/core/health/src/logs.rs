@@ -183,15 +183,15 @@ pub(crate) fn halves(seen: &LogStatus) -> impl Iterator<Item = &[ServerId]> {
     [&seen.replica.voters[..]].into_iter().chain(outgoing)
 }
 
-/// Whether a voter is live, is trusted, and has synced what was committed a second ago.
+/// Whether a voter is live, is recovered, and has synced what was committed a second ago.
 pub(crate) fn is_sound(voter: ServerId, seen: &LogStatus, layout: &Layout) -> bool {
     let mut followers = seen
         .replica
         .followers
         .iter()
         .filter(|it| it.server == voter);
-    let is_the_leader = voter == seen.seen_by && seen.replica.trusted;
-    (is_the_leader || followers.any(|it| it.live && it.trusted && it.caught_up))
+    let is_the_leader = voter == seen.seen_by && seen.replica.recovered;
+    (is_the_leader || followers.any(|it| it.live && it.recovered && it.caught_up))
         && !layout.removed.contains(&voter)
 }
 

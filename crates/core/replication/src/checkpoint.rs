@@ -6,7 +6,7 @@ use directory::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
-use crate::lineage::Vouch;
+use crate::lineage::RecoveryMark;
 use crate::membership::Membership;
 
 /// All that a replica needs in place of the log up to `index`.
@@ -23,6 +23,6 @@ pub struct Checkpointed {
     pub(crate) membership: Membership,
     /// How many times that has changed.
     pub(crate) generation: u32,
-    /// The log's last few vouches for each member, newest first.
-    pub(crate) vouched: BTreeMap<ServerId, Vec<Vouch>>,
+    /// The log's last few marks for each member, newest first.
+    pub(crate) marks: BTreeMap<ServerId, Vec<RecoveryMark>>,
 }

@@ -13,7 +13,7 @@ pub(crate) enum Command {
     Nothing,
     Application(Bytes),
     /// Whoever applies this has everything that was committed before that incarnation began.
-    Vouch(ServerId, Incarnation),
+    MarkRecovered(ServerId, Incarnation),
     Reconfigure(Membership),
 }
 
@@ -22,7 +22,7 @@ pub(crate) enum Command {
 pub(crate) enum Kind {
     Nothing,
     Application,
-    Vouch,
+    MarkRecovered,
     Reconfigure,
 }
 
@@ -31,7 +31,9 @@ impl Command {
         match self {
             Self::Nothing => Kind::Nothing.entry(Bytes::new()),
             Self::Application(data) => Kind::Application.entry(data),
-            Self::Vouch(server, incarnation) => Kind::Vouch.entry(encode(&(server, incarnation))),
+            Self::MarkRecovered(server, incarnation) => {
+                Kind::MarkRecovered.entry(encode(&(server, incarnation)))
+            }
             Self::Reconfigure(membership) => Kind::Reconfigure.entry(encode(&membership)),
         }
     }
@@ -40,9 +42,9 @@ impl Command {
         Some(match Kind::of(entry)? {
             Kind::Nothing => Self::Nothing,
             Kind::Application => Self::Application(entry.data.clone()),
-            Kind::Vouch => {
+            Kind::MarkRecovered => {
                 let (server, incarnation) = postcard::from_bytes(&entry.data).ok()?;
-                Self::Vouch(server, incarnation)
+                Self::MarkRecovered(server, incarnation)
             }
             Kind::Reconfigure => Self::Reconfigure(postcard::from_bytes(&entry.data).ok()?),
         })
@@ -65,7 +67,7 @@ impl Kind {
         let kinds = [
             Self::Application,
             Self::Nothing,
-            Self::Vouch,
+            Self::MarkRecovered,
             Self::Reconfigure,
         ];
         kinds
@@ -92,7 +94,7 @@ impl Kind {
         match self {
             Self::Nothing => b"",
             Self::Application => b"a",
-            Self::Vouch => b"v",
+            Self::MarkRecovered => b"v",
             Self::Reconfigure => b"r",
         }
     }

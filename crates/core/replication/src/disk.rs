@@ -16,7 +16,7 @@ pub use raft::eraftpb::Entry;
 pub struct HardState {
     pub term: u64,
     pub commit: Index,
-    /// Whether this copy of the log has ever been vouched for. Whoever finds it damaged must clear this.
+    /// Whether this copy of the log has ever been marked recovered. Whoever finds it damaged must clear this.
     pub joined: bool,
 }
 

@@ -2,27 +2,27 @@
 //!
 //! Consensus itself is the `raft` crate's, unmodified. Raft assumes that a disk remembers, but a
 //! server cannot tell whether its own has been rolled back or replaced. So every [`Replica`] starts
-//! *doubtful*, and becomes *trusted* once it has applied and saved an entry that names its
-//! [`Incarnation`]. One that has never been trusted on its present disk is *blank*. **A quorum is three
-//! trusted replicas, or all five if three of them are not blank.** That takes six things:
+//! *recovering*, and becomes *recovered* once it has applied and saved an entry that names its
+//! [`Incarnation`]. One that has never been recovered on its present disk is *blank*. **A quorum is three
+//! recovered replicas, or all five if three of them are not blank.** That takes six things:
 //!
 //! 1. A message meant for another incarnation is dropped, and a leader forgets what a follower held
 //!    when that follower's incarnation changes (`replica/peers.rs`).
 //! 2. Votes reach `raft` only once they make such a quorum (`replica/election.rs`).
-//! 3. A doubtful ack counts only as far as such a quorum has got (`replica/leadership.rs`).
+//! 3. A recovering ack counts only as far as such a quorum has got (`replica/leadership.rs`).
 //! 4. Only such a quorum confirms a read or a lease (`replica/rounds.rs`).
 //! 5. A server that an operator has removed is not waited for, and no timeout does the same
 //!    (`quorum.rs`).
-//! 6. Blank replicas make no quorum, so a log begins only by [`Replica::found`] (`replica/trust.rs`).
+//! 6. Blank replicas make no quorum, so a log begins only by [`Replica::bootstrap`] (`replica/recovery.rs`).
 //!
-//! A replica that can prove that its disk is the one it last wrote counts as trusted meanwhile
+//! A replica that can prove that its disk is the one it last wrote counts as recovered meanwhile
 //! (`replica/proof.rs`, `lineage.rs`).
 //!
 //! A damaged disk must clear [`HardState::joined`], which makes its replica blank. Should former voters ever
 //! elect a leader all the same, it is shut out by anyone who knows of the move (`replica/superseded.rs`).
 //!
 //! `docs/limits.md` states how many disks may be lost. With three of five lost the group stops,
-//! until an operator accepts the loss (`replica/write_off.rs`).
+//! until an operator accepts the loss (`replica/unsafe_recovery.rs`).
 //!
 //! Time, randomness and the disk are inputs, so a seed replays a run.
 

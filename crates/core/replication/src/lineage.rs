@@ -2,22 +2,22 @@
 //!
 //! A replica can prove by itself that its disk is the one that it last wrote. It cannot know whether the
 //! same server has run somewhere else since, from a copy. But that run counted for nothing until it was
-//! vouched for, on three of the other four voters. Every quorum that the restarted replica is part of has
+//! marked recovered, on three of the other four voters. Every quorum that the restarted replica is part of has
 //! one of those three, and no candidate gets that one's vote without the entry. So the log can tell.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Index};
 
-/// How many restarts in a row a lineage can outlast without being vouched for.
+/// How many restarts in a row a lineage can outlast without being marked recovered.
 const MAX_HEIRS: usize = 2;
-/// How many committed vouches for one server it takes to judge a lineage.
-pub const VOUCHES_KEPT: usize = MAX_HEIRS + 1;
+/// How many committed marks for one server it takes to judge a lineage.
+pub const MARKS_KEPT: usize = MAX_HEIRS + 1;
 
-/// An entry that vouches for a replica. The index matters: a late message can make a leader vouch again
+/// An entry that marks a replica. The index matters: a late message can make a leader mark it again
 /// for an incarnation that is long dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Vouch {
+pub struct RecoveryMark {
     pub index: Index,
     pub incarnation: Incarnation,
 }
@@ -25,13 +25,13 @@ pub struct Vouch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lineage {
     /// The last that the replica applied for itself.
-    root: Vouch,
+    root: RecoveryMark,
     /// The latest incarnations since then, each of which proved that it had the disk of the one before.
     heirs: [Option<Incarnation>; MAX_HEIRS],
 }
 
 impl Lineage {
-    pub fn of(root: Vouch) -> Self {
+    pub fn of(root: RecoveryMark) -> Self {
         Self {
             root,
             heirs: [None; MAX_HEIRS],
@@ -45,11 +45,11 @@ impl Lineage {
         self
     }
 
-    /// Whether a log shows no other run of the server since the root. `vouches` are that log's for the
+    /// Whether a log shows no other run of the server since the root. `marks` are that log's for the
     /// server, newest first, committed or not.
     ///
-    /// A vouch for an heir proves nothing, since a deposed leader vouches for whoever it hears.
-    pub fn is_unbroken(&self, mut vouches: impl Iterator<Item = Vouch>) -> bool {
-        vouches.find(|vouch| !self.heirs.contains(&Some(vouch.incarnation))) == Some(self.root)
+    /// A mark for an heir proves nothing, since a deposed leader marks whoever it hears.
+    pub fn is_unbroken(&self, mut marks: impl Iterator<Item = RecoveryMark>) -> bool {
+        marks.find(|mark| !self.heirs.contains(&Some(mark.incarnation))) == Some(self.root)
     }
 }

@@ -14,22 +14,22 @@ pub(crate) const MAJORITY: usize = 3;
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub enum Trust {
-    /// It began with no log, or a damaged one, and has never been vouched for since. Entries alone do
+pub enum RecoveryState {
+    /// It began with no log, or a damaged one, and has never been marked recovered since. Entries alone do
     /// not change that, because a deposed leader may have sent them.
     #[default]
     Blank,
     /// Its log was once complete, but it has restarted, perhaps on an old copy.
-    Doubtful,
-    /// It has been vouched for since it started.
-    Trusted,
+    Recovering,
+    /// It has been marked recovered since it started.
+    Recovered,
 }
 
 /// How far one replica has said that it has got: in the log, in heartbeat rounds, or 1 for a vote.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Claim {
     pub reached: u64,
-    pub trust: Trust,
+    pub recovery: RecoveryState,
 }
 
 /// What the directory says about a log's servers. It is one value because a removal lowers the quorum
@@ -40,7 +40,7 @@ pub struct Roster {
     /// look just like a server that is cut off with the only good copy, and two old disks.
     pub removed: BTreeSet<ServerId>,
     /// The removed servers that the group may go on without, even if that loses committed entries.
-    pub written_off: BTreeSet<ServerId>,
+    pub abandoned: BTreeSet<ServerId>,
     /// Every server that may have a replica, member or not. No other may lead, unless this is empty.
     pub holders: BTreeSet<ServerId>,
     /// Where the log last finished a move. No log that ends before this may lead.
@@ -66,7 +66,7 @@ pub fn reached<'a>(
             reached_among(claims)
         } else if half
             .intersection(&roster.removed)
-            .all(|id| roster.written_off.contains(id))
+            .all(|id| roster.abandoned.contains(id))
         {
             claims.map(|claim| claim.reached).min().unwrap_or(0)
         } else {
@@ -76,26 +76,26 @@ pub fn reached<'a>(
     halves.into_iter().map(in_half).min().unwrap_or(0)
 }
 
-/// Three trusted replicas, or every one if at least three are not blank.
+/// Three recovered replicas, or every one if at least three are not blank.
 ///
 /// "Every one" alone says nothing about *which* five. A log leaves five voters behind only once three of
 /// them have saved that it does. Those three may then be wiped or removed, while the other two were away
 /// and still believe in the old five. With three that are not blank, at least one remembers the move.
 fn reached_among(claims: impl Iterator<Item = Claim>) -> u64 {
     let (mut by_all, mut not_blank) = (u64::MAX, 0);
-    let mut best_trusted = [0; MAJORITY];
+    let mut best_recovered = [0; MAJORITY];
     for claim in claims {
         by_all = by_all.min(claim.reached);
-        not_blank += usize::from(claim.trust != Trust::Blank);
-        if claim.trust == Trust::Trusted && claim.reached > best_trusted[0] {
-            best_trusted[0] = claim.reached;
-            best_trusted.sort_unstable();
+        not_blank += usize::from(claim.recovery != RecoveryState::Blank);
+        if claim.recovery == RecoveryState::Recovered && claim.reached > best_recovered[0] {
+            best_recovered[0] = claim.reached;
+            best_recovered.sort_unstable();
         }
     }
     if not_blank < MAJORITY {
         0
     } else {
-        by_all.max(best_trusted[0])
+        by_all.max(best_recovered[0])
     }
 }
 
@@ -104,7 +104,7 @@ mod tests {
     use super::*;
     use crate::membership::Membership;
 
-    /// Server `n` claims `claims[n - 1]`, and is doubtful if that is negative.
+    /// Server `n` claims `claims[n - 1]`, and is recovering if that is negative.
     fn reached_by(membership: &Membership, removed: &[u16], claims: &[i64]) -> u64 {
         reached_despite(
             membership,
@@ -119,14 +119,14 @@ mod tests {
     fn reached_despite(membership: &Membership, roster: &Roster, claims: &[i64]) -> u64 {
         reached(membership.halves(), roster, |id| {
             let claim = claims[usize::from(id.0) - 1];
-            let trust = if claim > 0 {
-                Trust::Trusted
+            let recovery = if claim > 0 {
+                RecoveryState::Recovered
             } else {
-                Trust::Doubtful
+                RecoveryState::Recovering
             };
             Claim {
                 reached: claim.unsigned_abs(),
-                trust,
+                recovery,
             }
         })
     }
@@ -140,7 +140,7 @@ mod tests {
     }
 
     #[test]
-    fn a_quorum_is_three_trusted_replicas_or_all_five() {
+    fn a_quorum_is_three_recovered_replicas_or_all_five() {
         assert_eq!(reached_by(&five(), &[], &[9, 8, 7, 0, 0]), 7);
         assert_eq!(reached_by(&five(), &[], &[9, 9, -9, -9, 0]), 0);
         assert_eq!(reached_by(&five(), &[], &[9, 9, -9, -9, 4]), 4);
@@ -161,16 +161,16 @@ mod tests {
                 removed: servers(removed),
                 ..Roster::default()
             };
-            let trust = |id: ServerId| {
+            let recovery = |id: ServerId| {
                 if blank.contains(&id.0) {
-                    Trust::Blank
+                    RecoveryState::Blank
                 } else {
-                    Trust::Trusted
+                    RecoveryState::Recovered
                 }
             };
             reached(five().halves(), &roster, |id| Claim {
                 reached: 1,
-                trust: trust(id),
+                recovery: recovery(id),
             }) > 0
         };
         assert!(is_quorum(&[1, 2], &[]) && is_quorum(&[1], &[2]));
@@ -180,11 +180,11 @@ mod tests {
     }
 
     #[test]
-    fn fewer_than_three_are_a_quorum_only_if_all_the_rest_are_written_off() {
-        let reached = |removed, written_off| {
+    fn fewer_than_three_are_a_quorum_only_if_all_the_rest_are_abandoned() {
+        let reached = |removed, abandoned| {
             let roster = Roster {
                 removed: servers(removed),
-                written_off: servers(written_off),
+                abandoned: servers(abandoned),
                 ..Roster::default()
             };
             reached_despite(&five(), &roster, &[9, -8, 7, 7, 7])

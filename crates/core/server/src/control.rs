@@ -248,7 +248,7 @@ impl Control {
     }
 
     /// Moves the control group's own membership towards the committed target, as a shard does.
-    pub fn steer(&mut self, replica: &mut Replica) {
+    pub fn reconfigure(&mut self, replica: &mut Replica) {
         let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else {
             return;
         };
@@ -260,7 +260,7 @@ impl Control {
         if replica.settled_on(aim.target) {
             drafted.settle(aim.revision, replica.position());
         } else {
-            replica.steer(aim.target);
+            replica.reconfigure(aim.target);
         }
     }
 
@@ -339,7 +339,7 @@ impl Leader {
         }
     }
 
-    /// A server with an empty disk knows only the founders, who may all be gone. A frame from us shows
+    /// A server with an empty disk knows only the initial voters, who may all be gone. A frame from us shows
     /// it that there is a later directory, and whom to ask for it.
     fn hail_the_absent(&self, local: &mut Local) {
         let present: BTreeSet<_> = self.present(local.now).map(|(id, _)| id).collect();
@@ -380,7 +380,7 @@ impl Leader {
             Change::CancelDrain(id) => draft.layout.cancel_drain(*id)?,
             Change::Remove(id) => draft.layout.remove(*id)?,
             // Gossip brings these.
-            Change::WriteOff(_) | Change::FreshRekey | Change::Credentials(_) => {}
+            Change::UnsafeRecovery(_) | Change::FreshRekey | Change::Credentials(_) => {}
             Change::Retain { age_s } if retained_s(draft) == *age_s => {}
             Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
             Change::Redundancy(scheme) if draft.redundancy.scheme == *scheme => {}
@@ -447,8 +447,8 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
             Vec::new()
         }
         Change::Remove(id) if layout.removed.contains(id) => layout.logs_held_by(*id).collect(),
-        Change::WriteOff(servers)
-            if servers.is_subset(&layout.write_offs.servers)
+        Change::UnsafeRecovery(servers)
+            if servers.is_subset(&layout.unsafe_recoveries.servers)
                 && committed.seeds.series() == committed.latest_series() =>
         {
             let unrepaired = layout

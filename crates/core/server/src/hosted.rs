@@ -94,7 +94,7 @@ impl Hosted {
             me: local.me,
             // One for each replica, not each process: a replica that moves away and back has forgotten all.
             incarnation: Incarnation(local.rng.random()),
-            founders: placement.founders,
+            initial_voters: placement.initial_voters,
             seed: local.rng.random(),
         };
         let checkpoint = saved.checkpoint.as_ref();
@@ -142,7 +142,7 @@ impl Hosted {
         if let Some(placement) = layout.placement(self.log) {
             self.replica.set_roster(Roster {
                 removed: layout.removed.clone(),
-                written_off: layout.write_offs.servers.clone(),
+                abandoned: layout.unsafe_recoveries.servers.clone(),
                 holders: placement.holders.clone(),
                 settled_at: placement.settled_at,
             });
@@ -331,16 +331,16 @@ impl Hosted {
                 shard.check(&self.replica, local, out);
                 // A hand-over refuses proposals, so what has been accepted goes first. Ticks are on the beat.
                 shard.propose(&mut self.replica, local);
-                shard.steer(&mut self.replica, local);
+                shard.reconfigure(&mut self.replica, local);
             }
             Machine::Control(control) => {
                 control.tick(&mut self.replica, local);
-                control.steer(&mut self.replica);
+                control.reconfigure(&mut self.replica);
             }
         }
         if self.replica.leading().is_some() {
             if stopping {
-                self.replica.hand_over(None);
+                self.replica.transfer_leadership(None);
             } else if self.is_left_behind(local.me) {
                 self.hand_over_to_any(self.replica.status(local.now).voters);
             } else if let Some(Remedy::HandOver(quicker)) = slow.remedy(local.me, self.log) {
@@ -355,7 +355,7 @@ impl Hosted {
     fn hand_over_to_any(&mut self, voters: Vec<ServerId>) {
         voters
             .into_iter()
-            .any(|to| !self.is_left_behind(to) && self.replica.hand_over(Some(to)));
+            .any(|to| !self.is_left_behind(to) && self.replica.transfer_leadership(Some(to)));
     }
 
     fn is_left_behind(&self, server: ServerId) -> bool {
@@ -400,7 +400,7 @@ impl Hosted {
             && !local.slow_peers.contains(&preferred)
             && !self.is_left_behind(preferred)
             && steady_for >= self.hand_back_after
-            && self.replica.hand_over(Some(preferred))
+            && self.replica.transfer_leadership(Some(preferred))
         {
             self.steady_since = local.now;
             self.hand_back_after = LONGEST_HAND_BACK.min(self.hand_back_after * 2);

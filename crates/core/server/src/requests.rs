@@ -275,7 +275,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             },
         ),
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
-        Request::Founders | Request::Bootstrap { .. } => {
+        Request::InitialVoters | Request::Bootstrap { .. } => {
             unreachable!("a server answers these by itself")
         }
         Request::Status => Ok((
@@ -285,14 +285,14 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Rekey { id } => to_all_shards(Call::Rekey { id }),
         Request::Cut => to_all_shards(Call::Cut),
         Request::Compact { id } => to_all_shards(Call::Compact { id }),
-        Request::WriteOffHistory => to_all_shards(Call::WriteOffHistory),
+        Request::MarkHistoryLost => to_all_shards(Call::MarkHistoryLost),
         Request::FreshRekey {
             secret,
             signed,
             removed,
         } => begin_series(local, *secret, |directory| {
             directory.signed.merge(&signed);
-            directory.layout.write_offs = directory.signed.write_offs();
+            directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
             directory.layout.removed.extend(removed);
         }),
         Request::Recover {
@@ -303,7 +303,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             let version = Directory::first_version_of(secret.series());
             begin_series(local, *secret, |directory| {
                 (directory.layout, directory.signed.recovery) = (*layout, Some(recovery));
-                directory.layout.write_offs = directory.signed.write_offs();
+                directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
                 (directory.version, directory.retention, directory.quota) =
                     (version, None, Default::default());
                 // A thief may have named a store of their own. `status` asks for the real one.
@@ -328,24 +328,27 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             change_by_gossip(local, None, |directory| Ok(directory.layout.remove(id)?))?;
             to_control(Change::Remove(id))
         }
-        Request::WriteOff { write_offs, secret } => {
-            let servers = write_offs.value.servers.clone();
-            if !servers.is_subset(&layout.write_offs.servers)
+        Request::UnsafeRecovery {
+            unsafe_recoveries,
+            secret,
+        } => {
+            let servers = unsafe_recoveries.value.servers.clone();
+            if !servers.is_subset(&layout.unsafe_recoveries.servers)
                 || secret.series() > local.directory().latest_series()
             {
-                layout.clone().write_off(&servers)?;
+                layout.clone().unsafe_recovery(&servers)?;
                 // It must count as a new one, or shards would not skip the nonces that it has lost.
-                if !servers.is_subset(&layout.write_offs.servers)
-                    && write_offs.value.count <= layout.write_offs.count
+                if !servers.is_subset(&layout.unsafe_recoveries.servers)
+                    && unsafe_recoveries.value.count <= layout.unsafe_recoveries.count
                 {
                     return Err(Refusal::Invalid(Invalid::Forged));
                 }
                 begin_series(local, *secret, |directory| {
-                    directory.layout.write_offs = write_offs.value.clone();
-                    directory.signed.write_offs = Some(write_offs);
+                    directory.layout.unsafe_recoveries = unsafe_recoveries.value.clone();
+                    directory.signed.unsafe_recoveries = Some(unsafe_recoveries);
                 })?;
             }
-            to_control(Change::WriteOff(servers))
+            to_control(Change::UnsafeRecovery(servers))
         }
     }
 }
@@ -356,7 +359,7 @@ fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
         // These carry the root's own authority, and status is how an operator finds out what is wrong.
         Request::FreshRekey { .. }
         | Request::Recover { .. }
-        | Request::WriteOff { .. }
+        | Request::UnsafeRecovery { .. }
         | Request::Credentials(_)
         | Request::Status => true,
         _ if request.is_read() => gossip.may_serve_data(),

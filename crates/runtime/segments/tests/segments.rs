@@ -372,7 +372,7 @@ fn a_copy_damaged_on_the_way_is_refused_and_starts_again() {
     );
 }
 
-/// The parity of every segment whose parts have all been written off has one description.
+/// The parity of every segment whose parts have all been abandoned has one description.
 #[test]
 fn copies_of_two_pieces_with_one_description_do_not_share_a_file() {
     let (copy, description) = (Shard::new(0), Default::default());

@@ -43,14 +43,14 @@ pub struct ShardOnDisk {
     pub manifest: Arc<Manifest>,
     /// Its log has every entry from its checkpoint to this one.
     pub last_logged: Index,
-    /// Its log has archived or written off these, which its checkpoint may not know yet.
+    /// Its log has archived or abandoned these, which its checkpoint may not know yet.
     pub released: Vec<SegmentId>,
     /// How many reports of each session came before its checkpoint.
     pub checkpointed: HashMap<SessionId, u64>,
 }
 
 impl ShardOnDisk {
-    /// Whether it has some piece of every flush that its checkpoint lists, but for those archived or written off.
+    /// Whether it has some piece of every flush that its checkpoint lists, but for those archived or abandoned.
     pub fn has_a_share(&self) -> bool {
         let lost = self
             .manifest
@@ -302,7 +302,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_disk_need_hold_no_piece_of_a_segment_that_is_written_off() {
+    fn a_disk_need_hold_no_piece_of_a_segment_that_is_abandoned() {
         let mut manifest = Manifest::default();
         let [first, second] = [1, 2].map(|index| manifest.flush(Milestone { term: 1, index }));
         let pieces = [(

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, num::NonZeroU64};
 use bytes::Bytes;
 use directory::{
     Archive, Directory, Layout, LogId, Member, Quota, Recovery, Redundancy, ReplicaState,
-    Retention, ServerId, Signed, Site, Statements, WriteOffs,
+    Retention, ServerId, Signed, Site, Statements, UnsafeRecoveries,
 };
 use keys::{Schedule, SeriesSecret, WallTime};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use wire::{PublicKey, RootPublic, SessionId, SignedHandshakeKey};
 /// The replicas of one server that are to begin their logs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Founders {
+pub struct InitialVoters {
     pub incarnations: Vec<Incarnation>,
 }
 
@@ -137,7 +137,7 @@ pub struct PublicDirectory {
     pub version: u64,
     pub layout: Layout,
     pub schedule: Schedule,
-    /// Each fresh rekey and each write-off raises it.
+    /// Each fresh rekey and each unsafe recovery raises it.
     pub series: u16,
     /// Of that series.
     pub handshake_key: SignedHandshakeKey,
@@ -190,9 +190,9 @@ pub struct Retain {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct WriteOff {
+pub struct UnsafeRecovery {
     /// All that there have been, this one included.
-    pub write_offs: Signed<WriteOffs>,
+    pub unsafe_recoveries: Signed<UnsafeRecoveries>,
     pub secret: SeriesSecret,
 }
 

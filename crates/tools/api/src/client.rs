@@ -10,10 +10,10 @@ use serde::de::{DeserializeOwned, Error as _};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Compact, Counters, Credentials, Cursor, FeedPage, Founders, FreshRekey, GroupStatus, Health,
-    NewServer, Page, Problem, Progress, PublicDirectory, Recover, Refusal, Registration, Rekey,
-    Replicas, Report, ReportsQuery, Retain, RevokeQuery, ServerStatus, Start, Summary, Vehicle,
-    WriteOff, any_server::AnyServer, feed, restraint::Restraint,
+    Compact, Counters, Credentials, Cursor, FeedPage, FreshRekey, GroupStatus, Health,
+    InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory, Recover, Refusal,
+    Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, ServerStatus, Start,
+    Summary, UnsafeRecovery, Vehicle, any_server::AnyServer, feed, restraint::Restraint,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -252,13 +252,13 @@ impl Client {
     }
 
     /// This server's own replicas. It refuses if it has any sign that the group has run.
-    pub fn founders(&self) -> Result<Founders, Error> {
+    pub fn initial_voters(&self) -> Result<InitialVoters, Error> {
         self.call(self.request(Method::GET, "bootstrap"))
     }
 
     /// Lets them begin their logs. Only `wrenfield bootstrap` keeps the record that makes this safe.
-    pub fn bootstrap(&self, founders: &Founders) -> Result<Progress, Error> {
-        self.call(self.request(Method::POST, "bootstrap").json(founders))
+    pub fn bootstrap(&self, initial_voters: &InitialVoters) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "bootstrap").json(initial_voters))
     }
 
     /// Moves every shard to a new key. Choose `id` at random, and repeat with the same until done.
@@ -328,8 +328,8 @@ impl Client {
     }
 
     /// Gives up the history that no server has any longer.
-    pub fn write_off_history(&self) -> Result<Progress, Error> {
-        self.call(self.request(Method::POST, "write-off/history"))
+    pub fn mark_history_lost(&self) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "lost-history"))
     }
 
     /// Lets reports go once they are this old, or with `None` keeps them for ever.
@@ -378,8 +378,11 @@ impl Client {
 
     /// Removes servers even if only they had some acknowledged reports. They must have stopped, and every
     /// other server must be running and in touch. The secret must be of a series that they cannot have known.
-    pub fn write_off(&self, write_off: &WriteOff) -> Result<Progress, Error> {
-        self.call(self.request(Method::POST, "write-off").json(write_off))
+    pub fn unsafe_recovery(&self, unsafe_recovery: &UnsafeRecovery) -> Result<Progress, Error> {
+        self.call(
+            self.request(Method::POST, "unsafe-recovery")
+                .json(unsafe_recovery),
+        )
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -16,8 +16,9 @@ mod restraint;
 mod trust;
 
 pub use bodies::{
-    Compact, Founders, FreshRekey, NewServer, Page, Problem, Progress, PublicDirectory, Recover,
-    Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, Vehicle, WriteOff,
+    Compact, FreshRekey, InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory,
+    Recover, Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery,
+    UnsafeRecovery, Vehicle,
 };
 pub use client::{Client, Error, TIMEOUT_HEADER};
 pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};

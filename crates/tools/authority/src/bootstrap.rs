@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use api::Founders;
+use api::InitialVoters;
 use directory::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::{Authority, Error, files};
 pub enum Bootstrap {
     NotBegun,
     /// These replicas may have been founded, and no others ever will be.
-    Begun(BTreeMap<ServerId, Founders>),
+    Begun(BTreeMap<ServerId, InitialVoters>),
     Finished,
 }
 
@@ -28,11 +28,11 @@ impl Authority {
     /// Returns the record as it now stands, which is another command's if that one came first.
     pub fn begin_bootstrap(
         &self,
-        founders: BTreeMap<ServerId, Founders>,
+        initial_voters: BTreeMap<ServerId, InitialVoters>,
     ) -> Result<Bootstrap, Error> {
         let _lock = self.lock()?;
         if self.bootstrap()? == Bootstrap::NotBegun {
-            self.record_bootstrap(&Bootstrap::Begun(founders))?;
+            self.record_bootstrap(&Bootstrap::Begun(initial_voters))?;
         }
         self.bootstrap()
     }

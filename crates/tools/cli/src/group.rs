@@ -91,7 +91,7 @@ impl Target {
 /// The flags of a command that also works on a server's own machine, which has no operator's files.
 #[derive(clap::Args)]
 pub struct TargetOrServer {
-    /// Ask as the server that has this configuration: itself first, and then the other founders or --api
+    /// Ask as the server that has this configuration: itself first, and then the other initial voters or --api
     #[arg(
         long,
         value_name = "FILE",
@@ -110,10 +110,10 @@ impl TargetOrServer {
         };
         let config = daemon::Config::load(file)?;
         let founding = daemon::read_founding_file(&config.founding_file)?;
-        let founders = founding.layout.servers().filter(|(id, _)| *id != config.id);
+        let initial_voters = founding.layout.servers().filter(|(id, _)| *id != config.id);
         let mut addresses = vec![own_api_address(&config).to_string()];
         addresses.extend(self.target.api.iter().cloned());
-        addresses.extend(founders.map(|(_, member)| member.addresses.api.clone()));
+        addresses.extend(initial_voters.map(|(_, member)| member.addresses.api.clone()));
         Group::new(&Credentials::load(&config.credentials_dir)?, &addresses)
     }
 }
@@ -267,7 +267,7 @@ impl Group {
         let mut group = self.clone();
         thread::spawn(move || {
             while let Ok(seen) = group.insist(Client::directory) {
-                // A server that has come back on an empty disk knows only the founders.
+                // A server that has come back on an empty disk knows only the initial voters.
                 let mut latest = latest.lock().unwrap_or_else(PoisonError::into_inner);
                 if latest
                     .as_ref()
@@ -435,10 +435,10 @@ pub fn unknown_vehicle(word: &Name) -> String {
 /// The servers in service, as far as the files here tell: the authority's plan follows every change,
 /// but where it is offline the founding file must do.
 pub fn local_members(paths: &Paths) -> anyhow::Result<BTreeMap<ServerId, Member>> {
-    let founders = paths.read_founding_file()?.layout.members;
+    let initial_voters = paths.read_founding_file()?.layout.members;
     Ok(paths
         .read_plan()
-        .map_or(Ok(founders), |plan| plan.members_in_service())?)
+        .map_or(Ok(initial_voters), |plan| plan.members_in_service())?)
 }
 
 /// `wanted` is an id, or a name such as `lisbon.2`.

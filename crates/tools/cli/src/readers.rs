@@ -27,7 +27,7 @@ pub struct Selection {
     /// Read only these shards, to share the work between processes [default: all]
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     shards: Vec<u16>,
-    /// Pass over history that was written off, and say so, instead of stopping at it
+    /// Pass over history that was abandoned, and say so, instead of stopping at it
     #[arg(long)]
     pub skip_lost: bool,
 }
@@ -146,7 +146,7 @@ impl Reader {
                     _,
                 ) if self.skip_lost => {
                     eprintln!(
-                        "shard {shard}: skipping {}, which were written off",
+                        "shard {shard}: skipping {}, which were abandoned",
                         reports_in(&gap)
                     );
                     self.cursor = *resume;

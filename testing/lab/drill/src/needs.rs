@@ -9,9 +9,9 @@ use workload::{Action, Disk, Event, ServerName, StopHow, Timeline, Workload};
 use crate::addresses::MAX_PER_SITE;
 
 pub struct Needs {
-    /// The founders, and then those that are added, in that order.
+    /// The initial voters, and then those that are added, in that order.
     pub servers: Vec<ServerName>,
-    pub founders: usize,
+    pub initial_voters: usize,
     /// Whether anything is to be delayed or cut between servers.
     pub network: bool,
     /// Those whose syncs are slowed or whose clocks are stepped.
@@ -32,7 +32,7 @@ impl Needs {
             runs.flat_map(|run| run.servers.iter().copied())
         };
         let mut servers = Vec::from_iter(workload.cluster.servers());
-        let founders = servers.len();
+        let initial_voters = servers.len();
         servers.extend(hit_by(|event| matches!(event.action, Action::Add { .. })));
         ensure!(
             servers.iter().all(|server| server.number <= MAX_PER_SITE),
@@ -40,7 +40,7 @@ impl Needs {
         );
         Ok(Self {
             servers,
-            founders,
+            initial_voters,
             network: workload.cluster.site_rtt.iter().any(|rtt| !rtt.is_zero())
                 || workload.events.iter().any(|event| {
                     matches!(event.action, Action::Partition { .. } | Action::SlowNet(_))

@@ -57,7 +57,7 @@ impl Drill {
 
         eprintln!(
             "starting {} servers for {:?}",
-            needs.founders, self.workload.name
+            needs.initial_voters, self.workload.name
         );
         let began = Instant::now();
         let (workload, program, logs) = (&self.workload, &self.program, &self.out.join("logs"));

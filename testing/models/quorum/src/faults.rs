@@ -150,7 +150,7 @@ impl Scenario {
         (
             server.leads,
             server.lineage,
-            server.is_trusted,
+            server.is_recovered,
             server.is_named,
         ) = (None, None, false, false);
         server.incarnation += u8::from(self.has_proofs());

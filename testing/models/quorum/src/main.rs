@@ -69,9 +69,9 @@ struct Bounds {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Start {
-    /// `bootstrap` has named the founders, and told none of them.
+    /// `bootstrap` has named the initial voters, and told none of them.
     Named,
-    /// A leader has committed one entry everywhere, and every server is trusted.
+    /// A leader has committed one entry everywhere, and every server is recovered.
     Running,
     /// The same, and each keeps a proof of its disk.
     RunningWithProofs,
@@ -86,8 +86,8 @@ enum Flaw {
     BlankDisksCount,
     /// A proof is not checked against the log.
     ProofsAreBelieved,
-    /// A proof is believed once the log vouches for its incarnation, even if that is not committed.
-    AnyVouchConfirmsAProof,
+    /// A proof is believed once the log marks its incarnation, even if that is not committed.
+    AnyMarkConfirmsAProof,
     /// A log that is cut back at a bad checksum still counts, whatever it has lost.
     DamageGoesUnnoticed,
     AnyCopyMayBeRestored,
@@ -181,7 +181,7 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 &[first],
                 bounds(4, 0, 1, Some(3)),
             ),
-            vec![ProofsAreBelieved, AnyVouchConfirmsAProof],
+            vec![ProofsAreBelieved, AnyMarkConfirmsAProof],
         ),
         (
             scenario(
@@ -244,7 +244,7 @@ impl Model for Scenario {
                 },
                 Step::Replicate {
                     leader,
-                    what: Proposal::Vouch,
+                    what: Proposal::MarkRecovered,
                     followers,
                 },
             ];

@@ -4,7 +4,7 @@ use directory::ServerId;
 use replication::{
     Incarnation, Roster,
     lineage::Lineage,
-    quorum::{self, Claim, Trust},
+    quorum::{self, Claim, RecoveryState},
 };
 
 use crate::{
@@ -36,10 +36,10 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Proposal {
     Report,
-    /// For every replica that is not trusted.
-    Vouch,
+    /// For every replica that is not recovered.
+    MarkRecovered,
     /// A message from this server's former machine has arrived very late.
-    LateVouch(usize),
+    LateMark(usize),
     /// Enters or leaves a joint membership.
     Reconfigure,
 }
@@ -100,7 +100,7 @@ impl Scenario {
         match step {
             Step::Found(me) => {
                 let server = &mut state.servers[me];
-                (server.is_named, server.is_trusted, server.disk.joined) = (false, true, true);
+                (server.is_named, server.is_recovered, server.disk.joined) = (false, true, true);
             }
             Step::Elect {
                 candidate,
@@ -136,7 +136,7 @@ impl Scenario {
                 if self.is_quorum(state, leader, applied, followers) {
                     state.has_forked |= !state.holds(last, state.committed);
                     state.committed = last;
-                    members(followers).for_each(|server| self.apply_vouches(state, server));
+                    members(followers).for_each(|server| self.apply_marks(state, server));
                     state.servers[leader].leads =
                         state.servers[leader].votes_at(stage).then_some(last);
                 } else {
@@ -169,8 +169,12 @@ impl Scenario {
         let Some(applied) = leader.leads.map(|applied| state.entry(applied)) else {
             return Vec::new();
         };
-        let (stage, mut proposals) = (state.entry(leader.disk.last).stage, vec![Proposal::Vouch]);
-        let is_ready = |it: &Server| it.votes_at(stage) || !it.votes_at(stage + 1) || it.is_trusted;
+        let (stage, mut proposals) = (
+            state.entry(leader.disk.last).stage,
+            vec![Proposal::MarkRecovered],
+        );
+        let is_ready =
+            |it: &Server| it.votes_at(stage) || !it.votes_at(stage + 1) || it.is_recovered;
         if usize::from(stage) < 2 * (self.fives.len() - 1)
             && (applied.term, applied.stage) == (leader.disk.term, stage)
             && state.servers.iter().all(is_ready)
@@ -180,7 +184,7 @@ impl Scenario {
         if self.has_proofs() {
             proposals.push(Proposal::Report);
             proposals.extend(
-                members(set_of(state, |it| it.former_machine.is_some())).map(Proposal::LateVouch),
+                members(set_of(state, |it| it.former_machine.is_some())).map(Proposal::LateMark),
             );
         }
         proposals
@@ -201,11 +205,11 @@ impl Scenario {
             .enumerate()
             .filter(|_| self.has_proofs())
         {
-            server.vouches[id] = match what {
-                Proposal::Vouch if !server.is_trusted || server.lineage.is_none() => {
+            server.marks[id] = match what {
+                Proposal::MarkRecovered if !server.is_recovered || server.lineage.is_none() => {
                     Some(server.incarnation)
                 }
-                Proposal::LateVouch(late) if late == other => {
+                Proposal::LateMark(late) if late == other => {
                     server.former_machine.map(|it| it.incarnation)
                 }
                 _ => None,
@@ -214,16 +218,16 @@ impl Scenario {
         id as EntryId
     }
 
-    /// Without proofs it does not matter which entry vouches for whom, so each does for all who apply it.
-    fn apply_vouches(&self, state: &mut State, me: usize) {
+    /// Without proofs it does not matter which entry marks whom, so each does for all who apply it.
+    fn apply_marks(&self, state: &mut State, me: usize) {
         let mut server = state.servers[me];
         let ours = Incarnation(server.incarnation.into());
-        let vouch = state
-            .vouches(&server, server.disk.last)
-            .find(|vouch| vouch.incarnation == ours);
-        if vouch.is_some() || !self.has_proofs() {
-            (server.is_trusted, server.is_named, server.disk.joined) = (true, false, true);
-            (server.loss, server.lineage) = (None, vouch.map(Lineage::of));
+        let mark = state
+            .marks(&server, server.disk.last)
+            .find(|mark| mark.incarnation == ours);
+        if mark.is_some() || !self.has_proofs() {
+            (server.is_recovered, server.is_named, server.disk.joined) = (true, false, true);
+            (server.loss, server.lineage) = (None, mark.map(Lineage::of));
         }
         state.servers[me] = server;
     }
@@ -236,7 +240,7 @@ impl Scenario {
                 fives_at(state.entry(applied).stage).map(|five| &self.fives[usize::from(five)]);
             let claim = |ServerId(id)| Claim {
                 reached: u64::from(servers >> id & 1),
-                trust: self.trust_in(
+                recovery: self.weight_in(
                     state,
                     &state.servers[judge],
                     &state.servers[usize::from(id)],
@@ -255,23 +259,23 @@ impl Scenario {
         counts_without(0) || removed != 0 && counts_without(removed)
     }
 
-    fn trust_in(&self, state: &State, judge: &Server, server: &Server) -> Trust {
-        let vouches = || state.vouches(server, judge.disk.last);
+    fn weight_in(&self, state: &State, judge: &Server, server: &Server) -> RecoveryState {
+        let marks = || state.marks(server, judge.disk.last);
         let is_unbroken = |lineage: Lineage| match self.flaw {
             Some(Flaw::ProofsAreBelieved) => true,
-            Some(Flaw::AnyVouchConfirmsAProof)
-                if vouches().any(|it| it.incarnation.0 == u64::from(server.incarnation)) =>
+            Some(Flaw::AnyMarkConfirmsAProof)
+                if marks().any(|it| it.incarnation.0 == u64::from(server.incarnation)) =>
             {
                 true
             }
-            _ => lineage.is_unbroken(vouches()),
+            _ => lineage.is_unbroken(marks()),
         };
-        if server.is_trusted || server.lineage.is_some_and(is_unbroken) {
-            Trust::Trusted
+        if server.is_recovered || server.lineage.is_some_and(is_unbroken) {
+            RecoveryState::Recovered
         } else if server.disk.joined || self.flaw == Some(Flaw::BlankDisksCount) {
-            Trust::Doubtful
+            RecoveryState::Recovering
         } else {
-            Trust::Blank
+            RecoveryState::Blank
         }
     }
 }

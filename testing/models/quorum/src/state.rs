@@ -2,7 +2,7 @@
 
 use replication::{
     Incarnation,
-    lineage::{Lineage, Vouch},
+    lineage::{Lineage, RecoveryMark},
 };
 use stateright::Representative;
 
@@ -47,18 +47,18 @@ pub struct Server {
     pub disk: Disk,
     /// What it has applied, if it believes that it leads.
     pub leads: Option<EntryId>,
-    pub is_trusted: bool,
+    pub is_recovered: bool,
     /// `bootstrap` has named this incarnation.
     pub is_named: bool,
     pub incarnation: u8,
-    /// The incarnation that each entry vouches for.
-    pub vouches: [Option<u8>; MAX_ENTRIES],
+    /// The incarnation that each entry marks.
+    pub marks: [Option<u8>; MAX_ENTRIES],
     /// What the proof in its machine's memory says.
     pub lineage: Option<Lineage>,
     /// The machine that it ran on before, which still has its disk and its proof.
     pub former_machine: Option<FormerMachine>,
     pub is_removed: bool,
-    /// Until it is trusted again. No replica can see this: it is for stating the limit.
+    /// Until it is recovered again. No replica can see this: it is for stating the limit.
     pub loss: Option<Loss>,
 }
 
@@ -103,11 +103,11 @@ impl State {
         (self.entry(server.disk.last).term, server.disk.last)
     }
 
-    /// The vouches for `server` in the log that ends at `last`, newest first.
-    pub fn vouches(&self, server: &Server, last: EntryId) -> impl Iterator<Item = Vouch> {
+    /// The marks for `server` in the log that ends at `last`, newest first.
+    pub fn marks(&self, server: &Server, last: EntryId) -> impl Iterator<Item = RecoveryMark> {
         self.log(last).filter_map(|id| {
-            let incarnation = Incarnation(server.vouches[usize::from(id)]?.into());
-            Some(Vouch {
+            let incarnation = Incarnation(server.marks[usize::from(id)]?.into());
+            Some(RecoveryMark {
                 index: id.into(),
                 incarnation,
             })

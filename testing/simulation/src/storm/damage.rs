@@ -34,7 +34,7 @@ impl Spell<'_> {
         self.damage_some_files(id);
     }
 
-    /// Nobody can then be trusted, so every damaged log has to admit it.
+    /// Nobody can then be recovered, so every damaged log has to admit it.
     pub(super) fn damage_in_a_blackout(&mut self) {
         let (servers, down) = (self.some_up(99..100), self.up_to(5000));
         for &id in &servers {

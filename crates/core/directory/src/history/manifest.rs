@@ -45,7 +45,7 @@ pub struct Segment {
     pub last_index: u64,
     /// Until it is sealed, its reports rest on the whole copies that replicas have, in files or in logs.
     pub seal: Option<Seal>,
-    /// The parts that went with servers which were written off.
+    /// The parts that went with servers which were abandoned.
     pub lost: Pieces,
     /// The XXH3 of each part, once they are all in the archive. No server need hold any of it then.
     pub archived: Option<[u64; PARTS]>,

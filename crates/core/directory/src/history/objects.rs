@@ -129,7 +129,7 @@ impl Manifest {
 
     /// Whether other objects hold all of this one's reports, as they do when a compaction overtook its upload.
     /// Archived segments never change, so no later manifest can name it, however old this one is.
-    /// It goes by flushes' numbers, and so does not hold across a write-off.
+    /// It goes by flushes' numbers, and so does not hold across an unsafe recovery.
     pub fn is_superseded(&self, object: Object) -> bool {
         let PieceId { segment: id, piece } = object.id;
         let stands_in = |segment: &Segment| {

@@ -39,7 +39,7 @@ const HASH_BITS: u32 = 48;
 pub struct SegmentId {
     pub first: u64,
     pub last: u64,
-    /// Of the log entry that ended the last flush. A write-off can roll a log back, so that a flush's
+    /// Of the log entry that ended the last flush. An unsafe recovery can roll a log back, so that a flush's
     /// number is used again for other reports. That happens in a new term.
     pub term: u64,
 }

@@ -15,7 +15,7 @@ use crate::command::{Command, Kind};
 use crate::disk::Span;
 use crate::lineage::Lineage;
 use crate::memory_log::EntryId;
-use crate::quorum::Trust;
+use crate::quorum::RecoveryState;
 use crate::{Entry, Incarnation, Index};
 
 const VERSION: u8 = 5;
@@ -33,8 +33,8 @@ pub(crate) struct Header {
     /// `None` until the sender has heard from that server.
     pub to: Option<Incarnation>,
     /// The sender's, when it made this message.
-    pub trust: Trust,
-    /// Set while the sender is doubtful, but has proved that it has the disk that it last wrote.
+    pub recovery: RecoveryState,
+    /// Set while the sender is recovering, but has proved that it has the disk that it last wrote.
     pub resumed: Option<Lineage>,
     /// How many changes of membership the sender's log holds.
     pub generation: u32,
@@ -93,7 +93,7 @@ pub(crate) enum Ballot {
     PreVote,
     Vote,
     /// A vote that the leader asked for, so voters who still hear that leader may grant it.
-    HandOver,
+    Transfer,
     /// A pre-vote from a candidate that heard from no majority the last time. Nobody gives way to it.
     LongShot,
 }
@@ -206,7 +206,7 @@ mod tests {
         let header = Header {
             from: Incarnation(7),
             to: Some(Incarnation(8)),
-            trust: Trust::Trusted,
+            recovery: RecoveryState::Recovered,
             resumed: None,
             generation: 4,
             term: 3,
@@ -214,7 +214,7 @@ mod tests {
         };
         let commands = [
             Command::Application("hi".into()),
-            Command::Vouch(ServerId(4), Incarnation(5)),
+            Command::MarkRecovered(ServerId(4), Incarnation(5)),
         ];
         let entries = (11..).zip(commands).map(|(index, it)| Entry {
             index,

@@ -31,7 +31,7 @@ impl Body {
         match message.msg_type {
             Type::MsgRequestPreVote => request(Ballot::PreVote),
             Type::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => {
-                request(Ballot::HandOver)
+                request(Ballot::Transfer)
             }
             Type::MsgRequestVote => request(Ballot::Vote),
             Type::MsgRequestPreVoteResponse => reply(true),
@@ -90,7 +90,7 @@ impl Body {
                 let (msg_type, context) = match ballot {
                     Ballot::PreVote | Ballot::LongShot => (Type::MsgRequestPreVote, Bytes::new()),
                     Ballot::Vote => (Type::MsgRequestVote, Bytes::new()),
-                    Ballot::HandOver => {
+                    Ballot::Transfer => {
                         (Type::MsgRequestVote, Bytes::from_static(CAMPAIGN_TRANSFER))
                     }
                 };

@@ -5,13 +5,13 @@ use directory::{Milestone, ServerId};
 
 use super::Replica;
 use crate::command::Command;
-use crate::lineage::{VOUCHES_KEPT, Vouch};
+use crate::lineage::{MARKS_KEPT, RecoveryMark};
 use crate::membership::Membership;
 use crate::{Checkpointed, Incarnation, Index};
 
 impl Replica {
     /// The application's next committed entry. Call it every turn until it gives `None`, because
-    /// trust and membership also advance only here.
+    /// recovery and membership also advance only here.
     ///
     /// It does not wait for our own disk: three others may have the entry first.
     pub fn next_committed(&mut self) -> Option<(Index, Bytes)> {
@@ -27,20 +27,20 @@ impl Replica {
             match command {
                 Command::Nothing => {}
                 Command::Application(data) => return Some((self.applied.index, data)),
-                Command::Vouch(server, incarnation) => {
-                    let vouches = self.applied.vouched.entry(server).or_default();
-                    vouches.insert(
+                Command::MarkRecovered(server, incarnation) => {
+                    let marks = self.applied.marks.entry(server).or_default();
+                    marks.insert(
                         0,
-                        Vouch {
+                        RecoveryMark {
                             index: self.applied.index,
                             incarnation,
                         },
                     );
-                    vouches.truncate(VOUCHES_KEPT);
-                    self.notice_vouch();
+                    marks.truncate(MARKS_KEPT);
+                    self.notice_mark();
                     self.count_acks();
                 }
-                Command::Reconfigure(membership) => self.reconfigure(membership),
+                Command::Reconfigure(membership) => self.apply_membership(membership),
             }
         }
         None
@@ -82,14 +82,14 @@ impl Replica {
         }
     }
 
-    fn reconfigure(&mut self, next: Membership) {
+    fn apply_membership(&mut self, next: Membership) {
         for change in self.applied.membership.changes_to(&next) {
             self.raft
                 .apply_conf_change(&change)
                 .expect("a leader proposes only the next step");
         }
         self.applied
-            .vouched
+            .marks
             .retain(|&server, _| next.has_member(server));
         self.applied.membership = next;
         self.applied.generation += 1;

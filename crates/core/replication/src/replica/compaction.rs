@@ -43,7 +43,7 @@ impl Replica {
         self.raft = start_raft(self.setup.me, log, fetched, self.hard_state());
         self.raft.raft_log.persisted = persisted;
         self.applied = fetched.clone();
-        self.notice_vouch();
+        self.notice_mark();
         self.collect();
         true
     }

@@ -102,7 +102,7 @@ impl Replica {
         if mem::replace(&mut self.durability.synced_term, term) < term {
             self.on_term_synced();
         }
-        self.notice_vouch();
+        self.notice_mark();
         self.count_grants();
         self.count_acks();
     }
@@ -147,9 +147,9 @@ impl Replica {
     pub(super) fn take_write(&mut self, batch: u64) -> Option<LogWrite> {
         let hard_state = self.hard_state();
         let (log, disk) = (self.raft.store(), &mut self.durability);
-        let changes_trust =
+        let changes_recovery =
             mem::take(&mut disk.is_restarting) || hard_state.joined != disk.hard_state.joined;
-        let new_promise = changes_trust || hard_state.term != disk.hard_state.term;
+        let new_promise = changes_recovery || hard_state.term != disk.hard_state.term;
         if !new_promise && disk.written == log.last() && disk.discard.is_none() {
             return None;
         }
@@ -158,7 +158,7 @@ impl Replica {
             .iter()
             .any(|entry| Kind::of(entry) == Some(Kind::Reconfigure));
         let write = LogWrite {
-            is_critical: changes_trust || moves,
+            is_critical: changes_recovery || moves,
             // A discard comes first in its write, so it must not cover that write's own entries.
             discard: disk
                 .discard

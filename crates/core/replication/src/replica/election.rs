@@ -14,14 +14,14 @@ use super::Replica;
 use crate::membership::raft_id;
 use crate::memory_log::EntryId;
 use crate::message::{Ballot, Body, Header};
-use crate::quorum::{self, Claim, MAJORITY, Trust};
+use crate::quorum::{self, Claim, MAJORITY, RecoveryState};
 
 /// For a candidate, and a follower that knows of no leader. It outlasts two long round trips and a sync.
 const TIMEOUT_TICKS: RangeInclusive<usize> = 7..=10;
-/// A doubtful replica waits longer, because its own vote is worth less.
-const DOUBTFUL_EXTRA_TICKS: usize = 4;
-/// The first founder asks sooner and more often than the others, so that it leads a new log.
-const FOUNDING_TICKS: usize = BACKING_TICKS + 1;
+/// A recovering replica waits longer, because its own vote is worth less.
+const RECOVERING_EXTRA_TICKS: usize = 4;
+/// The first initial voter asks sooner and more often than the others, so that it leads a new log.
+const BOOTSTRAP_TICKS: usize = BACKING_TICKS + 1;
 /// Terms that elect nobody stretch the timeout up to this factor, which outlasts a 2 s sync.
 const MAX_PATIENCE: usize = 4;
 
@@ -52,7 +52,7 @@ pub(super) struct Election {
     /// Replaces the timeout until we have campaigned or known a leader.
     starting_ticks: Option<usize>,
     /// Who has granted our current request, and what each counts for.
-    grants: BTreeMap<ServerId, Trust>,
+    grants: BTreeMap<ServerId, RecoveryState>,
     /// The strongest claim that we have lately made or heard, and the ticks that it has left.
     backing: Option<(Standing, usize)>,
     /// Whom we have heard from since we last asked for pre-votes, if no leader has come of that.
@@ -120,7 +120,7 @@ impl Election {
         if matches!(
             body,
             Body::VoteRequest {
-                ballot: Ballot::Vote | Ballot::HandOver,
+                ballot: Ballot::Vote | Ballot::Transfer,
                 ..
             }
         ) {
@@ -140,7 +140,7 @@ impl Replica {
     /// costs only pre-votes. The `preferred` leader goes first, and others in case its log has come up short.
     pub fn campaign_soon(&mut self, preferred: bool) {
         let ticks = if preferred { 1 } else { 1 + BACKING_TICKS };
-        self.election.starting_ticks = (self.trust() != Trust::Blank).then_some(ticks);
+        self.election.starting_ticks = (self.recovery() != RecoveryState::Blank).then_some(ticks);
     }
 
     pub(super) fn tick_election(&mut self) {
@@ -155,7 +155,9 @@ impl Replica {
         if self.campaign_if_due() {
             return;
         }
-        if self.trust() == Trust::Blank && self.raft.election_elapsed.is_multiple_of(HELLO_TICKS) {
+        if self.recovery() == RecoveryState::Blank
+            && self.raft.election_elapsed.is_multiple_of(HELLO_TICKS)
+        {
             // It may never campaign, and status must tell a voter that is blank from one that is down.
             self.electors()
                 .into_iter()
@@ -224,17 +226,18 @@ impl Replica {
     }
 
     fn timeout_ticks(&self) -> usize {
-        let is_first_founder = self.log().last() == 0 && self.setup.founders[0] == self.setup.me;
-        if is_first_founder && self.raft.state != StateRole::Candidate {
-            return FOUNDING_TICKS;
+        let is_first_initial_voter =
+            self.log().last() == 0 && self.setup.initial_voters[0] == self.setup.me;
+        if is_first_initial_voter && self.raft.state != StateRole::Candidate {
+            return BOOTSTRAP_TICKS;
         }
         if let Some(ticks) = self.election.starting_ticks {
             return ticks;
         }
-        let extra = if self.lineage.is_some() || self.is_trusted() {
+        let extra = if self.lineage.is_some() || self.is_recovered() {
             0
         } else {
-            DOUBTFUL_EXTRA_TICKS
+            RECOVERING_EXTRA_TICKS
         };
         if let Some(ticks) = self.first_timeout_ticks() {
             return ticks + extra;
@@ -248,9 +251,9 @@ impl Replica {
     }
 
     fn may_campaign(&self) -> bool {
-        // Even where a write-off has left it the only voter, an empty disk must not begin a log.
+        // Even where an unsafe recovery has left it the only voter, an empty disk must not begin a log.
         let has_standing =
-            self.could_lead() && (self.log().last() > 0 || self.trust() != Trust::Blank);
+            self.could_lead() && (self.log().last() > 0 || self.recovery() != RecoveryState::Blank);
         let is_removed = self.roster.removed.contains(&self.setup.me);
         has_standing && self.term_is_synced() && self.raft.promotable() && !is_removed
     }
@@ -308,7 +311,7 @@ impl Replica {
         {
             self.election
                 .grants
-                .insert(from, self.weigh(from, header.trust, header.resumed));
+                .insert(from, self.weigh(from, header.recovery, header.resumed));
             self.count_grants();
         }
     }
@@ -319,10 +322,13 @@ impl Replica {
             return;
         };
         let claim_of = |voter| match self.election.grants.get(&voter) {
-            Some(&trust) => Claim { reached: 1, trust },
+            Some(&recovery) => Claim {
+                reached: 1,
+                recovery,
+            },
             None if voter == self.setup.me => Claim {
                 reached: 1,
-                trust: self.own_weight(),
+                recovery: self.own_weight(),
             },
             None => Claim::default(),
         };
@@ -340,7 +346,7 @@ impl Replica {
             };
             for voter in std::mem::take(&mut self.election.grants)
                 .into_keys()
-                .chain(self.written_off_voters())
+                .chain(self.abandoned_voters())
             {
                 self.step_raft(voter, term, grant, Vec::new());
             }

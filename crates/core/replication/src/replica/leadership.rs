@@ -9,15 +9,15 @@ use directory::ServerId;
 use raft::{Progress, ProgressState, Raft};
 
 use super::Replica;
+use super::reconfiguration::Transfer;
 use super::rounds::Rounds;
 use super::stall::CommitProgress;
-use super::steering::HandOver;
 use crate::Index;
 use crate::command::Command;
 use crate::membership::{raft_id, server_id};
 use crate::memory_log::MemoryLog;
 use crate::message::{Body, Header};
-use crate::quorum::{self, Claim, Trust};
+use crate::quorum::{self, Claim, RecoveryState};
 
 /// An append holds this much, or one entry if that is larger.
 pub(super) const MAX_APPEND_BYTES: usize = 1 << 20;
@@ -41,22 +41,22 @@ pub(super) struct Leadership {
     pub past_commits: [Index; CAUGHT_UP_TICKS],
     pub commit_progress: Option<CommitProgress>,
     pub rounds: Rounds,
-    pub hand_over: HandOver,
+    pub transfer: Transfer,
     has_unsent: bool,
-    is_vouched_for: bool,
+    is_marked: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Follower {
-    pub trust: Trust,
-    /// What it counts for in a quorum: its trust, or more if we accept its proof.
-    pub weight: Trust,
+    pub recovery: RecoveryState,
+    /// What it counts for in a quorum: its recovery, or more if we accept its proof.
+    pub weight: RecoveryState,
     /// What it has really acked. `raft` may have been told less.
     pub acked: Index,
     pub answered_round: u64,
     pub silent_ticks: u32,
     stalled_ticks: u32,
-    is_vouched_for: bool,
+    is_marked: bool,
 }
 
 impl Leadership {
@@ -66,9 +66,9 @@ impl Leadership {
             past_commits: [first_index; CAUGHT_UP_TICKS],
             commit_progress: None,
             rounds: Rounds::default(),
-            hand_over: HandOver::default(),
+            transfer: Transfer::default(),
             has_unsent: false,
-            is_vouched_for: false,
+            is_marked: false,
         }
     }
 
@@ -161,51 +161,51 @@ impl Replica {
             };
         }
         self.note_commit_progress(now);
-        self.tick_hand_over();
-        self.vouch_for_the_doubtful();
+        self.tick_transfer();
+        self.mark_the_recovering();
         self.tick_rounds(now);
     }
 
-    /// Proposes that each doubtful replica be trusted, ourselves included: being elected does not
-    /// prove that a vote which we have forgotten is not about to elect someone else. One that is trusted
+    /// Proposes that each recovering replica be recovered, ourselves included: being elected does not
+    /// prove that a vote which we have forgotten is not about to elect someone else. One that is recovered
     /// already needs an entry too if it is not the last that the log names, or its proofs would be refused.
-    fn vouch_for_the_doubtful(&mut self) {
+    fn mark_the_recovering(&mut self) {
         if self.raft.lead_transferee.is_some() {
             return;
         }
         let own = (
             self.setup.me,
             self.setup.incarnation,
-            self.vouched_at.is_some(),
+            self.marked_at.is_some(),
         );
         let Some(leadership) = &mut self.leadership else {
             return;
         };
         let mut newcomers = Vec::new();
         for (&server, follower) in &mut leadership.followers {
-            if !mem::replace(&mut follower.is_vouched_for, true) {
+            if !mem::replace(&mut follower.is_marked, true) {
                 newcomers.push((
                     server,
                     self.peers[&server].incarnation,
-                    follower.trust == Trust::Trusted,
+                    follower.recovery == RecoveryState::Recovered,
                 ));
             }
         }
-        newcomers.extend((!mem::replace(&mut leadership.is_vouched_for, true)).then_some(own));
-        for (server, incarnation, is_trusted) in newcomers {
-            if !is_trusted
+        newcomers.extend((!mem::replace(&mut leadership.is_marked, true)).then_some(own));
+        for (server, incarnation, is_recovered) in newcomers {
+            if !is_recovered
                 || self
-                    .vouches_for(server)
+                    .marks_for(server)
                     .next()
                     .is_none_or(|last| last.incarnation != incarnation)
             {
-                self.append(Command::Vouch(server, incarnation));
+                self.append(Command::MarkRecovered(server, incarnation));
             }
         }
     }
 
     pub(super) fn on_follower_reply(&mut self, from: ServerId, header: &Header) {
-        let weight = self.weigh(from, header.trust, header.resumed);
+        let weight = self.weigh(from, header.recovery, header.resumed);
         let Some(leadership) = &mut self.leadership else {
             return;
         };
@@ -214,11 +214,11 @@ impl Replica {
         }
         let follower = leadership.followers.entry(from).or_default();
         follower.silent_ticks = 0;
-        // Trust is believed only from a reply in our own term. A replica that a later leader has
-        // vouched for would lend its weight to what it told us while it was doubtful.
-        let gained_trust = weight > follower.weight;
-        (follower.trust, follower.weight) = (
-            follower.trust.max(header.trust),
+        // Recovery is believed only from a reply in our own term. A replica that a later leader has
+        // marked recovered would lend its weight to what it told us while it was recovering.
+        let gained_weight = weight > follower.weight;
+        (follower.recovery, follower.weight) = (
+            follower.recovery.max(header.recovery),
             follower.weight.max(weight),
         );
         match header.body {
@@ -233,13 +233,13 @@ impl Replica {
             }
             _ => {}
         }
-        if gained_trust {
+        if gained_weight {
             self.count_acks();
         }
     }
 
     /// Passes acks on to `raft`, our own disk's included. It commits what any three hold, so it
-    /// hears of a doubtful ack only as far as a quorum has got. Dropping such acks would be as
+    /// hears of a recovering ack only as far as a quorum has got. Dropping such acks would be as
     /// safe, but `raft` sends a follower more only as it acks.
     pub(super) fn count_acks(&mut self) {
         let Some(leadership) = &self.leadership else {
@@ -247,25 +247,25 @@ impl Replica {
         };
         let own = Claim {
             reached: self.persisted(),
-            trust: self.own_weight(),
+            recovery: self.own_weight(),
         };
         let claim_of = |server| match leadership.followers.get(&server) {
             Some(follower) => Claim {
                 reached: follower.acked,
-                trust: follower.weight,
+                recovery: follower.weight,
             },
             None if server == self.setup.me => own,
             None => Claim::default(),
         };
         let safe = quorum::reached(self.applied.membership.halves(), &self.roster, claim_of)
             .max(self.commit());
-        let written_off = self.written_off_voters();
+        let abandoned = self.abandoned_voters();
         let news = self.raft.prs().iter().filter_map(|(&id, progress)| {
             let credit = match claim_of(server_id(id)) {
-                _ if written_off.contains(&server_id(id)) => safe,
+                _ if abandoned.contains(&server_id(id)) => safe,
                 Claim {
                     reached,
-                    trust: Trust::Trusted,
+                    recovery: RecoveryState::Recovered,
                 } => reached,
                 Claim { reached, .. } => reached.min(safe),
             };

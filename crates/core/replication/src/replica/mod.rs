@@ -11,13 +11,13 @@ mod failure_detector;
 mod leadership;
 mod peers;
 mod proof;
+mod reconfiguration;
+mod recovery;
 mod rounds;
 mod stall;
 mod status;
-mod steering;
 mod superseded;
-mod trust;
-mod write_off;
+mod unsafe_recovery;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -51,7 +51,7 @@ pub struct Setup {
     pub me: ServerId,
     pub incarnation: Incarnation,
     /// The group's membership before its first entry: the same on every replica, for ever.
-    pub founders: [ServerId; 5],
+    pub initial_voters: [ServerId; 5],
     pub seed: u64,
 }
 
@@ -77,11 +77,11 @@ pub struct Replica {
     raft: Raft<MemoryLog>,
     /// Our share of the state machine, as of the last applied entry.
     applied: Checkpointed,
-    /// Where we applied an entry that vouches for this incarnation, or 0 if it founded the log.
-    vouched_at: Option<Index>,
-    /// Whether the log that we started from had been vouched for, and is whole as far as we can tell.
+    /// Where we applied an entry that marks this incarnation, or 0 if it bootstrapped the log.
+    marked_at: Option<Index>,
+    /// Whether the log that we started from had been marked recovered, and is whole as far as we can tell.
     had_joined: bool,
-    /// Set once we are trusted, or have shown that we have the disk of an incarnation that was.
+    /// Set once we are recovered, or have shown that we have the disk of an incarnation that was.
     lineage: Option<Lineage>,
     /// The last process's proof, if it bears on this disk: by fitting it, or by showing it to be behind.
     inherited: Option<Proof>,
@@ -108,7 +108,7 @@ impl Replica {
     /// which is safe for the same reason that an empty disk is.
     pub fn new(setup: Setup, checkpoint: Option<&Checkpointed>, log: SavedLog) -> Self {
         let blank = || Checkpointed {
-            membership: Membership::of(setup.founders),
+            membership: Membership::of(setup.initial_voters),
             ..Checkpointed::default()
         };
         let applied = checkpoint.cloned().unwrap_or_else(blank);
@@ -128,7 +128,7 @@ impl Replica {
             raft: start_raft(setup.me, memory_log, &applied, log.hard_state),
             checkpointed: applied.index,
             applied,
-            vouched_at: None,
+            marked_at: None,
             lineage: None,
             inherited: None,
             had_joined: is_whole && log.hard_state.joined,
@@ -228,7 +228,7 @@ impl Replica {
     }
 
     /// Takes up what `raft` has just done. Called after every call into it, so that each message
-    /// is stamped with the incarnations and the trust that held when it was made.
+    /// is stamped with the incarnations and the recovery that held when it was made.
     fn collect(&mut self) {
         self.collect_entries();
         if self.election.notice_term(self.raft.term) {

@@ -8,7 +8,7 @@ use directory::ServerId;
 
 use super::Replica;
 use crate::message::{Body, Header};
-use crate::quorum::{MAJORITY, Trust};
+use crate::quorum::{MAJORITY, RecoveryState};
 use crate::{Entry, Incarnation, Message, Roster};
 
 /// A leader hears from each follower several times in this span.
@@ -16,7 +16,7 @@ const LATELY: Duration = Duration::from_secs(1);
 
 pub(super) struct Peer {
     pub incarnation: Incarnation,
-    pub trust: Trust,
+    pub recovery: RecoveryState,
     pub heard_at: Duration,
 }
 
@@ -28,8 +28,8 @@ impl Replica {
             return;
         }
         let before = mem::replace(&mut self.roster, roster);
-        // After a write-off, any lead that we have was won without the witnesses.
-        let is_newly_short = before.written_off != self.roster.written_off && self.is_short();
+        // After an unsafe recovery, any lead that we have was won without the witnesses.
+        let is_newly_short = before.abandoned != self.roster.abandoned && self.is_short();
         if is_newly_short || self.roster.removed.contains(&self.setup.me) {
             self.stand_down();
         }
@@ -41,14 +41,14 @@ impl Replica {
         self.count_acks();
     }
 
-    /// False if three voters have lately been trusted, so that a quorum can do without the other two.
+    /// False if three voters have lately been recovered, so that a quorum can do without the other two.
     pub fn may_need_every_voter(&self, now: Duration) -> bool {
         let counts = |(server, peer): &(&ServerId, &Peer)| {
-            peer.trust == Trust::Trusted
+            peer.recovery == RecoveryState::Recovered
                 && now < peer.heard_at + LATELY
                 && self.applied.membership.has_voter(**server)
         };
-        self.peers.iter().filter(counts).count() + usize::from(self.is_trusted()) < MAJORITY
+        self.peers.iter().filter(counts).count() + usize::from(self.is_recovered()) < MAJORITY
     }
 
     /// Notes who sent a message, and says whether to act on it.
@@ -62,7 +62,7 @@ impl Replica {
             from,
             Peer {
                 incarnation: header.from,
-                trust: header.trust,
+                recovery: header.recovery,
                 heard_at: now,
             },
         );
@@ -97,7 +97,7 @@ impl Replica {
         let header = Header {
             from: self.setup.incarnation,
             to: self.peers.get(&to).map(|peer| peer.incarnation),
-            trust: self.trust(),
+            recovery: self.recovery(),
             resumed: self.resumed_lineage(),
             generation: self.log().generation(),
             term,

@@ -1,8 +1,8 @@
-//! Restarts that need no doubt.
+//! Restarts that need no recovery.
 //!
-//! A restart is doubted because the disk may have been swapped. But memory that outlives the process and
+//! A restarted replica must recover because the disk may have been swapped. But memory that outlives the process and
 //! dies with the machine can say what was last synced. A replica whose log still holds that has forgotten
-//! nothing that it promised, and counts in quorums at once. It is vouched for afresh all the same, so
+//! nothing that it promised, and counts in quorums at once. It is marked recovered afresh all the same, so
 //! that a copy of the proof is of no use later.
 //!
 //! A disk that is behind the proof has forgotten something, and its replica starts blank.
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use crate::lineage::Lineage;
 use crate::memory_log::EntryId;
-use crate::quorum::Trust;
+use crate::quorum::RecoveryState;
 
 /// All that a replica may have promised. An entry's index and term name the whole log up to it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,19 +67,28 @@ impl Replica {
         }
     }
 
-    /// What we claim in place of trust, until we have been vouched for.
+    /// What we claim in place of recovery, until we have been marked recovered.
     pub(super) fn resumed_lineage(&self) -> Option<Lineage> {
-        self.lineage.filter(|_| !self.is_trusted())
+        self.lineage.filter(|_| !self.is_recovered())
     }
 
     /// What a replica counts for in a quorum of ours, given what it says of itself.
-    pub(super) fn weigh(&self, server: ServerId, trust: Trust, resumed: Option<Lineage>) -> Trust {
+    pub(super) fn weigh(
+        &self,
+        server: ServerId,
+        recovery: RecoveryState,
+        resumed: Option<Lineage>,
+    ) -> RecoveryState {
         let is_unbroken =
-            resumed.is_some_and(|lineage| lineage.is_unbroken(self.vouches_for(server)));
-        if is_unbroken { Trust::Trusted } else { trust }
+            resumed.is_some_and(|lineage| lineage.is_unbroken(self.marks_for(server)));
+        if is_unbroken {
+            RecoveryState::Recovered
+        } else {
+            recovery
+        }
     }
 
-    pub(super) fn own_weight(&self) -> Trust {
-        self.weigh(self.setup.me, self.trust(), self.resumed_lineage())
+    pub(super) fn own_weight(&self) -> RecoveryState {
+        self.weigh(self.setup.me, self.recovery(), self.resumed_lineage())
     }
 }

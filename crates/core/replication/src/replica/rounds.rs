@@ -94,9 +94,9 @@ impl Replica {
         self.count_rounds();
     }
 
-    /// A doubtful replica may have forgotten electing our successor, so its answer is not enough.
+    /// A recovering replica may have forgotten electing our successor, so its answer is not enough.
     pub(super) fn count_rounds(&mut self) {
-        let trust = self.own_weight();
+        let recovery = self.own_weight();
         let Some(leadership) = &mut self.leadership else {
             return;
         };
@@ -105,11 +105,11 @@ impl Replica {
             match leadership.followers.get(&server) {
                 Some(follower) => Claim {
                     reached: follower.answered_round,
-                    trust: follower.weight,
+                    recovery: follower.weight,
                 },
                 None if server == self.setup.me => Claim {
                     reached: rounds.sent,
-                    trust,
+                    recovery,
                 },
                 None => Claim::default(),
             }

@@ -58,11 +58,11 @@ impl Replica {
         match leadership.followers.get(&server) {
             Some(follower) if follower.is_live() => Claim {
                 reached: follower.acked,
-                trust: follower.weight,
+                recovery: follower.weight,
             },
             None if server == self.setup.me => Claim {
                 reached: self.persisted(),
-                trust: self.own_weight(),
+                recovery: self.own_weight(),
             },
             _ => Claim::default(),
         }

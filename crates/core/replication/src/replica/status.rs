@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::Index;
-use crate::quorum::Trust;
+use crate::quorum::RecoveryState;
 
 /// Without a leader every voter campaigns, and so is heard, well within this long.
 const ABSENT_AFTER: Duration = Duration::from_secs(3);
@@ -16,7 +16,7 @@ const STUCK_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    pub trusted: bool,
+    pub recovered: bool,
     /// See [`Replica::is_short`].
     pub short: bool,
     /// See [`Replica::has_forked`].
@@ -45,7 +45,7 @@ pub struct Status {
 pub struct FollowerStatus {
     pub server: ServerId,
     pub live: bool,
-    pub trusted: bool,
+    pub recovered: bool,
     pub caught_up: bool,
     pub acked: Index,
 }
@@ -77,9 +77,10 @@ impl Replica {
         }
         let is_blank = |server: &ServerId| match self.peers.get(server) {
             Some(peer) => {
-                peer.trust == Trust::Blank && now.saturating_sub(peer.heard_at) <= ABSENT_AFTER
+                peer.recovery == RecoveryState::Blank
+                    && now.saturating_sub(peer.heard_at) <= ABSENT_AFTER
             }
-            None => *server == self.setup.me && self.trust() == Trust::Blank,
+            None => *server == self.setup.me && self.recovery() == RecoveryState::Blank,
         };
         Status {
             blank: membership
@@ -87,7 +88,7 @@ impl Replica {
                 .filter(|&it| membership.has_voter(it))
                 .filter(is_blank)
                 .collect(),
-            trusted: self.is_trusted(),
+            recovered: self.is_recovered(),
             short: self.is_short(),
             forked: self.has_forked(),
             term: self.raft.term,
@@ -111,7 +112,7 @@ impl Replica {
         Some(FollowerStatus {
             server,
             live: follower.is_some_and(|it| it.is_live()),
-            trusted: follower.is_some_and(|it| it.trust == Trust::Trusted),
+            recovered: follower.is_some_and(|it| it.recovery == RecoveryState::Recovered),
             caught_up: follower.is_some_and(|it| leadership.is_caught_up(it)),
             acked: follower.map_or(0, |it| it.acked),
         })

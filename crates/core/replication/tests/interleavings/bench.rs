@@ -30,18 +30,18 @@ pub struct Server {
 }
 
 impl Bench {
-    /// Everyone is trusted, and server 1 leads in term 1.
+    /// Everyone is recovered, and server 1 leads in term 1.
     pub fn founded() -> Self {
         let mut bench = Self::default();
         for id in ALL {
             bench.start(id, SavedLog::default());
             let replica = &mut bench.server(id).replica;
-            replica.found(replica.as_founder().as_slice());
+            replica.bootstrap(replica.untouched_incarnation().as_slice());
             bench.end_turn(id);
         }
         bench.campaign(1);
         bench.work(1, &ALL);
-        assert!(ALL.into_iter().all(|id| bench.status(id).trusted));
+        assert!(ALL.into_iter().all(|id| bench.status(id).recovered));
         bench
     }
 
@@ -81,11 +81,11 @@ impl Bench {
 
     pub fn resume(&mut self, id: u16, (log, proof): (SavedLog, Option<Proof>)) {
         self.starts += 1;
-        let (incarnation, founders) = (Incarnation(self.starts), ALL.map(ServerId));
+        let (incarnation, initial_voters) = (Incarnation(self.starts), ALL.map(ServerId));
         let setup = Setup {
             me: ServerId(id),
             incarnation,
-            founders,
+            initial_voters,
             seed: self.starts,
         };
         let mut replica = Replica::new(setup, None, log.clone());

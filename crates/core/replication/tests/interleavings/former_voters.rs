@@ -20,7 +20,7 @@ fn moved() -> (Bench, SavedLog) {
     for _ in 0..20 {
         for &id in &present {
             if bench.leads(id) {
-                bench.server(id).replica.steer(target);
+                bench.server(id).replica.reconfigure(target);
                 bench.work(id, &present);
             } else if bench.status(id).leader.is_none() {
                 (0..4).for_each(|_| bench.round_trip(id, &present));
@@ -136,7 +136,10 @@ fn or_no_longer_lists_it() {
 fn or_when_it_meets_a_replica_that_has_made_the_move_which_it_does_not_disturb() {
     let mut bench = revived();
     let before = (bench.status(6).term, bench.machine(6).0);
-    bench.server(3).replica.steer([1, 2, 3, 4, 6].map(ServerId));
+    bench
+        .server(3)
+        .replica
+        .reconfigure([1, 2, 3, 4, 6].map(ServerId));
     (0..10).for_each(|_| bench.work(3, &[1, 2, 4, 5, 6]));
     assert!(!bench.leads(3));
     assert_eq!((bench.status(6).term, bench.machine(6).0), before);
@@ -196,13 +199,19 @@ fn a_replica_that_has_committed_what_its_leader_lacks_falls_silent() {
     for _ in 0..10 {
         bench.propose(1, "acknowledged");
     }
-    bench.server(1).replica.steer([1, 2, 3, 4, 6].map(ServerId));
+    bench
+        .server(1)
+        .replica
+        .reconfigure([1, 2, 3, 4, 6].map(ServerId));
     bench.work(1, &ALL);
 
     bench.start(3, other.machine(3).0);
     for leader in [2, 4] {
         bench.forget_leader(&[1, 2, 4, 5]);
-        bench.server(1).replica.hand_over(Some(ServerId(leader)));
+        bench
+            .server(1)
+            .replica
+            .transfer_leadership(Some(ServerId(leader)));
         (0..10).for_each(|_| [1, 2, 4].into_iter().for_each(|id| bench.work(id, &ALL)));
     }
     assert!(bench.status(3).forked);

@@ -3,7 +3,7 @@
 mod bench;
 mod former_voters;
 mod proofs;
-mod write_off;
+mod unsafe_recovery;
 
 use bench::{ALL, Bench};
 use bytes::Bytes;
@@ -43,7 +43,7 @@ fn a_voter_that_restarts_does_not_vote_again_in_the_same_term() {
         let disk = bench.server(id).log.clone();
         bench.start(id, disk);
     }
-    // With server 3 gone and server 5 doubtful, this election turns on server 4's vote.
+    // With server 3 gone and server 5 recovering, this election turns on server 4's vote.
     bench.remove(2, &[3]);
     bench.deliver(2, 4, second_request);
     bench.round_trip(2, &[1, 4, 5]);
@@ -91,7 +91,7 @@ fn one_lost_vote_after_a_blackout_does_not_waste_the_term() {
 #[test]
 fn a_pre_vote_that_overtakes_the_news_of_a_crash_is_answered_when_that_comes() {
     let mut bench = Bench::founded();
-    // Time enough to stop backing the founder's campaign.
+    // Time enough to stop backing the initial voter's campaign.
     for _ in 0..4 {
         ALL.into_iter().for_each(|id| bench.tick(id, 1));
         bench.round_trip(1, &ALL);
@@ -113,7 +113,7 @@ fn a_pre_vote_that_overtakes_the_news_of_a_crash_is_answered_when_that_comes() {
 }
 
 #[test]
-fn being_elected_does_not_make_a_replica_trusted() {
+fn being_elected_does_not_make_a_replica_recovered() {
     let mut bench = Bench::leaderless();
     let old_disk = bench.server(2).log.clone();
     // Server 3 stands in term 3, and gets server 2's vote. Its request to server 4 is held up.

@@ -1,7 +1,7 @@
 //! Server 3 restarts with a proof, beside servers 1 and 2. Servers 4 and 5 are out of reach.
 
 use directory::ServerId;
-use wrenfield_replication::{Incarnation, Replica, Setup, quorum::Trust};
+use wrenfield_replication::{Incarnation, Replica, Setup, quorum::RecoveryState};
 
 use crate::bench::{ALL, Bench};
 
@@ -58,7 +58,7 @@ fn nor_one_that_lacks_only_a_vote() {
     assert!(!commits_with_2_and_3(&mut bench, 1));
 }
 
-/// The deposed leader vouches for whoever it hears, which must not make the proof good.
+/// The deposed leader marks whoever it hears, which must not make the proof good.
 #[test]
 fn a_proof_is_refused_once_the_server_has_run_elsewhere_or_from_the_same_proof() {
     for keeps_proof in [false, true] {
@@ -95,7 +95,7 @@ fn a_late_message_from_its_former_machine_does_not_make_the_proof_good_again() {
 }
 
 #[test]
-fn a_replica_that_was_still_in_doubt_leaves_no_proof() {
+fn a_replica_that_was_still_recovering_leaves_no_proof() {
     let mut bench = Bench::founded();
     bench.start(3, bench.machine(3).0);
     assert_eq!(bench.machine(3).1, None);
@@ -110,14 +110,14 @@ fn a_disk_that_is_behind_its_proof_is_blank_even_if_the_process_dies_before_it_h
     let setup = Setup {
         me: ServerId(3),
         incarnation: Incarnation(99),
-        founders: ALL.map(ServerId),
+        initial_voters: ALL.map(ServerId),
         seed: 0,
     };
     let mut short_lived = Replica::new(setup, None, old_disk.clone());
     short_lived.resume(bench.machine(3).1.unwrap());
 
     bench.resume(3, (old_disk, short_lived.proof()));
-    assert_eq!(bench.server(3).replica.trust(), Trust::Blank);
+    assert_eq!(bench.server(3).replica.recovery(), RecoveryState::Blank);
     bench.start(3, bench.machine(3).0);
-    assert_eq!(bench.server(3).replica.trust(), Trust::Blank);
+    assert_eq!(bench.server(3).replica.recovery(), RecoveryState::Blank);
 }

@@ -16,8 +16,8 @@ pub struct Checker {
     pub applied: Index,
     proposals: BTreeMap<Index, u64>,
     leaders: BTreeMap<u64, (ServerId, Incarnation, Duration)>,
-    /// Proposals up to this one were made before a write-off, which may commit them on fewer disks.
-    written_off_through: u64,
+    /// Proposals up to this one were made before an unsafe recovery, which may commit them on fewer disks.
+    abandoned_through: u64,
 }
 
 impl Checker {
@@ -38,7 +38,7 @@ impl Checker {
         if index > self.applied {
             let copies = copies();
             assert!(
-                copies >= 3 || proposal <= self.written_off_through,
+                copies >= 3 || proposal <= self.abandoned_through,
                 "durability: entry {index} was committed with {copies} copies on disk"
             );
             self.proposals.insert(index, proposal);
@@ -57,8 +57,13 @@ impl Checker {
     }
 
     /// What no replica that is left has `applied` may now be lost, and its terms used again.
-    pub fn on_write_off(&mut self, applied: Index, lost: &BTreeSet<ServerId>, proposals_made: u64) {
-        (self.applied, self.written_off_through) = (applied, proposals_made);
+    pub fn on_unsafe_recovery(
+        &mut self,
+        applied: Index,
+        lost: &BTreeSet<ServerId>,
+        proposals_made: u64,
+    ) {
+        (self.applied, self.abandoned_through) = (applied, proposals_made);
         self.proposals.retain(|&index, _| index <= applied);
         self.leaders
             .retain(|_, (server, ..)| !lost.contains(server));

@@ -25,7 +25,7 @@ enum Fault {
     /// Cuts off the leader and a follower, and a little later gives the other side bad disks.
     Ambush,
     Move,
-    HandOver,
+    Transfer,
     /// Some replicas are told that a server's connections have closed, whether or not it has stopped.
     Alarm,
     Removal,
@@ -35,7 +35,7 @@ enum Fault {
 const FAULTS: [Fault; 13] = {
     use Fault::*;
     [
-        Crash, Blackout, BadDisks, Pause, SlowDisk, Partition, BreakLinks, Ambush, Move, HandOver,
+        Crash, Blackout, BadDisks, Pause, SlowDisk, Partition, BreakLinks, Ambush, Move, Transfer,
         Removal, Migration, Alarm,
     ]
 };
@@ -137,10 +137,10 @@ impl World {
             }
             Fault::Ambush => self.ambush(),
             Fault::Move => self.move_replicas(),
-            Fault::HandOver => {
+            Fault::Transfer => {
                 let to = self.rng.random::<bool>().then_some(victim);
                 if let Some(leader) = self.leader() {
-                    self.process(leader).replica.hand_over(to);
+                    self.process(leader).replica.transfer_leadership(to);
                 }
             }
             Fault::Alarm => {

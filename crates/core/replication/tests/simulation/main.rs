@@ -8,8 +8,8 @@ mod faults;
 mod network;
 mod scenarios;
 mod server;
+mod unsafe_recovery;
 mod world;
-mod write_off;
 
 use std::panic::catch_unwind;
 use std::thread;

@@ -6,11 +6,11 @@ use directory::ServerId;
 
 use crate::disk::Contents;
 use crate::server::SLOW_SYNC_MS;
-use crate::world::{FOUNDERS, SERVERS, World, ms, secs};
+use crate::world::{INITIAL_VOTERS, SERVERS, World, ms, secs};
 
 const MIB: usize = 1 << 20;
 
-/// A working group of five trusted replicas, led by `LEADER`.
+/// A working group of five recovered replicas, led by `LEADER`.
 fn founded(seed: u64) -> World {
     let mut world = World::new(seed);
     world.expect_recovery(secs(2));
@@ -18,8 +18,13 @@ fn founded(seed: u64) -> World {
     world
 }
 
-const LEADER: ServerId = FOUNDERS[0];
-const FOLLOWERS: [ServerId; 4] = [FOUNDERS[1], FOUNDERS[2], FOUNDERS[3], FOUNDERS[4]];
+const LEADER: ServerId = INITIAL_VOTERS[0];
+const FOLLOWERS: [ServerId; 4] = [
+    INITIAL_VOTERS[1],
+    INITIAL_VOTERS[2],
+    INITIAL_VOTERS[3],
+    INITIAL_VOTERS[4],
+];
 
 #[track_caller]
 fn wait_for_new_leader(world: &mut World, limit: Duration) -> Duration {
@@ -37,21 +42,21 @@ fn print_spread(what: &str, mut times: Vec<Duration>) -> (Duration, Duration) {
 }
 
 #[test]
-fn the_first_founder_leads_a_new_group_within_a_second() {
+fn the_first_initial_voter_leads_a_new_group_within_a_second() {
     for seed in 0..100 {
         let mut world = World::new(seed);
         world.run_for(secs(1));
-        assert_eq!(world.leader(), Some(FOUNDERS[0]), "seed {seed}");
+        assert_eq!(world.leader(), Some(INITIAL_VOTERS[0]), "seed {seed}");
     }
 }
 
 #[test]
 fn a_group_that_has_run_is_not_founded_again_on_empty_disks() {
     let mut world = founded(0);
-    FOUNDERS
+    INITIAL_VOTERS
         .into_iter()
         .for_each(|id| world.replace_disk(id, Contents::default()));
-    FOUNDERS.into_iter().for_each(|id| world.start(id));
+    INITIAL_VOTERS.into_iter().for_each(|id| world.start(id));
     world.run_for(secs(20));
     assert_eq!(world.leader(), None);
     assert_eq!(world.status(LEADER).unwrap().blank.len(), 5);
@@ -89,7 +94,7 @@ fn two_candidates_that_are_heard_but_cannot_hear_do_not_stop_an_election() {
         let mut world = founded(seed);
         world.workload.chance = 0.0;
         world.run_for(secs(1));
-        for (from, deaf) in FOUNDERS
+        for (from, deaf) in INITIAL_VOTERS
             .into_iter()
             .flat_map(|from| [(from, LEADER), (from, FOLLOWERS[0])])
         {
@@ -104,8 +109,10 @@ fn two_candidates_that_are_heard_but_cannot_hear_do_not_stop_an_election() {
 fn a_group_recovers_from_a_blackout_with_two_empty_disks() {
     let recoveries = (0..500).map(|seed| {
         let mut world = founded(seed);
-        FOUNDERS.into_iter().for_each(|id| world.restart(id, 100));
-        FOUNDERS[..2]
+        INITIAL_VOTERS
+            .into_iter()
+            .for_each(|id| world.restart(id, 100));
+        INITIAL_VOTERS[..2]
             .iter()
             .for_each(|&id| world.replace_disk(id, Contents::default()));
         world.expect_recovery(secs(10))
@@ -130,7 +137,7 @@ fn elections_finish_when_syncs_take_seconds() {
 #[test]
 fn two_stuck_disks_delay_no_commit_even_if_one_is_the_leaders() {
     let mut world = founded(0);
-    FOUNDERS[..2]
+    INITIAL_VOTERS[..2]
         .iter()
         .for_each(|&id| world.server(id).sync_ms = 60_000..60_001);
     for _ in 0..20 {
@@ -144,7 +151,7 @@ fn two_stuck_disks_delay_no_commit_even_if_one_is_the_leaders() {
 #[test]
 fn a_lease_is_renewed_while_every_disk_is_stuck() {
     let mut world = founded(0);
-    FOUNDERS
+    INITIAL_VOTERS
         .into_iter()
         .for_each(|id| world.server(id).sync_ms = 60_000..60_001);
     world.run_for(secs(10));
@@ -165,7 +172,7 @@ fn a_dead_server_and_two_reboots_wait_for_the_operator_who_is_told_for_whom() {
     assert_eq!(world.status(witness).unwrap().waiting_for, [dead]);
 
     world.remove(dead);
-    world.aim_at(FOUNDERS.map(|id| if id == dead { ServerId(6) } else { id }));
+    world.aim_at(INITIAL_VOTERS.map(|id| if id == dead { ServerId(6) } else { id }));
     world.expect_recovery(secs(15));
 }
 
@@ -173,16 +180,20 @@ fn a_dead_server_and_two_reboots_wait_for_the_operator_who_is_told_for_whom() {
 fn any_three_that_crash_and_restart_on_their_own_disks_go_on_without_the_other_two() {
     for seed in 0..100 {
         let mut world = founded(seed);
-        FOUNDERS[..2].iter().for_each(|&id| world.kill_for_good(id));
+        INITIAL_VOTERS[..2]
+            .iter()
+            .for_each(|&id| world.kill_for_good(id));
         for _ in 0..3 {
-            // Twice, so that the second start comes before anyone has vouched for the first.
+            // Twice, so that the second start comes before anyone has marked recovered the first.
             for _ in 0..2 {
-                FOUNDERS[2..].iter().for_each(|&id| world.crash(id, 100));
+                INITIAL_VOTERS[2..]
+                    .iter()
+                    .for_each(|&id| world.crash(id, 100));
                 world.run_for(ms(200));
             }
             let made = world.proposals_made;
             world.run_until("a commit", secs(5), |world| {
-                FOUNDERS[2..]
+                INITIAL_VOTERS[2..]
                     .iter()
                     .all(|id| world.servers[id].process.as_ref().unwrap().last_proposal > made)
             });
@@ -244,7 +255,7 @@ fn a_group_moves_off_its_leader_and_two_others_while_it_commits() {
 }
 
 #[test]
-fn doubt_in_either_half_of_a_joint_membership_stops_commits() {
+fn recovering_voters_in_either_half_of_a_joint_membership_stop_commits() {
     for half in [[3, 4, 5], [6, 7, 8]] {
         let mut world = founded(0);
         world.aim_at([1, 2, 6, 7, 8].map(ServerId));
@@ -262,17 +273,27 @@ fn doubt_in_either_half_of_a_joint_membership_stops_commits() {
 }
 
 #[test]
-fn a_hand_over_that_fails_stops_proposals_for_only_half_a_second() {
+fn a_leadership_transfer_that_fails_stops_proposals_for_only_half_a_second() {
     let mut world = founded(0);
     world.kill_for_good(FOLLOWERS[0]);
-    assert!(world.process(LEADER).replica.hand_over(Some(FOLLOWERS[0])));
+    assert!(
+        world
+            .process(LEADER)
+            .replica
+            .transfer_leadership(Some(FOLLOWERS[0]))
+    );
     assert!(!world.process(LEADER).replica.can_propose());
 
     world.run_for(ms(500));
     assert!(world.process(LEADER).replica.can_propose());
     world.run_for(secs(5));
-    assert!(!world.process(LEADER).replica.hand_over(Some(FOLLOWERS[0])));
+    assert!(
+        !world
+            .process(LEADER)
+            .replica
+            .transfer_leadership(Some(FOLLOWERS[0]))
+    );
 
-    assert!(world.process(LEADER).replica.hand_over(None));
+    assert!(world.process(LEADER).replica.transfer_leadership(None));
     wait_for_new_leader(&mut world, ms(500));
 }

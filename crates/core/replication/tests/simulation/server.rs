@@ -9,13 +9,13 @@ use bytes::{Buf, Bytes};
 use directory::ServerId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use wrenfield_replication::quorum::Trust;
+use wrenfield_replication::quorum::RecoveryState;
 use wrenfield_replication::{
     Event, Incarnation, Index, Message, Output, Proof, Replica, Roster, Setup, TICK,
 };
 
 use crate::disk::{Checkpoint, Contents, Disk};
-use crate::world::{FOUNDERS, Happening, SERVERS, World};
+use crate::world::{Happening, INITIAL_VOTERS, SERVERS, World};
 
 pub const FAST_SYNC_MS: Range<u64> = 1..10;
 pub const SLOW_SYNC_MS: Range<u64> = 1000..2000;
@@ -35,7 +35,7 @@ pub struct Server {
     pub is_condemned: bool,
     /// Never starts again.
     pub is_dead: bool,
-    /// It has lost what it synced, and is not yet trusted again. A founder is an empty disk until then too.
+    /// It has lost what it synced, and is not yet recovered again. An initial voter is an empty disk until then too.
     pub has_forgotten: bool,
     /// What its disk held just before each such loss. An ack from then was honest.
     pub lost: Vec<Contents>,
@@ -94,7 +94,7 @@ impl World {
         let setup = Setup {
             me,
             incarnation,
-            founders: FOUNDERS,
+            initial_voters: INITIAL_VOTERS,
             seed: self.rng.random(),
         };
         let (checkpoint, log) = (
@@ -153,9 +153,8 @@ impl World {
             }
             Input::Fetched { from } => {
                 self.process(me).is_fetching = false;
-                // No server dials one that has been written off.
-                let source =
-                    Some(&self.servers[&from]).filter(|_| !self.written_off.contains(&from));
+                // No server dials one that has been abandoned.
+                let source = Some(&self.servers[&from]).filter(|_| !self.abandoned.contains(&from));
                 if let Some(checkpoint) =
                     source.and_then(|source| source.disk.durable.checkpoint.clone())
                 {
@@ -180,27 +179,31 @@ impl World {
 
     fn tick(&mut self, me: ServerId) {
         if self.bootstrapped.is_empty() {
-            let founders = FOUNDERS.into_iter().filter(|id| !self.removed.contains(id));
-            let founders: Option<_> = founders.map(|id| self.replica(id)?.as_founder()).collect();
-            self.bootstrapped = founders.unwrap_or_default();
+            let initial_voters = INITIAL_VOTERS
+                .into_iter()
+                .filter(|id| !self.removed.contains(id));
+            let initial_voters: Option<_> = initial_voters
+                .map(|id| self.replica(id)?.untouched_incarnation())
+                .collect();
+            self.bootstrapped = initial_voters.unwrap_or_default();
         }
         let (now, target, applied) = (self.now, self.target(), self.checker.applied);
         let process = self.servers.get_mut(&me).unwrap().process.as_mut().unwrap();
         // Word of a removal takes about a second to reach each server.
         if self.rng.random_bool(0.1) {
-            let (removed, written_off) = (self.removed.clone(), self.written_off.clone());
+            let (removed, abandoned) = (self.removed.clone(), self.abandoned.clone());
             let settled_at = self.settled_at;
             process.replica.set_roster(Roster {
                 removed,
-                written_off,
+                abandoned,
                 holders: SERVERS.into(),
                 settled_at,
             });
         }
         // The operator's command is repeated for ever.
-        process.replica.found(&self.bootstrapped);
+        process.replica.bootstrap(&self.bootstrapped);
         process.replica.tick(now);
-        process.replica.steer(target);
+        process.replica.reconfigure(target);
         if process.replica.leading().is_some() && self.rng.random_bool(self.workload.chance) {
             process.tokens += 1;
             process.reads.push_back((process.tokens, applied));
@@ -234,7 +237,7 @@ impl World {
         for event in out.events {
             self.on_event(me, event);
         }
-        if self.process(me).replica.trust() == Trust::Trusted {
+        if self.process(me).replica.recovery() == RecoveryState::Recovered {
             self.server(me).has_forgotten = false;
         }
     }

@@ -25,8 +25,8 @@ pub const SERVERS: [ServerId; 8] = [
     ServerId(7),
     ServerId(8),
 ];
-/// Not in order, so that nothing can confuse the first founder with the lowest id.
-pub const FOUNDERS: [ServerId; 5] = [
+/// Not in order, so that nothing can confuse the first initial voter with the lowest id.
+pub const INITIAL_VOTERS: [ServerId; 5] = [
     ServerId(2),
     ServerId(1),
     ServerId(3),
@@ -46,8 +46,8 @@ pub struct World {
     pub targets: Vec<[ServerId; 5]>,
     pub settled_at: LogPosition,
     pub removed: BTreeSet<ServerId>,
-    pub written_off: BTreeSet<ServerId>,
-    /// The incarnations that the operator has named as founders, once all of them were running.
+    pub abandoned: BTreeSet<ServerId>,
+    /// The incarnations that the operator has named as initial voters, once all of them were running.
     pub bootstrapped: Vec<Incarnation>,
     pub workload: Workload,
     pub proposals_made: u64,
@@ -85,7 +85,7 @@ pub const fn secs(seconds: u64) -> Duration {
 }
 
 impl World {
-    /// Five founders about to start, 70 ms round trips at worst, and no faults.
+    /// Five initial voters about to start, 70 ms round trips at worst, and no faults.
     pub fn new(seed: u64) -> Self {
         let mut world = Self {
             seed,
@@ -93,17 +93,17 @@ impl World {
             now: Duration::ZERO,
             trace: false,
             servers: SERVERS
-                .map(|id| (id, Server::new(FOUNDERS.contains(&id))))
+                .map(|id| (id, Server::new(INITIAL_VOTERS.contains(&id))))
                 .into(),
             network: Network {
                 delay: ms(35),
                 ..Network::default()
             },
             checker: Checker::default(),
-            targets: vec![FOUNDERS],
+            targets: vec![INITIAL_VOTERS],
             settled_at: LogPosition::default(),
             removed: BTreeSet::new(),
-            written_off: BTreeSet::new(),
+            abandoned: BTreeSet::new(),
             workload: Workload {
                 chance: 0.8,
                 proposal_bytes: 8,
@@ -114,8 +114,8 @@ impl World {
             queue: BTreeMap::new(),
             scheduled: 0,
         };
-        for founder in FOUNDERS {
-            world.schedule_within(0..100, Happening::Start(founder));
+        for initial_voter in INITIAL_VOTERS {
+            world.schedule_within(0..100, Happening::Start(initial_voter));
         }
         world
     }
@@ -164,7 +164,7 @@ impl World {
         self.now - start
     }
 
-    /// The wanted voters all become trusted members, and apply something new.
+    /// The wanted voters all become recovered members, and apply something new.
     #[track_caller]
     pub fn expect_recovery(&mut self, limit: Duration) -> Duration {
         let proposals_made = self.proposals_made;
@@ -173,7 +173,7 @@ impl World {
         })
     }
 
-    /// Whether three founders were lost or restarted in the midst of the bootstrap, before any commit.
+    /// Whether three initial voters were lost or restarted in the midst of the bootstrap, before any commit.
     /// The operator is then told to create another group.
     pub fn has_lost_its_bootstrap(&self) -> bool {
         let can_found = |id: &ServerId| {
@@ -185,7 +185,7 @@ impl World {
         };
         self.checker.applied == 0
             && !self.bootstrapped.is_empty()
-            && FOUNDERS.into_iter().filter(can_found).count() < 3
+            && INITIAL_VOTERS.into_iter().filter(can_found).count() < 3
     }
 
     pub fn has_recovered_since(&self, proposals_made: u64) -> bool {
@@ -195,7 +195,7 @@ impl World {
                 let is_current = process.last_proposal > proposals_made;
                 is_current
                     && process.replica.settled_on(target)
-                    && process.replica.status(self.now).trusted
+                    && process.replica.status(self.now).recovered
             })
         })
     }

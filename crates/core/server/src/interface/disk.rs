@@ -316,7 +316,7 @@ pub enum Found {
         reports: Batch,
         stopped_after: Option<ReportKey>,
     },
-    /// What comes next was, or may have been, in a part that has been written off.
+    /// What comes next was, or may have been, in a part that has been abandoned.
     Lost { segment: SegmentId, part: Piece },
     /// What comes next is, or may be, in the archive, which was not asked or did not answer.
     ArchiveUnavailable,

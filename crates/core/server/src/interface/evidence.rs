@@ -84,7 +84,7 @@ pub struct HeardFrom {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spread {
     pub held: Vec<(ServerId, Pieces)>,
-    /// The parts that have been written off, and so need no protection.
+    /// The parts that have been abandoned, and so need no protection.
     pub lost: Pieces,
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use directory::{
     CredentialList, Layout, LayoutError, LogId, Member, Recovery, ServerId, Signed, Site,
-    Statements, WriteOffs,
+    Statements, UnsafeRecoveries,
 };
 use keys::SeriesSecret;
 use keys::{GroupTime, WallTime};
@@ -43,7 +43,7 @@ pub enum Request {
     },
     Status,
     /// This server's own replicas, unless it has any sign that the group has run.
-    Founders,
+    InitialVoters,
     /// Moves every shard to a new key, once for each `id`.
     Rekey {
         id: u64,
@@ -66,9 +66,9 @@ pub enum Request {
     /// Adds to the list of credentials. It takes effect without a quorum; the wait is for the control group.
     Credentials(CredentialList),
     /// Lets these replicas of this server begin their logs. Every server must first have given its
-    /// `Founders`, and no group may ever be given two lists.
+    /// `InitialVoters`, and no group may ever be given two lists.
     Bootstrap {
-        founders: Vec<Incarnation>,
+        initial_voters: Vec<Incarnation>,
     },
     /// Tells the group of vehicles that have been enrolled. From then on no other key opens their sessions.
     Register {
@@ -91,7 +91,7 @@ pub enum Request {
         id: u64,
     },
     /// Gives up the history that no server has any longer, so that the rest can be repaired and moved.
-    WriteOffHistory,
+    MarkHistoryLost,
     /// Lets reports go once they are this old, or with `None` keeps them for ever.
     Retain {
         age_s: Option<u64>,
@@ -123,8 +123,8 @@ pub enum Request {
     /// Likewise, but logs go on even if only these servers had some of what was acknowledged. They must
     /// have stopped, and every other server must be running and in touch. Nobody can tell which keys they
     /// had ended, so it is a fresh rekey too, to a series later than any that they can have known.
-    WriteOff {
-        write_offs: Signed<WriteOffs>,
+    UnsafeRecovery {
+        unsafe_recoveries: Signed<UnsafeRecoveries>,
         secret: Box<SeriesSecret>,
     },
 }
@@ -146,7 +146,7 @@ pub enum Answer {
     Found(Option<SessionId>),
     Feed(FeedPage),
     Status(Box<GroupStatus>),
-    Founders(Vec<Incarnation>),
+    InitialVoters(Vec<Incarnation>),
     /// The logs that have yet to carry out a command. Empty means done.
     WaitingFor(Vec<LogId>),
 }
@@ -217,7 +217,7 @@ pub enum Refusal {
     },
     /// `resume` is where the feed goes on after that history.
     #[error(
-        "this needs history that was written off ({gap}); query later reports with --from or --last, \
+        "this needs history that was abandoned ({gap}); query later reports with --from or --last, \
          or read the feed with --skip-lost"
     )]
     Lost {
@@ -239,7 +239,7 @@ pub enum Refusal {
     #[error(
         "this server has restarted since the bootstrap began, so it can join logs but not found them"
     )]
-    NotAFounder,
+    NotAnInitialVoter,
     #[error("that would make the directory invalid: {0}")]
     Invalid(#[from] directory::Invalid),
     #[error("this server has yet to learn who has been revoked; try again, or ask another")]

@@ -142,7 +142,7 @@ pub struct HistoryStatus {
     pub spare_disks: Option<u8>,
     /// What no server has any longer, although every holder has answered.
     pub unreadable: Vec<Gap>,
-    /// What an operator has written off.
+    /// What an operator has abandoned.
     pub lost: Vec<Gap>,
 }
 
@@ -191,13 +191,13 @@ impl LogStatus {
             .filter(|server| self.replica.waiting_for.contains(server))
     }
 
-    /// The voters that are down, behind, or not yet trusted since a restart. Only a leader knows of any.
+    /// The voters that are down, behind, or not yet recovered since a restart. Only a leader knows of any.
     pub fn lagging(&self) -> impl Iterator<Item = ServerId> {
         let behind = self
             .replica
             .followers
             .iter()
-            .filter(|it| !(it.live && it.trusted && it.caught_up));
+            .filter(|it| !(it.live && it.recovered && it.caught_up));
         behind
             .map(|it| it.server)
             .filter(|server| self.replica.voters.contains(server))

@@ -1,7 +1,7 @@
 //! Takes Raft messages round a broken link, while their log cannot do without it.
 //!
 //! After a blackout a quorum is all five voters, and only the one with the longest log can be elected. One broken
-//! link of that server's would stop the log for as long as it lasted. So until three voters are trusted again, a
+//! link of that server's would stop the log for as long as it lasted. So until three voters are recovered again, a
 //! message for a peer that cannot be reached goes through a third holder. It goes *instead* of directly, and is
 //! passed on only once, so a log never sends more than twice what it would have.
 

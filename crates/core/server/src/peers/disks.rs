@@ -42,11 +42,11 @@ impl DiskLevels {
             .followers
             .iter()
             .filter(|it| it.live)
-            .map(|it| (it.server, it.trusted));
-        let live = followers.chain(status.leader.map(|leader| (leader, status.trusted)));
-        let has_quorum = |worst: DiskLevel, must_be_trusted: bool| {
-            let counts = |&(server, trusted): &(ServerId, bool)| {
-                self.of(server) <= worst && (trusted || !must_be_trusted)
+            .map(|it| (it.server, it.recovered));
+        let live = followers.chain(status.leader.map(|leader| (leader, status.recovered)));
+        let has_quorum = |worst: DiskLevel, must_be_recovered: bool| {
+            let counts = |&(server, recovered): &(ServerId, bool)| {
+                self.of(server) <= worst && (recovered || !must_be_recovered)
             };
             let count_in = |voters: &[ServerId]| {
                 live.clone()
@@ -68,7 +68,7 @@ impl DiskLevels {
         Shortage {
             refuses_reports: !has_quorum(DiskLevel::Ample, false)
                 && has_quorum(DiskLevel::Full, false),
-            // Without three trusted voters, a commit needs all five.
+            // Without three recovered voters, a commit needs all five.
             left_behind: if has_quorum(DiskLevel::Low, true) {
                 full.collect()
             } else {

@@ -161,7 +161,8 @@ impl Gossip {
             return Ok(());
         }
         if is_later_series && is_unproven {
-            merged.layout.removed = &other.layout.removed | &merged.layout.write_offs.servers;
+            merged.layout.removed =
+                &other.layout.removed | &merged.layout.unsafe_recoveries.servers;
         }
         self.adopt(merged, secrets);
         Ok(())

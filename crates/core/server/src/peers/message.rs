@@ -165,7 +165,7 @@ pub(crate) enum Call {
     Compact {
         id: u64,
     },
-    WriteOffHistory,
+    MarkHistoryLost,
     Transferred {
         id: u64,
         outcome: crate::Transferred,
@@ -192,7 +192,7 @@ pub(crate) enum Change {
     },
     Drain(ServerId),
     Remove(ServerId),
-    WriteOff(BTreeSet<ServerId>),
+    UnsafeRecovery(BTreeSet<ServerId>),
     FreshRekey,
     Credentials(CredentialList),
     Retain {

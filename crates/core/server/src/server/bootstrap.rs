@@ -1,32 +1,32 @@
 //! This server's part in `wrenfield bootstrap`, the one act by which a group's logs begin.
 //!
 //! The command first asks every server who its replicas are, and then names those same incarnations as
-//! founders. A server that has restarted or been wiped in between is therefore never founded.
+//! initial voters. A server that has restarted or been wiped in between is therefore never founded.
 
-use replication::{Incarnation, quorum::Trust};
+use replication::{Incarnation, quorum::RecoveryState};
 
 use super::Server;
 use crate::{Answer, Refusal};
 
 impl Server {
-    pub(super) fn offer_founders(&self) -> Result<Answer, Refusal> {
-        let founders: Option<_> = self
+    pub(super) fn offer_initial_voters(&self) -> Result<Answer, Refusal> {
+        let initial_voters: Option<_> = self
             .hosted
             .values()
-            .map(|hosted| hosted.replica.as_founder())
+            .map(|hosted| hosted.replica.untouched_incarnation())
             .collect();
-        founders
+        initial_voters
             .filter(|_| self.directory().version == 0)
-            .map(Answer::Founders)
+            .map(Answer::InitialVoters)
             .ok_or(Refusal::HasRun)
     }
 
-    pub(super) fn found(&mut self, founders: &[Incarnation]) -> Result<Answer, Refusal> {
+    pub(super) fn bootstrap(&mut self, initial_voters: &[Incarnation]) -> Result<Answer, Refusal> {
         let (mut unsaved, mut can_take_part) = (Vec::new(), self.hosted.is_empty());
         for (&log, hosted) in &mut self.hosted {
             let (is_named, is_blank) = (
-                hosted.replica.found(founders),
-                hosted.replica.trust() == Trust::Blank,
+                hosted.replica.bootstrap(initial_voters),
+                hosted.replica.recovery() == RecoveryState::Blank,
             );
             can_take_part |= is_named || !is_blank;
             unsaved.extend((is_named && is_blank).then_some(log));
@@ -34,7 +34,7 @@ impl Server {
         if can_take_part {
             Ok(Answer::WaitingFor(unsaved))
         } else {
-            Err(Refusal::NotAFounder)
+            Err(Refusal::NotAnInitialVoter)
         }
     }
 }

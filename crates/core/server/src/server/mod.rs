@@ -38,7 +38,7 @@ const LINGER: Duration = Duration::from_millis(1500);
 
 pub struct Setup {
     pub me: ServerId,
-    /// The first series' secret, which only the founders are given. Any other comes from the disk or a peer.
+    /// The first series' secret, which only the initial voters are given. Any other comes from the disk or a peer.
     pub secret: Option<GroupSecret>,
     /// Wraps secrets for the disk, so it must be kept elsewhere. It is this server's alone.
     pub disk_key: Secret,
@@ -191,12 +191,14 @@ impl Server {
     ) {
         self.local.now = now;
         match request {
-            Request::Founders => {
+            Request::InitialVoters => {
                 // A call can come before the first turn has made the replicas, and none would then be founded.
                 self.follow_directory(out);
-                out.answers.push((id, self.offer_founders()));
+                out.answers.push((id, self.offer_initial_voters()));
             }
-            Request::Bootstrap { founders } => out.answers.push((id, self.found(&founders))),
+            Request::Bootstrap { initial_voters } => {
+                out.answers.push((id, self.bootstrap(&initial_voters)))
+            }
             Request::Status => self
                 .requests
                 .begin_status(id, self.status(), &mut self.local, out),

@@ -174,13 +174,13 @@ impl Leader {
         self.draft_command(Command::EndTickets { series, era });
     }
 
-    /// After a write-off, skips every grant and every key that the lost entries could have got to.
+    /// After an unsafe recovery, skips every grant and every key that the lost entries could have got to.
     /// It does not wait for the new series' seeds: until they come, no key is better than an old one.
     pub fn allow_for_loss(&mut self, grounds: &Grounds<'_>, local: &Local) {
-        let count = local.layout().write_offs.count;
-        if count > self.ledger.write_offs() {
+        let count = local.layout().unsafe_recoveries.count;
+        if count > self.ledger.unsafe_recoveries() {
             self.end_tickets(local.directory().latest_key(), self.ledger.era);
-            self.command(Command::WriteOff { count }, grounds);
+            self.command(Command::UnsafeRecovery { count }, grounds);
         }
     }
 

@@ -20,7 +20,7 @@ const MAX_REKEYS_A_PERIOD: u8 = 200;
 /// Each is repeated until it is done, so this many operators can wait for one at once.
 const COMPACTIONS_REMEMBERED: usize = 16;
 
-/// A grant's number is a count of write-offs and then this many bits: 16 million starts of a server.
+/// A grant's number is a count of unsafe recoveries and then this many bits: 16 million starts of a server.
 const GRANT_BITS: u32 = 24;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -83,8 +83,8 @@ pub(crate) enum Command {
     ResizeFlushes {
         extra_eighths: u8,
     },
-    /// The group's `count`-th write-off may have lost entries from just before this one.
-    WriteOff {
+    /// The group's `count`-th unsafe recovery may have lost entries from just before this one.
+    UnsafeRecovery {
         count: u8,
     },
     /// Changes nothing, and shows that a report would have been saved.
@@ -119,12 +119,12 @@ impl Ledger {
         self.forced != (period, MAX_REKEYS_A_PERIOD)
     }
 
-    /// The latest of the group's write-offs that this shard has had to allow for.
-    pub fn write_offs(&self) -> u8 {
+    /// The latest of the group's unsafe recoveries that this shard has had to allow for.
+    pub fn unsafe_recoveries(&self) -> u8 {
         (self.grants >> GRANT_BITS) as u8
     }
 
-    /// `None` once the next write-off's numbers would be reached. Any other shard can grant instead.
+    /// `None` once the next unsafe recovery's numbers would be reached. Any other shard can grant instead.
     pub fn next_grant(&self) -> Option<u32> {
         (self.grants.trailing_ones() < GRANT_BITS).then_some(self.grants)
     }
@@ -158,7 +158,7 @@ impl Ledger {
             }
             Command::GrantNonces => self.grants += 1,
             Command::Aim(aim) => self.aim = Some(aim),
-            Command::WriteOff { count } => self.grants = u32::from(count) << GRANT_BITS,
+            Command::UnsafeRecovery { count } => self.grants = u32::from(count) << GRANT_BITS,
             Command::Cut | Command::Manifest(_) | Command::Probe => {}
             Command::ResizeFlushes { extra_eighths } => {
                 self.flush_extra_eighths = extra_eighths.min(8)
@@ -218,16 +218,16 @@ mod tests {
     }
 
     #[test]
-    fn grants_stop_short_of_the_numbers_that_a_write_off_would_skip_to() {
+    fn grants_stop_short_of_the_numbers_that_an_unsafe_recovery_would_skip_to() {
         let mut ledger = Ledger {
             grants: (1 << GRANT_BITS) - 2,
             ..Ledger::default()
         };
         let last = ledger.next_grant().unwrap();
         ledger.apply(Command::GrantNonces);
-        assert_eq!((ledger.next_grant(), ledger.write_offs()), (None, 0));
+        assert_eq!((ledger.next_grant(), ledger.unsafe_recoveries()), (None, 0));
 
-        ledger.apply(Command::WriteOff { count: 1 });
+        ledger.apply(Command::UnsafeRecovery { count: 1 });
         assert!(ledger.next_grant() > Some(last));
     }
 }

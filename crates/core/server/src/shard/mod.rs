@@ -361,8 +361,8 @@ impl Shard {
                 }
                 return Ok(());
             }
-            Call::WriteOffHistory => {
-                let reply = self.write_off_history(replica, local);
+            Call::MarkHistoryLost => {
+                let reply = self.mark_history_lost(replica, local);
                 reply
                     .into_iter()
                     .for_each(|reply| local.reply(log, asker, id, reply));
@@ -448,7 +448,7 @@ impl Shard {
             return;
         };
         let (revision, target) = (placement.revision, placement.target);
-        // A control group that has lost entries to a write-off may give one revision a second target.
+        // A control group that has lost entries to an unsafe recovery may give one revision a second target.
         if leader.ledger.aim.map_or(revision > 0, |aim| {
             revision >= aim.revision && aim != Aim { revision, target }
         }) {
@@ -468,7 +468,7 @@ impl Shard {
 
     /// Moves the membership towards the committed aim. Not while another aim is on its way, or a
     /// change made for the old one could land after the new one had been reported reached.
-    pub fn steer(&mut self, replica: &mut Replica, local: &mut Local) {
+    pub fn reconfigure(&mut self, replica: &mut Replica, local: &mut Local) {
         let is_latest = |aim: &Aim| {
             self.leader
                 .as_ref()
@@ -478,7 +478,9 @@ impl Shard {
             return;
         };
         // Once the shard is whole again, no later leader could tell that it had been short.
-        if replica.is_short() && self.state.ledger.write_offs() < local.layout().write_offs.count {
+        if replica.is_short()
+            && self.state.ledger.unsafe_recoveries() < local.layout().unsafe_recoveries.count
+        {
             return;
         }
         let looks_moving = local
@@ -490,7 +492,7 @@ impl Shard {
         };
         if !replica.settled_on(target) {
             coordinator.unsettle();
-            replica.steer(target);
+            replica.reconfigure(target);
         } else if looks_moving
             && coordinator.has_moved_to(target, &self.state.manifest, replica.applied())
             && local.now >= self.next_settled_report

@@ -28,7 +28,7 @@ use disk::DiskLag;
 use ejection::{Ejection, Standing};
 pub(crate) use link::Pulse;
 use link::{Link, Symptom, Usual};
-use replication::quorum::Trust;
+use replication::quorum::RecoveryState;
 use self_checks::SelfChecks;
 use serde::{Deserialize, Serialize};
 pub(crate) use takeover::Takeover;
@@ -204,7 +204,8 @@ impl SlowServers {
             }
             if let Some(symptom) = link.symptom() {
                 let led = hosted.iter().filter(|(_, it)| {
-                    it.replica.leader() == Some(server) && it.replica.trust() == Trust::Trusted
+                    it.replica.leader() == Some(server)
+                        && it.replica.recovery() == RecoveryState::Recovered
                 });
                 announce(
                     Suspicion {

@@ -349,7 +349,7 @@ impl Page {
         );
         of_each(
             "log_current_copies",
-            "Voters that are live, trusted and caught up. Only from a leader.",
+            "Voters that are live, recovered and caught up. Only from a leader.",
             |it| {
                 it.is_leading()
                     .then(|| (it.replica.voters.len() - it.lagging().count()) as u64)

@@ -1,8 +1,8 @@
 //! The calls that the `api` crate's `openapi.yaml` describes.
 
 use api::{
-    Compact, Founders, FreshRekey, Identity, NewServer, Problem, Progress, PublicDirectory,
-    Recover, Registration, Rekey, Retain, RevokeQuery, Vehicle, WriteOff,
+    Compact, FreshRekey, Identity, InitialVoters, NewServer, Problem, Progress, PublicDirectory,
+    Recover, Registration, Rekey, Retain, RevokeQuery, UnsafeRecovery, Vehicle,
 };
 use axum::{
     Extension, Json, Router, body,
@@ -160,12 +160,12 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/bootstrap",
-            get(async |api| ask(api, Request::Founders).await).post(
-                async |api, Json(Founders { incarnations })| {
+            get(async |api| ask(api, Request::InitialVoters).await).post(
+                async |api, Json(InitialVoters { incarnations })| {
                     ask(
                         api,
                         Request::Bootstrap {
-                            founders: incarnations,
+                            initial_voters: incarnations,
                         },
                     )
                     .await
@@ -200,8 +200,8 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             post(async |api, Json(Compact { id })| ask(api, Request::Compact { id }).await),
         ),
         (
-            "/v1/write-off/history",
-            post(async |api| ask(api, Request::WriteOffHistory).await),
+            "/v1/lost-history",
+            post(async |api| ask(api, Request::MarkHistoryLost).await),
         ),
         (
             "/v1/servers/{id}",
@@ -213,17 +213,23 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
                 .delete(async |api, Path(id)| ask(api, Request::CancelDrain { id }).await),
         ),
         (
-            "/v1/write-off",
-            post(async |api, Json(WriteOff { write_offs, secret })| {
-                ask(
-                    api,
-                    Request::WriteOff {
-                        write_offs,
-                        secret: secret.into(),
-                    },
-                )
-                .await
-            }),
+            "/v1/unsafe-recovery",
+            post(
+                async |api,
+                       Json(UnsafeRecovery {
+                           unsafe_recoveries,
+                           secret,
+                       })| {
+                    ask(
+                        api,
+                        Request::UnsafeRecovery {
+                            unsafe_recoveries,
+                            secret: secret.into(),
+                        },
+                    )
+                    .await
+                },
+            ),
         ),
     ]
 }
@@ -370,7 +376,9 @@ async fn ask(Extension(caller): Api, request: Request) -> Reply {
                 Json(session.map(|session| Vehicle { session })).into_response()
             }
             Answer::Status(status) => Json(status).into_response(),
-            Answer::Founders(incarnations) => Json(Founders { incarnations }).into_response(),
+            Answer::InitialVoters(incarnations) => {
+                Json(InitialVoters { incarnations }).into_response()
+            }
             Answer::WaitingFor(waiting_for) => Json(Progress { waiting_for }).into_response(),
         },
     )

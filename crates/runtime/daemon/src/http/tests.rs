@@ -130,7 +130,7 @@ impl Served {
                 client.revoke(SESSION),
                 client.cut(),
                 client.compact(7),
-                client.write_off_history(),
+                client.mark_history_lost(),
                 client.retain(None),
                 client.add(ServerId(6), member, None),
                 client.drain(ServerId(1)),

@@ -64,13 +64,13 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
         );
     }
 
-    // An orphan may be the best that is left of a damaged object's reports. Or a write-off may have taken
+    // An orphan may be the best that is left of a damaged object's reports. Or an unsafe recovery may have taken
     // the log back, and given its flushes' numbers to other reports. So may a fork.
     let keeps_orphans = !is_latest(&connection.store, group, *shard, *generation)
         || !damaged.is_empty()
         || shared
             .directory()
-            .is_none_or(|it| it.layout.write_offs.count > 0);
+            .is_none_or(|it| it.layout.unsafe_recoveries.count > 0);
     // An upload that a new leader or a compaction has overtaken is never read back, and so leaves its receipt.
     let first_local = manifest
         .next_to_archive()

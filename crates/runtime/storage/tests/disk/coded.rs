@@ -333,7 +333,7 @@ fn a_spill_that_fails_part_way_leaves_only_whole_pieces_and_is_finished_after_a_
 }
 
 #[test]
-fn what_is_left_after_a_write_off_is_protected_again() {
+fn what_is_left_after_an_unsafe_recovery_is_protected_again() {
     let (mut disks, mut manifest) = coded();
     let (segment, parts) = (
         part(2, 2).segment,

@@ -609,7 +609,7 @@ pub fn directory(version: u64) -> Directory {
     let servers = [1, 2, 3, 4, 5].map(ServerId);
     let placement = Placement {
         home: SiteId(1),
-        founders: servers,
+        initial_voters: servers,
         target: servers,
         holders: servers.into(),
         revision: 0,
@@ -633,7 +633,7 @@ pub fn directory(version: u64) -> Directory {
         successor: root.public(),
         version,
         layout: Layout {
-            write_offs: Default::default(),
+            unsafe_recoveries: Default::default(),
             sites: Default::default(),
             members: Default::default(),
             removed: Default::default(),

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use api::{Client, Founders, Refusal};
+use api::{Client, InitialVoters, Refusal};
 use authority::{Authority, Bootstrap as Record, Paths};
 use directory::{SPARE_REPLICAS, ServerId};
 
@@ -68,10 +68,10 @@ pub(super) fn advance(authority: &Authority, group: &Group) -> anyhow::Result<Op
 
     let mut record = authority.bootstrap()?;
     if record == Record::NotBegun {
-        let (mut founders, mut silent) = (BTreeMap::new(), Vec::new());
-        for (id, answer) in ask_each(&servers, |_, server| server.founders()) {
+        let (mut initial_voters, mut silent) = (BTreeMap::new(), Vec::new());
+        for (id, answer) in ask_each(&servers, |_, server| server.initial_voters()) {
             match answer {
-                Ok(replicas) => drop(founders.insert(id, replicas)),
+                Ok(replicas) => drop(initial_voters.insert(id, replicas)),
                 Err(error) if error.is_transient() => silent.push(id),
                 Err(error) => bail!("server {id} refuses: {error}"),
             }
@@ -79,23 +79,23 @@ pub(super) fn advance(authority: &Authority, group: &Group) -> anyhow::Result<Op
         if !silent.is_empty() {
             return waiting_for(silent);
         }
-        record = authority.begin_bootstrap(founders)?;
+        record = authority.begin_bootstrap(initial_voters)?;
     }
-    let Record::Begun(founders) = record else {
+    let Record::Begun(initial_voters) = record else {
         return Err(Refusal::HasRun.into());
     };
 
-    let nobody = Founders {
+    let nobody = InitialVoters {
         incarnations: Vec::new(),
     };
     let (mut unfinished, mut taking_part) = (Vec::new(), BTreeSet::new());
     for (id, answer) in ask_each(&servers, |id, server| {
-        server.bootstrap(founders.get(&id).unwrap_or(&nobody))
+        server.bootstrap(initial_voters.get(&id).unwrap_or(&nobody))
     }) {
         match answer {
             Ok(progress) if progress.is_done() => drop(taking_part.insert(id)),
             Ok(_) => unfinished.push(id),
-            Err(api::Error::Refused(Refusal::NotAFounder)) => {}
+            Err(api::Error::Refused(Refusal::NotAnInitialVoter)) => {}
             Err(error) if error.is_transient() => unfinished.push(id),
             Err(error) => bail!("server {id} refuses: {error}"),
         }

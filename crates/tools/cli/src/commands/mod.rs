@@ -28,9 +28,9 @@ mod safe_to;
 mod send;
 mod serve;
 mod status;
+mod unsafe_recovery;
 mod up;
 mod vehicle;
-mod write_off;
 
 use std::process::ExitCode;
 
@@ -66,7 +66,8 @@ pub enum Command {
     Add(membership::Add),
     Drain(membership::Drain),
     Remove(membership::Remove),
-    WriteOff(write_off::WriteOff),
+    #[command(name = "unsafe-recover", alias = "write-off")]
+    UnsafeRecovery(unsafe_recovery::UnsafeRecovery),
     Recover(recover::Recover),
     Root(root::Root),
     Inspect(inspect::Inspect),
@@ -114,7 +115,7 @@ impl Command {
             Self::Add(command) => command.run(paths),
             Self::Drain(command) => command.run(paths),
             Self::Remove(command) => command.run(paths),
-            Self::WriteOff(command) => command.run(paths),
+            Self::UnsafeRecovery(command) => command.run(paths),
             Self::Inspect(command) => command.run(),
             Self::Drill(command) => return Ok(drill::or_cannot_run(command.run())),
             Self::Load(command) => return Ok(drill::or_cannot_run(command.run(paths))),

@@ -61,7 +61,7 @@ impl Recover {
             .for_each(|it| signed.merge(&authority.verified(&it.signed)));
 
         let mut layout = list_servers(&authority, &group, &seen)?;
-        layout.removed.extend(signed.write_offs().servers);
+        layout.removed.extend(signed.unsafe_recoveries().servers);
         let unexplained: BTreeSet<_> = (seen.iter().flat_map(|it| &it.layout.removed))
             .filter(|id| layout.members.contains_key(id) && !layout.removed.contains(id))
             .collect();
@@ -167,7 +167,7 @@ impl Recover {
             return Ok(());
         }
         self.consent.ask(&format!(
-            "This removes {} for good.\n* That would stop {}, until `wrenfield write-off`, which may lose \
+            "This removes {} for good.\n* That would stop {}, until `wrenfield unsafe-recover`, which may lose \
              acknowledged reports.\nIf a server is only down, start it instead.",
             text::servers(&Vec::from_iter(named.into_keys())),
             text::logs(&stopped)

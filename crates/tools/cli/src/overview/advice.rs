@@ -221,8 +221,8 @@ impl Overview {
 
     fn about_losses(&self) -> Vec<String> {
         const REMOVED: &str = "Three or more replicas have been removed";
-        const WRITE_OFF: &str = "To go on could lose acknowledged reports, so that waits for you: \
-             see `wrenfield write-off --help`.";
+        const UNSAFE_RECOVERY: &str = "To go on could lose acknowledged reports, so that waits for you: \
+             see `wrenfield unsafe-recover --help`.";
         let leaderless = self.logs_with(Reason::NoLeader);
         let about = |(loss, what, remedy): (Loss, &str, &str)| {
             let logs =
@@ -245,13 +245,13 @@ impl Overview {
                 &format!(
                     "Three or more replicas are lost, counting the empty or damaged disks of {emptied}"
                 ),
-                WRITE_OFF,
+                UNSAFE_RECOVERY,
             ),
-            (Loss::Unaccepted, REMOVED, WRITE_OFF),
+            (Loss::Unaccepted, REMOVED, UNSAFE_RECOVERY),
             (
-                Loss::WrittenOff,
+                Loss::Abandoned,
                 REMOVED,
-                "They are written off, and acks resume once others replace them.",
+                "They are abandoned, and acks resume once others replace them.",
             ),
         ];
         losses.into_iter().filter_map(about).collect()
@@ -277,7 +277,7 @@ impl Overview {
                 continue;
             }
             // Otherwise its loss is the cause, and has been given.
-            if log.loss.is_none() || log.loss == Some(Loss::WrittenOff) && !awaited.is_empty() {
+            if log.loss.is_none() || log.loss == Some(Loss::Abandoned) && !awaited.is_empty() {
                 by_cause.entry(awaited).or_default().push(log.id);
             }
         }

@@ -19,7 +19,7 @@ impl Overview {
         for shard in &self.shards {
             advice.extend(shard.history.unreadable.iter().map(|gap| {
                 format!(
-                    "No server has {} of {}. {remedy}, or give it up with `wrenfield write-off --history`.",
+                    "No server has {} of {}. {remedy}, or give it up with `wrenfield unsafe-recover --history`.",
                     reports_in(gap),
                     shard.id
                 )

@@ -91,7 +91,7 @@ struct Log {
     condition: Condition,
     leader: Option<ServerId>,
     voters: Vec<ServerId>,
-    /// The voters that are down, behind, or not yet trusted since a restart.
+    /// The voters that are down, behind, or not yet recovered since a restart.
     lagging: Vec<ServerId>,
     /// The servers that are copying it, to become voters.
     learners: Vec<ServerId>,
@@ -117,12 +117,12 @@ struct Log {
 enum Loss {
     /// No replica has any of it. It waits for `bootstrap`, unless every disk has been wiped.
     NotBegun,
-    /// Blank and removed voters together are three or more. It waits for `write-off`.
+    /// Blank and removed voters together are three or more. It waits for `unsafe-recover`.
     Emptied,
-    /// It waits for `write-off`.
+    /// It waits for `unsafe-recover`.
     Unaccepted,
     /// It is being rebuilt, and acknowledges nothing until three servers have it.
-    WrittenOff,
+    Abandoned,
 }
 
 #[derive(Serialize)]
@@ -331,12 +331,13 @@ impl Log {
         condition: Condition,
     ) -> Self {
         let placement = status.layout.placement(id);
-        let is_written_off = |lost: BTreeSet<_>| lost.is_subset(&status.layout.write_offs.servers);
+        let is_abandoned =
+            |lost: BTreeSet<_>| lost.is_subset(&status.layout.unsafe_recoveries.servers);
         let mut log = Self {
             id,
             loss: status.layout.lost_holders(id).map(|lost| {
-                if is_written_off(lost) {
-                    Loss::WrittenOff
+                if is_abandoned(lost) {
+                    Loss::Abandoned
                 } else {
                     Loss::Unaccepted
                 }
@@ -370,7 +371,7 @@ impl Log {
             ..
         } = seen.clone();
         let leader = replica.leader;
-        // An empty replica knows only the log's founders, which may have retired long ago.
+        // An empty replica knows only the log's initial voters, which may have retired long ago.
         let has_left =
             |id: &ServerId| placement.is_some_and(|placement| !placement.holders.contains(id));
         if replica.applied == 0 && replica.voters.iter().any(has_left) {
@@ -418,7 +419,7 @@ impl Loss {
         if replica.term == 0 && lost(&replica.voters) + replica.waiting_for.len() >= REPLICAS {
             return Some(Self::NotBegun);
         }
-        let is_just_founded = replica.trusted && replica.term == 0;
+        let is_just_founded = replica.recovered && replica.term == 0;
         let most_lost = lost(&replica.voters).max(lost(&replica.outgoing));
         (most_lost > SPARE_REPLICAS && !is_just_founded).then_some(Self::Emptied)
     }

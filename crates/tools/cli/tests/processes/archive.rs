@@ -280,8 +280,8 @@ fn a_damaged_or_missing_object_is_named_and_never_gives_a_short_answer() {
     assert_mentions(&group.refuse("export all.parquet"), &[name]);
     assert_mentions(&group.run("status"), &["Check the archive's store first"]);
 
-    group.run("write-off --history --accept-data-loss");
-    assert_mentions(&group.refuse("query lorry"), &["written off"]);
+    group.run("unsafe-recover --history --accept-data-loss");
+    assert_mentions(&group.refuse("query lorry"), &["abandoned"]);
     send(&group, &mut saved, 5);
     group.run("compact");
     wait_until("archiving to go on", || local_pieces(&group) == 0);
@@ -339,7 +339,7 @@ fn only_old_orphans_are_deleted_from_the_store() {
 
 /// Survivors that were behind the archive use its flushes' numbers again, for other reports.
 #[test]
-fn no_orphan_is_deleted_after_a_write_off_since_it_may_be_the_only_copy_of_its_reports() {
+fn no_orphan_is_deleted_after_an_unsafe_recovery_since_it_may_be_the_only_copy_of_its_reports() {
     let (group, mut saved) = (
         Group::with("--vehicles 0 --archive lake --archive-after 1s"),
         Vec::new(),
@@ -349,12 +349,17 @@ fn no_orphan_is_deleted_after_a_write_off_since_it_may_be_the_only_copy_of_its_r
     let lost: [_; 3] = *group.voters("/control").first_chunk().unwrap();
     lost.into_iter().for_each(|server| group.kill(server));
     let [a, b, c] = lost;
-    let mut write_off = group.start(&format!("write-off {a} {b} {c} --accept-data-loss"), "");
-    wait_until("the write-off", || write_off.stdout().contains("wrote off"));
+    let mut unsafe_recovery = group.start(
+        &format!("unsafe-recover {a} {b} {c} --accept-data-loss"),
+        "",
+    );
+    wait_until("the unsafe recovery", || {
+        unsafe_recovery.stdout().contains("abandoned")
+    });
     for server in lost {
         group.run(&format!("add --site {}", server.div_ceil(2)));
     }
-    write_off.succeeds();
+    unsafe_recovery.succeeds();
 
     let object = objects_in(&group.path("lake")).remove(0);
     let (stem, _fingerprint) = object
@@ -468,7 +473,7 @@ fn inspect_lists_a_shard_whose_history_was_archived_after_its_last_checkpoint() 
 }
 
 #[test]
-fn a_bucket_that_shows_nothing_is_unavailable_and_none_of_its_objects_can_be_written_off() {
+fn a_bucket_that_shows_nothing_is_unavailable_and_none_of_its_objects_can_be_abandoned() {
     let (group, mut saved) = (Group::new(), Vec::new());
     let StandIn { server: store, .. } = &stand_in(&group);
     group.run(&format!("archive set {} --after 1s", store.url()));
@@ -492,9 +497,9 @@ fn a_bucket_that_shows_nothing_is_unavailable_and_none_of_its_objects_can_be_wri
     );
     let page = group.run("status");
     assert_mentions(&page, &["is it mounted, and the right one?"]);
-    assert!(!page.contains("write-off"), "{page}");
+    assert!(!page.contains("unsafe-recover"), "{page}");
     assert_mentions(
-        &group.refuse("write-off --history --accept-data-loss"),
+        &group.refuse("unsafe-recover --history --accept-data-loss"),
         &["no history is known"],
     );
 

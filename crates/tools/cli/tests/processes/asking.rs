@@ -4,7 +4,7 @@ use std::fs;
 
 use directory::ServerId;
 
-use crate::rig::{FOUNDERS, Group, ManualGroup, assert_mentions, wait_until};
+use crate::rig::{Group, INITIAL_VOTERS, ManualGroup, assert_mentions, wait_until};
 
 fn bootstrapped() -> ManualGroup {
     let group = ManualGroup::init();
@@ -119,7 +119,7 @@ fn the_last_server_that_can_read_the_group_secret_is_not_given_a_new_key_unasked
                 .run(&format!("credential issue server {id} --yes")),
         )
     });
-    group.kill(&FOUNDERS);
+    group.kill(&INITIAL_VOTERS);
     group.start(&[1, 2, 3, 4]);
 
     assert_mentions(
@@ -139,7 +139,7 @@ fn publishing_certificates_that_were_issued_away_from_the_group_asks_too() {
     let mut group = bootstrapped();
     let list = group.paths.admin().join("revoked.txt");
     let before = fs::read(&list).unwrap_or_default();
-    group.kill(&FOUNDERS);
+    group.kill(&INITIAL_VOTERS);
     for id in 1..=3 {
         let issue = format!("credential issue server {id} --out new-{id}");
         assert_mentions(&group.shell.refuse(&issue), &["cannot be checked"]);
@@ -150,7 +150,7 @@ fn publishing_certificates_that_were_issued_away_from_the_group_asks_too() {
     }
     // The machine that publishes is not the one that issued.
     fs::write(list, before).unwrap();
-    group.start(&FOUNDERS);
+    group.start(&INITIAL_VOTERS);
     group.shell.run("status --wait");
 
     assert_mentions(

@@ -5,26 +5,27 @@ use std::{collections::BTreeMap, fs};
 use authority::Authority;
 use directory::ServerId;
 
-use crate::rig::{FOUNDERS, ManualGroup, assert_mentions, wait_until};
+use crate::rig::{INITIAL_VOTERS, ManualGroup, assert_mentions, wait_until};
 
-/// Servers 6 to 10 hold everything, including one report. The founders are drained.
+/// Servers 6 to 10 hold everything, including one report. The initial voters are drained.
 fn moved() -> ManualGroup {
     let mut group = ManualGroup::init();
     group.shell.run("bootstrap");
     group.send("before", 1, 100).succeeds();
-    group.move_off_the_founders();
+    group.move_off_the_initial_voters();
     group
 }
 
 /// What the first half of `bootstrap` does.
-fn begin_bootstrap(group: &ManualGroup) -> BTreeMap<ServerId, api::Founders> {
-    let founders =
-        BTreeMap::from(FOUNDERS.map(|id| (ServerId(id), group.api(id).founders().unwrap())));
+fn begin_bootstrap(group: &ManualGroup) -> BTreeMap<ServerId, api::InitialVoters> {
+    let initial_voters = BTreeMap::from(
+        INITIAL_VOTERS.map(|id| (ServerId(id), group.api(id).initial_voters().unwrap())),
+    );
     Authority::open(group.paths.dir())
         .unwrap()
-        .begin_bootstrap(founders.clone())
+        .begin_bootstrap(initial_voters.clone())
         .unwrap();
-    founders
+    initial_voters
 }
 
 #[test]
@@ -51,16 +52,20 @@ fn a_new_group_waits_for_bootstrap_which_works_only_once() {
     assert_mentions(&group.shell.refuse("bootstrap"), &["has run before"]);
     fs::write(&record, new_record).unwrap();
 
-    group.restart_empty(&FOUNDERS);
+    group.restart_empty(&INITIAL_VOTERS);
     assert_mentions(&group.shell.refuse("bootstrap"), &["has run before"]);
     group.assert_acknowledges_nothing("third");
 }
 
 #[test]
-fn an_interrupted_bootstrap_is_finished_by_a_repeat_even_if_the_first_founder_has_restarted() {
+fn an_interrupted_bootstrap_is_finished_by_a_repeat_even_if_the_first_initial_voter_has_restarted()
+{
     let mut group = ManualGroup::init();
-    let founders = begin_bootstrap(&group);
-    let _ = group.api(2).bootstrap(&founders[&ServerId(2)]).unwrap();
+    let initial_voters = begin_bootstrap(&group);
+    let _ = group
+        .api(2)
+        .bootstrap(&initial_voters[&ServerId(2)])
+        .unwrap();
     group.restart_empty(&[1]);
 
     group.shell.run("bootstrap");
@@ -71,21 +76,21 @@ fn an_interrupted_bootstrap_is_finished_by_a_repeat_even_if_the_first_founder_ha
 #[test]
 fn repeating_an_interrupted_bootstrap_does_not_found_disks_that_have_been_wiped_since() {
     let mut group = ManualGroup::init();
-    for (id, founders) in begin_bootstrap(&group) {
-        let _ = group.api(id.0).bootstrap(&founders).unwrap();
+    for (id, initial_voters) in begin_bootstrap(&group) {
+        let _ = group.api(id.0).bootstrap(&initial_voters).unwrap();
     }
     group.send("first", 1, 100).succeeds();
-    group.restart_empty(&FOUNDERS);
+    group.restart_empty(&INITIAL_VOTERS);
 
     assert_mentions(&group.shell.refuse("bootstrap"), &["may have run before"]);
     group.assert_acknowledges_nothing("second");
 }
 
 #[test]
-fn founders_that_return_empty_and_out_of_touch_do_not_found_a_second_group() {
+fn initial_voters_that_return_empty_and_out_of_touch_do_not_found_a_second_group() {
     let (mut group, holders) = (moved(), [6, 7, 8, 9, 10]);
     group.kill(&holders);
-    group.restart_empty(&FOUNDERS);
+    group.restart_empty(&INITIAL_VOTERS);
     group.assert_acknowledges_nothing("meanwhile");
 
     group.start(&holders);
@@ -111,7 +116,7 @@ fn three_empty_disks_stop_a_shard_and_status_says_why() {
 }
 
 #[test]
-fn an_empty_replica_does_not_make_status_count_founders_that_have_retired_as_lost() {
+fn an_empty_replica_does_not_make_status_count_initial_voters_that_have_retired_as_lost() {
     let mut group = ManualGroup::init();
     group.shell.run("bootstrap");
     for (id, retiring) in [(6, 2), (7, 3), (8, 5)] {
@@ -138,7 +143,7 @@ fn an_empty_replica_does_not_make_status_count_founders_that_have_retired_as_los
     for asked in [1, 4, 8].repeat(3) {
         let page = group.shell.run(&format!("status --server {asked}"));
         assert!(
-            !page.contains("write-off") && !page.contains("bootstrap"),
+            !page.contains("unsafe-recover") && !page.contains("bootstrap"),
             "{page}"
         );
     }

@@ -8,7 +8,7 @@ use std::{
 
 use directory::ServerId;
 
-use crate::rig::{FOUNDERS, ManualGroup, wait_until};
+use crate::rig::{INITIAL_VOTERS, ManualGroup, wait_until};
 
 const NEWCOMERS: [u16; 5] = [6, 7, 8, 9, 10];
 
@@ -92,7 +92,7 @@ fn one_flipped_bit_does_not_revive_the_first_five() {
     for file in ["directory", "control/checkpoint"] {
         fs::remove_file(group.paths.data_dir(ServerId(3)).join(file)).unwrap();
     }
-    group.start(&FOUNDERS);
+    group.start(&INITIAL_VOTERS);
     assert!(!group.send("meanwhile", 1, 15).wait().success());
     assert!(
         !group
@@ -122,7 +122,7 @@ fn first_five_that_an_old_copy_has_revived_stop_answering_once_they_meet_the_res
     });
     fs::remove_dir_all(group.paths.data_dir(ServerId(3))).unwrap();
     copy(&backup, &group.paths.data_dir(ServerId(3)));
-    group.start(&FOUNDERS);
+    group.start(&INITIAL_VOTERS);
     let query = |group: &ManualGroup, server: u16| {
         let mut query = group
             .shell
@@ -134,7 +134,7 @@ fn first_five_that_an_old_copy_has_revived_stop_answering_once_they_meet_the_res
     });
 
     group.start(&NEWCOMERS);
-    for server in FOUNDERS {
+    for server in INITIAL_VOTERS {
         wait_until("the revived logs to fall silent", || {
             query(&group, server).is_none_or(|it| it != "before\n")
         });
@@ -184,7 +184,7 @@ fn three_damaged_logs_stop_a_shard_with_or_without_a_reboot_and_status_says_why(
         }
         ends.into_iter()
             .for_each(|(server, end)| flip(&group, server, end + 2));
-        group.start(&FOUNDERS);
+        group.start(&INITIAL_VOTERS);
 
         group.wait_for_advice("disks of 3, 4 and 5");
         group.assert_acknowledges_nothing("next");

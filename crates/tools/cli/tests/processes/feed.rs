@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, fs, process::Command};
 
 use serde_json::Value;
 
-use crate::rig::{BINARY, FOUNDERS, Group, ManualGroup, Process, assert_mentions, wait_until};
+use crate::rig::{
+    BINARY, Group, INITIAL_VOTERS, ManualGroup, Process, assert_mentions, wait_until,
+};
 
 fn shell(group: &Group, script: &str) -> Process {
     let mut command = Command::new("/bin/sh");
@@ -94,8 +96,8 @@ fn a_follower_outlives_every_server_that_it_was_told_of() {
     group.send("before", 1, 100).succeeds();
     wait_for_reports(1);
 
-    group.move_off_the_founders();
-    group.kill(&FOUNDERS);
+    group.move_off_the_initial_voters();
+    group.kill(&INITIAL_VOTERS);
     group.send("after", 6, 100).succeeds();
     wait_for_reports(2);
 }

@@ -13,7 +13,9 @@ use tempfile::TempDir;
 use wire::ShardId;
 
 use crate::archive::objects_in;
-use crate::rig::{FOUNDERS, Group, ManualGroup, Shell, assert_mentions, wait_for, wait_until};
+use crate::rig::{
+    Group, INITIAL_VOTERS, ManualGroup, Shell, assert_mentions, wait_for, wait_until,
+};
 
 const NOT_SAFE: i32 = 3;
 const DEGRADED: i32 = 4;
@@ -194,12 +196,12 @@ fn no_shard_counts_as_acknowledging_while_no_server_has_keys() {
     for line in ["bootstrap", "status --wait", "rekey --fresh"] {
         group.shell.run(line);
     }
-    group.kill(&FOUNDERS);
+    group.kill(&INITIAL_VOTERS);
     // No server can then unwrap the group's secret.
-    for id in FOUNDERS {
+    for id in INITIAL_VOTERS {
         ask(&group.shell, &format!("credential issue server {id} --yes"));
     }
-    group.start(&FOUNDERS);
+    group.start(&INITIAL_VOTERS);
 
     let page = wait_for("every shard to have a leader, and no server keys", || {
         let status = group.api(1).status().ok()?;
@@ -213,7 +215,7 @@ fn no_shard_counts_as_acknowledging_while_no_server_has_keys() {
                 .health()
                 .is_ok_and(|it| it == api::Health::NoKeys)
         };
-        (is_led && FOUNDERS.into_iter().all(lacks_keys)).then(|| group.shell.run("status"))
+        (is_led && INITIAL_VOTERS.into_iter().all(lacks_keys)).then(|| group.shell.run("status"))
     });
     assert_mentions(
         &page,
@@ -227,7 +229,7 @@ fn no_shard_counts_as_acknowledging_while_no_server_has_keys() {
 }
 
 #[test]
-fn a_store_that_lists_objects_but_will_not_give_them_is_noticed_and_nothing_is_written_off() {
+fn a_store_that_lists_objects_but_will_not_give_them_is_noticed_and_nothing_is_abandoned() {
     let (group, folder) = (Group::new(), TempDir::new().unwrap());
     group
         .paths
@@ -255,7 +257,7 @@ fn a_store_that_lists_objects_but_will_not_give_them_is_noticed_and_nothing_is_w
             .run("status")
             .contains("does not give the archived history")
     });
-    ask(&group, "write-off --history --accept-data-loss");
+    ask(&group, "unsafe-recover --history --accept-data-loss");
     group.run("safe-to wipe 1 --wait");
 
     store.refuse_objects(false);

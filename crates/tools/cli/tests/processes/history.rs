@@ -64,12 +64,12 @@ fn is_caught_up(group: &Group, shard: ShardId, server: u16) -> bool {
         seen.replica
             .followers
             .iter()
-            .any(|it| it.server.0 == server && it.live && it.trusted && it.caught_up)
+            .any(|it| it.server.0 == server && it.live && it.recovered && it.caught_up)
     })
 }
 
 #[test]
-fn a_segment_that_every_holder_has_lost_stops_no_follower_and_can_be_written_off() {
+fn a_segment_that_every_holder_has_lost_stops_no_follower_and_can_be_abandoned() {
     let group = Group::new();
     let shard = fill(&group, 3);
     let voters = voters(&group, shard);
@@ -98,12 +98,15 @@ fn a_segment_that_every_holder_has_lost_stops_no_follower_and_can_be_written_off
     let page = wait_for("the loss", || {
         Some(group.run("status")).filter(|it| it.contains("No server has"))
     });
-    assert_mentions(&page, &[&format!("shard {shard}"), "write-off --history"]);
     assert_mentions(
-        &group.refuse("write-off --history"),
+        &page,
+        &[&format!("shard {shard}"), "unsafe-recover --history"],
+    );
+    assert_mentions(
+        &group.refuse("unsafe-recover --history"),
         &["the reports of sessions", "--yes"],
     );
-    let said = group.run("write-off --history --accept-data-loss");
+    let said = group.run("unsafe-recover --history --accept-data-loss");
     assert_mentions(
         &said,
         &[
@@ -112,9 +115,9 @@ fn a_segment_that_every_holder_has_lost_stops_no_follower_and_can_be_written_off
         ],
     );
     group.wait_until_healthy();
-    assert_mentions(&group.refuse("query lorry"), &["written off"]);
+    assert_mentions(&group.refuse("query lorry"), &["abandoned"]);
     assert_eq!(group.query("lorry --from 3"), ["later"]);
-    assert_mentions(&group.refuse("feed"), &["written off", "--skip-lost"]);
+    assert_mentions(&group.refuse("feed"), &["abandoned", "--skip-lost"]);
     assert_eq!(group.run("feed --skip-lost").lines().count(), 1);
 }
 

@@ -36,4 +36,4 @@ mod rig;
 mod roots;
 mod separate_machines;
 mod theft;
-mod write_off;
+mod unsafe_recovery;

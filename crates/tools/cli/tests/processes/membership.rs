@@ -168,13 +168,13 @@ fn a_retired_server_is_told_so() {
 }
 
 #[test]
-fn a_server_joins_and_rejoins_from_nothing_when_every_founder_is_gone() {
+fn a_server_joins_and_rejoins_from_nothing_when_every_initial_voter_is_gone() {
     let group = Group::new();
     let mut van = group.enroll("van");
     van.report(group.router());
-    for founder in 1..=6 {
-        group.run(&format!("add --site {}", (founder + 1) / 2));
-        group.run(&format!("remove {founder}"));
+    for initial_voter in 1..=6 {
+        group.run(&format!("add --site {}", (initial_voter + 1) / 2));
+        group.run(&format!("remove {initial_voter}"));
     }
 
     group.run("add --site 1");

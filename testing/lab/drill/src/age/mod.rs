@@ -44,7 +44,7 @@ const PARKED_REPORTS: u64 = 100;
 /// What an archive leaves on local disks by default.
 const LOCAL_HOURS: u64 = directory::Archive::DEFAULT_AFTER_S / 3600;
 const QUERIES: usize = 50;
-/// Long enough for the others to give a killed server up, so that they cannot vouch for it too early.
+/// Long enough for the others to give a killed server up, so that they cannot mark it recovered too early.
 const DOWN_FOR: Duration = Duration::from_secs(3);
 const TIMEOUT: Duration = Duration::from_secs(900);
 const POLL: Duration = Duration::from_millis(50);
@@ -263,7 +263,7 @@ impl Aged<'_> {
     }
 
     /// From the start of the processes, with nothing in the page cache, until they are healthy and the
-    /// shard has five trusted replicas that are up to date, and its history needs no repair.
+    /// shard has five recovered replicas that are up to date, and its history needs no repair.
     fn restart(&self, servers: &[&Server], on_empty_disk: bool) -> anyhow::Result<Range<Instant>> {
         for server in servers {
             let mut machine = server.machine.locked();
@@ -371,8 +371,8 @@ impl Aged<'_> {
                 .replica
                 .followers
                 .iter()
-                .filter(|it| it.live && it.trusted && it.caught_up);
-            seen.replica.trusted && followers.count() == 4 && seen.history.segments_to_repair == 0
+                .filter(|it| it.live && it.recovered && it.caught_up);
+            seen.replica.recovered && followers.count() == 4 && seen.history.segments_to_repair == 0
         })
     }
 }

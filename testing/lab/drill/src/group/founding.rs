@@ -49,7 +49,7 @@ impl Founding<'_> {
                 .zip(&disks)
                 .map(|(name, disk)| self.plan(name, disk, addresses)),
         );
-        let added = plans.split_off(self.needs.founders);
+        let added = plans.split_off(self.needs.initial_voters);
 
         let in_a_row = |site: u16| Site {
             name: site.to_string(),

@@ -65,7 +65,7 @@ pub struct Server {
 }
 
 impl<'a> Group<'a> {
-    /// Returns once every founder is healthy and announced, and every shard has a leader.
+    /// Returns once every initial voter is healthy and announced, and every shard has a leader.
     pub fn start(founding: &Founding<'a>) -> anyhow::Result<Self> {
         let &Founding {
             workload,
@@ -104,13 +104,14 @@ impl<'a> Group<'a> {
             addresses,
         };
 
-        let founders = Vec::from_iter(workload.cluster.servers().map(|name| &group.servers[&name]));
-        founders
+        let initial_voters =
+            Vec::from_iter(workload.cluster.servers().map(|name| &group.servers[&name]));
+        initial_voters
             .iter()
             .try_for_each(|server| server.machine.locked().start(scratch))?;
         group.bootstrap(founding)?;
-        group.wait_until_ready(&founders, START_TIMEOUT + workload.cluster.converge)?;
-        for server in founders {
+        group.wait_until_ready(&initial_voters, START_TIMEOUT + workload.cluster.converge)?;
+        for server in initial_voters {
             ensure!(
                 server.dials.as_ref().is_none_or(Dials::is_attached),
                 "slow disks and stepped clocks need a library preloaded into server {}, and it was not; \
@@ -272,11 +273,15 @@ impl<'a> Group<'a> {
         }
     }
 
-    fn wait_until_ready(&self, founders: &[&Server], patience: Duration) -> anyhow::Result<()> {
+    fn wait_until_ready(
+        &self,
+        initial_voters: &[&Server],
+        patience: Duration,
+    ) -> anyhow::Result<()> {
         let deadline = Instant::now() + patience;
         loop {
             self.ensure_started()?;
-            match self.ensure_ready(founders) {
+            match self.ensure_ready(initial_voters) {
                 Err(_) if Instant::now() < deadline => thread::sleep(START_POLL),
                 Err(why) => bail!("the group was not ready after {patience:?}: {why}; see logs/"),
                 Ok(()) => return Ok(()),
@@ -284,12 +289,12 @@ impl<'a> Group<'a> {
         }
     }
 
-    fn ensure_ready(&self, founders: &[&Server]) -> anyhow::Result<()> {
+    fn ensure_ready(&self, initial_voters: &[&Server]) -> anyhow::Result<()> {
         let routes = router::Client::connect(self.router_control())?.status()?;
         if let Some(silent) = routes.servers.iter().find(|route| !route.announced) {
             bail!("server {} is not announced", silent.server.name);
         }
-        let status = founders[0].api.status()?;
+        let status = initial_voters[0].api.status()?;
         for (log, status) in &status.logs {
             ensure!(
                 status
@@ -366,7 +371,7 @@ fn start_router(
     } = founding;
     let file = authority.paths().router_config();
     let mut config = router::Config::load(&file)?;
-    config.servers.truncate(needs.founders);
+    config.servers.truncate(needs.initial_voters);
     for (route, name) in config.servers.iter_mut().zip(&needs.servers) {
         route.address = servers[name].reached_at();
     }

@@ -54,7 +54,7 @@ impl BadObjects {
         );
     }
 
-    /// Those that have since expired, or been written off, no longer count.
+    /// Those that have since expired, or been abandoned, no longer count.
     fn needed<'a>(
         &'a self,
         manifest: &'a Manifest,
@@ -69,7 +69,7 @@ impl BadObjects {
             .map(|(object, _)| object)
     }
 
-    /// The parts that an operator may write off, if their objects cannot be put back.
+    /// The parts that an operator may abandon, if their objects cannot be put back.
     pub fn damaged_parts(&self, manifest: &Manifest) -> Vec<(SegmentId, Pieces)> {
         self.damaged(manifest)
             .map(|Object { id, .. }| (id.segment, id.piece.into()))

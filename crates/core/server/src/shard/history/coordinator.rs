@@ -197,7 +197,7 @@ impl Coordinator {
                 if is_degraded != manifest.is_degraded && (has_waited || !is_degraded) {
                     changes.push(ManifestChange::Degraded(is_degraded));
                 }
-                if self.is_written_off(local.layout()) {
+                if self.is_abandoned(local.layout()) {
                     changes.extend(self.losses(local.layout()));
                 }
                 changes
@@ -245,10 +245,10 @@ impl Coordinator {
             .collect()
     }
 
-    fn is_written_off(&self, layout: &Layout) -> bool {
+    fn is_abandoned(&self, layout: &Layout) -> bool {
         layout
             .placement(self.log)
-            .is_some_and(|it| !it.holders.is_disjoint(&layout.write_offs.servers))
+            .is_some_and(|it| !it.holders.is_disjoint(&layout.unsafe_recoveries.servers))
     }
 
     fn has_heard_all(&self, layout: &Layout) -> bool {

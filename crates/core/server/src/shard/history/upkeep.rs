@@ -71,7 +71,7 @@ impl Shard {
             .ledger
             .aim
             .map(|aim| aim.target)
-            .or(placement.map(|it| it.founders));
+            .or(placement.map(|it| it.initial_voters));
         self.change_manifest(replica, local, |shard, local| {
             Some(
                 shard
@@ -129,7 +129,7 @@ impl Shard {
     }
 
     /// The answer to an operator's call to give up unreadable history, once there is none left.
-    pub(in crate::shard) fn write_off_history(
+    pub(in crate::shard) fn mark_history_lost(
         &mut self,
         replica: &Replica,
         local: &Local,
@@ -161,8 +161,8 @@ impl Shard {
             unprotected,
         } = orders;
         self.holding.acknowledged(version);
-        // Until it is trusted it may be replaying an old manifest, by which a piece of ours is another's.
-        if replica.is_trusted() && self.holding.may_have_garbage {
+        // Until it is recovered it may be replaying an old manifest, by which a piece of ours is another's.
+        if replica.is_recovered() && self.holding.may_have_garbage {
             self.delete_garbage(Some(&unprotected), local, out);
         }
         tasks.retain(|task| task.is_wanted(&self.state.manifest, local.me));
@@ -262,7 +262,7 @@ impl Shard {
     }
 }
 
-/// The segments that a log entry archives or writes off, so that a server may then hold no piece of them.
+/// The segments that a log entry archives or abandons, so that a server may then hold no piece of them.
 pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
     let released = |command| match command {
         Command::Manifest(ManifestChange::Archived { id, .. } | ManifestChange::Lose(id, _)) => {

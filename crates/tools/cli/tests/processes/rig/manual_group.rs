@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::{BINARY, Process, Shell, wait_for, wait_until};
 
-pub const FOUNDERS: [u16; 5] = [1, 2, 3, 4, 5];
+pub const INITIAL_VOTERS: [u16; 5] = [1, 2, 3, 4, 5];
 
 pub struct ManualGroup {
     servers: BTreeMap<u16, Process>,
@@ -40,17 +40,17 @@ impl ManualGroup {
         };
         fs::write(
             group.shell.path("plan.toml"),
-            FOUNDERS.map(site).concat() + &FOUNDERS.map(server).concat(),
+            INITIAL_VOTERS.map(site).concat() + &INITIAL_VOTERS.map(server).concat(),
         )
         .unwrap();
         group.shell.run("init plan.toml");
         group.shell.run("enroll van");
-        group.start(&FOUNDERS);
+        group.start(&INITIAL_VOTERS);
         group
     }
 
     /// Adds servers 6 to 10, and drains the rest.
-    pub fn move_off_the_founders(&mut self) {
+    pub fn move_off_the_initial_voters(&mut self) {
         for id in 6..=10 {
             self.shell.run(&format!(
                 "add --site s{} --listen {}",
@@ -59,7 +59,7 @@ impl ManualGroup {
             ));
             self.start(&[id]);
         }
-        FOUNDERS
+        INITIAL_VOTERS
             .into_iter()
             .for_each(|id| drop(self.shell.run(&format!("drain {id}"))));
     }

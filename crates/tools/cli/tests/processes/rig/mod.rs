@@ -12,7 +12,7 @@ use std::{
 };
 
 pub use group::Group;
-pub use manual_group::{FOUNDERS, ManualGroup};
+pub use manual_group::{INITIAL_VOTERS, ManualGroup};
 pub use process::{BINARY, Process, Shell, is_running, signal, watch};
 pub use van::{Route, Van};
 

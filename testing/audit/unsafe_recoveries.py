@@ -1,4 +1,4 @@
-"""Three of a shard's servers learn things that the other two never hear of, and are then written off."""
+"""Three of a shard's servers learn things that the other two never hear of, and are then abandoned."""
 
 import re
 import time
@@ -7,7 +7,7 @@ from time import sleep
 from api import Connection
 from group import shard_of, wait_until
 from pasts import with_a_past
-from record import Answered, Granted, WrittenOff
+from record import Answered, Granted, Abandoned
 
 PERIOD_S = 45
 HOARDING_S = 8
@@ -39,7 +39,7 @@ def lost_twice(found, dice):
 
         faults.kill(*lost)
         faults.heal()
-        write_off(stage, lost, shards, safe_until)
+        unsafe_recovery(stage, lost, shards, safe_until)
         for server in lost:
             group.add(server.site)
         carry_on(stage, undone)
@@ -68,11 +68,11 @@ def lost_cold(found, dice):
     faults.kill(*group.servers)
     faults.roll_back(first, second)
     faults.start(first, second)
-    write_off(stage, lost, shards, safe_until)
+    unsafe_recovery(stage, lost, shards, safe_until)
     since = time.monotonic()
     sleep(6)
     acks = [answer for answer in stage.record[Answered] if answer.at > since and answer.ack.position]
-    stage.tried("write-off", not acks, f"two servers acknowledge nothing: {acks[:1]}")
+    stage.tried("unsafe recovery", not acks, f"two servers acknowledge nothing: {acks[:1]}")
     for server in lost:
         group.add(server.site)
     carry_on(stage, stage.hoarders[0])
@@ -99,10 +99,10 @@ def lost_fresh(found, dice):
 
     faults.kill(*lost)
     faults.heal()
-    write_off(stage, lost, shards, safe_until)
+    unsafe_recovery(stage, lost, shards, safe_until)
     for server in lost:
         group.add(server.site)
-    stage.finish_write_off()
+    stage.finish_unsafe_recovery()
     stage.recover()
     sleep(12)
 
@@ -125,39 +125,39 @@ def lost_coded(found, dice):
     faults.kill(*lost)
     safe_until = time.monotonic()  # every ack since the cut has needed a survivor
     faults.heal()
-    write_off(stage, lost, shards, safe_until)
+    unsafe_recovery(stage, lost, shards, safe_until)
     for server in lost:
         group.add(server.site)
-    stage.finish_write_off()
+    stage.finish_unsafe_recovery()
     stage.recover()
 
-    said = (group.logs / "write-off.log").read_text()
+    said = (group.logs / "unsafe-recover.log").read_text()
     named = [(int(a, 16), int(b, 16)) for a, b in re.findall(r"sessions (\w{16}) to (\w{16})", said)]
     connection = Connection(group.servers[0].host, stage.reader_tls, timeout_s=20)
     for session, reports in earlier.items():
         path = f"/v1/sessions/{session:016x}/reports"
         status = wait_until("an answer", lambda p=path: {connection.call("GET", p)[0]} & {200, 410}).pop()
         is_named = any(first <= session <= last for first, last in named)
-        stage.tried("write-off", status == 200 or is_named, f"session {session:016x} is whole, or is named")
+        stage.tried("unsafe recovery", status == 200 or is_named, f"session {session:016x} is whole, or is named")
         if status == 200:  # the checker holds these to the whole history, so a short answer fails
             for read in filter(None, (connection.read(session, limit=1), connection.read(session))):
                 stage.record.add(read)
         if is_named:
             stage.lost_beginnings[session] = reports
-    stage.tried("write-off", 0 < len(stage.lost_beginnings), "three lost disks cost some coded history")
+    stage.tried("unsafe recovery", 0 < len(stage.lost_beginnings), "three lost disks cost some coded history")
     faults.black_out_and_read_disks()
     stage.recover()
     stage.skip_lost_history()
 
 
 def keep_five_copies(stage):
-    """Only then does a write-off promise to lose nothing that a survivor had."""
+    """Only then does an unsafe recovery promise to lose nothing that a survivor had."""
     stage.operate("redundancy", "five-copies")
     stage.recover()
 
 
 def wait_for_a_new_period(stage):
-    """So that the keys which hoarders derive ahead of time begin only after the write-off."""
+    """So that the keys which hoarders derive ahead of time begin only after the unsafe recovery."""
     now = time.monotonic()
     grant = stage.record[Granted][-1]
     sleep((grant.end_of(grant.clock.epoch.period) - now) % PERIOD_S + 1)
@@ -183,33 +183,33 @@ def restart(stage, servers):
     sleep(2)
 
 
-def write_off(stage, lost, shards, safe_until):
+def unsafe_recovery(stage, lost, shards, safe_until):
     sleep(2)
     members = len(stage.group.status()["servers"])
-    stage.group.run_once(["write-off", *(server.id for server in lost)])
+    stage.group.run_once(["unsafe-recover", *(server.id for server in lost)])
     unchanged = len(stage.group.status()["servers"]) == members
-    stage.tried("write-off", unchanged, "without --yes, nobody is removed")
-    stage.write_off(lost, shards, safe_until)
+    stage.tried("unsafe recovery", unchanged, "without --yes, nobody is removed")
+    stage.unsafe_recovery(lost, shards, safe_until)
     if len(stage.group.servers) < 5:
         # The operating guide's next step is `add`, so the command must return, or else ask for that.
         sleep(5)
-        said = (stage.group.logs / "write-off.log").read_text()
+        said = (stage.group.logs / "unsafe-recover.log").read_text()
         stage.tried(
-            "write-off",
-            not stage.group.is_running("write-off") or "`wrenfield add`" in said,
-            f"`write-off` returns or says to add servers: {said!r}",
+            "unsafe recovery",
+            not stage.group.is_running("unsafe-recover") or "`wrenfield add`" in said,
+            f"`unsafe-recover` returns or says to add servers: {said!r}",
         )
 
 
 def carry_on(stage, revoked):
     """Repeats the revocation, has every server take new nonces, and waits for the next period's keys."""
-    stage.finish_write_off()
+    stage.finish_unsafe_recovery()
     stage.recover()
     stage.revoke(revoked)
     for pair in zip(stage.group.servers[::2], stage.group.servers[1::2], strict=False):
         restart(stage, pair)
         stage.recover()
-    hoarded = (grant for grant in stage.record[Granted] if grant.at < stage.record[WrittenOff][-1].at)
+    hoarded = (grant for grant in stage.record[Granted] if grant.at < stage.record[Abandoned][-1].at)
     sleep(max(0, max(grant.end_of(grant.clock.epoch.period) for grant in hoarded) + 10 - time.monotonic()))
     for driver in stage.hoarders + stage.stragglers:
         driver.clings = False

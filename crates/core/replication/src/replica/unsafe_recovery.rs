@@ -37,12 +37,12 @@ impl Replica {
     }
 
     /// The voters whose part we must play to `raft`, which counts to three whatever happens.
-    pub(super) fn written_off_voters(&self) -> Vec<ServerId> {
+    pub(super) fn abandoned_voters(&self) -> Vec<ServerId> {
         if !self.is_short() {
             return Vec::new();
         }
         self.roster
-            .written_off
+            .abandoned
             .iter()
             .copied()
             .filter(|&id| self.applied.membership.has_voter(id))

@@ -14,7 +14,7 @@ use crate::world::{SERVERS, World, ms, secs};
 const LOST: usize = 3;
 
 #[test]
-fn the_replicas_left_after_a_write_off_never_differ() {
+fn the_replicas_left_after_an_unsafe_recovery_never_differ() {
     judge(crate::run_seeds(|seed, trace| {
         let mut world = World::new(seed);
         world.trace = trace;
@@ -84,11 +84,13 @@ fn run(mut world: World) -> Seen {
             .for_each(|(_, must_see)| *must_see = applied.min(*must_see));
     }
     let proposals_made = world.proposals_made;
-    world.checker.on_write_off(applied, &lost, proposals_made);
-    (world.removed, world.written_off) = (lost.clone(), lost);
+    world
+        .checker
+        .on_unsafe_recovery(applied, &lost, proposals_made);
+    (world.removed, world.abandoned) = (lost.clone(), lost);
     world.log(format_args!(
-        "WRITE OFF {:?}, with {applied} applied",
-        world.written_off
+        "ABANDON {:?}, with {applied} applied",
+        world.abandoned
     ));
     world.run_for(secs(30));
     world

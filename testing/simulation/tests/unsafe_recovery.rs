@@ -62,8 +62,8 @@ fn finish_commands(world: &mut World) {
     });
 }
 
-fn write_off_and_repair(world: &mut World) {
-    world.inflict(Fault::WriteOff(LOST.into()));
+fn unsafe_recovery_and_repair(world: &mut World) {
+    world.inflict(Fault::UnsafeRecovery(LOST.into()));
     add_three(world);
     finish_commands(world);
 }
@@ -86,18 +86,18 @@ fn a_third_removal_from_across_a_partition_stops_the_shards_until_the_loss_is_ac
     assert_eq!(world.directory().layout.removed, LOST.into());
     assert_eq!(world.acceptances(0), 1);
 
-    world.inflict(Fault::WriteOff(LOST.into()));
+    world.inflict(Fault::UnsafeRecovery(LOST.into()));
     world.run_until_whole(TIMEOUT);
     world.run_until_acked(TIMEOUT);
     world.audit();
 }
 
 #[test]
-fn two_replicas_acknowledge_nothing_even_after_a_write_off() {
+fn two_replicas_acknowledge_nothing_even_after_an_unsafe_recovery() {
     let mut world = running(1);
     LOST.into_iter()
         .for_each(|id| world.inflict(Fault::CutPower(id)));
-    world.inflict(Fault::WriteOff(LOST.into()));
+    world.inflict(Fault::UnsafeRecovery(LOST.into()));
     world.push_reports(0, 1);
     world.run_for(TIMEOUT);
     assert_eq!(world.acceptances(0), 1);
@@ -124,7 +124,7 @@ fn nonces_that_only_the_lost_servers_knew_to_be_granted_are_not_granted_again() 
             .for_each(|id| world.inflict(Fault::CutPower(id)));
         world.run_for(outage);
 
-        world.inflict(Fault::WriteOff(LOST.into()));
+        world.inflict(Fault::UnsafeRecovery(LOST.into()));
         world.run_until_whole(TIMEOUT);
         for id in world.servers() {
             world.inflict(Fault::Restart(id, OnDisk::Kept));
@@ -148,7 +148,7 @@ fn a_key_that_only_the_lost_servers_knew_to_be_dead_stays_dead() {
         .for_each(|id| world.inflict(Fault::CutPower(id)));
     world.run_for(Duration::from_secs(2));
 
-    world.inflict(Fault::WriteOff(LOST.into()));
+    world.inflict(Fault::UnsafeRecovery(LOST.into()));
     add_three(&mut world);
     world.run_until_whole(TIMEOUT);
     world.inflict(Fault::Spray(0));
@@ -158,7 +158,7 @@ fn a_key_that_only_the_lost_servers_knew_to_be_dead_stays_dead() {
 
 /// A later handshake, which only the lost servers knew of, may have ended it.
 #[test]
-fn a_key_for_the_next_period_does_not_outlive_a_write_off() {
+fn a_key_for_the_next_period_does_not_outlive_an_unsafe_recovery() {
     let period = Duration::from_secs(100);
     let mut world = running_as(
         1,
@@ -169,7 +169,7 @@ fn a_key_for_the_next_period_does_not_outlive_a_write_off() {
     );
     LOST.into_iter()
         .for_each(|id| world.inflict(Fault::CutPower(id)));
-    write_off_and_repair(&mut world);
+    unsafe_recovery_and_repair(&mut world);
     assert!(world.now() < period / 2);
     world.run_for(period);
 
@@ -193,14 +193,14 @@ fn reports_do_not_expire_by_an_age_that_only_the_lost_servers_knew_to_be_lifted(
     lose_after(&mut world, |world| {
         world.command(Request::Retain { age_s: None })
     });
-    write_off_and_repair(&mut world);
+    unsafe_recovery_and_repair(&mut world);
 
     world.run_for(age);
     world.audit();
     assert_eq!(world.expired(0), 0);
 }
 
-/// `write-off` cannot ask it to answer, since none of those that are left has heard of it.
+/// `unsafe-recover` cannot ask it to answer, since none of those that are left has heard of it.
 #[test]
 fn a_server_that_only_the_lost_knew_of_cannot_bring_their_directory_back() {
     let (mut world, stranger) = (running(1), ServerId(6));
@@ -224,7 +224,7 @@ fn a_server_that_only_the_lost_knew_of_cannot_bring_their_directory_back() {
         world.run_for(Duration::from_secs(3));
         world.inflict(Fault::CutPower(stranger));
     });
-    write_off_and_repair(&mut world);
+    unsafe_recovery_and_repair(&mut world);
 
     world.inflict(Fault::Restart(stranger, OnDisk::Kept));
     world.run_for(TIMEOUT);

@@ -1,4 +1,4 @@
-//! `write-off`: going on after more replicas are lost than a log can spare.
+//! `unsafe-recover`: going on after more replicas are lost than a log can spare.
 
 use std::collections::BTreeSet;
 
@@ -23,11 +23,11 @@ use crate::{
 ///
 /// It is also a `rekey --fresh`, so it needs the root key, and makes every vehicle handshake again.
 #[derive(clap::Args)]
-pub struct WriteOff {
+pub struct UnsafeRecovery {
     /// The ids or names of lost servers that have not been removed yet
     #[arg(value_name = "SERVER")]
     servers: Vec<String>,
-    /// Write off no server, but only the history that `status` says no server has
+    /// Abandon no server, but only the history that `status` says no server has
     #[arg(long, conflicts_with = "servers")]
     history: bool,
     #[command(flatten)]
@@ -36,7 +36,7 @@ pub struct WriteOff {
     target: Target,
 }
 
-impl WriteOff {
+impl UnsafeRecovery {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         if self.history {
             return self.give_up_history(paths);
@@ -62,14 +62,14 @@ impl WriteOff {
             !at_stake.is_empty(),
             "that loses no more than two of any five replicas; use `wrenfield remove`"
         );
-        layout.write_off(&lost)?;
+        layout.unsafe_recovery(&lost)?;
         let check = || {
             check_who_answers(&group, &directory, &layout)
                 .and_then(|()| check_for_fetches(&group, &layout, &at_stake))
         };
         check()?;
         self.consent.ask(&format!(
-            "Servers {} may have the only copies of some of {}. Writing them off loses those reports for good, so \
+            "Servers {} may have the only copies of some of {}. Abandoning them loses those reports for good, so \
              go on only if they cannot be brought back with their disks.",
             text::list(&lost),
             text::logs(&at_stake)
@@ -83,15 +83,15 @@ impl WriteOff {
         }
         let mut group = self.target.connect(paths)?;
         let secret = authority.fresh_series(authority.verified(&directory.signed).key_id())?;
-        let write_off = api::WriteOff {
-            write_offs: authority.sign(layout.write_offs.clone()),
+        let unsafe_recovery = api::UnsafeRecovery {
+            unsafe_recoveries: authority.sign(layout.unsafe_recoveries.clone()),
             secret,
         };
         // As with a removal, it holds from the first answer on.
-        let _repair = group.ask(|server| server.write_off(&write_off))?;
-        authority.adopt_handshake_key(*write_off.secret.handshake_key())?;
+        let _repair = group.ask(|server| server.unsafe_recovery(&unsafe_recovery))?;
+        authority.adopt_handshake_key(*unsafe_recovery.secret.handshake_key())?;
         println!(
-            "wrote off servers {}, and every vehicle must handshake again",
+            "abandoned servers {}, and every vehicle must handshake again",
             text::list(&lost)
         );
         println!("once repair is done, repeat any recent `revoke`");
@@ -103,7 +103,7 @@ impl WriteOff {
         println!(
             "waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`)"
         );
-        group.finish(|server| server.write_off(&write_off))?;
+        group.finish(|server| server.unsafe_recovery(&unsafe_recovery))?;
         println!("every replica that they held has been rebuilt elsewhere");
         list_lost_history(&mut group)
     }
@@ -116,7 +116,7 @@ impl WriteOff {
             "no history is known to be unreadable; see `wrenfield status`"
         );
         self.consent.ask(&format!(
-            "No server has these:\n{}\nWriting them off is for good, so go on only if their files cannot be put back.",
+            "No server has these:\n{}\nAbandoning them is for good, so go on only if their files cannot be put back.",
             unreadable.join("\n")
         ))?;
         let by_now = history_where(&mut group, |history| &history.unreadable)?;
@@ -124,7 +124,7 @@ impl WriteOff {
             by_now.iter().all(|gap| unreadable.contains(gap)),
             "more has become unreadable meanwhile; run this again"
         );
-        group.finish(api::Client::write_off_history)?;
+        group.finish(api::Client::mark_history_lost)?;
         list_lost_history(&mut group)
     }
 }
@@ -165,7 +165,7 @@ fn history_where(
 }
 
 /// A lost server that still ran could go on as a second copy of its shards. One that is kept but silent
-/// could know of moves, keys or write-offs that the rest do not, and would contradict them on its return.
+/// could know of moves, keys or unsafe recoveries that the rest do not, and would contradict them on its return.
 fn check_who_answers(
     group: &Group,
     seen: &PublicDirectory,
@@ -178,13 +178,13 @@ fn check_who_answers(
             .directory()
     };
     for &id in afterwards
-        .write_offs
+        .unsafe_recoveries
         .servers
-        .difference(&seen.layout.write_offs.servers)
+        .difference(&seen.layout.unsafe_recoveries.servers)
     {
         ensure!(
             ask(id).is_err(),
-            "server {id} is still running; if it really is to be written off, stop it first"
+            "server {id} is still running; if it really is to be abandoned, stop it first"
         );
     }
     // A control group that still works goes on making directories, and none of those can be lost.
@@ -202,7 +202,7 @@ fn check_who_answers(
     Ok(())
 }
 
-/// A fetch that ended after the write-off could install a lost server's checkpoint, which no other replica has.
+/// A fetch that ended after the unsafe recovery could install a lost server's checkpoint, which no other replica has.
 fn check_for_fetches(group: &Group, layout: &Layout, at_stake: &[LogId]) -> anyhow::Result<()> {
     for (id, member) in layout.servers() {
         let replicas = group.at(member).counters()?.storage.replicas;

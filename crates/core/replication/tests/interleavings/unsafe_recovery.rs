@@ -14,11 +14,11 @@ fn servers(ids: &[u16]) -> BTreeSet<ServerId> {
     ids.iter().copied().map(ServerId).collect()
 }
 
-fn write_off(bench: &mut Bench, lost: &[u16], left: &[u16]) {
+fn unsafe_recovery(bench: &mut Bench, lost: &[u16], left: &[u16]) {
     for &id in left {
         let (removed, holders) = (servers(lost), servers(&[lost, left].concat()));
         let roster = Roster {
-            written_off: removed.clone(),
+            abandoned: removed.clone(),
             removed,
             holders,
             ..Roster::default()
@@ -40,7 +40,7 @@ fn two_voters_elect_nobody_until_the_loss_is_accepted_and_then_keep_all_that_eit
     bench.elect(4, &ALL);
     assert!(!bench.leads(4));
 
-    write_off(&mut bench, &LOST, &[4, 5]);
+    unsafe_recovery(&mut bench, &LOST, &[4, 5]);
     bench.elect(5, &[4]);
     assert!(!bench.leads(5));
     bench.elect(4, &[5]);
@@ -55,7 +55,7 @@ fn two_voters_elect_nobody_until_the_loss_is_accepted_and_then_keep_all_that_eit
 #[test]
 fn the_last_voter_goes_on_alone() {
     let mut bench = Bench::founded();
-    write_off(&mut bench, &[1, 2, 3, 4], &[5]);
+    unsafe_recovery(&mut bench, &[1, 2, 3, 4], &[5]);
     bench.tick(5, 40);
     bench.propose(5, "alone");
     assert_eq!(bench.server(5).applied, ["alone"]);
@@ -65,12 +65,15 @@ fn the_last_voter_goes_on_alone() {
 fn a_learner_that_has_committed_more_than_the_voters_left_is_not_overruled() {
     let mut bench = Bench::founded();
     bench.start(6, SavedLog::default());
-    bench.server(1).replica.steer([1, 2, 3, 4, 6].map(ServerId));
+    bench
+        .server(1)
+        .replica
+        .reconfigure([1, 2, 3, 4, 6].map(ServerId));
     bench.propose(1, "only the learner has this");
     (0..2).for_each(|_| bench.work(1, &[2, 3, 6]));
     assert_eq!(bench.server(6).applied.len(), 1);
 
-    write_off(&mut bench, &LOST, &[4, 5, 6]);
+    unsafe_recovery(&mut bench, &LOST, &[4, 5, 6]);
     bench.elect(4, &[5, 6]);
     assert!(!bench.leads(4));
     assert_eq!(bench.status(4).waiting_for, [ServerId(6)]);
@@ -112,7 +115,7 @@ fn a_voter_with_a_later_log_does_not_overrule_what_the_other_has_committed() {
         (1, entries + 1)
     );
 
-    write_off(&mut bench, &LOST, &[4, 5]);
+    unsafe_recovery(&mut bench, &LOST, &[4, 5]);
     bench.forget_leader(&[4]);
     (0..3).for_each(|_| bench.elect(5, &[4]));
     assert!(!bench.leads(5));

@@ -21,12 +21,12 @@ fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted()
     kept.iter().for_each(|&server| group.kill(server));
     van.report(group.router());
     assert_mentions(
-        &group.refuse(&format!("write-off {a} {b} {c}")),
+        &group.refuse(&format!("unsafe-recover {a} {b} {c}")),
         &["is still running"],
     );
     [a, b, c].into_iter().for_each(|&server| group.kill(server));
     assert_mentions(
-        &group.refuse(&format!("write-off {a} {b} {c}")),
+        &group.refuse(&format!("unsafe-recover {a} {b} {c}")),
         &["must answer"],
     );
     let _kept: Vec<_> = kept
@@ -40,21 +40,23 @@ fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted()
         .for_each(|&lost| wait_until("a removal", || api.remove(ServerId(lost)).is_ok()));
     assert_mentions(
         &group.refuse(&format!("remove {c}")),
-        &["could lose", "write-off"],
+        &["could lose", "unsafe-recover"],
     );
     wait_until("the removals to spread", || {
         group
-            .start(&format!("write-off {c}"), "")
+            .start(&format!("unsafe-recover {c}"), "")
             .fails()
             .contains("--yes")
     });
 
-    let mut write_off = group.start(&format!("write-off {c} --accept-data-loss"), "");
-    wait_until("the write-off", || write_off.stdout().contains("wrote off"));
+    let mut unsafe_recovery = group.start(&format!("unsafe-recover {c} --accept-data-loss"), "");
+    wait_until("the unsafe recovery", || {
+        unsafe_recovery.stdout().contains("abandoned")
+    });
     for lost in [a, b, c] {
         group.run(&format!("add --site {}", lost.div_ceil(2)));
     }
-    write_off.succeeds();
+    unsafe_recovery.succeeds();
     assert_eq!(group.query("van"), ["report 0"]);
 
     let before = van.epoch();
@@ -96,14 +98,19 @@ fn a_fresh_rekey_that_only_the_lost_servers_knew_of_is_not_undone_and_locks_no_v
         .collect();
     wait_until("all to answer", || {
         group
-            .start(&format!("write-off {a} {b} {c}"), "")
+            .start(&format!("unsafe-recover {a} {b} {c}"), "")
             .fails()
             .contains("--yes")
     });
 
-    let write_off = group.start(&format!("write-off {a} {b} {c} --accept-data-loss"), "");
-    wait_until("the write-off", || write_off.stdout().contains("wrote off"));
-    drop(write_off);
+    let unsafe_recovery = group.start(
+        &format!("unsafe-recover {a} {b} {c} --accept-data-loss"),
+        "",
+    );
+    wait_until("the unsafe recovery", || {
+        unsafe_recovery.stdout().contains("abandoned")
+    });
+    drop(unsafe_recovery);
     for lost in [a, b, c] {
         group.run(&format!("add --site {}", lost.div_ceil(2)));
     }
@@ -139,17 +146,17 @@ fn status_says_why_shards_wait_after_removals_through_servers_that_could_not_rea
         &[
             "stalled",
             "could lose acknowledged reports",
-            "wrenfield write-off",
+            "wrenfield unsafe-recover",
         ],
     );
 
     wait_until("all to agree", || {
         group
-            .start("write-off", "")
+            .start("unsafe-recover", "")
             .fails()
             .contains("Servers 1, 2 and 3 may have")
     });
-    let _write_off = group.start("write-off --accept-data-loss", "");
+    let _unsafe_recovery = group.start("unsafe-recover --accept-data-loss", "");
     let mut van = group.enroll("van");
     van.report(group.router());
     assert_eq!(group.query("van"), van.reports);

@@ -1,0 +1,89 @@
+//! How a replica comes to be recovered: by an entry that marks it, or by bootstrapping the log.
+
+use directory::ServerId;
+
+use super::Replica;
+use crate::Incarnation;
+use crate::command::Command;
+use crate::lineage::{Lineage, RecoveryMark};
+use crate::quorum::RecoveryState;
+
+impl Replica {
+    /// Our incarnation, if nothing that we hold or have heard shows that the log has begun.
+    pub fn untouched_incarnation(&self) -> Option<Incarnation> {
+        let is_untouched = !self.has_joined() && self.raft.term == 0 && self.log().last() == 0;
+        is_untouched.then_some(self.setup.incarnation)
+    }
+
+    /// Marks this replica recovered from outside the log, which is the only way for a log to begin. It does
+    /// nothing unless our incarnation is one of `initial_voters`.
+    ///
+    /// The caller must know that the log had not begun when [`Self::untouched_incarnation`] gave them. Such a
+    /// replica has forgotten nothing, however late this call comes and however often it is repeated.
+    pub fn bootstrap(&mut self, initial_voters: &[Incarnation]) -> bool {
+        let is_named = initial_voters.contains(&self.setup.incarnation);
+        if is_named && self.marked_at.is_none() {
+            self.marked_at = Some(0);
+            if self.log().last() == 0 {
+                self.raft.election_elapsed = 0;
+            }
+        }
+        is_named
+    }
+
+    /// Recovery waits for the disk too. Until then one more crash would undo the repair, and an
+    /// operator who saw us recovered might already have replaced the next disk.
+    pub fn recovery(&self) -> RecoveryState {
+        if !self.had_joined && !self.durability.synced_joined {
+            RecoveryState::Blank
+        } else if self
+            .marked_at
+            .is_some_and(|index| index <= self.persisted())
+        {
+            RecoveryState::Recovered
+        } else {
+            RecoveryState::Recovering
+        }
+    }
+
+    pub fn is_recovered(&self) -> bool {
+        self.recovery() == RecoveryState::Recovered
+    }
+
+    /// What the hard state should say. It is written with or after the entries that make it true.
+    pub(super) fn has_joined(&self) -> bool {
+        self.had_joined || self.marked_at.is_some()
+    }
+
+    /// Called whenever we may have applied or synced an entry that marks us.
+    pub(super) fn notice_mark(&mut self) {
+        let mut marks = self.applied.marks.get(&self.setup.me).into_iter().flatten();
+        let Some(&mark) = marks.find(|it| it.incarnation == self.setup.incarnation) else {
+            return;
+        };
+        self.marked_at.get_or_insert(mark.index);
+        if self.is_recovered() && mark.index <= self.persisted() {
+            self.lineage = Some(Lineage::of(mark));
+        }
+    }
+
+    /// Our log's marks for `server`, newest first, committed or not.
+    pub(super) fn marks_for(&self, server: ServerId) -> impl Iterator<Item = RecoveryMark> {
+        let unapplied = (self.applied.index + 1..=self.log().last())
+            .rev()
+            .filter_map(move |index| match Command::parse(self.log().get(index)?)? {
+                Command::MarkRecovered(named, incarnation) if named == server => {
+                    Some(RecoveryMark { index, incarnation })
+                }
+                _ => None,
+            });
+        unapplied.chain(
+            self.applied
+                .marks
+                .get(&server)
+                .into_iter()
+                .flatten()
+                .copied(),
+        )
+    }
+}
